@@ -1,1 +1,30 @@
-//! The vocabulary that every other crate shares.
+//! The vocabulary that every other crate shares: rows, types, tables, the two times and errors.
+//!
+//! Rows travel as [`Chunk`]s: columns, and a count of copies for each row. Every SQL type is stored in one of two
+//! [`Layout`]s whose natural order is the SQL order, so the code that sorts, hashes, merges and packs rows knows
+//! nothing of types.
+
+mod chunk;
+mod column;
+mod error;
+mod order;
+mod packed;
+mod strings;
+mod table;
+mod time;
+mod types;
+mod value;
+
+pub use chunk::{Chunk, Diff};
+pub use column::{Column, ColumnBuilder};
+pub use error::{Code, Error, Result};
+pub use order::{RowOrder, SortKey};
+pub use packed::Packed;
+pub use strings::Strings;
+pub use table::{Op, Table, TableId, ViewId};
+pub use time::{CommitTime, EventTime};
+pub use types::{Field, Layout, Type};
+pub use value::{Value, ValueRef, float_to_word, word_to_float};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,1 @@
+//! Runs plans on timely workers, with their state in differential traces.

@@ -1,0 +1,225 @@
+//! The unit in which rows move through the whole system.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Column, ColumnBuilder, Layout, Packed, RowOrder, SortKey, Value, ValueRef};
+
+/// How many copies of a row are added, or if negative, removed.
+pub type Diff = i64;
+
+/// Rows by column, each with its diff. Cloning one is cheap, and it is serialised [`Packed`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    columns: Vec<Column>,
+    diffs: Column,
+}
+
+impl Chunk {
+    pub fn new(columns: Vec<Column>, diffs: Vec<Diff>) -> Self {
+        Self::from_parts(columns, diffs.into())
+    }
+
+    pub fn empty(layouts: &[Layout]) -> Self {
+        Self::new(layouts.iter().map(|&layout| Column::from_values(layout, [])).collect(), Vec::new())
+    }
+
+    pub fn from_rows<R: AsRef<[Value]>>(layouts: &[Layout], rows: impl IntoIterator<Item = (R, Diff)>) -> Self {
+        let (rows, diffs): (Vec<R>, Vec<Diff>) = rows.into_iter().unzip();
+        let column = |(index, &layout): (usize, &Layout)| {
+            Column::from_values(layout, rows.iter().map(|row| row.as_ref()[index].as_ref()))
+        };
+        Self::new(layouts.iter().enumerate().map(column).collect(), diffs)
+    }
+
+    /// The rows of all `parts`, of which there must be at least one.
+    pub fn concat(parts: &[Self]) -> Self {
+        let first = match parts {
+            [] => panic!("no chunks to take a layout from"),
+            [only] => return only.clone(),
+            [first, ..] => first,
+        };
+        let len = parts.iter().map(Self::len).sum();
+        let join = |pick: &dyn Fn(&Self) -> &Column| {
+            let mut builder = ColumnBuilder::new(pick(first).layout(), len);
+            parts.iter().for_each(|part| builder.extend_from(pick(part), 0..part.len()));
+            builder.finish()
+        };
+        let columns = (0..first.width()).map(|index| join(&|part| part.column(index))).collect();
+        Self { columns, diffs: join(&|part| &part.diffs) }
+    }
+
+    pub(crate) fn from_parts(columns: Vec<Column>, diffs: Column) -> Self {
+        assert!(columns.iter().all(|column| column.len() == diffs.len()), "a chunk's columns are equally long");
+        Self { columns, diffs }
+    }
+
+    pub fn len(&self) -> usize {
+        self.diffs.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.diffs.is_empty()
+    }
+
+    pub fn width(&self) -> usize {
+        self.columns.len()
+    }
+
+    pub fn layouts(&self) -> Vec<Layout> {
+        self.columns.iter().map(Column::layout).collect()
+    }
+
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    #[inline]
+    pub fn column(&self, index: usize) -> &Column {
+        &self.columns[index]
+    }
+
+    #[inline]
+    pub fn diffs(&self) -> &[Diff] {
+        self.diffs.words()
+    }
+
+    pub fn row(&self, row: usize) -> impl ExactSizeIterator<Item = ValueRef<'_>> {
+        self.columns.iter().map(move |column| column.get(row))
+    }
+
+    /// Other columns, with the same diffs.
+    pub fn with_columns(&self, columns: Vec<Column>) -> Self {
+        Self::from_parts(columns, self.diffs.clone())
+    }
+
+    /// The same columns, with other diffs.
+    pub fn with_diffs(&self, diffs: Vec<Diff>) -> Self {
+        Self::new(self.columns.clone(), diffs)
+    }
+
+    pub fn project(&self, columns: impl IntoIterator<Item = usize>) -> Self {
+        self.with_columns(columns.into_iter().map(|index| self.columns[index].clone()).collect())
+    }
+
+    pub fn negate(&self) -> Self {
+        self.with_diffs(self.diffs().iter().map(|diff| diff.wrapping_neg()).collect())
+    }
+
+    /// The rows at `rows`, in that order.
+    pub fn gather(&self, rows: &[u32]) -> Self {
+        Self { columns: self.gather_columns(rows), diffs: self.diffs.gather(rows) }
+    }
+
+    pub fn gather_columns(&self, rows: &[u32]) -> Vec<Column> {
+        self.columns.iter().map(|column| column.gather(rows)).collect()
+    }
+
+    /// The rows for whose positions `keep` holds.
+    pub fn filter(&self, mut keep: impl FnMut(usize) -> bool) -> Self {
+        let rows: Vec<u32> = self.positions().filter(|&row| keep(row as usize)).collect();
+        if rows.len() == self.len() { self.clone() } else { self.gather(&rows) }
+    }
+
+    pub fn slice(&self, rows: Range<usize>) -> Self {
+        if rows.len() == self.len() {
+            return self.clone();
+        }
+        let slice = |column: &Column| {
+            let mut builder = ColumnBuilder::new(column.layout(), rows.len());
+            builder.extend_from(column, rows.clone());
+            builder.finish()
+        };
+        Self { columns: self.columns.iter().map(slice).collect(), diffs: slice(&self.diffs) }
+    }
+
+    /// Cuts the chunk into pieces of at most `rows` rows.
+    pub fn pieces(&self, rows: usize) -> impl Iterator<Item = Self> {
+        (0..self.len()).step_by(rows).map(move |start| self.slice(start..self.len().min(start + rows)))
+    }
+
+    /// A hash of each row's values in `columns`, the same on every machine and in every version.
+    pub fn hashes(&self, columns: impl IntoIterator<Item = usize>) -> Vec<u64> {
+        let mut hashes = vec![0; self.len()];
+        columns.into_iter().for_each(|index| self.columns[index].mix_into(&mut hashes));
+        hashes
+    }
+
+    /// Sums up the changes, whatever their order and whether or not they are consolidated. The checksum of several
+    /// chunks is the wrapping sum of theirs.
+    pub fn checksum(&self) -> u64 {
+        let hashes = self.hashes(0..self.width());
+        let terms = hashes.iter().zip(self.diffs()).map(|(hash, &diff)| (hash | 1).wrapping_mul(diff as u64));
+        terms.fold(0, u64::wrapping_add)
+    }
+
+    /// Sorts by `keys`, and breaks ties by the other columns.
+    pub fn sort(&self, keys: &[SortKey]) -> Self {
+        let order = RowOrder::new(self, self, &SortKey::total(keys, self.width()));
+        let mut rows: Vec<u32> = self.positions().collect();
+        rows.sort_unstable_by(|&left, &right| order.compare(left as usize, right as usize));
+        self.gather(&rows)
+    }
+
+    /// Leaves each row once, where it first stood, with the sum of its diffs; or not at all, if that is zero.
+    pub fn consolidate(&self) -> Self {
+        let (firsts, groups) = self.group(0..self.width());
+        if firsts.len() == self.len() {
+            return self.filter(|row| self.diffs()[row] != 0);
+        }
+        let mut sums: Vec<Diff> = vec![0; firsts.len()];
+        for (&group, &diff) in groups.iter().zip(self.diffs()) {
+            sums[group as usize] = sums[group as usize].wrapping_add(diff);
+        }
+        let (rows, diffs): (Vec<u32>, Vec<Diff>) = firsts.into_iter().zip(sums).filter(|&(_, sum)| sum != 0).unzip();
+        Self::new(self.gather_columns(&rows), diffs)
+    }
+
+    /// Groups the rows that agree on `columns`. Returns the first row of each group, and the group of each row.
+    pub fn group(&self, columns: impl IntoIterator<Item = usize> + Clone) -> (Vec<u32>, Vec<u32>) {
+        const VACANT: u32 = u32::MAX;
+        let hashes = self.hashes(columns.clone());
+        let order = RowOrder::by_columns(self, self, columns);
+        let mask = (2 * self.len()).next_power_of_two() - 1;
+        let (mut slots, mut firsts) = (vec![VACANT; mask + 1], Vec::new());
+        let groups = self.positions().zip(&hashes).map(|(row, &hash)| {
+            // The middle bits, since rows were routed here by the low ones, and may be sorted by the high ones.
+            let mut slot = (hash >> 16) as usize & mask;
+            loop {
+                let Some(&first) = firsts.get(slots[slot] as usize) else {
+                    slots[slot] = firsts.len() as u32;
+                    firsts.push(row);
+                    return slots[slot];
+                };
+                if hashes[first as usize] == hash && order.equal(first as usize, row as usize) {
+                    return slots[slot];
+                }
+                slot = (slot + 1) & mask;
+            }
+        });
+        let groups = groups.collect();
+        (firsts, groups)
+    }
+
+    /// The position of each row.
+    pub fn positions(&self) -> Range<u32> {
+        0..u32::try_from(self.len()).expect("a chunk has fewer than 2^32 rows")
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.columns.iter().chain([&self.diffs]).map(Column::heap_bytes).sum()
+    }
+}
+
+impl Serialize for Chunk {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Packed::new(self).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Chunk {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Packed::deserialize(deserializer)?.unpack())
+    }
+}

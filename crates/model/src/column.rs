@@ -1,0 +1,251 @@
+//! One column of a chunk.
+//!
+//! Invariant: a null's slot holds zero or the empty string, so kernels may read it without looking at the mask.
+
+use std::sync::Arc;
+
+use crate::{Layout, Strings, ValueRef};
+
+/// An immutable column of values. Cloning one is cheap.
+#[derive(Clone, Debug)]
+pub struct Column(Arc<ColumnBuilder>);
+
+/// A column that is still growing.
+#[derive(Clone, Debug)]
+pub struct ColumnBuilder {
+    pub(crate) values: Values,
+    /// Empty until there is a null, and from then on as long as `values`.
+    pub(crate) nulls: Vec<bool>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Values {
+    Words(Vec<i64>),
+    Strings(Strings),
+}
+
+impl Column {
+    pub fn from_values<'a>(layout: Layout, values: impl IntoIterator<Item = ValueRef<'a>>) -> Self {
+        let values = values.into_iter();
+        let mut builder = ColumnBuilder::new(layout, values.size_hint().0);
+        values.for_each(|value| builder.push(value));
+        builder.finish()
+    }
+
+    pub fn repeat(layout: Layout, value: ValueRef<'_>, len: usize) -> Self {
+        let mut builder = ColumnBuilder::new(layout, len);
+        builder.extend_from(&Self::from_values(layout, [value]), std::iter::repeat_n(0, len));
+        builder.finish()
+    }
+
+    /// The same column, but null wherever `nulls` says so too.
+    pub fn with_nulls(self, nulls: &[bool]) -> Self {
+        assert_eq!(nulls.len(), self.len(), "a mask is as long as its column");
+        if !nulls.contains(&true) {
+            return self;
+        }
+        let mut builder = Arc::unwrap_or_clone(self.0);
+        match &mut builder.values {
+            Values::Words(words) => words.iter_mut().zip(nulls).for_each(|(word, &null)| *word *= i64::from(!null)),
+            Values::Strings(strings) => {
+                *strings = strings.iter().zip(nulls).map(|(string, &null)| if null { &[] } else { string }).collect();
+            }
+        }
+        builder.nulls.resize(nulls.len(), false);
+        builder.nulls.iter_mut().zip(nulls).for_each(|(null, more)| *null |= more);
+        builder.finish()
+    }
+
+    pub fn layout(&self) -> Layout {
+        match self.values() {
+            Values::Words(_) => Layout::Word,
+            Values::Strings(_) => Layout::Bytes,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The values of a column whose layout is [`Layout::Word`].
+    #[inline]
+    pub fn words(&self) -> &[i64] {
+        match self.values() {
+            Values::Words(words) => words,
+            Values::Strings(_) => panic!("a column of bytes was read as words"),
+        }
+    }
+
+    /// The values of a column whose layout is [`Layout::Bytes`].
+    #[inline]
+    pub fn strings(&self) -> &Strings {
+        match self.values() {
+            Values::Strings(strings) => strings,
+            Values::Words(_) => panic!("a column of words was read as bytes"),
+        }
+    }
+
+    /// Which values are null, if any is.
+    #[inline]
+    pub fn nulls(&self) -> Option<&[bool]> {
+        (!self.0.nulls.is_empty()).then_some(&self.0.nulls)
+    }
+
+    #[inline]
+    pub fn is_null(&self, row: usize) -> bool {
+        self.0.nulls.get(row).is_some_and(|&null| null)
+    }
+
+    #[inline]
+    pub fn get(&self, row: usize) -> ValueRef<'_> {
+        match self.values() {
+            _ if self.is_null(row) => ValueRef::Null,
+            Values::Words(words) => ValueRef::Word(words[row]),
+            Values::Strings(strings) => ValueRef::Bytes(strings.get(row)),
+        }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = ValueRef<'_>> {
+        (0..self.len()).map(|row| self.get(row))
+    }
+
+    /// The values at `rows`, in that order.
+    pub fn gather(&self, rows: &[u32]) -> Self {
+        let mut builder = ColumnBuilder::new(self.layout(), rows.len());
+        builder.extend_from(self, rows.iter().map(|&row| row as usize));
+        builder.finish()
+    }
+
+    /// Mixes each value into the hash of its row. Files and routing depend on this, so it must never change.
+    pub fn mix_into(&self, hashes: &mut [u64]) {
+        match self.values() {
+            Values::Words(words) => hashes.iter_mut().zip(words).for_each(|(hash, &word)| mix(hash, word as u64)),
+            Values::Strings(strings) => {
+                for (row, hash) in hashes.iter_mut().enumerate() {
+                    match strings.inline(row) {
+                        Some(short) => [short >> 64, short].into_iter().for_each(|half| mix(hash, half as u64)),
+                        None => mix(hash, xxhash_rust::xxh3::xxh3_64(strings.get(row))),
+                    }
+                }
+            }
+        }
+        for (hash, _) in hashes.iter_mut().zip(&self.0.nulls).filter(|&(_, &null)| null) {
+            *hash = !*hash;
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.0.nulls.len()
+            + match self.values() {
+                Values::Words(words) => size_of_val(&**words),
+                Values::Strings(strings) => strings.heap_bytes(),
+            }
+    }
+
+    #[inline]
+    pub(crate) fn values(&self) -> &Values {
+        &self.0.values
+    }
+}
+
+impl ColumnBuilder {
+    pub fn new(layout: Layout, capacity: usize) -> Self {
+        let values = match layout {
+            Layout::Word => Values::Words(Vec::with_capacity(capacity)),
+            Layout::Bytes => Values::Strings(Strings::with_capacity(capacity)),
+        };
+        Self { values, nulls: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        match &self.values {
+            Values::Words(words) => words.len(),
+            Values::Strings(strings) => strings.len(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    #[inline]
+    pub fn push(&mut self, value: ValueRef<'_>) {
+        if value == ValueRef::Null || !self.nulls.is_empty() {
+            self.nulls.resize(self.len(), false);
+            self.nulls.push(value == ValueRef::Null);
+        }
+        match (&mut self.values, value) {
+            (Values::Words(words), ValueRef::Word(word)) => words.push(word),
+            (Values::Words(words), ValueRef::Null) => words.push(0),
+            (Values::Strings(strings), ValueRef::Bytes(bytes)) => strings.push(bytes),
+            (Values::Strings(strings), ValueRef::Null) => strings.push(&[]),
+            _ => panic!("{value:?} does not have its column's layout"),
+        }
+    }
+
+    /// Appends the values at `rows` in `source`.
+    pub fn extend_from(&mut self, source: &Column, rows: impl Iterator<Item = usize> + Clone) {
+        let start = self.len();
+        match &mut self.values {
+            Values::Words(words) => {
+                let source = source.words();
+                words.extend(rows.clone().map(|row| source[row]));
+            }
+            Values::Strings(strings) => strings.extend_from(source.strings(), rows.clone()),
+        }
+        self.extend_nulls(start, source.nulls().map(|nulls| rows.map(|row| nulls[row])));
+    }
+
+    pub fn finish(mut self) -> Column {
+        if !self.nulls.contains(&true) {
+            self.nulls = Vec::new();
+        }
+        Column(Arc::new(self))
+    }
+
+    /// Brings the mask up to date with the values that were appended from `start` on.
+    pub(crate) fn extend_nulls(&mut self, start: usize, nulls: Option<impl Iterator<Item = bool>>) {
+        match nulls {
+            Some(nulls) => {
+                self.nulls.resize(start, false);
+                self.nulls.extend(nulls);
+            }
+            None if self.nulls.is_empty() => {}
+            None => self.nulls.resize(self.len(), false),
+        }
+    }
+}
+
+impl From<Vec<i64>> for Column {
+    fn from(words: Vec<i64>) -> Self {
+        ColumnBuilder { values: Values::Words(words), nulls: Vec::new() }.finish()
+    }
+}
+
+impl From<Strings> for Column {
+    fn from(strings: Strings) -> Self {
+        ColumnBuilder { values: Values::Strings(strings), nulls: Vec::new() }.finish()
+    }
+}
+
+impl PartialEq for Column {
+    fn eq(&self, other: &Self) -> bool {
+        self.layout() == other.layout() && self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for Column {}
+
+/// Two rounds of multiplying and folding: with one, consecutive keys leave patterns in the low bits.
+#[inline]
+fn mix(hash: &mut u64, word: u64) {
+    let fold = |value: u64, odd: u64| {
+        let product = u128::from(value) * u128::from(odd);
+        (product >> 64) as u64 ^ product as u64
+    };
+    *hash = fold(fold(*hash ^ word ^ 0x2545_f491_4f6c_dd1d, 0x9e37_79b9_7f4a_7c15), 0xd6e8_feb8_6659_fd93);
+}

@@ -1,0 +1,104 @@
+//! Errors that reach a client. Each has a stable code, and says what to do next.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub code: Code,
+    pub message: String,
+    /// Why it happened.
+    pub detail: Option<String>,
+    /// What to do about it.
+    pub hint: Option<String>,
+}
+
+impl Error {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), detail: None, hint: None }
+    }
+
+    pub fn with_detail(self, detail: impl Into<String>) -> Self {
+        Self { detail: Some(detail.into()), ..self }
+    }
+
+    pub fn with_hint(self, hint: impl Into<String>) -> Self {
+        Self { hint: Some(hint.into()), ..self }
+    }
+}
+
+/// Keeps each code beside its two outside names.
+macro_rules! codes {
+    ($($code:ident $name:literal $sqlstate:literal,)*) => {
+        /// The kind of an error. Clients may rely on its name and its SQLSTATE.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub enum Code { $($code,)* }
+
+        impl Code {
+            pub const ALL: &[Self] = &[$(Self::$code,)*];
+
+            /// As HTTP clients see it.
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$code => $name,)* }
+            }
+
+            /// As PostgreSQL clients see it.
+            pub fn sqlstate(self) -> &'static str {
+                match self { $(Self::$code => $sqlstate,)* }
+            }
+        }
+    };
+}
+
+codes! {
+    // Fix the statement.
+    Syntax "syntax_error" "42601",
+    UndefinedTable "undefined_table" "42P01",
+    UndefinedColumn "undefined_column" "42703",
+    UndefinedFunction "undefined_function" "42883",
+    UndefinedObject "undefined_object" "42704",
+    AmbiguousColumn "ambiguous_column" "42702",
+    DuplicateTable "duplicate_table" "42P07",
+    DuplicateColumn "duplicate_column" "42701",
+    WrongObjectType "wrong_object_type" "42809",
+    DependentObjects "dependent_objects" "2BP01",
+    InvalidDefinition "invalid_definition" "42P16",
+    TypeMismatch "type_mismatch" "42804",
+    Grouping "grouping_error" "42803",
+    NotSupported "not_supported" "0A000",
+    NotMaintainable "not_maintainable" "0A000",
+    TooComplex "too_complex" "54001",
+
+    // Fix the data.
+    DivisionByZero "division_by_zero" "22012",
+    OutOfRange "out_of_range" "22003",
+    DatetimeOverflow "datetime_overflow" "22008",
+    InvalidText "invalid_text" "22P02",
+    InvalidArgument "invalid_argument" "22023",
+    StringTooLong "string_too_long" "22001",
+    MoreThanOneRow "more_than_one_row" "21000",
+    BadRow "bad_row" "22000",
+    TooLate "too_late" "23514",
+    TooEarly "too_early" "23514",
+
+    // Fix the request.
+    BadRequest "bad_request" "08P01",
+    Unauthorized "unauthorized" "28P01",
+    TooLarge "too_large" "54000",
+    SequenceConflict "sequence_conflict" "23505",
+    AlreadyApplied "already_applied" "23505",
+    HistoryGone "history_gone" "72000",
+    Cancelled "cancelled" "57014",
+
+    // Resend it.
+    Overloaded "overloaded" "53000",
+    Unavailable "unavailable" "57P03",
+
+    // Call an operator.
+    ViewSuspended "view_suspended" "55000",
+    DiskFull "disk_full" "53100",
+    Damaged "damaged" "XX001",
+    UnknownVersion "unknown_version" "XX000",
+}

@@ -1,0 +1,97 @@
+//! Comparing rows, within a chunk or across two.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use crate::column::Values;
+use crate::{Chunk, Strings};
+
+/// One term of an `ORDER BY`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl SortKey {
+    pub fn ascending(column: usize) -> Self {
+        Self { column, descending: false, nulls_first: false }
+    }
+
+    /// `keys`, followed by each other column of `width`. Only equal rows tie under the result, which is how every
+    /// node comes to break ties the same way.
+    pub fn total(keys: &[Self], width: usize) -> Vec<Self> {
+        let mut total: Vec<Self> = Vec::with_capacity(width);
+        for key in keys.iter().copied().chain((0..width).map(Self::ascending)) {
+            if total.iter().all(|earlier| earlier.column != key.column) {
+                total.push(key);
+            }
+        }
+        total
+    }
+}
+
+/// Compares rows of one chunk with rows of another, or of itself. Columns are looked up once, here.
+pub struct RowOrder<'a> {
+    terms: Vec<Term<'a>>,
+}
+
+struct Term<'a> {
+    values: Pair<'a>,
+    nulls: Option<[&'a [bool]; 2]>,
+    key: SortKey,
+}
+
+enum Pair<'a> {
+    Words(&'a [i64], &'a [i64]),
+    Strings(&'a Strings, &'a Strings),
+}
+
+impl<'a> RowOrder<'a> {
+    pub fn new(left: &'a Chunk, right: &'a Chunk, keys: &[SortKey]) -> Self {
+        let term = |&key: &SortKey| {
+            let (left, right) = (left.column(key.column), right.column(key.column));
+            let values = match left.values() {
+                Values::Words(words) => Pair::Words(words, right.words()),
+                Values::Strings(strings) => Pair::Strings(strings, right.strings()),
+            };
+            let nulls = left.nulls().or(right.nulls()).map(|_| [left, right].map(|side| side.nulls().unwrap_or(&[])));
+            Term { values, nulls, key }
+        };
+        Self { terms: keys.iter().map(term).collect() }
+    }
+
+    /// Compares by `columns`, each ascending.
+    pub fn by_columns(left: &'a Chunk, right: &'a Chunk, columns: impl IntoIterator<Item = usize>) -> Self {
+        Self::new(left, right, &columns.into_iter().map(SortKey::ascending).collect::<Vec<_>>())
+    }
+
+    #[inline]
+    pub fn compare(&self, left: usize, right: usize) -> Ordering {
+        self.terms.iter().map(|term| term.compare(left, right)).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    #[inline]
+    pub fn equal(&self, left: usize, right: usize) -> bool {
+        self.compare(left, right).is_eq()
+    }
+}
+
+impl Term<'_> {
+    #[inline]
+    fn compare(&self, left: usize, right: usize) -> Ordering {
+        if let Some([left_nulls, right_nulls]) = self.nulls {
+            let nulls_last = (left_nulls.get(left) == Some(&true)).cmp(&(right_nulls.get(right) == Some(&true)));
+            if nulls_last.is_ne() {
+                return if self.key.nulls_first { nulls_last.reverse() } else { nulls_last };
+            }
+        }
+        let ascending = match self.values {
+            Pair::Words(these, those) => these[left].cmp(&those[right]),
+            Pair::Strings(these, those) => these.compare(left, those, right),
+        };
+        if self.key.descending { ascending.reverse() } else { ascending }
+    }
+}

@@ -1,0 +1,70 @@
+use crate::*;
+
+const LAYOUTS: [Layout; 2] = [Layout::Word, Layout::Bytes];
+
+fn awkward_values() -> (Vec<Value>, Vec<Value>) {
+    let words = [i64::MIN, -1, 0, 1, 1 << 57, i64::MAX].map(Value::Word);
+    let texts =
+        ["", "\0", "a", "a\0", "fifteen bytes..", "fifteen bytes..!", "much longer than a view"].map(Value::from);
+    (words.into_iter().chain([Value::Null]).collect(), texts.into_iter().chain([Value::Null]).collect())
+}
+
+/// Every pair of awkward values, in order.
+fn awkward_chunk() -> Chunk {
+    let (words, texts) = awkward_values();
+    let rows = words.iter().flat_map(|word| texts.iter().map(move |text| [word.clone(), text.clone()]));
+    Chunk::from_rows(&LAYOUTS, rows.zip([1, -2, 3].into_iter().cycle()))
+}
+
+#[test]
+fn a_chunk_survives_the_wire() {
+    for chunk in [awkward_chunk(), Chunk::empty(&LAYOUTS), Chunk::new(vec![], vec![1, 1])] {
+        let bytes = postcard::to_stdvec(&chunk).unwrap();
+        assert_eq!(postcard::from_bytes::<Chunk>(&bytes).unwrap(), chunk);
+    }
+}
+
+#[test]
+fn words_of_every_width_are_packed_exactly() {
+    for width in 0..64 {
+        let words: Vec<i64> = (0..67i64).map(|n| (n.wrapping_mul(0x1e37_79b9_7f4a_7c15) & i64::MAX) >> width).collect();
+        let chunk = Chunk::new(vec![words.into()], vec![1; 67]);
+        assert_eq!(Packed::new(&chunk).unpack(), chunk);
+    }
+}
+
+#[test]
+fn damaged_bytes_are_refused_or_readable() {
+    let bytes = postcard::to_stdvec(&awkward_chunk()).unwrap();
+    for at in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[at] ^= 0x55;
+        let _ = postcard::from_bytes::<Chunk>(&damaged);
+    }
+}
+
+#[test]
+fn rows_sort_as_their_values_do() {
+    let sorted = awkward_chunk();
+    let reversed = sorted.gather(&sorted.positions().rev().collect::<Vec<_>>());
+    assert_eq!(reversed.sort(&[]), sorted);
+    let descending = [0, 1].map(|column| SortKey { column, descending: true, nulls_first: true });
+    assert_eq!(sorted.sort(&descending), reversed);
+}
+
+#[test]
+fn consolidation_sums_equal_rows_and_keeps_the_checksum() {
+    let chunk = awkward_chunk();
+    let mixed = Chunk::concat(&[chunk.clone(), chunk.slice(0..9).negate()]);
+    assert_eq!(mixed.consolidate(), chunk.slice(9..chunk.len()));
+    assert_eq!(mixed.consolidate().checksum(), mixed.checksum());
+    assert_ne!(mixed.checksum(), chunk.checksum());
+}
+
+#[test]
+fn floats_order_as_in_postgresql() {
+    let floats = [f64::NEG_INFINITY, -1.5, -f64::MIN_POSITIVE, 0.0, 2.0, f64::INFINITY, f64::NAN];
+    assert!(floats.map(float_to_word).is_sorted_by(|a, b| a < b));
+    assert_eq!(float_to_word(-0.0), float_to_word(0.0));
+    assert_eq!(word_to_float(float_to_word(-1.5)), -1.5);
+}

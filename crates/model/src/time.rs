@@ -1,0 +1,68 @@
+//! The two kinds of time, which only meet in named places.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// When the cluster accepted a batch, in Unix milliseconds. Dataflows advance by this, and it is a view's `now()`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CommitTime(pub u64);
+
+/// When a row says it happened, in Unix microseconds. Just data: it can be late, or absurd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EventTime(pub i64);
+
+impl CommitTime {
+    /// The earliest time that is later than this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn saturating_add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(millis(span)))
+    }
+
+    pub fn saturating_sub(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(millis(span)))
+    }
+
+    /// How long after `earlier` this is, or zero if it isn't.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+
+    /// The event time of a row that happened at this very moment.
+    pub fn as_event_time(self) -> EventTime {
+        EventTime(i64::try_from(self.0).unwrap_or(i64::MAX).saturating_mul(1000))
+    }
+}
+
+impl EventTime {
+    pub fn saturating_add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(micros(span)))
+    }
+
+    pub fn saturating_sub(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(micros(span)))
+    }
+
+    /// The first commit time at which `now() >= self`.
+    pub fn reached_at(self) -> CommitTime {
+        CommitTime(u64::try_from(self.0).unwrap_or(0).div_ceil(1000))
+    }
+}
+
+impl fmt::Display for CommitTime {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+fn millis(span: Duration) -> u64 {
+    span.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+fn micros(span: Duration) -> i64 {
+    span.as_micros().try_into().unwrap_or(i64::MAX)
+}

@@ -1,0 +1,238 @@
+//! The physical plan: a graph of operators that every worker runs on its share of the rows.
+//!
+//! A node is named by a hash of its operator and its inputs' names. Equal sub-plans are therefore one node, whichever
+//! view asked for them and whenever, and a checkpoint finds its node again with no bookkeeping.
+//!
+//! Invariant: a row is retracted on the worker where it was added, so each worker's share of a node is a multiset in
+//! its own right. That is what lets a worker rank or sum its share without asking the others.
+//!
+//! Throughout, values are equal if their representations are, and null equals null.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use deltaflow_model::{Layout, SortKey, Table, Value};
+use deltaflow_scalar::Map;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Node {
+    /// A table's rows, less those that have expired, placed by a hash of [`Table::placement`].
+    Table(Table),
+    /// These rows, all on the first worker.
+    Constant { layouts: Vec<Layout>, rows: Vec<Vec<Value>> },
+    /// Filters and projects. Rows that fail are left out. Its expressions never mention `now()`.
+    Map { input: NodeId, map: Map },
+    /// For each row that `map` fails on: its `blame` columns, the error's position in `Code::ALL`, and its message.
+    Failures { input: NodeId, map: Map, blame: Vec<usize> },
+    /// Each row without its last column, which says how many times to repeat it, and is not negative.
+    Repeat { input: NodeId },
+    /// The rows of all its inputs.
+    Union(Vec<NodeId>),
+    /// Each row without its last two columns, which are timestamps, for as long as `from <= now() < until`.
+    /// Neither is null: `i64::MIN` and `i64::MAX` leave an end open.
+    Temporal { input: NodeId },
+    /// The rows of its input, indexed by `key`.
+    Arrange { input: Input, key: Vec<usize> },
+    /// Matches the rows that two nodes hold on the same worker. Both are [arranged](Graph::arranged_by), by keys of
+    /// the same layouts. It keeps no state of its own.
+    Join { left: NodeId, right: NodeId, kind: JoinKind },
+    /// One copy of each row.
+    Distinct { input: Input },
+    /// For each group of rows that agree on the first `keys` columns: those, the number of rows, and the sum of each
+    /// other column. Nulls count as zero. Words wrap on overflow, and bytes are numerics, which are summed exactly.
+    /// Each worker sums what it has before routing it, so the route may only name keys, and a hot key costs nothing.
+    Sum { input: Input, keys: usize },
+    /// The first rows of each group.
+    Top { input: Input, top: Top },
+    /// Each row followed by its place in its group, from 1. A change renumbers the group, so keep groups small.
+    Number { input: Input, group: Vec<usize>, order: Vec<SortKey>, ranking: Ranking },
+}
+
+/// The input of a node that keeps state. Only here do rows change workers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    pub node: NodeId,
+    pub route: Route,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    /// Rows stay on their worker.
+    Stay,
+    /// Rows go where a hash of these columns, in this order, says. With no columns, they all go to one worker.
+    Hash(Vec<usize>),
+    /// Every worker gets a copy of each row, so the node is only fit to be one side of a join.
+    All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JoinKind {
+    /// The left row's columns followed by the right row's, for each pair.
+    Inner,
+    /// The left rows that have a match. The right side has at most one row for each key.
+    Semi,
+    /// The left rows that have none. The right side has at most one row for each key.
+    Anti,
+}
+
+/// Keeps the rows whose place in their group is at most `limit`, which is positive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Top {
+    pub group: Vec<usize>,
+    pub order: Vec<SortKey>,
+    pub limit: u64,
+    pub ranking: Ranking,
+    /// Whether a row that has lost may ever win again, so that losers must be kept. Not so if rows never leave, or
+    /// leave worst first, or come from such a `Top` on each worker.
+    pub keeps_losers: bool,
+}
+
+/// How rows that tie under an order are placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Ranking {
+    /// 1, 2, 3: ties are broken by the other columns, from left to right.
+    RowNumber,
+    /// 1, 1, 3.
+    Rank,
+    /// 1, 1, 2.
+    DenseRank,
+}
+
+/// Where a view's rows and errors come from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewPlan {
+    pub rows: Selection,
+    /// Each has the last two columns of [`Node::Failures`].
+    pub errors: Vec<Selection>,
+}
+
+/// The rows of `node` that begin with `member`, without those columns. The views of a family differ only in `member`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub node: NodeId,
+    pub member: Vec<Value>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(u128);
+
+/// A set of nodes that includes all their inputs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Graph {
+    nodes: BTreeMap<NodeId, (Node, Vec<Layout>)>,
+}
+
+impl Node {
+    pub fn id(&self) -> NodeId {
+        NodeId(xxhash_rust::xxh3::xxh3_128(&postcard::to_stdvec(self).expect("a node is plain data")))
+    }
+
+    pub fn inputs(&self) -> Vec<NodeId> {
+        match self {
+            Self::Table(_) | Self::Constant { .. } => Vec::new(),
+            Self::Map { input, .. } | Self::Failures { input, .. } => vec![*input],
+            Self::Repeat { input } | Self::Temporal { input } => vec![*input],
+            Self::Union(inputs) => inputs.clone(),
+            Self::Join { left, right, .. } => vec![*left, *right],
+            Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![input.node],
+            Self::Top { input, .. } | Self::Number { input, .. } => vec![input.node],
+        }
+    }
+}
+
+impl ViewPlan {
+    pub fn selections(&self) -> impl Iterator<Item = &Selection> {
+        std::iter::once(&self.rows).chain(&self.errors)
+    }
+}
+
+impl Graph {
+    /// Adds a node whose inputs are here, unless it is here too.
+    pub fn add(&mut self, node: Node) -> NodeId {
+        let (id, layouts) = (node.id(), self.layouts_of(&node));
+        self.nodes.entry(id).or_insert((node, layouts));
+        id
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[&id].0
+    }
+
+    pub fn layouts(&self, id: NodeId) -> &[Layout] {
+        &self.nodes[&id].1
+    }
+
+    pub fn contains(&self, id: NodeId) -> bool {
+        self.nodes.contains_key(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().map(|(&id, (node, _))| (id, node))
+    }
+
+    /// The key by which a join can look up the node's rows, if there is one.
+    pub fn arranged_by(&self, id: NodeId) -> Option<Vec<usize>> {
+        match self.node(id) {
+            Node::Table(table) if !table.key.is_empty() => Some(table.key.clone()),
+            Node::Arrange { key, .. } => Some(key.clone()),
+            Node::Sum { keys, .. } => Some((0..*keys).collect()),
+            Node::Top { top: Top { group, .. }, .. } | Node::Number { group, .. } => Some(group.clone()),
+            _ => None,
+        }
+    }
+
+    /// The `roots` and all that they read, each once, and each after its inputs.
+    pub fn reachable(&self, roots: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+        let (mut order, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
+        let mut stack: Vec<(NodeId, bool)> = roots.into_iter().map(|root| (root, false)).collect();
+        while let Some((id, inputs_done)) = stack.pop() {
+            if inputs_done {
+                order.push(id);
+            } else if seen.insert(id) {
+                stack.push((id, true));
+                stack.extend(self.node(id).inputs().into_iter().map(|input| (input, false)));
+            }
+        }
+        order
+    }
+
+    /// Forgets the nodes that `roots` do not need.
+    pub fn retain(&mut self, roots: impl IntoIterator<Item = NodeId>) {
+        let needed: std::collections::BTreeSet<_> = self.reachable(roots).into_iter().collect();
+        self.nodes.retain(|id, _| needed.contains(id));
+    }
+
+    fn layouts_of(&self, node: &Node) -> Vec<Layout> {
+        let all_but = |input: NodeId, last: usize| {
+            let layouts = self.layouts(input);
+            layouts[..layouts.len() - last].to_vec()
+        };
+        match node {
+            Node::Table(table) => table.layouts(),
+            Node::Constant { layouts, .. } => layouts.clone(),
+            Node::Map { map, .. } => map.project.iter().map(|expr| expr.ty().layout()).collect(),
+            Node::Failures { input, blame, .. } => {
+                blame.iter().map(|&column| self.layouts(*input)[column]).chain([Layout::Word, Layout::Bytes]).collect()
+            }
+            Node::Repeat { input } => all_but(*input, 1),
+            Node::Temporal { input } => all_but(*input, 2),
+            Node::Union(inputs) => self.layouts(inputs[0]).to_vec(),
+            Node::Join { left, right, kind: JoinKind::Inner } => [self.layouts(*left), self.layouts(*right)].concat(),
+            Node::Join { left, .. } => self.layouts(*left).to_vec(),
+            Node::Arrange { input, .. } | Node::Distinct { input } | Node::Top { input, .. } => all_but(input.node, 0),
+            Node::Sum { input, keys } => {
+                let (keys, summed) = self.layouts(input.node).split_at(*keys);
+                [keys, &[Layout::Word], summed].concat()
+            }
+            Node::Number { input, .. } => [self.layouts(input.node), &[Layout::Word]].concat(),
+        }
+    }
+}
+
+/// Enough digits for people to tell nodes apart.
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", self.0 >> 96)
+    }
+}
