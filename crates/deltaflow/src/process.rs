@@ -1,0 +1,69 @@
+//! What every command's process has in common: logging, a small runtime, and stopping loudly.
+//!
+//! Invariant: a process with a broken part does not live on. A panic in a task would otherwise end only that task, and
+//! leave a node that passes its health check while it does nothing.
+
+use std::io::IsTerminal;
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::{panic, thread};
+
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// These threads only move bytes and wait. More of them would take turns on the cores that the workers need.
+const MOST_ASYNC_THREADS: usize = 4;
+const RUNTIME_THREAD_NAME: &str = "runtime";
+
+/// Runs a command to its end, and reports its failure.
+pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+    start_logging();
+    exit_on_panic();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS))
+        .thread_name(RUNTIME_THREAD_NAME)
+        .enable_all()
+        .build()
+        .expect("the system lets a new process start a few threads");
+    let outcome = runtime.block_on(command);
+    // Whatever was acknowledged is on disk already, so no task is worth waiting for.
+    runtime.shutdown_background();
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Resolves when the operator asks the process to stop.
+pub async fn interrupted() -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+/// How many cores this process may use.
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("DELTAFLOW_LOG").unwrap_or_else(|_| EnvFilter::new("warn,deltaflow=info"));
+    let colours = std::io::stderr().is_terminal();
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colours).init();
+}
+
+/// Spares the dataflow's own threads: timely panics when it loses a peer, and their cell hears of that and rebuilds.
+fn exit_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if thread::current().name() == Some(RUNTIME_THREAD_NAME) {
+            std::process::abort();
+        }
+    }));
+}
