@@ -1,0 +1,99 @@
+//! Marrow's tables and views, as SQL.
+//!
+//! The queries are in `sql/`. Those that a dispatcher asks about one region, hub or customer are templates, which this
+//! module fills in.
+
+use crate::network::{HUBS, REGIONS, SERVICES};
+
+const TABLES: &str = include_str!("../sql/tables.sql");
+const HELPERS: &str = include_str!("../sql/helpers.sql");
+const NATIONAL: &str = include_str!("../sql/national.sql");
+const ONE_OFFS: &str = include_str!("../sql/one_offs.sql");
+const AFTERTHOUGHT: &str = include_str!("../sql/afterthought.sql");
+
+/// A parcel is scanned for a minute, and its manifest must outlive those scans.
+const MANIFEST_GRACE_S: u32 = 90;
+
+/// The few things about Marrow's SQL that can be varied.
+#[derive(Clone, Copy, Debug)]
+pub struct Schema {
+    /// How late a scan may arrive.
+    pub lateness_s: u32,
+    /// How long a scan is held.
+    pub retention_s: u32,
+    /// How many standing queries there are. Views of hubs and customers make up the number.
+    pub views: usize,
+}
+
+impl Default for Schema {
+    fn default() -> Self {
+        Self { lateness_s: 6 * 3600, retention_s: 8 * 3600, views: 600 }
+    }
+}
+
+impl Schema {
+    /// One script that creates the tables, the plain views and the standing queries.
+    pub fn sql(&self) -> String {
+        let mut script = [&self.tables(), HELPERS, NATIONAL, ONE_OFFS].join("\n");
+        script += &delayed_routes("delayed_routes", "");
+        script.extend(REGIONS.into_iter().map(regional_views));
+        script.extend((0..self.watched_hubs()).map(|hub| hub_activity(hub) + &hub_overdue(hub)));
+        let so_far = script.matches("CREATE MATERIALIZED VIEW").count();
+        script.extend((0..self.views.saturating_sub(so_far)).map(customer_status));
+        script
+    }
+
+    /// What is asked in the middle of the day: two more views of a kind that exists, and one of a new shape.
+    pub fn late_sql(&self) -> String {
+        let overnight = delayed_routes("delayed_routes_overnight", " AND service = 'overnight'");
+        format!("{}{overnight}\n{AFTERTHOUGHT}", hub_activity(self.watched_hubs()))
+    }
+
+    pub(crate) fn manifest_retention_s(&self) -> u32 {
+        self.retention_s + MANIFEST_GRACE_S
+    }
+
+    /// The hubs below this number have two views each. One hub is always left for [`Self::late_sql`].
+    pub(crate) fn watched_hubs(&self) -> usize {
+        (self.views / 4).min(HUBS - 1)
+    }
+
+    fn tables(&self) -> String {
+        TABLES
+            .replace("{lateness}", &self.lateness_s.to_string())
+            .replace("{retention}", &self.retention_s.to_string())
+            .replace("{manifest_retention}", &self.manifest_retention_s().to_string())
+    }
+}
+
+fn regional_views(region: &str) -> String {
+    let throughput = format!(include_str!("../sql/families/hourly_throughput.sql"), region = region);
+    let mut script = standing(&format!("throughput_{region}"), &throughput);
+    script += &delayed_routes(&format!("delayed_routes_{region}"), &format!(" AND region = '{region}'"));
+    for service in SERVICES {
+        let narrowed = format!(" AND region = '{region}' AND service = '{service}'");
+        script += &delayed_routes(&format!("delayed_routes_{region}_{service}"), &narrowed);
+    }
+    script
+}
+
+fn delayed_routes(name: &str, narrowed: &str) -> String {
+    standing(name, &format!(include_str!("../sql/families/delayed_routes.sql"), narrowed = narrowed))
+}
+
+fn hub_activity(hub: usize) -> String {
+    standing(&format!("hub_{hub}_activity"), &format!(include_str!("../sql/families/hub_activity.sql"), hub = hub))
+}
+
+fn hub_overdue(hub: usize) -> String {
+    standing(&format!("hub_{hub}_overdue"), &format!(include_str!("../sql/families/hub_overdue.sql"), hub = hub))
+}
+
+fn customer_status(customer: usize) -> String {
+    let query = format!(include_str!("../sql/families/customer_status.sql"), customer = customer);
+    standing(&format!("customer_{customer}_status"), &query)
+}
+
+fn standing(name: &str, query: &str) -> String {
+    format!("\nCREATE MATERIALIZED VIEW {name} AS\n{};\n", query.trim_end())
+}
