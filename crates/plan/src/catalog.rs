@@ -1,0 +1,194 @@
+//! The tables and views that exist, by name and by id.
+//!
+//! Invariant: whatever an item depends on exists, and has a lower id. A change is bound against one version of the
+//! catalog and applies to that version alone, so everyone who applies the same changes holds the same catalog.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::{Code, Error, Field, Result, SortKey, Table, TableId, ViewId};
+use serde::{Deserialize, Serialize};
+
+use crate::Relation;
+
+/// A snapshot, which is cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    version: u64,
+    next_id: u64,
+    items: Arc<BTreeMap<u64, Item>>,
+    ids: Arc<BTreeMap<Arc<str>, u64>>,
+}
+
+/// Tables and views share one space of names, and one of ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    Table(Arc<Table>),
+    View(Arc<View>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ViewId,
+    pub name: String,
+    /// A standing query, rather than just a name for one.
+    pub materialized: bool,
+    /// The query's text.
+    pub sql: String,
+    /// Has a column for each of `fields`, and then any that only `order` needs, which clients never see.
+    pub relation: Relation,
+    pub fields: Vec<Field>,
+    /// The order in which its rows are listed.
+    pub order: Vec<SortKey>,
+    /// The names of the tables and views that `sql` mentions.
+    pub dependencies: BTreeSet<String>,
+}
+
+/// Edits that take effect together, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogChange {
+    /// The version of the catalog that they were bound against.
+    pub version: u64,
+    pub edits: Vec<Edit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// The item's id is [`Catalog::next_id`].
+    Create(Item),
+    /// Drops the item with this name, on which nothing depends.
+    Drop(String),
+}
+
+impl Catalog {
+    /// How many changes have been applied.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The id that the next table or view must have.
+    pub fn next_id(&self) -> u64 {
+        self.next_id
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Item> {
+        self.ids.get(name).map(|id| &self.items[id])
+    }
+
+    pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.items.get(&id.0)?.as_table()
+    }
+
+    pub fn view(&self, id: ViewId) -> Option<&Arc<View>> {
+        self.items.get(&id.0)?.as_view()
+    }
+
+    /// Oldest first, so each comes after those it depends on.
+    pub fn items(&self) -> impl DoubleEndedIterator<Item = &Item> {
+        self.items.values()
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.items().filter_map(Item::as_table)
+    }
+
+    pub fn materialized_views(&self) -> impl Iterator<Item = &Arc<View>> {
+        self.items().filter_map(Item::as_view).filter(|view| view.materialized)
+    }
+
+    /// The views that mention this name.
+    pub fn dependents(&self, name: &str) -> impl Iterator<Item = &Arc<View>> {
+        self.items().filter_map(Item::as_view).filter(move |view| view.dependencies.contains(name))
+    }
+
+    /// The longest lateness among the tables that the view reads, directly or not.
+    pub fn lateness(&self, view: &View) -> Option<Duration> {
+        let (mut longest, mut seen) = (None, BTreeSet::new());
+        let mut names: Vec<&String> = view.dependencies.iter().collect();
+        while let Some(name) = names.pop() {
+            match self.get(name) {
+                Some(Item::Table(table)) => longest = longest.max(table.lateness),
+                Some(Item::View(view)) if seen.insert(view.id) => names.extend(&view.dependencies),
+                _ => {}
+            }
+        }
+        longest
+    }
+
+    /// Moves to the next version, or fails and changes nothing.
+    pub fn apply(&mut self, change: &CatalogChange) -> Result<()> {
+        if change.version != self.version {
+            let message = "the tables and views changed while this statement was being prepared";
+            return Err(Error::new(Code::Unavailable, message).with_hint("Send it again."));
+        }
+        let mut next = self.clone();
+        change.edits.iter().try_for_each(|edit| next.edit(edit))?;
+        *self = Self { version: self.version + 1, ..next };
+        Ok(())
+    }
+
+    /// Applies one edit and keeps the version, so that a script's later statements can be bound against a draft.
+    pub fn edit(&mut self, edit: &Edit) -> Result<()> {
+        match edit {
+            Edit::Create(item) => self.create(item),
+            Edit::Drop(name) => self.remove(name),
+        }
+    }
+
+    fn create(&mut self, item: &Item) -> Result<()> {
+        let name = item.name();
+        if self.ids.contains_key(name) {
+            return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists")));
+        }
+        assert_eq!(item.id(), self.next_id, "\"{name}\" was bound against another catalog");
+        Arc::make_mut(&mut self.ids).insert(name.into(), self.next_id);
+        Arc::make_mut(&mut self.items).insert(self.next_id, item.clone());
+        self.next_id += 1;
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        if let Some(dependent) = self.dependents(name).next() {
+            let message = format!("cannot drop \"{name}\" because other objects depend on it");
+            return Err(Error::new(Code::DependentObjects, message)
+                .with_detail(format!("View \"{}\" depends on \"{name}\".", dependent.name))
+                .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
+        let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
+        Arc::make_mut(&mut self.items).remove(&id);
+        Ok(())
+    }
+}
+
+impl Item {
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+        }
+    }
+
+    pub fn fields(&self) -> &[Field] {
+        match self {
+            Self::Table(table) => &table.fields,
+            Self::View(view) => &view.fields,
+        }
+    }
+
+    pub fn as_table(&self) -> Option<&Arc<Table>> {
+        if let Self::Table(table) = self { Some(table) } else { None }
+    }
+
+    pub fn as_view(&self) -> Option<&Arc<View>> {
+        if let Self::View(view) = self { Some(view) } else { None }
+    }
+
+    fn id(&self) -> u64 {
+        match self {
+            Self::Table(table) => table.id.0,
+            Self::View(view) => view.id.0,
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! The logical plan: what a query means, as relational algebra over numbered columns.
+//!
+//! A relation is immutable, and may be the input of many others. It is named by a digest of its content, so comparing,
+//! hashing and serialising one take time in proportion to its distinct parts, however often each is mentioned.
+//!
+//! Grouping, `DISTINCT` and the set operations compare values by representation, and to them null equals null.
+
+use std::collections::HashMap;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use deltaflow_model::{SortKey, Table, Type, Value, ViewId};
+use deltaflow_scalar::Expr;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Aggregate, Ranking};
+
+/// A multiset of rows. Make one with `Operator::into`, or with the shorthands below.
+#[derive(Clone, Debug)]
+pub struct Relation(Arc<Inner>);
+
+#[derive(Debug)]
+struct Inner {
+    operator: Operator,
+    types: Vec<Type>,
+    digest: u128,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operator<R = Relation> {
+    Table(Arc<Table>),
+    /// A materialized view. Plain views are inlined by the binder.
+    View {
+        id: ViewId,
+        types: Vec<Type>,
+    },
+    Constant {
+        types: Vec<Type>,
+        rows: Vec<Vec<Value>>,
+    },
+    /// The rows for which `predicate` is true.
+    Filter {
+        input: R,
+        predicate: Expr,
+    },
+    Project {
+        input: R,
+        exprs: Vec<Expr>,
+    },
+    /// `on` reads the left row's columns followed by the right row's.
+    Join {
+        left: R,
+        right: R,
+        kind: JoinType,
+        on: Expr,
+    },
+    /// For each group, its `keys` followed by its `aggregates`. With no keys there is always exactly one row.
+    Aggregate {
+        input: R,
+        keys: Vec<usize>,
+        aggregates: Vec<Aggregate>,
+    },
+    Distinct {
+        input: R,
+    },
+    /// The rows whose place in their group is above `offset`, and at most `offset + limit`.
+    Top {
+        input: R,
+        window: Window,
+        offset: u64,
+        limit: Option<u64>,
+    },
+    /// Each row followed by its place in its group, a `bigint` from 1.
+    Number {
+        input: R,
+        window: Window,
+    },
+    /// `UNION ALL` of at least one input. Here and in the next two, the inputs have the same layouts.
+    Union {
+        inputs: Vec<R>,
+    },
+    Except {
+        left: R,
+        right: R,
+        all: bool,
+    },
+    Intersect {
+        left: R,
+        right: R,
+        all: bool,
+    },
+    /// Its input, with the error "more than one row" for as long as two rows agree on `group`.
+    AtMostOne {
+        input: R,
+        group: Vec<usize>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum JoinType {
+    Inner,
+    Left,
+    Full,
+    /// The left rows that have a match, with the left columns only.
+    Semi,
+    /// The left rows that have none.
+    Anti,
+}
+
+/// Gives each row a place among the rows that agree with it on `group`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Window {
+    pub group: Vec<usize>,
+    pub order: Vec<SortKey>,
+    pub ranking: Ranking,
+}
+
+impl Relation {
+    pub fn operator(&self) -> &Operator {
+        &self.0.operator
+    }
+
+    pub fn types(&self) -> &[Type] {
+        &self.0.types
+    }
+
+    pub fn width(&self) -> usize {
+        self.0.types.len()
+    }
+
+    pub fn column(&self, index: usize) -> Expr {
+        Expr::Column(index, self.0.types[index])
+    }
+
+    pub fn columns(&self) -> Vec<Expr> {
+        (0..self.width()).map(|index| self.column(index)).collect()
+    }
+
+    pub fn filter(self, predicate: Expr) -> Self {
+        Operator::Filter { input: self, predicate }.into()
+    }
+
+    pub fn project(self, exprs: Vec<Expr>) -> Self {
+        Operator::Project { input: self, exprs }.into()
+    }
+
+    /// Just these columns, in this order.
+    pub fn select(self, columns: impl IntoIterator<Item = usize>) -> Self {
+        let exprs = columns.into_iter().map(|index| self.column(index)).collect();
+        self.project(exprs)
+    }
+
+    /// Its columns followed by these.
+    pub fn extend(self, exprs: impl IntoIterator<Item = Expr>) -> Self {
+        let exprs = self.columns().into_iter().chain(exprs).collect();
+        self.project(exprs)
+    }
+
+    pub fn join(self, right: Self, kind: JoinType, on: Expr) -> Self {
+        Operator::Join { left: self, right, kind, on }.into()
+    }
+
+    pub fn aggregate(self, keys: Vec<usize>, aggregates: Vec<Aggregate>) -> Self {
+        Operator::Aggregate { input: self, keys, aggregates }.into()
+    }
+
+    pub fn distinct(self) -> Self {
+        Operator::Distinct { input: self }.into()
+    }
+
+    /// This relation and all that it reads, each once, and each after its inputs.
+    pub fn parts(&self) -> Vec<&Self> {
+        let (mut order, mut seen) = (Vec::new(), std::collections::HashSet::new());
+        let mut stack = vec![(self, false)];
+        while let Some((part, inputs_done)) = stack.pop() {
+            if inputs_done {
+                order.push(part);
+            } else if seen.insert(part.0.digest) {
+                stack.push((part, true));
+                stack.extend(part.operator().inputs().into_iter().rev().map(|input| (input, false)));
+            }
+        }
+        order
+    }
+}
+
+impl<R> Operator<R> {
+    pub fn inputs(&self) -> Vec<&R> {
+        match self {
+            Self::Table(_) | Self::View { .. } | Self::Constant { .. } => Vec::new(),
+            Self::Filter { input, .. } | Self::Project { input, .. } | Self::Aggregate { input, .. } => vec![input],
+            Self::Distinct { input } | Self::Top { input, .. } | Self::Number { input, .. } => vec![input],
+            Self::AtMostOne { input, .. } => vec![input],
+            Self::Join { left, right, .. } | Self::Except { left, right, .. } => vec![left, right],
+            Self::Intersect { left, right, .. } => vec![left, right],
+            Self::Union { inputs } => inputs.iter().collect(),
+        }
+    }
+
+    /// The same operator over other inputs.
+    pub fn map_inputs<S>(&self, mut f: impl FnMut(&R) -> S) -> Operator<S> {
+        match self {
+            Self::Table(table) => Operator::Table(table.clone()),
+            Self::View { id, types } => Operator::View { id: *id, types: types.clone() },
+            Self::Constant { types, rows } => Operator::Constant { types: types.clone(), rows: rows.clone() },
+            Self::Filter { input, predicate } => Operator::Filter { input: f(input), predicate: predicate.clone() },
+            Self::Project { input, exprs } => Operator::Project { input: f(input), exprs: exprs.clone() },
+            Self::Join { left, right, kind, on } => {
+                Operator::Join { left: f(left), right: f(right), kind: *kind, on: on.clone() }
+            }
+            Self::Aggregate { input, keys, aggregates } => {
+                Operator::Aggregate { input: f(input), keys: keys.clone(), aggregates: aggregates.clone() }
+            }
+            Self::Distinct { input } => Operator::Distinct { input: f(input) },
+            Self::Top { input, window, offset, limit } => {
+                Operator::Top { input: f(input), window: window.clone(), offset: *offset, limit: *limit }
+            }
+            Self::Number { input, window } => Operator::Number { input: f(input), window: window.clone() },
+            Self::Union { inputs } => Operator::Union { inputs: inputs.iter().map(f).collect() },
+            Self::Except { left, right, all } => Operator::Except { left: f(left), right: f(right), all: *all },
+            Self::Intersect { left, right, all } => Operator::Intersect { left: f(left), right: f(right), all: *all },
+            Self::AtMostOne { input, group } => Operator::AtMostOne { input: f(input), group: group.clone() },
+        }
+    }
+}
+
+impl Operator {
+    fn types(&self) -> Vec<Type> {
+        match self {
+            Self::Table(table) => table.fields.iter().map(|field| field.ty).collect(),
+            Self::View { types, .. } | Self::Constant { types, .. } => types.clone(),
+            Self::Project { exprs, .. } => exprs.iter().map(Expr::ty).collect(),
+            Self::Join { left, right, kind: JoinType::Inner | JoinType::Left | JoinType::Full, .. } => {
+                [left.types(), right.types()].concat()
+            }
+            Self::Aggregate { input, keys, aggregates } => {
+                keys.iter().map(|&key| input.types()[key]).chain(aggregates.iter().map(Aggregate::ty)).collect()
+            }
+            Self::Number { input, .. } => [input.types(), &[Type::Int8]].concat(),
+            _ => self.inputs()[0].types().to_vec(),
+        }
+    }
+}
+
+impl From<Operator> for Relation {
+    fn from(operator: Operator) -> Self {
+        let content = postcard::to_stdvec(&operator.map_inputs(|input| input.0.digest)).expect("it is plain data");
+        Self(Arc::new(Inner { types: operator.types(), digest: xxhash_rust::xxh3::xxh3_128(&content), operator }))
+    }
+}
+
+impl PartialEq for Relation {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.digest == other.0.digest
+    }
+}
+
+impl Eq for Relation {}
+
+impl Hash for Relation {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.digest.hash(state);
+    }
+}
+
+/// As a list of its parts, each of which names its inputs by their positions in the list.
+impl Serialize for Relation {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let parts = self.parts();
+        let positions: HashMap<&Self, usize> = parts.iter().copied().zip(0..).collect();
+        serializer.collect_seq(parts.iter().map(|part| part.operator().map_inputs(|input| positions[input])))
+    }
+}
+
+impl<'de> Deserialize<'de> for Relation {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut parts: Vec<Self> = Vec::new();
+        for operator in Vec::<Operator<usize>>::deserialize(deserializer)? {
+            if operator.inputs().into_iter().any(|&input| input >= parts.len()) {
+                return Err(D::Error::custom("a relation comes before its input"));
+            }
+            parts.push(operator.map_inputs(|&input| parts[input].clone()).into());
+        }
+        parts.pop().ok_or_else(|| D::Error::custom("a relation has no parts"))
+    }
+}
