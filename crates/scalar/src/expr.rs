@@ -1,0 +1,187 @@
+//! Typed expressions over the columns of one row.
+//!
+//! Invariant: an expression is well typed, and its value depends on nothing but the row and `now()`.
+
+use std::collections::BTreeSet;
+
+use deltaflow_model::{Type, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::{Comparison, Function};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Expr {
+    Column(usize, Type),
+    Literal(Value, Type),
+    /// The commit time, as a `timestamptz`. It must be planned away or replaced before evaluation.
+    Now,
+    /// A function, its arguments and the type of its result. Build one with [`Expr::call`] or [`Expr::cast`].
+    Call(Function, Vec<Expr>, Type),
+    /// False if any term is, even if another fails. So the order of the terms never matters.
+    And(Vec<Expr>),
+    /// True if any term is, even if another fails.
+    Or(Vec<Expr>),
+    /// The result beside the first condition that is true, or else the last expression. All results have one type.
+    Case(Vec<(Expr, Expr)>, Box<Expr>),
+    /// The first that is not null. There is at least one, and all have one type.
+    Coalesce(Vec<Expr>),
+}
+
+impl Expr {
+    pub fn null(ty: Type) -> Self {
+        Self::Literal(Value::Null, ty)
+    }
+
+    pub fn boolean(value: bool) -> Self {
+        Self::Literal(i64::from(value).into(), Type::Bool)
+    }
+
+    pub fn bigint(value: i64) -> Self {
+        Self::Literal(value.into(), Type::Int8)
+    }
+
+    /// The conjunction of `terms`, flattened.
+    pub fn and(terms: impl IntoIterator<Item = Self>) -> Self {
+        let terms: Vec<Self> = terms.into_iter().flat_map(Self::conjuncts).collect();
+        <[Self; 1]>::try_from(terms).map_or_else(Self::And, |[only]| only)
+    }
+
+    /// The disjunction of `terms`, flattened.
+    pub fn or(terms: impl IntoIterator<Item = Self>) -> Self {
+        let terms: Vec<Self> =
+            terms.into_iter().flat_map(|term| if let Self::Or(inner) = term { inner } else { vec![term] }).collect();
+        <[Self; 1]>::try_from(terms).map_or_else(Self::Or, |[only]| only)
+    }
+
+    /// Compares with an expression of the same kind. [`Expr::call`] takes operands that need a cast.
+    pub fn compare(self, comparison: Comparison, other: Self) -> Self {
+        Self::Call(Function::Compare(comparison), vec![self, other], Type::Bool)
+    }
+
+    /// `self IS NULL`.
+    pub fn test_null(self) -> Self {
+        Self::Call(Function::IsNull, vec![self], Type::Bool)
+    }
+
+    /// `self IS TRUE`.
+    pub fn test_true(self) -> Self {
+        Self::Coalesce(vec![self, Self::boolean(false)])
+    }
+
+    /// A value that is equal to, and orders against, others of this expression as its representation does.
+    /// Only intervals and numerics of no fixed scale need changing for that: `1.0 = 1.00`, `'1 day' = '24 hours'`.
+    pub fn canonical(self) -> Self {
+        match self.ty() {
+            Type::Numeric(None) | Type::Interval => self.canonicalised(),
+            _ => self,
+        }
+    }
+
+    /// The two sides of an `=`, changed if need be so that they are equal when their representations are.
+    pub fn canonical_pair(left: Self, right: Self) -> (Self, Self) {
+        match (left.ty(), right.ty()) {
+            (Type::Numeric(Some((_, this))), Type::Numeric(Some((_, that)))) if this == that => (left, right),
+            (Type::Numeric(_) | Type::Interval, _) => (left.canonicalised(), right.canonicalised()),
+            _ => (left, right),
+        }
+    }
+
+    pub fn ty(&self) -> Type {
+        match self {
+            Self::Column(_, ty) | Self::Literal(_, ty) | Self::Call(_, _, ty) => *ty,
+            Self::Now => Type::TimestampTz,
+            Self::And(_) | Self::Or(_) => Type::Bool,
+            Self::Case(_, otherwise) => otherwise.ty(),
+            Self::Coalesce(choices) => choices[0].ty(),
+        }
+    }
+
+    /// The terms that must all be true for this to be.
+    pub fn conjuncts(self) -> Vec<Self> {
+        match self {
+            Self::And(terms) => terms.into_iter().flat_map(Self::conjuncts).collect(),
+            term => vec![term],
+        }
+    }
+
+    pub fn children(&self) -> impl Iterator<Item = &Self> {
+        let (branches, rest): (&[(Self, Self)], &[Self]) = match self {
+            Self::Column(..) | Self::Literal(..) | Self::Now => (&[], &[]),
+            Self::Call(_, list, _) | Self::And(list) | Self::Or(list) | Self::Coalesce(list) => (&[], list),
+            Self::Case(branches, otherwise) => (branches, std::slice::from_ref(otherwise)),
+        };
+        branches.iter().flat_map(|(condition, result)| [condition, result]).chain(rest)
+    }
+
+    pub fn children_mut(&mut self) -> impl Iterator<Item = &mut Self> {
+        let (branches, rest): (&mut [(Self, Self)], &mut [Self]) = match self {
+            Self::Column(..) | Self::Literal(..) | Self::Now => (&mut [], &mut []),
+            Self::Call(_, list, _) | Self::And(list) | Self::Or(list) | Self::Coalesce(list) => (&mut [], list),
+            Self::Case(branches, otherwise) => (branches, std::slice::from_mut(otherwise)),
+        };
+        branches.iter_mut().flat_map(|(condition, result)| [condition, result]).chain(rest)
+    }
+
+    /// Shows `visitor` this expression and then each of its parts.
+    pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Self)) {
+        visitor(self);
+        self.children().for_each(|child| child.visit(visitor));
+    }
+
+    /// Lets `rewriter` change each part, and then the whole.
+    pub fn rewrite(&mut self, rewriter: &mut impl FnMut(&mut Self)) {
+        self.children_mut().for_each(|child| child.rewrite(rewriter));
+        rewriter(self);
+    }
+
+    /// Whether `test` holds for this expression or any part of it.
+    pub fn any(&self, test: &impl Fn(&Self) -> bool) -> bool {
+        test(self) || self.children().any(|child| child.any(test))
+    }
+
+    pub fn mentions_now(&self) -> bool {
+        self.any(&|part| matches!(part, Self::Now))
+    }
+
+    /// The columns that it reads.
+    pub fn columns(&self) -> BTreeSet<usize> {
+        let mut columns = BTreeSet::new();
+        self.visit(&mut |part| {
+            if let Self::Column(index, _) = part {
+                columns.insert(*index);
+            }
+        });
+        columns
+    }
+
+    /// Reads column `moved(index)` wherever it read `index`.
+    pub fn remap(self, mut moved: impl FnMut(usize) -> usize) -> Self {
+        self.substitute(|index, ty| Self::Column(moved(index), ty))
+    }
+
+    /// Puts `definition(index, type)` in place of each column.
+    pub fn substitute(mut self, mut definition: impl FnMut(usize, Type) -> Self) -> Self {
+        self.rewrite(&mut |part| {
+            if let Self::Column(index, ty) = *part {
+                *part = definition(index, ty);
+            }
+        });
+        self
+    }
+
+    fn canonicalised(self) -> Self {
+        let ty = if self.ty() == Type::Interval { Type::Interval } else { Type::Numeric(None) };
+        match self {
+            Self::Call(Function::Canonical, ..) => self,
+            _ => Self::Call(Function::Canonical, vec![self], ty),
+        }
+    }
+}
+
+impl std::ops::Not for Expr {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self::Call(Function::Not, vec![self], Type::Bool)
+    }
+}
