@@ -1,0 +1,175 @@
+//! The asking side of a protocol.
+//!
+//! Calls share one link, which is redialled in the background. While it is down they fail at once, so nothing piles up
+//! behind a dead peer. Each stream has a link of its own, so that a slow reader holds back only its own sender.
+
+use std::collections::HashMap;
+use std::marker::PhantomData;
+use std::mem::discriminant;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::dial::Peer;
+use crate::link::{Exchange, Frame, Link, Outbox};
+use crate::server::MAX_IN_FLIGHT;
+use crate::{ClusterId, Error, Protocol};
+
+/// Clones share the link, which closes when the last is dropped.
+pub struct Client<P: Protocol> {
+    peer: Arc<Peer>,
+    state: watch::Receiver<State<P>>,
+    _keeper: Arc<AbortOnDropHandle<()>>,
+}
+
+/// `None` until the first attempt to connect has an outcome.
+type State<P> = Option<Result<Arc<Session<P>>, Error>>;
+
+impl<P: Protocol> Client<P> {
+    /// Starts dialling `host:port`, on the current Tokio runtime.
+    pub fn new(address: impl Into<String>, cluster: ClusterId) -> Self {
+        let peer = Arc::new(Peer { address: address.into(), format: P::FORMAT, cluster });
+        let (publish, state) = watch::channel(None);
+        let keeper = AbortOnDropHandle::new(tokio::spawn(stay_connected(peer.clone(), publish)));
+        Self { peer, state, _keeper: Arc::new(keeper) }
+    }
+
+    pub fn address(&self) -> &str {
+        &self.peer.address
+    }
+
+    pub fn is_connected(&self) -> bool {
+        matches!(*self.state.borrow(), Some(Ok(_)))
+    }
+
+    /// Waits, however long it takes, until the peer is in touch.
+    pub async fn connected(&self) {
+        self.state.clone().wait_for(|state| matches!(state, Some(Ok(_)))).await.ok();
+    }
+
+    /// The first response to a request. Dropping the future cancels the server's handler.
+    pub async fn call(&self, request: &P::Request) -> Result<P::Response, Error> {
+        self.session().await?.call(request).await
+    }
+
+    /// All the responses to a request, in order. Dropping them cancels the server's handler.
+    pub async fn stream(&self, request: &P::Request) -> Result<Responses<P>, Error> {
+        self.session().await?;
+        let link = self.peer.dial().await?;
+        link.outbox().send(0, request).await?;
+        Ok(Responses { link, _protocol: PhantomData })
+    }
+
+    async fn session(&self) -> Result<Arc<Session<P>>, Error> {
+        let mut state = self.state.clone();
+        state.wait_for(Option::is_some).await.ok().and_then(|state| state.clone()).unwrap_or(Err(Error::Closed))
+    }
+}
+
+impl<P: Protocol> Clone for Client<P> {
+    fn clone(&self) -> Self {
+        Self { peer: self.peer.clone(), state: self.state.clone(), _keeper: self._keeper.clone() }
+    }
+}
+
+pub struct Responses<P: Protocol> {
+    link: Link,
+    _protocol: PhantomData<fn() -> P>,
+}
+
+impl<P: Protocol> Responses<P> {
+    /// `None` when the handler has returned. Cancel safe.
+    pub async fn next(&mut self) -> Result<Option<P::Response>, Error> {
+        loop {
+            match self.link.receive().await? {
+                Frame::Heartbeat => {}
+                Frame::Message(_, response) => return Ok(Some(response)),
+                Frame::End(_) => return Ok(None),
+            }
+        }
+    }
+}
+
+async fn stay_connected<P: Protocol>(peer: Arc<Peer>, state: watch::Sender<State<P>>) {
+    let fail = |error: Error| {
+        let is_news = !matches!(&*state.borrow(), Some(Err(last)) if discriminant(last) == discriminant(&error));
+        if is_news {
+            tracing::warn!("out of touch with {}: {error}", peer.address);
+        }
+        state.send_replace(Some(Err(error)));
+    };
+    loop {
+        let mut link = peer.dial_until_answered(fail).await;
+        let session = Arc::new(Session::new(link.outbox().clone()));
+        if state.send_replace(Some(Ok(session.clone()))).is_some() {
+            tracing::info!("in touch with {}", peer.address);
+        }
+        fail(session.deliver(&mut link).await);
+    }
+}
+
+/// The calls in flight on one link.
+struct Session<P: Protocol> {
+    outbox: Outbox,
+    room: Semaphore,
+    next_exchange: AtomicU64,
+    waiting: Mutex<HashMap<Exchange, oneshot::Sender<P::Response>>>,
+}
+
+impl<P: Protocol> Session<P> {
+    fn new(outbox: Outbox) -> Self {
+        Self { outbox, room: Semaphore::new(MAX_IN_FLIGHT), next_exchange: 0.into(), waiting: Mutex::default() }
+    }
+
+    async fn call(&self, request: &P::Request) -> Result<P::Response, Error> {
+        let _room = self.room.acquire().await;
+        let exchange = self.next_exchange.fetch_add(1, Ordering::Relaxed);
+        let (answer, answered) = oneshot::channel();
+        self.waiting().insert(exchange, answer);
+        let _cancel = CancelOnDrop { session: self, exchange };
+        self.outbox.send(exchange, request).await?;
+        tokio::select! {
+            biased;
+            response = answered => response.map_err(|_| Error::Unanswered),
+            () = self.outbox.closed() => Err(Error::Closed),
+        }
+    }
+
+    /// Hands responses to their callers until the link fails.
+    async fn deliver(&self, link: &mut Link) -> Error {
+        loop {
+            match link.receive().await {
+                Ok(Frame::Heartbeat) => {}
+                Ok(Frame::Message(exchange, response)) => {
+                    if let Some(answer) = self.waiting().remove(&exchange) {
+                        answer.send(response).ok();
+                    }
+                }
+                Ok(Frame::End(exchange)) => drop(self.waiting().remove(&exchange)),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, HashMap<Exchange, oneshot::Sender<P::Response>>> {
+        self.waiting.lock().expect("nothing panics while holding this lock")
+    }
+}
+
+struct CancelOnDrop<'a, P: Protocol> {
+    session: &'a Session<P>,
+    exchange: Exchange,
+}
+
+impl<P: Protocol> Drop for CancelOnDrop<'_, P> {
+    fn drop(&mut self) {
+        if self.session.waiting().remove(&self.exchange).is_some()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let (outbox, exchange) = (self.session.outbox.clone(), self.exchange);
+            runtime.spawn(async move { outbox.end(exchange).await });
+        }
+    }
+}

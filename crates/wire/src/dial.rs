@@ -1,0 +1,44 @@
+//! Opens links, and gets back in touch promptly when a partition heals.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::net::TcpStream;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::link::Link;
+use crate::{ClusterId, Error, Format};
+
+const REDIAL: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Peer {
+    pub(crate) address: String,
+    pub(crate) format: Format,
+    pub(crate) cluster: ClusterId,
+}
+
+impl Peer {
+    pub(crate) async fn dial(&self) -> Result<Link, Error> {
+        let socket = timeout(PATIENCE, TcpStream::connect(&self.address)).await.map_err(|_| Error::Silent)??;
+        Link::greet(socket, self.format, self.cluster).await
+    }
+
+    /// Attempts overlap, because TCP waits a whole second before it repeats a lost opening packet.
+    pub(crate) async fn dial_until_answered(&self, mut on_failure: impl FnMut(Error)) -> Link {
+        let mut attempts = FuturesUnordered::new();
+        let mut redial = interval(REDIAL);
+        redial.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                _ = redial.tick() => attempts.push(self.dial()),
+                Some(outcome) = attempts.next() => match outcome {
+                    Ok(link) => return link,
+                    Err(error) => on_failure(error),
+                },
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The wrapper around everything stored, so that no damaged, foreign or newer file is ever taken at face value.
+//!
+//! ```text
+//! "DFLW" | length of kind: u8 | kind | version: u16 | payload | XXH3 of all that: u64
+//! ```
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+const MAGIC: &[u8; 4] = b"DFLW";
+
+/// What some bytes hold, and which revision of its encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Format {
+    kind: &'static str,
+    version: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("the data is damaged, or is not DeltaFlow's")]
+    Damaged,
+    #[error("expected a {expected}, but found a {found}")]
+    WrongKind { expected: &'static str, found: String },
+    #[error("this {kind} has format version {found}, but this release of DeltaFlow knows only version {known}")]
+    UnknownVersion { kind: &'static str, found: u16, known: u16 },
+}
+
+impl Format {
+    pub const fn new(kind: &'static str, version: u16) -> Self {
+        assert!(kind.len() <= u8::MAX as usize);
+        Self { kind, version }
+    }
+
+    pub fn encode<T: Serialize + ?Sized>(self, value: &T) -> Bytes {
+        close(append(self.header(), value))
+    }
+
+    pub fn decode<T: DeserializeOwned>(self, sealed: &[u8]) -> Result<T, FormatError> {
+        parse(self.open(sealed)?)
+    }
+
+    /// Wraps a payload that has an encoding of its own.
+    pub fn seal(self, payload: &[u8]) -> Bytes {
+        let mut bytes = self.header();
+        bytes.reserve(payload.len() + size_of::<u64>());
+        bytes.extend_from_slice(payload);
+        close(bytes)
+    }
+
+    /// The payload, if the envelope is whole and of this very format.
+    pub fn open(self, sealed: &[u8]) -> Result<&[u8], FormatError> {
+        let (kind, version, payload) = split(sealed).ok_or(FormatError::Damaged)?;
+        if kind != self.kind.as_bytes() {
+            return Err(FormatError::WrongKind { expected: self.kind, found: String::from_utf8_lossy(kind).into() });
+        }
+        if version != self.version {
+            return Err(FormatError::UnknownVersion { kind: self.kind, found: version, known: self.version });
+        }
+        Ok(payload)
+    }
+
+    fn header(self) -> Vec<u8> {
+        [MAGIC.as_slice(), &[self.kind.len() as u8], self.kind.as_bytes(), &self.version.to_le_bytes()].concat()
+    }
+}
+
+/// Checks that an envelope is whole, whatever it holds.
+pub fn verify(sealed: &[u8]) -> Result<(), FormatError> {
+    split(sealed).map(drop).ok_or(FormatError::Damaged)
+}
+
+fn split(sealed: &[u8]) -> Option<(&[u8], u16, &[u8])> {
+    let (&kind_length, rest) = checked(sealed)?.strip_prefix(MAGIC)?.split_first()?;
+    let (kind, rest) = rest.split_at_checked(kind_length.into())?;
+    let (version, payload) = rest.split_first_chunk()?;
+    Some((kind, u16::from_le_bytes(*version), payload))
+}
+
+/// Ends the bytes with their checksum.
+pub(crate) fn close(mut bytes: Vec<u8>) -> Bytes {
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes.into()
+}
+
+/// What was given to [`close`], unless it has changed since.
+pub(crate) fn checked(closed: &[u8]) -> Option<&[u8]> {
+    let (bytes, checksum) = closed.split_last_chunk()?;
+    (xxh3_64(bytes) == u64::from_le_bytes(*checksum)).then_some(bytes)
+}
+
+pub(crate) fn append<T: Serialize + ?Sized>(bytes: Vec<u8>, value: &T) -> Vec<u8> {
+    postcard::to_io(value, bytes).expect("our own types always serialize")
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(payload: &[u8]) -> Result<T, FormatError> {
+    postcard::from_bytes(payload).map_err(|_| FormatError::Damaged)
+}

@@ -1,0 +1,137 @@
+//! One TCP connection, seen as checksummed frames in each direction.
+//!
+//! Invariant: a link never hangs. Each side sends something every [`HEARTBEAT`], and reading fails after [`SILENCE`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncWriteExt, BufWriter};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::envelope::{append, checked, close, parse};
+use crate::{ClusterId, Error, Format, FormatError};
+
+const HEARTBEAT: Duration = Duration::from_millis(150);
+/// Callers hedge rather than wait this out, so it can be long enough for a busy peer.
+const SILENCE: Duration = Duration::from_millis(750);
+const MAX_GREETING_BYTES: usize = 1 << 10;
+const MAX_FRAME_BYTES: usize = 1 << 30;
+/// Senders wait when this many frames have yet to be written.
+const QUEUED_FRAMES: usize = 16;
+
+/// Pairs responses with their request, within one link.
+pub(crate) type Exchange = u64;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Frame<T> {
+    Heartbeat,
+    /// From a client, a request. From a server, a response.
+    Message(Exchange, T),
+    /// The sender has lost interest, or has no more to say.
+    End(Exchange),
+}
+
+impl<T: Serialize> Frame<T> {
+    fn encode(&self) -> Bytes {
+        close(append(Vec::new(), self))
+    }
+}
+
+pub(crate) struct Link {
+    frames: FramedRead<OwnedReadHalf, LengthDelimitedCodec>,
+    outbox: Outbox,
+    _writer: AbortOnDropHandle<std::io::Result<()>>,
+}
+
+impl Link {
+    /// Each side states its format and its cluster and checks the other's, so both can report a mismatch.
+    pub(crate) async fn greet(socket: TcpStream, format: Format, cluster: ClusterId) -> Result<Self, Error> {
+        socket.set_nodelay(true)?;
+        let (reader, writer) = socket.into_split();
+        let mut writer = BufWriter::new(writer);
+        write(&mut writer, &format.encode(&cluster)).await?;
+        writer.flush().await?;
+
+        let (outbox, queue) = mpsc::channel(QUEUED_FRAMES);
+        let mut link = Self {
+            frames: LengthDelimitedCodec::builder().max_frame_length(MAX_GREETING_BYTES).new_read(reader),
+            outbox: Outbox(outbox),
+            _writer: AbortOnDropHandle::new(tokio::spawn(write_queued(writer, queue))),
+        };
+        if format.decode::<ClusterId>(&link.read().await?)? != cluster {
+            return Err(Error::Stranger);
+        }
+        link.frames.decoder_mut().set_max_frame_length(MAX_FRAME_BYTES);
+        Ok(link)
+    }
+
+    pub(crate) fn outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+
+    /// Cancel safe.
+    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> Result<Frame<T>, Error> {
+        Ok(parse(checked(&self.read().await?).ok_or(FormatError::Damaged)?)?)
+    }
+
+    async fn read(&mut self) -> Result<Bytes, Error> {
+        loop {
+            let buffered = self.frames.read_buffer().len();
+            match timeout(SILENCE, self.frames.next()).await {
+                Ok(frame) => return Ok(frame.ok_or(Error::Closed)??.freeze()),
+                Err(_) if self.frames.read_buffer().len() == buffered => return Err(Error::Silent),
+                Err(_) => {} // A long frame is still arriving.
+            }
+        }
+    }
+}
+
+/// The sending side of a link. It doesn't keep the link open.
+#[derive(Clone)]
+pub(crate) struct Outbox(mpsc::Sender<Bytes>);
+
+impl Outbox {
+    pub(crate) async fn send<T: Serialize>(&self, exchange: Exchange, message: &T) -> Result<(), Error> {
+        let room = self.0.reserve().await.map_err(|_| Error::Closed)?;
+        let frame = Frame::Message(exchange, message).encode();
+        if frame.len() > MAX_FRAME_BYTES {
+            return Err(Error::TooLong(frame.len()));
+        }
+        room.send(frame);
+        Ok(())
+    }
+
+    /// A link that has closed has ended all its exchanges, so this can't fail.
+    pub(crate) async fn end(&self, exchange: Exchange) {
+        self.0.send(Frame::<()>::End(exchange).encode()).await.ok();
+    }
+
+    pub(crate) async fn closed(&self) {
+        self.0.closed().await;
+    }
+}
+
+async fn write_queued(mut writer: BufWriter<OwnedWriteHalf>, mut queue: mpsc::Receiver<Bytes>) -> std::io::Result<()> {
+    let heartbeat = Frame::<()>::Heartbeat.encode();
+    while let Some(frame) = timeout(HEARTBEAT, queue.recv()).await.unwrap_or_else(|_| Some(heartbeat.clone())) {
+        write(&mut writer, &frame).await?;
+        if queue.is_empty() {
+            writer.flush().await?;
+        }
+    }
+    Ok(())
+}
+
+/// The codec's own encoder would copy every frame into its buffer first.
+async fn write(writer: &mut BufWriter<OwnedWriteHalf>, frame: &[u8]) -> std::io::Result<()> {
+    writer.write_u32(frame.len() as u32).await?;
+    writer.write_all(frame).await
+}

@@ -1,0 +1,99 @@
+//! The answering side of a protocol.
+
+use std::collections::HashMap;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use crate::link::{Exchange, Frame, Link, Outbox};
+use crate::{ClusterId, Error, Protocol};
+
+/// With this many of a link's requests running, the server stops reading it.
+pub(crate) const MAX_IN_FLIGHT: usize = 1024;
+/// Accepting fails when the process is out of file descriptors, which retrying at once won't cure.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// Runs `handle` for each request, each in a task of its own, and so in no particular order.
+///
+/// A handler is cancelled when its caller gives up or falls out of touch. This never returns; drop it to stop serving.
+pub async fn serve<P, H, F>(listener: TcpListener, cluster: ClusterId, handle: H)
+where
+    P: Protocol,
+    H: Fn(P::Request, Replies<P>) -> F + Send + Sync + 'static,
+    F: Future<Output: Send> + Send + 'static,
+{
+    let handle = Arc::new(handle);
+    let mut links = JoinSet::new();
+    loop {
+        match listener.accept().await {
+            Ok((socket, peer)) => {
+                let handle = handle.clone();
+                links.spawn(async move {
+                    match converse(socket, cluster, &*handle).await {
+                        Err(error @ (Error::Stranger | Error::Format(_))) => tracing::warn!("refused {peer}: {error}"),
+                        Err(error) => tracing::debug!("lost {peer}: {error}"),
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_BACKOFF).await;
+            }
+        }
+        while links.try_join_next().is_some() {}
+    }
+}
+
+/// Where a handler sends its responses: one for a call, any number for a stream.
+pub struct Replies<P: Protocol> {
+    outbox: Outbox,
+    exchange: Exchange,
+    _protocol: PhantomData<fn() -> P>,
+}
+
+impl<P: Protocol> Replies<P> {
+    /// Waits while the caller is slow to read.
+    pub async fn send(&self, response: &P::Response) -> Result<(), Error> {
+        self.outbox.send(self.exchange, response).await
+    }
+}
+
+async fn converse<P: Protocol, F: Future<Output: Send> + Send + 'static>(
+    socket: TcpStream,
+    cluster: ClusterId,
+    handle: &impl Fn(P::Request, Replies<P>) -> F,
+) -> Result<std::convert::Infallible, Error> {
+    let mut link = Link::greet(socket, P::FORMAT, cluster).await?;
+    let mut tasks = JoinSet::new();
+    let mut running = HashMap::new();
+    loop {
+        tokio::select! {
+            Some(finished) = tasks.join_next() => match finished {
+                Ok(exchange) => drop(running.remove(&exchange)),
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                Err(_cancelled) => {}
+            },
+            frame = link.receive(), if running.len() <= MAX_IN_FLIGHT => match frame? {
+                Frame::Heartbeat => {}
+                Frame::Message(exchange, request) => {
+                    let outbox = link.outbox().clone();
+                    let handling = handle(request, Replies { outbox: outbox.clone(), exchange, _protocol: PhantomData });
+                    let task = tasks.spawn(async move {
+                        handling.await;
+                        outbox.end(exchange).await;
+                        exchange
+                    });
+                    running.insert(exchange, task);
+                }
+                Frame::End(exchange) => {
+                    if let Some(task) = running.remove(&exchange) {
+                        task.abort();
+                    }
+                }
+            },
+        }
+    }
+}

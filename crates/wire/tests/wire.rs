@@ -1,0 +1,89 @@
+use futures::future::join_all;
+use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
+
+use deltaflow_wire::{Client, ClusterId, Error, Format, FormatError, Protocol, Replies, serve, verify};
+
+/// Asked for `n`, counts down from `n` to 1.
+struct Countdown<const VERSION: u16>;
+
+impl<const VERSION: u16> Protocol for Countdown<VERSION> {
+    const FORMAT: Format = Format::new("countdown", VERSION);
+    type Request = u32;
+    type Response = u32;
+}
+
+fn ours() -> ClusterId {
+    ClusterId::named("ours")
+}
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+fn count_down(listener: TcpListener) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(serve(listener, ours(), async |from: u32, replies: Replies<Countdown<1>>| {
+        for number in (1..=from).rev() {
+            replies.send(&number).await?;
+        }
+        Ok::<_, Error>(())
+    })))
+}
+
+#[tokio::test]
+async fn each_call_gets_its_own_answer() {
+    let (listener, address) = listen().await;
+    let _server = count_down(listener);
+    let client = &Client::<Countdown<1>>::new(address, ours());
+    join_all((0..3000).map(async |call| assert_eq!(client.call(&(call % 3 + 1)).await.unwrap(), call % 3 + 1))).await;
+    assert!(matches!(client.call(&0).await, Err(Error::Unanswered)));
+}
+
+#[tokio::test]
+async fn a_stream_arrives_in_order_and_ends() {
+    let (listener, address) = listen().await;
+    let _server = count_down(listener);
+    let mut responses = Client::<Countdown<1>>::new(address, ours()).stream(&1000).await.unwrap();
+    for number in (1..=1000).rev() {
+        assert_eq!(responses.next().await.unwrap(), Some(number));
+    }
+    assert_eq!(responses.next().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_frozen_peer_fails_calls_until_it_wakes() {
+    let (listener, address) = listen().await;
+    let client = Client::<Countdown<1>>::new(address, ours());
+    assert!(matches!(client.call(&1).await, Err(Error::Silent)));
+    let _server = count_down(listener);
+    client.connected().await;
+    assert_eq!(client.call(&1).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn strangers_and_other_versions_are_told_why() {
+    let (listener, address) = listen().await;
+    let _server = count_down(listener);
+    let stranger = Client::<Countdown<1>>::new(&address, ClusterId::named("theirs"));
+    assert!(matches!(stranger.call(&1).await, Err(Error::Stranger)));
+    assert_eq!(
+        Client::<Countdown<2>>::new(&address, ours()).call(&1).await.unwrap_err().to_string(),
+        "this countdown has format version 1, but this release of DeltaFlow knows only version 2"
+    );
+}
+
+#[test]
+fn an_envelope_notices_every_flipped_bit_and_every_truncation() {
+    let format = Format::new("note", 3);
+    let sealed = format.encode("hello");
+    assert_eq!(format.decode::<String>(&sealed).unwrap(), "hello");
+    assert!(matches!(Format::new("other", 3).open(&sealed), Err(FormatError::WrongKind { .. })));
+    for bit in 0..sealed.len() * 8 {
+        let mut flipped = sealed.to_vec();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(verify(&flipped), Err(FormatError::Damaged));
+        assert_eq!(verify(&sealed[..bit / 8]), Err(FormatError::Damaged));
+    }
+}
