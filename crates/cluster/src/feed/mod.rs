@@ -1,0 +1,94 @@
+//! The one thing between cells, gateways and clients: each view's content, its last minute of changes, and the time
+//! at which it is complete.
+//!
+//! A cell writes its own feed, and a gateway's is written by both twins at once. Views move independently, and no
+//! reader can hold up a writer. See `journal/feeds.md`.
+
+mod history;
+mod subscription;
+mod update;
+mod view;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use tokio::sync::watch;
+
+pub use self::history::Content;
+pub use self::subscription::{Advance, Subscription};
+pub use self::update::{Changes, Update};
+pub use self::view::View;
+
+const TIDY_EVERY: Duration = Duration::from_millis(500);
+
+/// A handle on a set of views. Clones share it.
+#[derive(Clone)]
+pub struct Feed(Arc<watch::Sender<Listing>>);
+
+/// The views that exist as of a tick.
+#[derive(Clone, Default)]
+pub(crate) struct Listing {
+    pub(crate) time: CommitTime,
+    pub(crate) views: Arc<BTreeMap<ViewId, Arc<View>>>,
+}
+
+/// Each view that exists, and the reason if it is suspended.
+pub(crate) type Roster = BTreeMap<ViewId, Option<Error>>;
+
+impl Feed {
+    pub(crate) fn new() -> Self {
+        let feed = Self(Arc::default());
+        let listing = Arc::downgrade(&feed.0);
+        let keeper = std::thread::Builder::new().name("feed-keeper".into());
+        keeper.spawn(move || keep_tidy(&listing)).expect("the system can start a thread");
+        feed
+    }
+
+    /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
+    pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<View>> {
+        let mut listing = self.0.subscribe();
+        let settled = listing.wait_for(|listing| listing.views.contains_key(&id) || listing.time >= listed_at).await;
+        settled.expect("we hold the sender").views.get(&id).cloned().ok_or_else(dropped)
+    }
+
+    /// Moves the listing on to `time`, unless it is there. With no `roster`, the same views exist as before.
+    pub(crate) fn list(&self, time: CommitTime, roster: Option<Roster>) {
+        self.0.send_if_modified(|listing| {
+            if time <= listing.time {
+                return false;
+            }
+            listing.time = time;
+            if let Some(roster) = roster {
+                listing.enrol(roster);
+            }
+            true
+        });
+    }
+}
+
+impl Listing {
+    fn enrol(&mut self, roster: Roster) {
+        self.views.values().filter(|view| !roster.contains_key(&view.id())).for_each(|view| view.end(dropped()));
+        let enrolled = roster.into_iter().map(|(id, suspension)| {
+            let view = self.views.get(&id).cloned().unwrap_or_else(|| Arc::new(View::new(id)));
+            suspension.into_iter().for_each(|reason| view.end(reason));
+            (id, view)
+        });
+        self.views = Arc::new(enrolled.collect());
+    }
+}
+
+/// Runs on a thread of its own, so that summing up a large view delays no tick.
+fn keep_tidy(listing: &Weak<watch::Sender<Listing>>) {
+    while let Some(views) = listing.upgrade().map(|listing| listing.borrow().views.clone()) {
+        views.values().for_each(|view| _ = view.tidy());
+        drop(views);
+        std::thread::sleep(TIDY_EVERY);
+    }
+}
+
+fn dropped() -> Error {
+    Error::new(Code::UndefinedTable, "the view has been dropped")
+}

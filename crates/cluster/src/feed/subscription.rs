@@ -1,0 +1,72 @@
+//! Follows several views as one.
+//!
+//! A subscription is only a position: the views' histories are its queue. One that is slow holds nothing back, and
+//! finds out that it was too slow when the history it wants has gone.
+
+use std::sync::Arc;
+
+use deltaflow_model::{CommitTime, Result};
+
+use super::{Update, View};
+
+pub struct Subscription {
+    views: Vec<Arc<View>>,
+    after: CommitTime,
+}
+
+/// A step to a later time at which all the views of a subscription are complete.
+pub struct Advance {
+    pub complete: CommitTime,
+    /// Every change since the last step, by rising time, each with its view's position in the subscription.
+    pub updates: Vec<(usize, Arc<Update>)>,
+}
+
+impl Subscription {
+    /// Waits until all the views are complete at `at_least` or later, and starts from the latest such time. Read each
+    /// view [as of](View::read_as_of) [`Self::position`] for the content that the changes will apply to.
+    pub async fn open(views: Vec<Arc<View>>, at_least: CommitTime) -> Result<Self> {
+        let mut after = common_time(&views, at_least).await?;
+        // A view that began later than another's complete time has no content to show for it.
+        for view in &views {
+            after = after.max(view.with_history(CommitTime(u64::MAX), |history| history.outline.since)?);
+        }
+        common_time(&views, after).await?;
+        Ok(Self { views, after })
+    }
+
+    /// Starts from a time declared earlier, by any node. Fails with `HistoryGone` unless every view reaches back to it.
+    pub async fn resume(views: Vec<Arc<View>>, after: CommitTime) -> Result<Self> {
+        common_time(&views, after).await?;
+        views.iter().try_for_each(|view| view.with_history(after, |_| ()))?;
+        Ok(Self { views, after })
+    }
+
+    /// The time up to which all changes have been given out.
+    pub fn position(&self) -> CommitTime {
+        self.after
+    }
+
+    /// Waits for every view to move on, and steps forward by at most a few seconds. It is safe to cancel.
+    pub async fn next(&mut self) -> Result<Advance> {
+        let common = common_time(&self.views, self.after.next()).await?;
+        let complete = common.min(self.views[0].with_history(self.after, |history| history.stride(self.after))?);
+        let mut updates = Vec::new();
+        for (position, view) in self.views.iter().enumerate() {
+            view.with_history(self.after, |history| {
+                updates.extend(history.between(self.after, complete).map(|update| (position, update.clone())));
+            })?;
+        }
+        updates.sort_by_key(|(_, update)| update.time());
+        self.after = complete;
+        Ok(Advance { complete, updates })
+    }
+}
+
+/// Waits on one laggard at a time, so the cost is a load for each view, and a wake-up only for those that are behind.
+async fn common_time(views: &[Arc<View>], at_least: CommitTime) -> Result<CommitTime> {
+    assert!(!views.is_empty(), "a subscription follows at least one view");
+    for view in views {
+        view.reach(at_least).await?;
+    }
+    Ok(views.iter().map(|view| view.complete().unwrap_or(at_least)).min().unwrap_or(at_least))
+}

@@ -1,0 +1,113 @@
+//! One view's changes at one time, in the form that is kept, sent and saved.
+
+use std::hash::{Hash, Hasher};
+
+use bytes::Bytes;
+use deltaflow_model::{Chunk, CommitTime, Diff, Error};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changes {
+    pub rows: Chunk,
+    pub errors: Vec<(Diff, Error)>,
+}
+
+/// A view's consolidated changes at one time. Every reader of a feed shares the one object.
+///
+/// The rows are packed into a single buffer, since a minute of 600 views is most of a million updates, and most of
+/// those are a few rows each.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Update {
+    time: CommitTime,
+    /// The checksums of the view's whole content, before and after.
+    checksum_before: u64,
+    checksum: u64,
+    rows: usize,
+    packed: Bytes,
+    #[serde(skip)]
+    encodings: Mutex<Encodings>,
+}
+
+#[derive(Debug)]
+enum Encodings {
+    Kept(Vec<(u8, Bytes)>),
+    /// Every subscriber that keeps up has been by.
+    Released,
+}
+
+impl Update {
+    pub(super) fn new(time: CommitTime, changes: &Changes, checksum_before: u64) -> Self {
+        let mut packed = postcard::to_stdvec(changes).expect("changes are plain data");
+        packed.shrink_to_fit();
+        Self {
+            time,
+            checksum_before,
+            checksum: checksum_before.wrapping_add(checksum(changes)),
+            rows: changes.rows.len() + changes.errors.len(),
+            packed: packed.into(),
+            encodings: Mutex::default(),
+        }
+    }
+
+    pub fn time(&self) -> CommitTime {
+        self.time
+    }
+
+    /// Unpacks the changes.
+    pub fn changes(&self) -> Changes {
+        postcard::from_bytes(&self.packed).expect("an update holds what was packed into it")
+    }
+
+    /// The changes as `encode` writes them. While the update is recent, it is called once for each `format`, however
+    /// many subscribers ask.
+    pub fn encoded(&self, format: u8, encode: impl FnOnce(&Changes) -> Bytes) -> Bytes {
+        let mut encodings = self.encodings.lock();
+        let Encodings::Kept(kept) = &mut *encodings else {
+            drop(encodings);
+            return encode(&self.changes());
+        };
+        if let Some((_, encoded)) = kept.iter().find(|(kept_as, _)| *kept_as == format) {
+            return encoded.clone();
+        }
+        let encoded = encode(&self.changes());
+        kept.push((format, encoded.clone()));
+        encoded
+    }
+
+    pub(super) fn release_encodings(&self) {
+        *self.encodings.lock() = Encodings::Released;
+    }
+
+    pub(super) fn checksum_before(&self) -> u64 {
+        self.checksum_before
+    }
+
+    pub(super) fn checksum(&self) -> u64 {
+        self.checksum
+    }
+
+    pub(super) fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub(crate) fn packed_bytes(&self) -> usize {
+        self.packed.len()
+    }
+}
+
+impl Default for Encodings {
+    fn default() -> Self {
+        Self::Kept(Vec::new())
+    }
+}
+
+/// Like [`Chunk::checksum`], it adds up: a view's content has the sum of the checksums of its changes.
+fn checksum(changes: &Changes) -> u64 {
+    let term = |(diff, error): &(Diff, Error)| {
+        let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
+        error.message.hash(&mut hasher);
+        (hasher.finish() | 1).wrapping_mul(*diff as u64)
+    };
+    changes.errors.iter().map(term).fold(changes.rows.checksum(), u64::wrapping_add)
+}

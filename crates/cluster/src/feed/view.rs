@@ -1,0 +1,239 @@
+//! One view in a feed: written by a cell or by two twins, and read by anyone.
+//!
+//! Invariant: `complete` only moves forward, and what it has passed never changes. Writers may repeat each other, so
+//! the first to bring a time wins, and the others are checked against it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::history::{Content, History, Recipe};
+use super::update::{Changes, Update};
+
+/// How long an update's encodings are kept for other subscribers.
+const ENCODINGS_KEPT: Duration = Duration::from_secs(1);
+/// Content of more rows than this is summed on a thread that may block.
+const INLINE_ROWS: usize = 4096;
+
+pub struct View {
+    id: ViewId,
+    state: Mutex<State>,
+    /// A copy of the history's, to be read with no lock. Zero before the view begins, and after it ends.
+    complete: AtomicU64,
+    moved: Notify,
+}
+
+enum State {
+    CatchingUp,
+    Live { history: History, released_through: CommitTime },
+    Ended(Error),
+}
+
+/// What one feed tells another about a view.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// All that the sender knows, for a receiver that has nothing to join changes onto.
+    Whole(History),
+    /// Every change later than `after` and no later than `through`, and the content's checksum at `through`.
+    Changes { after: CommitTime, through: CommitTime, updates: Vec<Arc<Update>>, checksum: u64 },
+}
+
+impl View {
+    pub(super) fn new(id: ViewId) -> Self {
+        Self { id, state: Mutex::new(State::CatchingUp), complete: AtomicU64::new(0), moved: Notify::new() }
+    }
+
+    pub fn id(&self) -> ViewId {
+        self.id
+    }
+
+    /// The latest time that the view has declared, unless it is yet to begin or has ended.
+    pub fn complete(&self) -> Option<CommitTime> {
+        Some(self.complete.load(Ordering::Acquire)).filter(|&time| time != 0).map(CommitTime)
+    }
+
+    /// Waits until the view is complete at `time` or later, and says at which time. Fails if it is dropped or suspended.
+    pub async fn reach(&self, time: CommitTime) -> Result<CommitTime> {
+        loop {
+            let moved = self.moved.notified();
+            match self.complete() {
+                Some(complete) if complete >= time => return Ok(complete),
+                Some(_) => {}
+                None => self.ending().map_or(Ok(()), Err)?,
+            }
+            moved.await;
+        }
+    }
+
+    /// The content at the latest complete time, once that is `at_least` or later.
+    pub async fn read(&self, at_least: CommitTime) -> Result<Content> {
+        self.read_as_of(self.reach(at_least).await?).await
+    }
+
+    /// The content at `time`, once that is complete. Fails with [`Code::HistoryGone`] if it is too long ago.
+    pub async fn read_as_of(&self, time: CommitTime) -> Result<Content> {
+        self.reach(time).await?;
+        let recipe = self.with_history(time, |history| history.recipe(time))?;
+        if recipe.rows() <= INLINE_ROWS {
+            return Ok(recipe.cook());
+        }
+        match tokio::task::spawn_blocking(|| recipe.cook()).await {
+            Ok(content) => Ok(content),
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => Err(Error::new(Code::Unavailable, "this node is shutting down")),
+        }
+    }
+
+    /// Why the view will declare nothing further, if that is so.
+    pub fn ending(&self) -> Option<Error> {
+        match &*self.state.lock() {
+            State::Ended(reason) => Some(reason.clone()),
+            _ => None,
+        }
+    }
+
+    /// Looks at the history, provided that it reaches back to `from`.
+    pub(super) fn with_history<T>(&self, from: CommitTime, look: impl FnOnce(&History) -> T) -> Result<T> {
+        match &*self.state.lock() {
+            State::Live { history, .. } if history.outline.since <= from => Ok(look(history)),
+            State::Live { history, .. } => Err(history_gone(from, history.outline.since)),
+            State::CatchingUp => Err(Error::new(Code::Unavailable, "the view is still catching up")),
+            State::Ended(reason) => Err(reason.clone()),
+        }
+    }
+
+    pub(crate) fn history(&self) -> Option<History> {
+        self.with_history(CommitTime(u64::MAX), History::clone).ok()
+    }
+
+    /// Takes the view's whole content from its dataflow.
+    pub(crate) fn begin(&self, time: CommitTime, content: &Changes) {
+        assert!(content.rows.diffs().iter().all(|&copies| copies > 0), "{:?} begins by losing a row", self.id);
+        self.hear(News::Whole(History::begin(time, content)));
+    }
+
+    /// Takes the changes of the next tick from its dataflow. One that is replaying repeats ticks, to no effect.
+    pub(crate) fn advance(&self, time: CommitTime, changes: &Changes) {
+        let Some(after) = self.complete().filter(|&complete| complete < time) else { return };
+        let Ok(mut checksum) = self.with_history(after, |history| history.checksum_at(after)) else { return };
+        let mut updates = Vec::new();
+        if !changes.rows.is_empty() || !changes.errors.is_empty() {
+            let update = Update::new(time, changes, checksum);
+            checksum = update.checksum();
+            updates.push(Arc::new(update));
+        }
+        self.hear(News::Changes { after, through: time, updates, checksum });
+    }
+
+    /// What to tell next to a feed in which this view is complete at `known`.
+    pub(crate) fn news(&self, known: Option<CommitTime>) -> Option<News> {
+        self.complete().filter(|&complete| Some(complete) > known)?;
+        let tell = |history: &History| match known.filter(|&after| after >= history.outline.since) {
+            None => News::Whole(history.clone()),
+            Some(after) => {
+                let through = history.stride(after);
+                let updates = history.between(after, through).cloned().collect();
+                News::Changes { after, through, updates, checksum: history.checksum_at(through) }
+            }
+        };
+        self.with_history(CommitTime(u64::MAX), tell).ok()
+    }
+
+    /// Takes in whatever part of `news` is new, and stops the view if the rest contradicts what it has declared.
+    pub(crate) fn hear(&self, news: News) {
+        let mut state = self.state.lock();
+        let agreed = match (&mut *state, news) {
+            (State::Ended(_), _) | (State::CatchingUp, News::Changes { .. }) => return,
+            (State::Live { history, .. }, News::Changes { after, through, updates, checksum }) => {
+                assert!(after <= history.outline.complete, "news of {:?} skips the changes up to {after}", self.id);
+                join(history, updates, through, checksum)
+            }
+            (State::Live { history, .. }, News::Whole(other)) if other.outline.since <= history.outline.complete => {
+                let through = other.outline.complete;
+                let checksum = other.checksum_at(through);
+                join(history, other.updates.into(), through, checksum)
+            }
+            (_, News::Whole(history)) => {
+                *state = State::Live { history, released_through: CommitTime(0) };
+                Ok(())
+            }
+        };
+        if let Err(time) = agreed {
+            tracing::error!(view = self.id.0, %time, "twins disagree about a view's content; the view is stopped");
+            *state = State::Ended(disagreement(time));
+        }
+        self.announce(&state);
+    }
+
+    pub(crate) fn end(&self, reason: Error) {
+        let mut state = self.state.lock();
+        *state = State::Ended(reason);
+        self.announce(&state);
+    }
+
+    /// Does the work that appending put off. Returns the bytes held.
+    pub(super) fn tidy(&self) -> usize {
+        let wanted = |history: &History| history.wants_rebase().then(|| history.recipe(history.outline.complete));
+        let recipe = self.with_history(CommitTime(u64::MAX), wanted).ok().flatten();
+        let base = recipe.map(Recipe::cook).map(Content::pack);
+
+        let State::Live { history, released_through } = &mut *self.state.lock() else { return 0 };
+        base.into_iter().for_each(|base| history.rebase(base));
+        history.trim();
+        let stale = history.outline.complete.saturating_sub(ENCODINGS_KEPT);
+        history.between(*released_through, stale).for_each(|update| update.release_encodings());
+        *released_through = stale;
+        history.base.packed_bytes()
+    }
+
+    fn announce(&self, state: &State) {
+        let complete = if let State::Live { history, .. } = state { history.outline.complete.0 } else { 0 };
+        self.complete.store(complete, Ordering::Release);
+        self.moved.notify_waiters();
+    }
+}
+
+impl News {
+    pub(crate) fn through(&self) -> CommitTime {
+        match self {
+            Self::Whole(history) => history.outline.complete,
+            Self::Changes { through, .. } => *through,
+        }
+    }
+}
+
+/// Extends `history` to `through`, if it isn't there yet. Fails if the content there would not have this checksum.
+fn join(
+    history: &mut History,
+    mut updates: Vec<Arc<Update>>,
+    through: CommitTime,
+    checksum: u64,
+) -> Result<(), CommitTime> {
+    let complete = history.outline.complete;
+    if through <= complete {
+        let agrees = through < history.outline.since || history.checksum_at(through) == checksum;
+        return if agrees { Ok(()) } else { Err(through) };
+    }
+    updates.retain(|update| update.time() > complete);
+    if updates.first().map_or(checksum, |first| first.checksum_before()) != history.checksum_at(complete) {
+        return Err(complete);
+    }
+    history.extend(updates, through);
+    Ok(())
+}
+
+fn history_gone(wanted: CommitTime, since: CommitTime) -> Error {
+    Error::new(Code::HistoryGone, format!("time {wanted} is too long ago: the view's history begins at {since}"))
+        .with_hint("Start again from the view's present content.")
+}
+
+fn disagreement(time: CommitTime) -> Error {
+    Error::new(Code::Damaged, format!("the view was stopped, because twin cells disagree about it at time {time}"))
+        .with_detail("One of the two has computed a wrong answer, and there is no telling which.")
+        .with_hint("Drop the view and create it again. Please report this: it means a bug, or faulty hardware.")
+}
