@@ -1,0 +1,61 @@
+//! What a statement asks for, once every name in it is resolved and every type is known.
+
+use deltaflow_model::{Chunk, CommitTime, Field, TableId, Type, ViewId};
+use deltaflow_plan::{CatalogChange, Query};
+
+#[derive(Debug)]
+pub enum Statement {
+    /// `CREATE` or `DROP`. There are no changes if `IF [NOT] EXISTS` found nothing to do.
+    Define { tag: &'static str, changes: Vec<CatalogChange> },
+    /// `SELECT`, `VALUES`, `TABLE`, or `SHOW TABLES` and its kin.
+    Select { fields: Vec<Field>, source: Source },
+    /// Upserts rows that have the table's columns, in its order and of its types. Nothing has checked them for nulls
+    /// or lateness yet.
+    Insert { table: TableId, source: Source },
+    /// With `copy`, it was wrapped in `COPY (...) TO STDOUT`.
+    Subscribe { views: Vec<ViewId>, after: Option<CommitTime>, copy: bool },
+    /// Answers with one text column, `QUERY PLAN`.
+    Explain(Explained),
+    Session(Session),
+}
+
+/// Where the rows of an answer come from.
+#[derive(Debug)]
+pub enum Source {
+    /// They depend on nothing but the statement and the catalog, and are in order.
+    Rows(Chunk),
+    /// They are a materialized view's whole content, in its own order.
+    View(ViewId),
+    /// A dataflow must compute them.
+    Query(Query),
+}
+
+#[derive(Debug)]
+pub enum Explained {
+    View(ViewId),
+    Query(Query),
+}
+
+/// A statement about the connection, which only the gateway can carry out. Names are in lower case.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Session {
+    /// No value means `DEFAULT`, or `RESET`.
+    Set { name: String, value: Option<String> },
+    /// Answers with one text column, of this name.
+    Show(String),
+    Begin,
+    Commit,
+    Rollback,
+    /// No name means `ALL`.
+    Deallocate(Option<String>),
+    Discard,
+}
+
+/// What a client may learn of a statement before running it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    /// The types of `$1`, `$2`, ...
+    pub parameters: Vec<Type>,
+    /// The columns of its answer, if it has one. Those of `SUBSCRIBE` are the gateway's to choose.
+    pub fields: Option<Vec<Field>>,
+}
