@@ -1,21 +1,34 @@
 //! What a statement asks for, once every name in it is resolved and every type is known.
 
-use deltaflow_model::{Chunk, CommitTime, Field, TableId, Type, ViewId};
-use deltaflow_plan::{CatalogChange, Query};
+use deltaflow_model::{Chunk, CommitTime, Field, SortKey, TableId, Type, ViewId};
+use deltaflow_plan::{Edit, Relation};
 
 #[derive(Debug)]
 pub enum Statement {
-    /// `CREATE` or `DROP`. There are no changes if `IF [NOT] EXISTS` found nothing to do.
-    Define { tag: &'static str, changes: Vec<CatalogChange> },
+    /// `CREATE` or `DROP`. There are no edits if `IF [NOT] EXISTS` found nothing to do.
+    Define {
+        tag: &'static str,
+        edits: Vec<Edit>,
+    },
     /// `SELECT`, `VALUES`, `TABLE`, or `SHOW TABLES` and its kin.
-    Select { fields: Vec<Field>, source: Source },
+    Select {
+        fields: Vec<Field>,
+        source: Source,
+    },
     /// Upserts rows that have the table's columns, in its order and of its types. Nothing has checked them for nulls
     /// or lateness yet.
-    Insert { table: TableId, source: Source },
+    Insert {
+        table: TableId,
+        source: Source,
+    },
     /// With `copy`, it was wrapped in `COPY (...) TO STDOUT`.
-    Subscribe { views: Vec<ViewId>, after: Option<CommitTime>, copy: bool },
+    Subscribe {
+        views: Vec<ViewId>,
+        after: Option<CommitTime>,
+        copy: bool,
+    },
     /// Answers with one text column, `QUERY PLAN`.
-    Explain(Explained),
+    Explain(Relation),
     Session(Session),
 }
 
@@ -26,21 +39,18 @@ pub enum Source {
     Rows(Chunk),
     /// They are a materialized view's whole content, in its own order.
     View(ViewId),
-    /// A dataflow must compute them.
-    Query(Query),
-}
-
-#[derive(Debug)]
-pub enum Explained {
-    View(ViewId),
-    Query(Query),
+    /// A dataflow must compute them. After the answer's columns, `relation` has any that only `order` needs.
+    Query { relation: Relation, order: Vec<SortKey> },
 }
 
 /// A statement about the connection, which only the gateway can carry out. Names are in lower case.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Session {
     /// No value means `DEFAULT`, or `RESET`.
-    Set { name: String, value: Option<String> },
+    Set {
+        name: String,
+        value: Option<String>,
+    },
     /// Answers with one text column, of this name.
     Show(String),
     Begin,

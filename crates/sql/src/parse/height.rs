@@ -1,0 +1,58 @@
+//! Refuses a statement whose syntax tree would be too tall to drop without overflowing the stack.
+//!
+//! The parser limits its own recursion, but builds `1 + 1 + ...` and `... UNION ... UNION ...` in a loop, to any
+//! height. So we bound the height from the tokens, before there is a tree. Lists may be as long as they like.
+
+use deltaflow_model::Result;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::keyword;
+use crate::errors::too_deep;
+
+const MAX_HEIGHT: usize = 8_000;
+
+/// What has been seen inside one pair of brackets.
+#[derive(Default)]
+struct Group {
+    /// These chain across commas.
+    set_operations: usize,
+    /// Tokens since the last comma, each of which may add a level.
+    run: usize,
+    longest_run: usize,
+    tallest_inner: usize,
+}
+
+pub(super) fn check(tokens: &[TokenWithSpan]) -> Result<()> {
+    let (mut group, mut enclosing) = (Group::default(), Vec::new());
+    for TokenWithSpan { token, .. } in tokens {
+        match token {
+            Token::LParen | Token::LBracket => {
+                group.run += 1;
+                enclosing.push(std::mem::take(&mut group));
+            }
+            Token::RParen | Token::RBracket => {
+                let inner = group.height();
+                group = enclosing.pop().unwrap_or(group);
+                group.tallest_inner = group.tallest_inner.max(inner);
+            }
+            Token::Comma => group.run = 0,
+            _ if matches!(keyword(token), Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT | Keyword::MINUS) => {
+                group.set_operations += 1;
+                group.run = 0;
+            }
+            _ => group.run += 1,
+        }
+        group.longest_run = group.longest_run.max(group.run);
+        if group.height() > MAX_HEIGHT {
+            return Err(too_deep());
+        }
+    }
+    Ok(())
+}
+
+impl Group {
+    fn height(&self) -> usize {
+        self.set_operations + self.longest_run + self.tallest_inner
+    }
+}

@@ -1,0 +1,174 @@
+//! Splits a script into statements and parses each, without looking at any catalog.
+//!
+//! `sqlparser` reads what PostgreSQL has and we bind. The statements that are our own, and those about the connection,
+//! are a few words each, and are read here.
+
+mod height;
+mod session;
+
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+
+use crate::Session;
+use crate::errors::too_deep;
+
+/// How deeply the parser may recurse: about one level for each open parenthesis, and two for each subquery.
+const MAX_NESTING: usize = 100;
+
+/// One statement, which can be bound any number of times.
+#[derive(Debug)]
+pub struct Parsed {
+    pub(crate) syntax: Syntax,
+}
+
+#[derive(Debug)]
+pub(crate) enum Syntax {
+    Standard(Box<ast::Statement>),
+    /// No names means `*`.
+    Subscribe {
+        views: Vec<ast::ObjectName>,
+        after: Option<CommitTime>,
+        copy: bool,
+    },
+    ExplainQuery(Box<ast::Query>),
+    ExplainView(ast::ObjectName),
+    List(Listing),
+    Session(Session),
+}
+
+/// What `SHOW` lists.
+#[derive(Debug)]
+pub(crate) enum Listing {
+    Tables,
+    Views,
+    MaterializedViews,
+    Columns(ast::ObjectName),
+}
+
+/// The statements of `script`, leaving out empty ones. A syntax error anywhere fails them all.
+pub fn parse(script: &str) -> Result<Vec<Parsed>> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, script).tokenize_with_location();
+    let mut tokens = tokens.map_err(|error| syntax_error(error.into()))?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let statements = tokens.split(|token| token.token == Token::SemiColon);
+    statements.filter(|tokens| !tokens.is_empty()).map(parse_one).collect()
+}
+
+impl Parsed {
+    /// Whether it binds to a [`Statement::Define`](crate::Statement::Define).
+    pub fn is_definition(&self) -> bool {
+        use ast::Statement::{CreateTable, CreateView, Drop};
+        matches!(&self.syntax, Syntax::Standard(statement) if matches!(**statement, CreateTable(_) | CreateView(_) | Drop { .. }))
+    }
+}
+
+fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
+    height::check(tokens)?;
+    let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING);
+    let mut parser = parser.with_tokens_with_locations(spell_out_table_queries(tokens));
+    let syntax = statement(&mut parser).map_err(syntax_error)?;
+    parser.expect_token(&Token::EOF).map_err(syntax_error)?;
+    Ok(Parsed { syntax })
+}
+
+fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
+    if take_words(parser, &["subscribe"]) {
+        subscribe(parser, false)
+    } else if take_words(parser, &["copy", "(", "subscribe"]) {
+        let syntax = subscribe(parser, true)?;
+        parser.expect_token(&Token::RParen)?;
+        parser.expect_keywords(&[Keyword::TO, Keyword::STDOUT])?;
+        Ok(syntax)
+    } else if take_words(parser, &["explain", "materialized", "view"]) || take_words(parser, &["explain", "view"]) {
+        parser.parse_object_name(false).map(Syntax::ExplainView)
+    } else if take_words(parser, &["explain"]) {
+        explain(parser)
+    } else if let Some(listing) = listing(parser)? {
+        Ok(Syntax::List(listing))
+    } else if let Some(session) = session::parse(parser)? {
+        Ok(Syntax::Session(session))
+    } else {
+        Ok(Syntax::Standard(Box::new(parser.parse_statement()?)))
+    }
+}
+
+fn subscribe(parser: &mut Parser<'_>, copy: bool) -> Result<Syntax, ParserError> {
+    take_words(parser, &["to"]);
+    let views = if parser.consume_token(&Token::Mul) {
+        Vec::new()
+    } else {
+        parser.parse_comma_separated(|parser| parser.parse_object_name(false))?
+    };
+    let after = take_words(parser, &["after"]).then(|| parser.parse_literal_uint()).transpose()?;
+    Ok(Syntax::Subscribe { views, after: after.map(CommitTime), copy })
+}
+
+fn explain(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
+    if parser.peek_nth_token_ref(1).token == Token::EOF {
+        parser.parse_object_name(false).map(Syntax::ExplainView)
+    } else {
+        parser.parse_query().map(Syntax::ExplainQuery)
+    }
+}
+
+fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
+    Ok(if take_words(parser, &["show", "tables"]) {
+        Some(Listing::Tables)
+    } else if take_words(parser, &["show", "views"]) {
+        Some(Listing::Views)
+    } else if take_words(parser, &["show", "materialized", "views"]) {
+        Some(Listing::MaterializedViews)
+    } else if take_words(parser, &["show", "columns", "from"]) {
+        Some(Listing::Columns(parser.parse_object_name(false)?))
+    } else {
+        None
+    })
+}
+
+/// Consumes these unquoted words or signs, if all of them come next.
+fn take_words(parser: &mut Parser<'_>, words: &[&str]) -> bool {
+    let found = words.iter().enumerate().all(|(ahead, word)| match &parser.peek_nth_token_ref(ahead).token {
+        Token::Word(next) => next.quote_style.is_none() && next.value.eq_ignore_ascii_case(word),
+        sign => sign.to_string() == *word,
+    });
+    if found {
+        words.iter().for_each(|_| parser.advance_token());
+    }
+    found
+}
+
+/// Writes the query `TABLE t` as `SELECT * FROM t`, since `sqlparser` loses the quotes around its name.
+fn spell_out_table_queries(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    use Keyword::{ALL, AS, DISTINCT, EXCEPT, EXPLAIN, INTERSECT, TABLE, UNION};
+    let mut spelled = Vec::with_capacity(tokens.len());
+    let mut query_may_start = true;
+    for token in tokens {
+        let keyword = keyword(&token.token);
+        if keyword == TABLE && query_may_start {
+            let words = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
+            spelled.extend(words.map(|word| TokenWithSpan::new(word, token.span)));
+        } else {
+            spelled.push(token.clone());
+        }
+        query_may_start = matches!(token.token, Token::LParen | Token::RParen)
+            || matches!(keyword, ALL | AS | DISTINCT | EXCEPT | EXPLAIN | INTERSECT | UNION);
+    }
+    spelled
+}
+
+fn keyword(token: &Token) -> Keyword {
+    if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword }
+}
+
+fn syntax_error(error: ParserError) -> Error {
+    match error {
+        ParserError::TokenizerError(why) | ParserError::ParserError(why) => {
+            Error::new(Code::Syntax, format!("syntax error: {why}"))
+        }
+        ParserError::RecursionLimitExceeded => too_deep(),
+    }
+}

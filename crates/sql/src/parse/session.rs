@@ -1,0 +1,72 @@
+//! Reads the statements that drivers send to set up a connection and to bracket their work.
+
+use itertools::Itertools;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
+
+use super::take_words;
+use crate::{Session, names};
+
+/// `None`, with nothing consumed, if the statement is of another kind.
+pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Session>, ParserError> {
+    Ok(Some(if take_words(parser, &["set"]) {
+        set(parser)?
+    } else if take_words(parser, &["reset"]) {
+        Session::Set { name: setting(parser)?, value: None }
+    } else if take_words(parser, &["show"]) {
+        Session::Show(setting(parser)?)
+    } else if take_words(parser, &["begin"]) || take_words(parser, &["start", "transaction"]) {
+        take_any(parser, &["work", "transaction"]);
+        parser.parse_transaction_modes()?;
+        Session::Begin
+    } else if take_any(parser, &["commit", "end"]) {
+        take_any(parser, &["work", "transaction"]);
+        Session::Commit
+    } else if take_any(parser, &["rollback", "abort"]) {
+        take_any(parser, &["work", "transaction"]);
+        Session::Rollback
+    } else if take_words(parser, &["deallocate"]) {
+        take_words(parser, &["prepare"]);
+        let name = (!take_words(parser, &["all"])).then(|| parser.parse_identifier()).transpose()?;
+        Session::Deallocate(name.as_ref().map(names::folded))
+    } else if take_words(parser, &["discard", "all"]) {
+        Session::Discard
+    } else {
+        return Ok(None);
+    }))
+}
+
+fn set(parser: &mut Parser<'_>) -> Result<Session, ParserError> {
+    take_any(parser, &["session", "local"]);
+    take_words(parser, &["characteristics", "as"]);
+    let name = setting(parser)?;
+    take_any(parser, &["to", "="]);
+    let value = (!take_words(parser, &["default"])).then(|| remaining_text(parser));
+    Ok(Session::Set { name, value })
+}
+
+fn setting(parser: &mut Parser<'_>) -> Result<String, ParserError> {
+    const PHRASES: [(&[&str], &str); 3] = [
+        (&["time", "zone"], "timezone"),
+        (&["names"], "client_encoding"),
+        (&["transaction", "isolation", "level"], "transaction_isolation"),
+    ];
+    match PHRASES.into_iter().find(|(words, _)| take_words(parser, words)) {
+        Some((_, name)) => Ok(name.into()),
+        None => Ok(parser.parse_object_name(false)?.to_string().replace('"', "").to_lowercase()),
+    }
+}
+
+fn remaining_text(parser: &mut Parser<'_>) -> String {
+    let mut pieces = std::iter::from_fn(|| match parser.next_token().token {
+        Token::EOF => None,
+        Token::SingleQuotedString(text) => Some(text),
+        Token::Word(word) => Some(word.value),
+        other => Some(other.to_string()),
+    });
+    pieces.join(" ").replace(" ,", ",")
+}
+
+fn take_any(parser: &mut Parser<'_>, words: &[&str]) -> bool {
+    words.iter().any(|word| take_words(parser, &[word]))
+}
