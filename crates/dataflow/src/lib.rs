@@ -1,1 +1,25 @@
 //! Runs plans on timely workers, with their state in differential traces.
+//!
+//! ```text
+//!             Command                                                          Report
+//! Engine::send ──▶ worker 0 ══▶ every worker: tables ─▶ operators ══▶ worker 0 ──▶ collector ──▶
+//! ```
+//!
+//! Invariant: what is reported for a view is a function of the commands alone, whatever the number of workers and
+//! however they are scheduled. Start reading at [`Engine`], then `worker`, then any of the `operators`.
+
+mod arrangement;
+mod collector;
+mod engine;
+mod operators;
+mod protocol;
+mod wiring;
+mod worker;
+
+pub use arrangement::{Page, Run};
+pub use engine::{Engine, Shape};
+pub use protocol::{Changes, Command, NodeStats, Opening, Report, STATE_VERSION, TraceId, WorkerState, WorkerStats};
+
+/// About how many rows an operator handles before the worker may turn to another: enough to spread the fixed cost of
+/// a chunk thin, and few enough to stay in cache.
+const PIECE_ROWS: usize = 8192;

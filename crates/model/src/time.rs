@@ -14,6 +14,9 @@ pub struct CommitTime(pub u64);
 pub struct EventTime(pub i64);
 
 impl CommitTime {
+    /// Later than any time that will ever come.
+    pub const END: Self = Self(u64::MAX);
+
     /// The earliest time that is later than this one.
     pub fn next(self) -> Self {
         Self(self.0 + 1)

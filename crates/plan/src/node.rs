@@ -139,6 +139,15 @@ impl Node {
             Self::Top { input, .. } | Self::Number { input, .. } => vec![input.node],
         }
     }
+
+    /// How the node's input reaches it, if it keeps that input's rows or something made of them.
+    pub fn route(&self) -> Option<&Route> {
+        match self {
+            Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(&input.route),
+            Self::Top { input, .. } | Self::Number { input, .. } => Some(&input.route),
+            _ => None,
+        }
+    }
 }
 
 impl ViewPlan {

@@ -1,0 +1,198 @@
+//! Starts and stops this process's workers, and hands each its part of a command.
+
+use std::collections::BTreeMap;
+use std::net::{Shutdown, TcpStream};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::thread::{self, JoinHandle, Thread};
+
+use deltaflow_model::{Chunk, CommitTime, Op, TableId};
+use deltaflow_plan::Node;
+use itertools::Itertools;
+use timely::communication::allocator::zero_copy::initialize::{CommsGuard, initialize_networking_from_sockets};
+use timely::communication::allocator::{AllocatorBuilder, ProcessBuilder};
+use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
+
+use crate::wiring::partition;
+use crate::worker::{self, Leader, Order};
+use crate::{Command, Report, WorkerState, WorkerStats, collector};
+
+/// This process's part of a cell. Dropping it stops the workers, and the other processes see it fail.
+///
+/// No queue in here is bounded. The caller bounds them all, by how many ticks it lets be in flight.
+pub struct Engine {
+    shared: Arc<Shared>,
+    /// To the first worker, if it is in this process: an order for each worker.
+    orders: Option<mpsc::Sender<Vec<Order>>>,
+    workers: usize,
+    /// For each table, the columns that decide which worker holds a row.
+    placements: BTreeMap<TableId, Vec<usize>>,
+    threads: Option<WorkerGuards<()>>,
+    collector: Option<JoinHandle<()>>,
+    sockets: Vec<TcpStream>,
+    network: Option<CommsGuard>,
+}
+
+/// Where a process stands in its cell.
+pub struct Shape {
+    /// How many workers each process has.
+    pub threads: usize,
+    pub process: usize,
+    /// A connection to each process of the cell, and `None` in place of this one.
+    pub peers: Vec<Option<TcpStream>>,
+}
+
+/// What the engine's threads have in common.
+pub(crate) struct Shared {
+    pub(crate) stopping: AtomicBool,
+    stats: Mutex<BTreeMap<usize, WorkerStats>>,
+    pub(crate) report: Box<dyn Fn(Report) + Send + Sync>,
+}
+
+impl Shape {
+    /// A cell of one process.
+    pub fn alone(threads: usize) -> Self {
+        Self { threads, process: 0, peers: vec![None] }
+    }
+}
+
+impl Engine {
+    /// `restored` is empty, or has a state for each worker of this process, from the checkpoint that every process of
+    /// the cell restores. `report` is called on the engine's threads, and must not keep them.
+    pub fn start(shape: Shape, restored: Vec<WorkerState>, report: impl Fn(Report) + Send + Sync + 'static) -> Self {
+        assert!(restored.is_empty() || restored.len() == shape.threads, "each worker restores, or none does");
+        let shared = Arc::new(Shared { stopping: false.into(), stats: Mutex::default(), report: Box::new(report) });
+        let (first_worker, workers) = (shape.process * shape.threads, shape.threads * shape.peers.len());
+        let mut engine = Self {
+            shared,
+            orders: None,
+            workers,
+            placements: BTreeMap::new(),
+            threads: None,
+            collector: None,
+            sockets: Vec::new(),
+            network: None,
+        };
+        let allocators = engine.connect(shape).unwrap_or_else(|error| {
+            (engine.shared.report)(Report::Failed(format!("cannot use the connections to the cell's peers: {error}")));
+            Vec::new()
+        });
+
+        let leader = (first_worker == 0).then(|| engine.lead());
+        let (shared, leader) = (Arc::clone(&engine.shared), Mutex::new(leader));
+        let restored = Mutex::new((first_worker..).zip(restored).collect::<BTreeMap<_, _>>());
+        let work = move |allocator: Allocator| {
+            let leader = lock(&leader).take_if(|_| allocator.index() == 0);
+            let state = lock(&restored).remove(&allocator.index()).unwrap_or_default();
+            shared.guard(|| worker::run(allocator, leader, state, &shared));
+        };
+        engine.threads =
+            Some(initialize_from(allocators, Box::new(()), work).expect("the system has threads to spare"));
+        engine
+    }
+
+    /// Only the cell's first process takes commands.
+    pub fn send(&mut self, command: Command) {
+        let orders = match command {
+            Command::Tick { time, batches } => self.deal(time, batches),
+            Command::Install { graph, tables, views } => {
+                for &table in &tables {
+                    let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
+                    self.placements.insert(table.id, table.placement());
+                }
+                vec![Order::Install { graph: Arc::new(graph), tables, views }; self.workers]
+            }
+            Command::Drop { tables, views } => {
+                self.placements.retain(|table, _| !tables.contains(table));
+                vec![Order::Drop { tables, views }; self.workers]
+            }
+            Command::Checkpoint { views } => vec![Order::Checkpoint { views }; self.workers],
+        };
+        // If the worker is gone, that has been reported.
+        if self.orders.as_ref().expect("this is the cell's first process").send(orders).is_ok() {
+            self.threads().take(1).for_each(Thread::unpark);
+        }
+    }
+
+    /// For each worker of this process, as of at most a second ago.
+    pub fn stats(&self) -> Vec<WorkerStats> {
+        lock(&self.shared.stats).values().cloned().collect()
+    }
+
+    /// Gives each worker its rows of each table, in the order in which they were sent.
+    fn deal(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<Order> {
+        let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
+        let mut shares = vec![BTreeMap::new(); self.workers];
+        for (table, batches) in batches.into_iter().map(signed).into_group_map() {
+            let Some(placement) = self.placements.get(&table) else { continue };
+            for (worker, rows) in partition(&Chunk::concat(&batches), placement, self.workers) {
+                shares[worker].insert(table, rows);
+            }
+        }
+        shares.into_iter().map(|rows| Order::Tick { time, rows }).collect()
+    }
+
+    fn connect(&mut self, Shape { threads, process, peers }: Shape) -> std::io::Result<Vec<AllocatorBuilder>> {
+        let hooks = Hooks::default();
+        let local = ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);
+        if peers.len() == 1 {
+            return Ok(local.into_iter().map(AllocatorBuilder::Process).collect());
+        }
+        for socket in peers.iter().flatten() {
+            socket.set_nodelay(true)?;
+            self.sockets.push(socket.try_clone()?);
+        }
+        let (allocators, network) = initialize_networking_from_sockets(local, peers, process, threads, hooks)?;
+        self.network = Some(network);
+        Ok(allocators.into_iter().map(AllocatorBuilder::Tcp).collect())
+    }
+
+    /// Starts the collector, and makes the first worker's ties to it and to this engine.
+    fn lead(&mut self) -> Leader {
+        let ((orders, inbox), (events, outbox)) = (mpsc::channel(), mpsc::channel());
+        let shared = Arc::clone(&self.shared);
+        let collect = move || shared.guard(|| collector::run(&outbox, &shared.report));
+        let collector = thread::Builder::new().name("collector".into()).spawn(collect);
+        (self.orders, self.collector) = (Some(orders), Some(collector.expect("the system has threads to spare")));
+        Leader { inbox, events }
+    }
+
+    fn threads(&self) -> impl Iterator<Item = &Thread> {
+        self.threads.iter().flat_map(WorkerGuards::guards).map(JoinHandle::thread)
+    }
+}
+
+impl Shared {
+    pub(crate) fn publish(&self, stats: WorkerStats) {
+        lock(&self.stats).insert(stats.worker, stats);
+    }
+
+    /// Timely tells of a lost peer by panicking, so a panic is reported, and stops the other threads.
+    fn guard(&self, body: impl FnOnce()) {
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(body))
+            && !self.stopping.swap(true, Ordering::Relaxed)
+        {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            (self.report)(Report::Failed(text.unwrap_or("a worker panicked").into()));
+        }
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        for socket in &self.sockets {
+            let _ = socket.shutdown(Shutdown::Both);
+        }
+        self.threads().for_each(Thread::unpark);
+        drop(self.threads.take().map(WorkerGuards::join));
+        drop(self.collector.take().map(JoinHandle::join));
+        // Its threads end by panicking when their sockets close, and it passes that on.
+        let _ = catch_unwind(AssertUnwindSafe(|| drop(self.network.take())));
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds the lock")
+}

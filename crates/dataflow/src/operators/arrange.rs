@@ -1,0 +1,14 @@
+//! Keeps its input by key, for joins to read.
+
+use deltaflow_model::{Chunk, CommitTime};
+
+use super::{Operator, Pieces, first_input, one};
+use crate::arrangement::Arrangement;
+
+pub(super) struct Arrange(pub(super) Arrangement);
+
+impl Operator for Arrange {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        one(self.0.apply(time, &first_input(&changes)))
+    }
+}

@@ -1,0 +1,145 @@
+//! The operators of a plan, as one worker runs them on its share of the rows.
+//!
+//! Each is told what changed at a time, and answers with what changes in turn. Its work follows the rows that change,
+//! never the rows that it holds. It holds them in [`Arrangement`]s and nowhere else, and knows nothing of timely.
+
+mod arrange;
+mod distinct;
+mod join;
+mod number;
+mod ranking;
+mod rowwise;
+mod schedule;
+mod sum;
+mod table;
+mod temporal;
+mod top;
+
+use std::rc::Rc;
+
+use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_plan::{Graph, Node, NodeId};
+
+use crate::arrangement::{Arrangement, Format, Snapshot};
+
+/// Output that is only computed as it is asked for. A piece may be empty.
+pub(crate) type Pieces = Box<dyn Iterator<Item = Chunk>>;
+
+/// What is done to rows before they are routed to an operator.
+pub(crate) type Preparation = Box<dyn Fn(Chunk) -> Chunk>;
+
+pub(crate) trait Operator {
+    /// Takes in the `changes` to each input at `time`. Its state is up to date when this returns, whether or not the
+    /// output is ever read.
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces;
+
+    /// No more steps will come before `frontier`.
+    fn advance_to(&mut self, _frontier: CommitTime) {}
+
+    fn pace(&self) -> Pace {
+        Pace::WholeTimes
+    }
+
+    fn preparation(&self) -> Preparation {
+        Box::new(|rows| rows)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    /// Any part of any time's changes will do.
+    AsItComes,
+    /// One step for each time, in order.
+    WholeTimes,
+}
+
+/// The arrangements that a node keeps. If a join can read the node, the first holds its rows.
+pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<Format> {
+    let layouts = graph.layouts(id);
+    match graph.node(id) {
+        Node::Table(table) => table::formats(table),
+        Node::Temporal { .. } => vec![Format::schedule(layouts)],
+        Node::Arrange { key, .. } => vec![Format::new(layouts, key, &[])],
+        Node::Distinct { .. } => vec![Format::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[])],
+        Node::Sum { keys, .. } => vec![Format::new(layouts, &(0..*keys).collect::<Vec<_>>(), &[])],
+        Node::Top { top, .. } => top::formats(layouts, top),
+        Node::Number { group, order, .. } => vec![Format::new(layouts, group, order)],
+        Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } => Vec::new(),
+        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } => Vec::new(),
+    }
+}
+
+/// Makes a node's operator as of `now`, given a way to find the arrangements of the node and of its inputs.
+pub(crate) fn build<'a>(
+    graph: &Graph,
+    id: NodeId,
+    now: CommitTime,
+    arrangements: impl Fn(NodeId) -> &'a [Arrangement],
+) -> Box<dyn Operator> {
+    let own = arrangements(id);
+    match graph.node(id) {
+        Node::Table(table) => Box::new(table::Table::new(table, own, now)),
+        Node::Temporal { .. } => Box::new(temporal::Temporal::new(&own[0], now)),
+        Node::Arrange { .. } => Box::new(arrange::Arrange(own[0].clone())),
+        Node::Distinct { .. } => Box::new(distinct::Distinct(own[0].clone())),
+        Node::Sum { .. } => Box::new(sum::Sum(own[0].clone())),
+        Node::Top { top, .. } => Box::new(top::Top::new(top, own)),
+        Node::Number { order, ranking, .. } => Box::new(number::Number::new(&own[0], order, *ranking)),
+        Node::Join { left, right, kind } => {
+            let [left, right] = [left, right].map(|&side| arrangements(side)[0].reader(now));
+            Box::new(join::Join { left, right, kind: *kind })
+        }
+        node @ (Node::Constant { .. }
+        | Node::Map { .. }
+        | Node::Failures { .. }
+        | Node::Repeat { .. }
+        | Node::Union(_)) => Box::new(rowwise::Rowwise::new(node)),
+    }
+}
+
+/// The nodes whose arrangements [`content`] reads for the node `id`.
+pub(crate) fn content_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
+    let node = graph.node(id);
+    if matches!(node, Node::Temporal { .. }) || formats(graph, id).is_empty() {
+        node.inputs().into_iter().flat_map(|input| content_sources(graph, input)).collect()
+    } else {
+        vec![id]
+    }
+}
+
+/// This worker's share of a node's rows at `now`, given the first arrangement of each of its [`content_sources`].
+/// Every diff is positive.
+pub(crate) fn content(
+    graph: &Graph,
+    id: NodeId,
+    now: CommitTime,
+    state: &dyn Fn(NodeId) -> Snapshot,
+    worker: usize,
+) -> Pieces {
+    let of = |input: NodeId| content(graph, input, now, state, worker);
+    match graph.node(id) {
+        Node::Constant { layouts, rows } => {
+            let share = if worker == 0 { &rows[..] } else { &[] };
+            one(Chunk::from_rows(layouts, share.iter().map(|row| (row, 1))))
+        }
+        Node::Table(table) => table::content(table, &state(id), now),
+        Node::Temporal { input } => Box::new(of(*input).map(move |rows| temporal::visible(&rows, now))),
+        Node::Distinct { .. } => Box::new(state(id).scan().map(|counts| distinct::content(&counts))),
+        Node::Join { left, right, kind } => join::content(&state(*left), state(*right), *kind),
+        Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => Box::new(state(id).scan()),
+        node @ (Node::Map { .. } | Node::Failures { .. } | Node::Repeat { .. } | Node::Union(_)) => {
+            let inputs: Vec<Pieces> = node.inputs().into_iter().map(of).collect();
+            let node = Rc::new(node.clone());
+            Box::new(inputs.into_iter().flatten().map(move |rows| rowwise::apply(&node, rows)))
+        }
+    }
+}
+
+fn one(piece: Chunk) -> Pieces {
+    Box::new(std::iter::once(piece))
+}
+
+/// The changes to an operator's first input, as one chunk.
+fn first_input(changes: &[Vec<Chunk>]) -> Chunk {
+    Chunk::concat(&changes[0])
+}

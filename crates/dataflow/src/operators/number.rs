@@ -1,0 +1,54 @@
+//! Gives each row its place in its group, by numbering again the groups that change.
+
+use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey};
+use deltaflow_plan::Ranking;
+
+use super::ranking::Places;
+use super::{Operator, Pieces, first_input, one};
+use crate::arrangement::{Arrangement, Format, Groups};
+
+pub(super) struct Number {
+    /// That of the input: the output's, less the place.
+    unnumbered: Format,
+    order: Vec<SortKey>,
+    ranking: Ranking,
+    output: Arrangement,
+}
+
+impl Operator for Number {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let format = &self.unnumbered;
+        let changes = format.groups(format.sort(&first_input(&changes)));
+        let old = self.output.latest().lookup(&changes).rows;
+        let rows = Chunk::concat(&[old.project(0..format.layouts.len()), changes.rows]);
+        let new = self.number(&format.groups(format.sort(&rows)));
+        one(self.output.apply(time, &Chunk::concat(&[old.negate(), new])))
+    }
+}
+
+impl Number {
+    pub(super) fn new(output: &Arrangement, order: &[SortKey], ranking: Ranking) -> Self {
+        let Format { layouts, key, .. } = &**output.format();
+        let unnumbered = Format::new(&layouts[..layouts.len() - 1], key, order);
+        Self { unnumbered, order: order.to_vec(), ranking, output: output.clone() }
+    }
+
+    fn number(&self, groups: &Groups) -> Chunk {
+        let order = RowOrder::new(&groups.rows, &groups.rows, &self.order);
+        let (mut rows, mut numbers, mut diffs) = (Vec::new(), Vec::new(), Vec::new());
+        for group in 0..groups.len() {
+            let mut places = Places::new(self.ranking);
+            for row in groups.rows_of(group) {
+                let copies = groups.rows.diffs()[row];
+                let place = places.next(copies, || order.equal(row - 1, row));
+                let (places, each) = if self.ranking == Ranking::RowNumber { (copies, 1) } else { (1, copies) };
+                for place in place..place + places {
+                    rows.push(row as u32);
+                    numbers.push(place);
+                    diffs.push(each);
+                }
+            }
+        }
+        Chunk::new([groups.rows.gather_columns(&rows), vec![numbers.into()]].concat(), diffs)
+    }
+}

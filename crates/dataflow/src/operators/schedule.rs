@@ -1,0 +1,42 @@
+//! Changes that are due at a later time.
+//!
+//! They are kept in the order in which they fall due, so a tick reads those that do and never looks at the rest.
+//! A change that is called off meets its opposite when runs merge, like any other.
+
+use deltaflow_model::{Chunk, CommitTime};
+
+use super::Pieces;
+use crate::arrangement::{Arrangement, Mark, Snapshot};
+
+pub(super) struct Schedule {
+    changes: Arrangement,
+    /// Changes due by this time have been released.
+    released: CommitTime,
+}
+
+impl Schedule {
+    pub(super) fn new(changes: &Arrangement, now: CommitTime) -> Self {
+        Self { changes: changes.clone(), released: now }
+    }
+
+    /// Gives up the changes that are due by `now`. This comes before any are added at that time.
+    pub(super) fn release(&mut self, now: CommitTime) -> Pieces {
+        let first = std::mem::replace(&mut self.released, now).next();
+        due(&self.changes.latest(), first, now)
+    }
+
+    /// Adds `changes`, each due at its time in `due`, which is after `now`.
+    pub(super) fn add(&self, now: CommitTime, changes: &Chunk, due: Vec<i64>) {
+        self.changes.apply(now, &changes.with_columns([changes.columns(), &[due.into()]].concat()));
+    }
+}
+
+/// All the changes of a schedule that are due after `now`.
+pub(super) fn outstanding(schedule: &Snapshot, now: CommitTime) -> Pieces {
+    due(schedule, now.next(), CommitTime::END)
+}
+
+fn due(schedule: &Snapshot, first: CommitTime, last: CommitTime) -> Pieces {
+    let changes = schedule.between(&Mark::of_time(first), &Mark::of_time(last));
+    Box::new(changes.map(|changes| changes.project(0..changes.width() - 1)))
+}

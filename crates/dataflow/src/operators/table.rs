@@ -1,0 +1,110 @@
+//! Turns the batches sent to a table into changes to its rows, and takes rows out when they expire.
+//!
+//! The input is in the order in which it was sent: a positive diff is an upsert, and a negative one a delete.
+
+use std::time::Duration;
+
+use deltaflow_model::{self as model, Chunk, CommitTime, Diff, EventTime};
+
+use super::schedule::{self, Schedule};
+use super::{Operator, Pieces, first_input, one};
+use crate::arrangement::{Arrangement, Format, Picks, Snapshot};
+
+pub(super) struct Table {
+    table: model::Table,
+    /// Not needed if rows leave only by expiring, since `expiries` then holds each of them.
+    rows: Option<Arrangement>,
+    expiries: Option<(Retention, Schedule)>,
+}
+
+#[derive(Clone, Copy)]
+struct Retention {
+    event_time: usize,
+    span: Duration,
+}
+
+pub(super) fn formats(table: &model::Table) -> Vec<Format> {
+    let layouts = table.layouts();
+    let key = if table.key.is_empty() { (0..layouts.len()).collect() } else { table.key.clone() };
+    let rows = (!is_only_a_schedule(table)).then(|| Format::new(&layouts, &key, &[]));
+    rows.into_iter().chain(table.retention.map(|_| Format::schedule(&layouts))).collect()
+}
+
+pub(super) fn content(table: &model::Table, state: &Snapshot, now: CommitTime) -> Pieces {
+    if is_only_a_schedule(table) {
+        Box::new(schedule::outstanding(state, now).map(|expiries| expiries.negate()))
+    } else {
+        Box::new(state.scan())
+    }
+}
+
+fn is_only_a_schedule(table: &model::Table) -> bool {
+    table.only_grows() && table.retention.is_some()
+}
+
+impl Operator for Table {
+    fn step(&mut self, now: CommitTime, sent: Vec<Vec<Chunk>>) -> Pieces {
+        let expired = self.expiries.as_mut().map(|(_, schedule)| schedule.release(now));
+        let expired = expired.into_iter().flatten();
+        let sent = first_input(&sent);
+        let mut changes = match &self.rows {
+            Some(rows) if !self.table.key.is_empty() => upsert(rows, &sent),
+            Some(rows) if !self.table.append_only => add_and_remove(rows, &sent),
+            _ => sent,
+        };
+        if let Some((retention, schedule)) = &self.expiries {
+            // What has expired by now is not there to be replaced, and what comes already expired never is there.
+            let expiries: Vec<CommitTime> = retention.expiries(&changes).collect();
+            changes = changes.filter(|row| expiries[row] > now);
+            schedule.add(now, &changes.negate(), retention.expiries(&changes).map(|time| time.0 as i64).collect());
+        }
+        match &self.rows {
+            Some(rows) => one(rows.apply(now, &Chunk::concat(&expired.chain([changes]).collect::<Vec<_>>()))),
+            None => Box::new(expired.chain([changes])),
+        }
+    }
+}
+
+impl Table {
+    pub(super) fn new(table: &model::Table, arrangements: &[Arrangement], now: CommitTime) -> Self {
+        let expiries = table.retention.map(|span| {
+            let event_time = table.event_time.expect("a table with a retention has an event time");
+            (Retention { event_time, span }, Schedule::new(&arrangements[arrangements.len() - 1], now))
+        });
+        Self { table: table.clone(), rows: (!is_only_a_schedule(table)).then(|| arrangements[0].clone()), expiries }
+    }
+}
+
+impl Retention {
+    fn expiries(self, rows: &Chunk) -> impl Iterator<Item = CommitTime> {
+        let event_times = rows.column(self.event_time).words().iter();
+        event_times.map(move |&micros| EventTime(micros).saturating_add(self.span).reached_at())
+    }
+}
+
+/// The last word on each key replaces whatever the table held under it.
+fn upsert(rows: &Arrangement, sent: &Chunk) -> Chunk {
+    let format = rows.format();
+    let (mut lasts, keys) = sent.group(format.key.iter().copied());
+    sent.positions().zip(keys).for_each(|(row, key)| lasts[key as usize] = row);
+    let last = format.groups(format.sort(&sent.gather(&lasts)));
+    let old = rows.latest().lookup(&last).rows;
+    Chunk::concat(&[old.negate(), last.rows.filter(|row| last.rows.diffs()[row] > 0)])
+}
+
+/// Counts copies of each row up and down, but never below zero.
+fn add_and_remove(rows: &Arrangement, sent: &Chunk) -> Chunk {
+    let format = rows.format();
+    let distinct = format.groups(format.sort(&sent.with_diffs(vec![1; sent.len()])));
+    let held = rows.latest().count(&distinct);
+
+    // With the distinct rows in front, the groups are numbered as they are.
+    let (_, groups) = Chunk::concat(&[distinct.rows.clone(), sent.clone()]).group(0..sent.width());
+    let mut copies: Vec<Diff> = held.clone();
+    for (&group, diff) in groups[distinct.len()..].iter().zip(sent.diffs()) {
+        copies[group as usize] = (copies[group as usize] + diff).max(0);
+    }
+    let mut changes = Picks::with_capacity(distinct.len());
+    copies.iter().zip(held).enumerate().for_each(|(row, (copies, held))| changes.push(row, copies - held));
+    changes.gather(&distinct.rows)
+}

@@ -1,0 +1,54 @@
+//! Lets each row through for as long as `from <= now() < until`.
+
+use deltaflow_model::{Chunk, CommitTime, EventTime};
+
+use super::schedule::Schedule;
+use super::{Operator, Pieces};
+use crate::arrangement::{Arrangement, Picks};
+
+/// Its second input is the clock, which makes it step at every tick.
+pub(super) struct Temporal(Schedule);
+
+impl Temporal {
+    pub(super) fn new(schedule: &Arrangement, now: CommitTime) -> Self {
+        Self(Schedule::new(schedule, now))
+    }
+}
+
+impl Operator for Temporal {
+    fn step(&mut self, now: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let due = self.0.release(now);
+        if changes[0].is_empty() {
+            return due;
+        }
+        let changes = Chunk::concat(&changes[0]);
+        let (mut later, mut times) = (Picks::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
+        for (row, ((start, end), &diff)) in lifetimes(&changes).zip(changes.diffs()).enumerate() {
+            for (time, diff) in [(start, diff), (end, -diff)] {
+                if start < end && now < time && time != CommitTime::END && diff != 0 {
+                    later.push(row, diff);
+                    times.push(time.0 as i64);
+                }
+            }
+        }
+        self.0.add(now, &later.gather(&without_bounds(&changes)), times);
+        Box::new(due.chain([visible(&changes, now)]))
+    }
+}
+
+/// The rows that are let through at `now`.
+pub(super) fn visible(rows: &Chunk, now: CommitTime) -> Chunk {
+    let is_visible: Vec<bool> = lifetimes(rows).map(|(start, end)| start <= now && now < end).collect();
+    without_bounds(rows).filter(|row| is_visible[row])
+}
+
+/// For each row, the first time at which it is let through, and the first at which it no longer is.
+fn lifetimes(rows: &Chunk) -> impl Iterator<Item = (CommitTime, CommitTime)> {
+    let reached = |&bound: &i64| if bound == i64::MAX { CommitTime::END } else { EventTime(bound).reached_at() };
+    let [from, until] = [2, 1].map(|back| rows.column(rows.width() - back).words().iter().map(reached));
+    from.zip(until)
+}
+
+fn without_bounds(rows: &Chunk) -> Chunk {
+    rows.project(0..rows.width() - 2)
+}

@@ -1,0 +1,179 @@
+//! Keeps the first few rows of each group, without ever reading the whole of one.
+//!
+//! A group's new winners are among its old winners and its changes, unless some have left and the places must be
+//! filled from the losers. Those are kept in order, so filling reads on from the last old winner: everything before it
+//! has either won or gone, and the traces of what has gone are never waded through again.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey};
+use deltaflow_plan::{self as plan, Ranking};
+
+use super::ranking::Places;
+use super::{Operator, Pieces, Preparation, first_input, one};
+use crate::arrangement::{Arrangement, Format, Groups, Mark, Picks, Snapshot};
+
+pub(super) struct Top {
+    limit: Diff,
+    ranking: Ranking,
+    /// How many terms of the arrangements' order decide a row's place. The rest only keep ties in order.
+    deciding_terms: usize,
+    winners: Arrangement,
+    /// Winners and losers alike, if losers can come to win.
+    everyone: Option<Arrangement>,
+}
+
+pub(super) fn formats(layouts: &[Layout], top: &plan::Top) -> Vec<Format> {
+    (0..=u8::from(top.keeps_losers)).map(|_| Format::new(layouts, &top.group, &top.order)).collect()
+}
+
+impl Operator for Top {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let format = self.winners.format();
+        let changes = format.sort(&first_input(&changes));
+        let everyone = self.everyone.as_ref().map(|everyone| {
+            everyone.insert(time, &changes);
+            everyone.latest()
+        });
+        let changes = format.groups(changes);
+        let old = self.winners.latest().lookup(&changes);
+
+        let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
+        let contest = Contest::new(self, &rows);
+        let (mut settled, mut output) = (Picks::with_capacity(rows.len()), Vec::new());
+        for (group, winners) in old.by_group(changes.len()).enumerate() {
+            let changed = changes.rows_of(group);
+            let changed = old.rows.len() + changed.start..old.rows.len() + changed.end;
+            // Past the last winner of a full group there may be losers, which are not in this contest.
+            let horizon = (everyone.is_some() && contest.is_full(winners.clone())).then(|| winners.end - 1);
+            let settled_before = settled.len();
+            let places = contest.settle(winners.clone(), changed.clone(), horizon, &mut settled);
+            if let (Some(everyone), Some(horizon)) = (&everyone, horizon)
+                && places.next_untied() <= self.limit
+            {
+                settled.truncate(settled_before);
+                output.push(rows.slice(winners.clone()).negate());
+                output.push(contest.fill(winners.chain(changed), horizon, everyone, &changes, group));
+            }
+        }
+        output.push(settled.gather(&rows));
+        one(self.winners.apply(time, &Chunk::concat(&output)))
+    }
+
+    /// A row is often replaced by one that differs only in columns that are gone by now. Those two need not be sorted.
+    fn preparation(&self) -> Preparation {
+        let cancels = self.everyone.is_some();
+        Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
+    }
+}
+
+impl Top {
+    pub(super) fn new(top: &plan::Top, arrangements: &[Arrangement]) -> Self {
+        let decides = |term: &&SortKey| {
+            top.ranking == Ranking::RowNumber
+                || top.group.contains(&term.column)
+                || top.order.iter().any(|key| key.column == term.column)
+        };
+        Self {
+            limit: top.limit.min(Diff::MAX as u64 - 1) as Diff,
+            ranking: top.ranking,
+            deciding_terms: arrangements[0].format().order.iter().take_while(decides).count(),
+            winners: arrangements[0].clone(),
+            everyone: arrangements.get(1).cloned(),
+        }
+    }
+}
+
+/// Decides between the rows of one chunk, a group at a time.
+struct Contest<'a> {
+    top: &'a Top,
+    rows: &'a Chunk,
+    order: RowOrder<'a>,
+    deciding: RowOrder<'a>,
+}
+
+impl<'a> Contest<'a> {
+    fn new(top: &'a Top, rows: &'a Chunk) -> Self {
+        let format = top.winners.format();
+        let within_group = |terms: usize| RowOrder::new(rows, rows, &format.order[format.key_terms().len()..terms]);
+        Self { top, rows, order: within_group(format.order.len()), deciding: within_group(top.deciding_terms) }
+    }
+
+    fn is_full(&self, winners: Range<usize>) -> bool {
+        let mut places = Places::new(self.top.ranking);
+        for row in winners {
+            places.next(self.rows.diffs()[row], || self.deciding.equal(row - 1, row));
+        }
+        places.next_untied() > self.top.limit
+    }
+
+    /// Walks the old `winners` and the `changes` in order, as far as the place of `horizon`, and notes in `output` how
+    /// the winners change.
+    fn settle(
+        &self,
+        winners: Range<usize>,
+        changes: Range<usize>,
+        horizon: Option<usize>,
+        output: &mut Picks,
+    ) -> Places {
+        let (mut winners, mut changes, diffs) = (winners, changes, self.rows.diffs());
+        let (mut places, mut previous, mut closed) = (Places::new(self.top.ranking), 0, false);
+        while !winners.is_empty() || !(closed || changes.is_empty()) {
+            let next = match (winners.is_empty(), closed || changes.is_empty()) {
+                (false, false) => self.order.compare(winners.start, changes.start),
+                (true, _) => Ordering::Greater,
+                (_, true) => Ordering::Less,
+            };
+            let (won, changed) = (next.is_le().then(|| winners.next()), next.is_ge().then(|| changes.next()));
+            let (won, changed) = (won.flatten(), changed.flatten());
+            let row = won.or(changed).expect("one of the two has a row left");
+            if won.is_none() && horizon.is_some_and(|horizon| self.deciding.compare(row, horizon).is_gt()) {
+                break;
+            }
+            let held = won.map_or(0, |row| diffs[row]);
+            // If losers aren't kept, this is negative for one that leaves.
+            let copies = held + changed.map_or(0, |row| diffs[row]);
+            let mut kept = 0;
+            if copies > 0 && !closed {
+                let room = self.top.limit + 1 - places.next(copies, || self.deciding.equal(previous, row));
+                kept = if room <= 0 || self.top.ranking == Ranking::RowNumber { room.clamp(0, copies) } else { copies };
+                (previous, closed) = (row, kept < copies);
+            }
+            output.push(row, kept - held);
+        }
+        places
+    }
+
+    /// The new winners of `group`, when too few are left among its `contenders` up to `horizon`.
+    fn fill(
+        &self,
+        contenders: impl Iterator<Item = usize>,
+        horizon: usize,
+        everyone: &Snapshot,
+        changes: &Groups,
+        group: usize,
+    ) -> Chunk {
+        let format = everyone.format();
+        let ahead = contenders.filter(|&row| self.deciding.compare(row, horizon).is_lt());
+        let mut known = self.rows.gather(&ahead.map(|row| row as u32).collect::<Vec<_>>());
+
+        let first = Mark::of_row(format, changes.ranks[group], self.rows, horizon, self.top.deciding_terms);
+        let mut rest = everyone.between(&first, &everyone.mark_of(changes, group));
+        let mut appetite = 4;
+        loop {
+            let more = rest.next_piece(appetite);
+            let exhausted = more.is_none();
+            known = format.sort(&Chunk::concat(&[known].into_iter().chain(more).collect::<Vec<_>>())).rows;
+
+            let mut winners = Picks::with_capacity(known.len());
+            let places = Contest::new(self.top, &known).settle(0..0, 0..known.len(), None, &mut winners);
+            // Where ties share a place, only a loser shows that there are no more of them to come.
+            let no_more_ties = self.top.ranking == Ranking::RowNumber || winners.len() < known.len();
+            if exhausted || places.next_untied() > self.top.limit && no_more_ties {
+                return winners.gather(&known);
+            }
+            appetite *= 4;
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! What an [`Engine`](crate::Engine) is told, and what it tells.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
+use deltaflow_plan::{Graph, NodeId, ViewPlan};
+use serde::{Deserialize, Serialize};
+
+use crate::Run;
+
+/// Commands take effect in order. The first is a tick, and each of the others is as of the last tick before it.
+pub enum Command {
+    /// Applies the batches in order, all at `time`, which is later than any before. Rows expire and `now()` advances
+    /// too. Batches for tables that aren't installed are ignored.
+    Tick { time: CommitTime, batches: Vec<(TableId, Op, Chunk)> },
+    /// Starts those nodes of `graph` that `tables` and `views` need and that aren't running. Each takes up its
+    /// restored state if there is any, and otherwise catches up with its inputs in the background.
+    Install { graph: Graph, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
+    /// Frees whatever only these used.
+    Drop { tables: Vec<TableId>, views: Vec<ViewId> },
+    /// Has each worker report the state of the tables and of `views`, once it has got there and without stopping.
+    Checkpoint { views: Vec<ViewId> },
+}
+
+/// What is first reported of a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Opening {
+    /// Its whole content, as of the last tick.
+    Content,
+    /// Its changes at the next tick, for a caller that has the content already.
+    Changes,
+}
+
+pub enum Report {
+    /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
+    /// order. One time may be spread over several reports, since a slow view holds back no other.
+    Completed { time: CommitTime, views: Vec<(ViewId, Changes)> },
+    /// Every table has applied the ticks through this time.
+    Applied(CommitTime),
+    /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
+    Checkpoint { time: CommitTime, worker: usize, state: WorkerState },
+    /// A worker will not report its part, since a node was dropped before it got that far.
+    CheckpointAbandoned { time: CommitTime },
+    /// A peer was lost, or a worker panicked. Nothing more will be completed.
+    Failed(String),
+}
+
+/// A view's consolidated changes at one time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    pub rows: Chunk,
+    /// In a fixed order.
+    pub errors: Vec<(Diff, Error)>,
+}
+
+/// Changes whenever a [`WorkerState`] that was saved before would be misread.
+pub const STATE_VERSION: u32 = 1;
+
+/// All that one worker holds. It only fits the same worker in a cell of the same size.
+#[derive(Clone, Default)]
+pub struct WorkerState {
+    pub traces: Vec<(TraceId, Vec<Arc<Run>>)>,
+}
+
+/// One of a node's arrangements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TraceId {
+    pub(crate) node: NodeId,
+    pub(crate) index: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WorkerStats {
+    pub worker: usize,
+    /// The processor time that it has used.
+    pub busy: Duration,
+    /// The updates that its operators have taken in, including those of nodes that are gone.
+    pub updates: u64,
+    pub nodes: Vec<NodeStats>,
+}
+
+/// One worker's share of a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStats {
+    pub node: NodeId,
+    pub busy: Duration,
+    pub updates: u64,
+    /// In its arrangements, counting updates that will cancel when they are merged.
+    pub rows: usize,
+    pub bytes: usize,
+    /// How far it trails the last tick. It holds back the compaction of the arrangements it reads by as much.
+    pub compaction_lag: Duration,
+    /// If it has yet to take in all of its inputs' content, how many rows it has.
+    pub catching_up: Option<u64>,
+}

@@ -1,0 +1,141 @@
+//! Work that no tick waits for: reading out a node's content for a new view, and gathering a checkpoint.
+//!
+//! Both begin by waiting until some nodes have completed a time, and taking hold of their runs as of then. Runs are
+//! immutable, so from there on the dataflow goes ahead, and merges them away, as if no one were reading.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::{Rc, Weak};
+use std::time::{Duration, Instant};
+
+use deltaflow_model::CommitTime;
+use deltaflow_plan::{Graph, NodeId};
+
+use super::Installed;
+use crate::arrangement::{Reader, Snapshot};
+use crate::operators::{self, Pieces};
+use crate::wiring::{Outlet, Subscription};
+use crate::{Report, TraceId, WorkerState};
+
+/// How long content is read for between two steps of the dataflows, which then take several times as long over it.
+/// A tick needs a few dozen steps.
+const SLICE: Duration = Duration::from_micros(200);
+
+#[derive(Default)]
+pub(super) struct Background {
+    checkpoints: Vec<Gathering>,
+    waiting: Vec<(Gathering, NodeId, Delivery)>,
+    /// Served in turn, so that a small query doesn't wait for a large view.
+    reading: VecDeque<(Pieces, Delivery)>,
+}
+
+/// Collects snapshots of some arrangements, all as of one time.
+struct Gathering {
+    time: CommitTime,
+    missing: Vec<(TraceId, Weak<Outlet>, Reader)>,
+    gathered: BTreeMap<TraceId, Snapshot>,
+}
+
+enum Progress {
+    Waiting,
+    Done,
+    /// One of the nodes was dropped first.
+    Abandoned,
+}
+
+/// Where content goes.
+struct Delivery {
+    time: CommitTime,
+    outlet: Outlet,
+    recipient: Weak<Subscription>,
+}
+
+impl Background {
+    pub(super) fn checkpoint<'a>(&mut self, time: CommitTime, nodes: impl Iterator<Item = (NodeId, &'a Installed)>) {
+        self.checkpoints.push(Gathering::new(time, nodes, usize::MAX));
+    }
+
+    /// Sends the content of `node` at `time` to `outlet` and closes it, unless the `recipient` goes away.
+    pub(super) fn read_content<'a>(
+        &mut self,
+        node: NodeId,
+        time: CommitTime,
+        sources: impl Iterator<Item = (NodeId, &'a Installed)>,
+        outlet: Outlet,
+        recipient: Weak<Subscription>,
+    ) {
+        self.waiting.push((Gathering::new(time, sources, 1), node, Delivery { time, outlet, recipient }));
+    }
+
+    /// Works for a moment, and says whether it could do more at once.
+    pub(super) fn work(&mut self, graph: &Graph, worker: usize, report: &dyn Fn(Report)) -> bool {
+        self.checkpoints.retain_mut(|gathering| {
+            let time = gathering.time;
+            match gathering.advance() {
+                Progress::Waiting => return true,
+                Progress::Abandoned => report(Report::CheckpointAbandoned { time }),
+                Progress::Done => report(Report::Checkpoint { time, worker, state: gathering.take_state() }),
+            }
+            false
+        });
+
+        self.waiting.retain(|(_, _, delivery)| delivery.is_wanted());
+        let ready = self.waiting.extract_if(.., |(sources, ..)| matches!(sources.advance(), Progress::Done));
+        for (sources, node, delivery) in ready {
+            let state = |node| sources.gathered[&TraceId { node, index: 0 }].clone();
+            self.reading.push_back((operators::content(graph, node, delivery.time, &state, worker), delivery));
+        }
+
+        let began = Instant::now();
+        while let Some((mut pieces, delivery)) = self.reading.pop_front() {
+            match delivery.is_wanted().then(|| pieces.next()).flatten() {
+                None => delivery.outlet.advance_to(CommitTime::END),
+                Some(piece) => {
+                    if !piece.is_empty() {
+                        delivery.outlet.send(delivery.time, &piece);
+                    }
+                    self.reading.push_back((pieces, delivery));
+                }
+            }
+            if began.elapsed() > SLICE {
+                break;
+            }
+        }
+        !self.reading.is_empty()
+    }
+}
+
+impl Gathering {
+    /// Gathers at most the first `most` arrangements of each node.
+    fn new<'a>(time: CommitTime, nodes: impl Iterator<Item = (NodeId, &'a Installed)>, most: usize) -> Self {
+        let mut missing = Vec::new();
+        for (node, installed) in nodes {
+            for (index, arrangement) in installed.arrangements.iter().take(most).enumerate() {
+                missing.push((TraceId { node, index }, Rc::downgrade(installed.outlet()), arrangement.reader(time)));
+            }
+        }
+        Self { time, missing, gathered: BTreeMap::new() }
+    }
+
+    fn advance(&mut self) -> Progress {
+        let is_past = |outlet: &Weak<Outlet>| outlet.upgrade().is_some_and(|outlet| outlet.frontier() > self.time);
+        for (trace, _, mut reader) in self.missing.extract_if(.., |(_, outlet, _)| is_past(outlet)) {
+            self.gathered.insert(trace, reader.before(self.time.next()));
+        }
+        match &self.missing[..] {
+            [] => Progress::Done,
+            missing if missing.iter().any(|(_, outlet, _)| outlet.strong_count() == 0) => Progress::Abandoned,
+            _ => Progress::Waiting,
+        }
+    }
+
+    fn take_state(&mut self) -> WorkerState {
+        let snapshots = std::mem::take(&mut self.gathered).into_iter();
+        WorkerState { traces: snapshots.map(|(trace, snapshot)| (trace, snapshot.runs)).collect() }
+    }
+}
+
+impl Delivery {
+    fn is_wanted(&self) -> bool {
+        self.recipient.strong_count() > 0
+    }
+}

@@ -1,0 +1,177 @@
+//! One worker thread: it carries out orders, runs its dataflows, and gives what time is left to catching up.
+//!
+//! Invariant: every worker gets the same orders in the same order, and so builds the same dataflows.
+
+mod background;
+mod install;
+mod mailbox;
+mod sink;
+mod stats;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
+use deltaflow_plan::{Graph, NodeId, ViewPlan};
+use serde::{Deserialize, Serialize};
+use timely::WorkerConfig;
+use timely::communication::Allocator;
+
+use self::background::Background;
+use self::mailbox::Mailbox;
+use self::sink::Sink;
+use crate::arrangement::Arrangement;
+use crate::collector::{Event, Purpose, SinkId};
+use crate::engine::Shared;
+use crate::wiring::{Outlet, Running};
+use crate::{Opening, Run, TraceId, WorkerState};
+
+/// How often an idle worker wakes, to publish its statistics.
+const NAP: Duration = Duration::from_millis(250);
+
+/// One worker's part of a [`Command`](crate::Command).
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Tick { time: CommitTime, rows: BTreeMap<TableId, Chunk> },
+    Install { graph: Arc<Graph>, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
+    Drop { tables: Vec<TableId>, views: Vec<ViewId> },
+    Checkpoint { views: Vec<ViewId> },
+}
+
+/// The first worker's ties to the outside.
+pub(crate) struct Leader {
+    pub(crate) inbox: mpsc::Receiver<Vec<Order>>,
+    pub(crate) events: mpsc::Sender<Event>,
+}
+
+struct Worker {
+    timely: timely::worker::Worker,
+    /// The time of the last tick.
+    now: CommitTime,
+    /// Sends an empty chunk at every tick.
+    clock: Outlet,
+    graph: Graph,
+    nodes: BTreeMap<NodeId, Installed>,
+    /// Each table's node, and what is sent to it.
+    tables: BTreeMap<TableId, (NodeId, Outlet)>,
+    views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
+    sinks: BTreeMap<SinkId, Sink>,
+    background: Background,
+    /// State from a checkpoint, until the first install claims it.
+    restored: BTreeMap<TraceId, Vec<Arc<Run>>>,
+    /// To the collector, from the first worker.
+    events: Option<mpsc::Sender<Event>>,
+    /// The updates that nodes took in before they were dropped.
+    retired_updates: u64,
+}
+
+/// A node that is running.
+struct Installed {
+    running: Running,
+    arrangements: Vec<Arrangement>,
+    opening: CommitTime,
+}
+
+pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &Shared) {
+    let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, None);
+    let (inbox, events) = leader.map(|leader| (leader.inbox, leader.events)).unzip();
+    let mut mailbox = Mailbox::new(&mut timely, inbox);
+    let mut worker = Worker::new(timely, state, events);
+    let mut publisher = stats::Publisher::default();
+
+    // The worker never steps again once it is told to stop, so no peer takes its end for the completion of all times.
+    while !shared.stopping.load(Ordering::Relaxed) {
+        while let Some(order) = mailbox.next() {
+            worker.obey(order);
+        }
+        let has_more = worker.background.work(&worker.graph, worker.timely.index(), &shared.report);
+        publisher.publish(&worker, shared);
+        worker.timely.step_or_park(Some(if has_more { Duration::ZERO } else { NAP }));
+    }
+}
+
+impl Worker {
+    fn new(timely: timely::worker::Worker, state: WorkerState, events: Option<mpsc::Sender<Event>>) -> Self {
+        Self {
+            timely,
+            now: CommitTime::default(),
+            clock: Outlet::default(),
+            graph: Graph::default(),
+            nodes: BTreeMap::new(),
+            tables: BTreeMap::new(),
+            views: BTreeMap::new(),
+            sinks: BTreeMap::new(),
+            background: Background::default(),
+            restored: state.traces.into_iter().collect(),
+            events,
+            retired_updates: 0,
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Tick { time, rows } => self.tick(time, rows),
+            Order::Install { graph, tables, views } => self.install(&graph, &tables, views),
+            Order::Drop { tables, views } => self.remove(&tables, views),
+            Order::Checkpoint { views } => {
+                let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
+                let stateful = nodes.into_iter().map(|id| (id, &self.nodes[&id]));
+                self.background.checkpoint(self.now, stateful);
+            }
+        }
+    }
+
+    fn tick(&mut self, time: CommitTime, mut rows: BTreeMap<TableId, Chunk>) {
+        assert!(time >= self.clock.frontier(), "a tick at {time} came after one at {}", self.now);
+        self.now = time;
+        self.tell(|| Event::Tick(time));
+        self.clock.send(time, &Chunk::empty(&[]));
+        self.clock.advance_to(time.next());
+        for (table, (node, sent)) in &self.tables {
+            // Even with no rows, since some may expire.
+            sent.send(time, &rows.remove(table).unwrap_or_else(|| Chunk::empty(self.graph.layouts(*node))));
+            sent.advance_to(time.next());
+        }
+    }
+
+    /// Workers drop a node at different moments, so for a while some may run it on a part of its input. Nothing comes
+    /// of that: the first worker is the first to drop it, and a checkpoint that still waits for it is abandoned.
+    fn remove(&mut self, tables: &[TableId], views: Vec<ViewId>) {
+        self.tables.retain(|table, _| !tables.contains(table));
+        for view in &views {
+            for sink in self.views.remove(view).into_iter().flat_map(|(_, sinks)| sinks) {
+                self.sinks.get(&sink).inspect(|sink| sink.remove(*view));
+            }
+        }
+        self.graph.retain(self.roots(self.views.values()));
+        let unused = self.sinks.extract_if(.., |id, sink| match id.purpose {
+            Purpose::Pacing => !self.graph.contains(id.node),
+            Purpose::Changes | Purpose::Content { .. } => sink.is_idle(),
+        });
+        let sinks = unused.map(|(id, _)| id).collect();
+        self.tell(|| Event::Dropped { views, sinks });
+        for (_, node) in self.nodes.extract_if(.., |&id, _| !self.graph.contains(id)) {
+            self.retired_updates += node.running.meter.updates.get();
+        }
+    }
+
+    /// The nodes of the tables and of `views`.
+    fn roots<'a>(&self, views: impl Iterator<Item = &'a (ViewPlan, Vec<SinkId>)>) -> Vec<NodeId> {
+        let selected = views.flat_map(|(plan, _)| plan.selections()).map(|selection| selection.node);
+        self.tables.values().map(|(node, _)| *node).chain(selected).collect()
+    }
+
+    fn tell(&self, event: impl FnOnce() -> Event) {
+        // If the collector is gone, that has been reported.
+        let _ = self.events.as_ref().map(|events| events.send(event()));
+    }
+}
+
+impl Installed {
+    fn outlet(&self) -> &Rc<Outlet> {
+        &self.running.outlet
+    }
+}
