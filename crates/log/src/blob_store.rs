@@ -16,10 +16,10 @@ use xxhash_rust::xxh3::xxh3_64;
 #[async_trait]
 pub trait BlobStore: Send + Sync + 'static {
     /// Returns once the blob is durable. After an error it may or may not exist.
-    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<Location>;
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()>;
 
     /// Returns bytes that have passed [`BlobName::verify`], or `None` if there is surely no such blob.
-    async fn get(&self, name: &BlobName, location: &Location) -> Result<Option<Bytes>>;
+    async fn get(&self, name: &BlobName) -> Result<Option<Bytes>>;
 
     /// The blobs under a top-level `folder`, at any depth and in any order. It serves only to find garbage, so it may
     /// miss some, or name some that were deleted.
@@ -34,10 +34,6 @@ pub trait BlobStore: Send + Sync + 'static {
 #[serde(try_from = "String")]
 pub struct BlobName(String);
 
-/// The numbers of the stores that a blob was first written to. Only a hint, and empty where there is no choice.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Location(pub Vec<u16>);
-
 impl BlobName {
     /// Names `bytes`. `path` is `FOLDER/STEM`.
     pub fn new(path: &str, extension: &str, bytes: &[u8]) -> Self {
@@ -46,6 +42,11 @@ impl BlobName {
 
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// The number that the log puts first in a stem, by which it can tell garbage without reading it.
+    pub(crate) fn number(&self) -> Option<u64> {
+        self.0.rsplit('/').next()?.split(['-', '.']).next()?.parse().ok()
     }
 
     /// Whether these are the bytes that were named.

@@ -1,11 +1,48 @@
-//! The one source of truth.
+//! The one source of truth. Everything after the log is a deterministic function of it.
+//!
+//! ```text
+//! Writer ── segment ──▶ BlobStore ◀──────────────────────┐
+//!   │ notice                                             │ rows
+//!   ▼                                                    │
+//! Sequencer ── tick: a time, and segments ──▶ TickStore ──▶ Reader
+//!   ▲                                            │         │
+//!   │                    Writer, for its receipts ◀        │
+//!   └──────────────────────── Progress ────────────────────┘
+//! ```
+//!
+//! A batch is acknowledged once a tick names its segment, and not before. Old segments are folded into Parquet, from
+//! which a [`Base`] is read in their stead.
 
-mod api;
+mod archive;
 mod blob_store;
 mod clock;
+mod entry;
+mod lateness;
+mod link;
+pub mod local;
+mod log;
+mod position;
+mod progress;
+mod reader;
+mod segment;
+mod sequencer;
+mod tasks;
 mod tick_store;
+mod writer;
 
-pub use api::*;
-pub use blob_store::{BlobName, BlobStore, Location};
+pub use archive::Base;
+pub use blob_store::{BlobName, BlobStore};
 pub use clock::{Clock, ScriptedClock, SystemClock};
+pub use lateness::sealed;
+pub use link::Link;
+pub use log::Log;
+pub use position::Position;
+pub use progress::Progress;
+pub use reader::{Reader, Tick};
+pub use segment::{Origin, Write};
+pub use sequencer::Sequencer;
 pub use tick_store::{Appended, TickIndex, TickStore};
+pub use writer::{Batch, Receipt, Refusal, Writer};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,80 @@
+//! A tick as it is stored: a time, and every decision that was taken at it.
+//!
+//! It names segments and lists only the exceptions among their batches, so its size doesn't follow the number of
+//! batches. A refusal is not recorded at all, since a segment's writer can tell when no tick will ever admit it.
+
+use deltaflow_model::CommitTime;
+use deltaflow_wire::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::BlobName;
+use crate::TickIndex;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub index: TickIndex,
+    pub time: CommitTime,
+    /// Which sequencer made it.
+    pub author: u64,
+    pub admitted: Vec<Admission>,
+    /// A segment that changes the catalog, after the rows have been applied.
+    pub change: Option<BlobName>,
+    /// Whether rows are being held back because the cells lag.
+    pub throttled: bool,
+    /// Repeated in every tick, so that the last one alone tells where to start reading.
+    pub archive: Archive,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Admission {
+    pub segment: BlobName,
+    /// The `order` of its first batch. The others follow.
+    pub first_order: u32,
+    /// The batches that are not applied, by rising place in the segment.
+    pub passed_over: Vec<(u32, PassedOver)>,
+}
+
+/// Why a batch in an admitted segment is not applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PassedOver {
+    Duplicate(Stamp),
+    SequenceConflict,
+    AlreadyApplied,
+    /// Another copy of the request, judged later, was told that nothing was applied. This one must not make that a lie.
+    JudgeAgain,
+}
+
+/// When a batch was applied. With the request itself this gives its whole answer, refused rows included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub time: CommitTime,
+    pub order: u32,
+    pub judged_at: CommitTime,
+}
+
+/// How much of the log has been folded, and how much forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Archive {
+    /// How many folds there have been.
+    pub generation: u64,
+    /// What the last one left.
+    pub manifest: Option<BlobName>,
+    /// The first tick that may still be read.
+    pub oldest: TickIndex,
+}
+
+impl Entry {
+    pub(crate) const FORMAT: Format = Format::new("tick", 1);
+
+    /// Every segment that it admits, in the order that they apply.
+    pub(crate) fn segments(&self) -> impl Iterator<Item = &BlobName> {
+        self.admitted.iter().map(|admission| &admission.segment).chain(&self.change)
+    }
+}
+
+impl Admission {
+    pub(crate) fn passed_over(&self, batch: u32) -> Option<PassedOver> {
+        let found = self.passed_over.binary_search_by_key(&batch, |&(place, _)| place);
+        found.ok().map(|at| self.passed_over[at].1)
+    }
+}

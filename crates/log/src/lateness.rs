@@ -1,0 +1,73 @@
+//! Which rows are in time.
+//!
+//! Rows are judged before they have a stamp, as of the latest tick that their gateway has heard of, and must then be
+//! admitted within [`ADMISSION_WINDOW`] or be judged again. So `judged_at < stamp <= judged_at + ADMISSION_WINDOW`, and
+//! both of the contract's bounds follow. No gateway's clock and no other row has any say.
+
+use std::time::Duration;
+
+use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Table};
+use deltaflow_scalar::text::print_rfc3339;
+
+/// The longest that a segment may wait for its tick. The contract allows 5 s.
+pub(crate) const ADMISSION_WINDOW: Duration = Duration::from_secs(4);
+
+/// No row with an event time at or before this is accepted after `complete`, into a table with this `lateness`.
+pub fn sealed(complete: CommitTime, lateness: Duration) -> EventTime {
+    complete.as_event_time().saturating_sub(lateness).saturating_sub(ADMISSION_WINDOW)
+}
+
+/// The event times that a table accepts at one moment.
+pub(crate) struct Cutoffs<'a> {
+    table: &'a Table,
+    oldest: EventTime,
+    newest: EventTime,
+}
+
+impl<'a> Cutoffs<'a> {
+    /// Both err towards accepting, wherever in the window the stamp falls.
+    pub(crate) fn new(table: &'a Table, judged_at: CommitTime) -> Self {
+        let (first, last) = (judged_at.as_event_time(), judged_at.saturating_add(ADMISSION_WINDOW).as_event_time());
+        let oldest = table.lateness.map_or(EventTime(i64::MIN), |lateness| first.saturating_sub(lateness));
+        let newest = table.earliness.map_or(EventTime(i64::MAX), |earliness| last.saturating_add(earliness));
+        Self { table, oldest, newest }
+    }
+
+    pub(crate) fn accepted(&self, rows: &Chunk) -> Chunk {
+        let refused = self.refused(rows).map(|(row, _)| row);
+        let mut refused = refused.peekable();
+        if refused.peek().is_none() { rows.clone() } else { rows.filter(|row| refused.next_if_eq(&row).is_none()) }
+    }
+
+    /// The rows that are refused, and why.
+    pub(crate) fn refusals(&self, rows: &Chunk) -> impl Iterator<Item = (usize, Error)> {
+        self.refused(rows).map(|(row, time)| (row, self.explain(time)))
+    }
+
+    /// A delete by key has no event time, and is never refused.
+    fn refused(&self, rows: &Chunk) -> impl Iterator<Item = (usize, EventTime)> {
+        self.table.event_time.map(|index| rows.column(index)).into_iter().flat_map(move |column| {
+            let times = column.words().iter().map(|&time| EventTime(time)).enumerate();
+            times.filter(move |&(row, time)| !(self.oldest..=self.newest).contains(&time) && !column.is_null(row))
+        })
+    }
+
+    fn explain(&self, time: EventTime) -> Error {
+        let (code, relation, cutoff, option) = if time < self.oldest {
+            (Code::TooLate, "before", self.oldest, "lateness")
+        } else {
+            (Code::TooEarly, "after", self.newest, "earliness")
+        };
+        let (time, cutoff, table) = (print(time), print(cutoff), &self.table.name);
+        Error::new(
+            code,
+            format!("event time {time} is {relation} {cutoff}, the cutoff set by the {option} of \"{table}\""),
+        )
+    }
+}
+
+fn print(time: EventTime) -> String {
+    let mut text = Vec::new();
+    print_rfc3339(time.0, &mut text);
+    String::from_utf8_lossy(&text).into()
+}

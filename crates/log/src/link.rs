@@ -1,0 +1,76 @@
+//! How writers and cells reach the sequencers: one way, to all of them, and with no promise of arrival.
+//!
+//! Every message is repeated until it no longer matters, and every answer comes as a tick. So a full queue simply drops
+//! what it is given, and nobody needs to know which sequencer is leading.
+
+use std::sync::Arc;
+
+use deltaflow_wire::{Client, ClusterId, Format, Protocol};
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+use crate::progress::Report;
+use crate::segment::Notice;
+
+const QUEUE_LENGTH: usize = 4096;
+const CALLS_IN_FLIGHT: usize = 64;
+
+/// The way to every sequencer. Cheap to clone.
+#[derive(Clone)]
+pub struct Link(Arc<[mpsc::Sender<Message>]>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Written(Notice),
+    Progress(Report),
+}
+
+struct Notices;
+
+impl Protocol for Notices {
+    const FORMAT: Format = Format::new("notice", 1);
+    type Request = Message;
+    type Response = ();
+}
+
+impl Link {
+    /// A link to the sequencers that [`serve`](Self::serve) at these addresses.
+    pub fn connect(addresses: impl IntoIterator<Item = String>, cluster: ClusterId) -> Self {
+        let dial = |address| {
+            let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
+            tokio::spawn(forward(receiver, Client::new(address, cluster)));
+            sender
+        };
+        Self(addresses.into_iter().map(dial).collect())
+    }
+
+    /// Passes on whatever other processes send to `listener`. Never returns.
+    pub async fn serve(self, listener: TcpListener, cluster: ClusterId) {
+        deltaflow_wire::serve::<Notices, _, _>(listener, cluster, move |message, _| {
+            self.send(&message);
+            async {}
+        })
+        .await;
+    }
+
+    /// A link within this process, and its far end.
+    pub(crate) fn local() -> (Self, mpsc::Receiver<Message>) {
+        let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
+        (Self(Arc::new([sender])), receiver)
+    }
+
+    pub(crate) fn send(&self, message: &Message) {
+        for sequencer in self.0.iter() {
+            sequencer.try_send(message.clone()).ok();
+        }
+    }
+}
+
+/// Ends when the last clone of the link is dropped.
+async fn forward(mut messages: mpsc::Receiver<Message>, client: Client<Notices>) {
+    let client = &client;
+    let messages = futures::stream::poll_fn(|context| messages.poll_recv(context));
+    messages.for_each_concurrent(CALLS_IN_FLIGHT, |message| async move { drop(client.call(&message).await) }).await;
+}

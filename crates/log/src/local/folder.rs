@@ -1,0 +1,127 @@
+//! Blobs as plain files.
+//!
+//! New rows are refused while there is still some room, so that ticks go on, tables can be dropped, and folding, which
+//! is what frees space, can still write.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_model::Result;
+
+use super::{create_folder, failed, sync_folder, write_whole};
+use crate::segment::holds_rows;
+use crate::tasks::offload;
+use crate::{BlobName, BlobStore};
+
+/// The room that is kept: this much, or an eighth of a small disk.
+const RESERVE_BYTES: u64 = 256 << 20;
+/// Where files are until they are whole.
+const SCRATCH: &str = ".partial";
+
+/// A [`BlobStore`] in a folder, which nothing else may be writing blobs to. Cheap to clone.
+#[derive(Clone)]
+pub struct Folder(Arc<Files>);
+
+struct Files {
+    root: PathBuf,
+    scratch_files: AtomicU64,
+    /// The folders known to be durable. One that merely exists may be a moment old, or left by a process that was killed.
+    durable_folders: Mutex<BTreeSet<PathBuf>>,
+}
+
+impl Folder {
+    /// Creates the folder if need be, and clears away any files that were left half written.
+    pub fn open(root: &Path) -> Result<Self> {
+        let scratch = root.join(SCRATCH);
+        create_folder(&scratch).map_err(failed("create", &scratch))?;
+        let clear = || fs::read_dir(&scratch)?.try_for_each(|file| fs::remove_file(file?.path()));
+        clear().map_err(failed("clear", &scratch))?;
+        Ok(Self(Arc::new(Files { root: root.into(), scratch_files: 0.into(), durable_folders: Mutex::default() })))
+    }
+}
+
+#[async_trait]
+impl BlobStore for Folder {
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+        let (files, name) = (self.0.clone(), name.clone());
+        offload(move || files.put(&name, &bytes).map_err(failed("write", &files.path(&name)))).await
+    }
+
+    async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        let (path, name) = (self.0.path(name), name.clone());
+        let get = move || match unless_missing(fs::read(&path)).map_err(failed("read", &path))? {
+            Some(bytes) => name.verify(&bytes).map(|()| Some(bytes.into())),
+            None => Ok(None),
+        };
+        offload(get).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
+        let (files, folder) = (self.0.clone(), folder.to_owned());
+        let list = move || {
+            let mut names = Vec::new();
+            files.list(&folder, &mut names).map(|()| names).map_err(failed("list", &files.root.join(&folder)))
+        };
+        offload(list).await
+    }
+
+    async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        let paths: Vec<PathBuf> = names.iter().map(|name| self.0.path(name)).collect();
+        let delete = |path: &PathBuf| unless_missing(fs::remove_file(path)).map(drop).map_err(failed("delete", path));
+        offload(move || paths.iter().try_for_each(delete)).await
+    }
+}
+
+impl Files {
+    fn path(&self, name: &BlobName) -> PathBuf {
+        self.root.join(name.as_str())
+    }
+
+    fn put(&self, name: &BlobName, bytes: &[u8]) -> io::Result<()> {
+        if holds_rows(name) && self.room_bytes()? < bytes.len() as u64 {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let path = self.path(name);
+        self.prepare(path.parent().expect("a blob is in a folder"))?;
+        let scratch = self.root.join(SCRATCH).join(self.scratch_files.fetch_add(1, Ordering::Relaxed).to_string());
+        write_whole(&scratch, &path, bytes)
+    }
+
+    fn room_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.root)?;
+        let (size, free) = (disk.f_blocks.saturating_mul(disk.f_frsize), disk.f_bavail.saturating_mul(disk.f_frsize));
+        Ok(free.saturating_sub(RESERVE_BYTES.min(size / 8)))
+    }
+
+    fn prepare(&self, folder: &Path) -> io::Result<()> {
+        let mut durable = self.durable_folders.lock().expect("a failed sync stops everything");
+        if !durable.contains(folder) {
+            fs::create_dir_all(folder)?;
+            folder.ancestors().skip(1).take_while(|above| above.starts_with(&self.root)).try_for_each(sync_folder)?;
+            durable.insert(folder.into());
+        }
+        Ok(())
+    }
+
+    fn list(&self, folder: &str, names: &mut Vec<BlobName>) -> io::Result<()> {
+        for child in unless_missing(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
+            let child = child?;
+            let path = Path::new(folder).join(child.file_name()).display().to_string();
+            if child.file_type()?.is_dir() { self.list(&path, names)? } else { names.extend(path.parse().ok()) }
+        }
+        Ok(())
+    }
+}
+
+fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

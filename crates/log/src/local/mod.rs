@@ -1,0 +1,102 @@
+//! The log in one folder on one machine.
+//!
+//! ```text
+//! lock        held by the one process that may use the folder
+//! ticks/      see `tick_files`
+//! segments/   snapshots/   tables/     blobs, each a plain file
+//! ```
+//!
+//! A failed sync stops the process. The kernel may have dropped the pages and cleared the error, so a second try could
+//! report success for data that is nowhere.
+
+mod folder;
+mod tick_files;
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Result};
+
+pub use self::folder::Folder;
+use self::tick_files::TickFiles;
+use crate::Log;
+
+impl Log {
+    /// Opens or creates a log in a local folder, which no other process may be using.
+    pub fn open(folder: &Path) -> Result<Self> {
+        create_folder(folder).map_err(failed("create", folder))?;
+        let lock = lock(folder)?;
+        let blobs = Folder::open(folder)?;
+        let has_history =
+            [crate::segment::FOLDER, crate::archive::SNAPSHOTS].iter().any(|name| folder.join(name).exists());
+        let ticks = TickFiles::open(&folder.join("ticks"), has_history, lock)?;
+        Ok(Self { blobs: Arc::new(blobs), ticks: Arc::new(ticks) })
+    }
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    let path = folder.join("lock");
+    let file = File::create(&path).map_err(failed("create", &path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::Error(error)) => Err(failed("lock", &path)(error)),
+        Err(TryLockError::WouldBlock) => {
+            Err(Error::new(Code::Unavailable, format!("{} is in use by another process", folder.display()))
+                .with_hint("Stop that process, or choose another folder."))
+        }
+    }
+}
+
+/// Creates a folder and its parents, so that they survive a loss of power.
+fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_folder(parent)?;
+    fs::create_dir_all(&path)?;
+    sync_folder(parent)
+}
+
+fn sync_folder(path: &Path) -> io::Result<()> {
+    must_sync(File::open(path)?.sync_all(), path);
+    Ok(())
+}
+
+fn must_sync(outcome: io::Result<()>, path: &Path) {
+    if let Err(error) = outcome {
+        panic!("cannot sync {}, so what it holds is no longer known: {error}", path.display());
+    }
+}
+
+/// Writes a file that appears whole and durable, or not at all.
+fn write_whole(scratch: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let write = || {
+        let mut file = File::create(scratch)?;
+        io::Write::write_all(&mut file, bytes)?;
+        match file.sync_all() {
+            // Some file systems only find out now. Nothing is lost by it, since the file is thrown away.
+            Err(error) if is_full(&error) => return Err(error),
+            outcome => must_sync(outcome, scratch),
+        }
+        fs::rename(scratch, path)
+    };
+    write().inspect_err(|_| drop(fs::remove_file(scratch)))?;
+    sync_folder(path.parent().expect("a file is in a folder"))
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+fn failed(verb: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |error| {
+        if is_full(&error) {
+            Error::new(Code::DiskFull, "the disk is full, so this was not applied")
+                .with_detail(format!("There is no room to {verb} {}.", path.display()))
+                .with_hint("Free some space, or drop a table. Input is accepted again as soon as there is room.")
+        } else {
+            Error::new(Code::Unavailable, format!("cannot {verb} {}: {error}", path.display()))
+        }
+    }
+}

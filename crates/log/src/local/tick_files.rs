@@ -1,0 +1,251 @@
+//! Ticks in a series of files, each named for its first.
+//!
+//! Invariant: a torn tail is dropped, and any other damage is reported. The last record alone can't say which of the two
+//! it has suffered, so after each sync, and before anyone hears of the tick, the count of ticks goes into a file of its
+//! own. That file is not synced, so after a loss of power it may be a few seconds low, but it is never high.
+//!
+//! A file is filled with zeros when it is made. Appending then syncs no metadata, and goes on working on a full disk.
+//!
+//! ```text
+//! record = length: u32 | XXH3 of the tick, seeded with its index: u64 | tick
+//! ```
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_wire::{Format, FormatError};
+use tokio::sync::watch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{create_folder, failed, must_sync, sync_folder, write_whole};
+use crate::log::{damaged, unreadable};
+use crate::tasks::offload;
+use crate::{Appended, TickIndex, TickStore};
+
+/// Its version stands for the layout of all these files.
+const COUNT_FORMAT: Format = Format::new("tick count", 1);
+const FILE_BYTES: usize = 1 << 20;
+const TICKS_A_READ: usize = 1024;
+
+pub(super) struct TickFiles {
+    disk: Arc<Mutex<Disk>>,
+    held: watch::Receiver<Held>,
+}
+
+/// The durable ticks that have not been trimmed. There are few enough to keep in memory.
+#[derive(Default)]
+struct Held {
+    first: TickIndex,
+    ticks: VecDeque<Bytes>,
+}
+
+struct Disk {
+    folder: PathBuf,
+    /// The first tick of each file.
+    files: VecDeque<TickIndex>,
+    /// The last file, and the part of it that is free.
+    tail: Option<(File, Range<usize>)>,
+    count: File,
+    held: watch::Sender<Held>,
+    _lock: File,
+}
+
+impl TickFiles {
+    /// `has_history` says that there is other evidence of a tick having been written.
+    pub(super) fn open(folder: &Path, has_history: bool, lock: File) -> Result<Self> {
+        create_folder(folder).map_err(failed("create", folder))?;
+        let files = list(folder).map_err(failed("list", folder))?;
+        let mut held = Held { first: files.front().copied().unwrap_or(0), ticks: VecDeque::new() };
+        let mut last = None;
+        for &first in &files {
+            let path = file_path(folder, first);
+            if first != held.head() {
+                return Err(lost(folder, held.head()));
+            }
+            let content = fs::read(&path).map_err(failed("read", &path))?;
+            last = Some((path, held.load(&content).ok_or_else(|| lost(folder, held.head()))?, content));
+        }
+        if held.head() < read_count(folder)?.max(has_history.into()) {
+            return Err(lost(folder, held.head()));
+        }
+
+        let tail = last.map(|(path, used, content)| reopen(&path, content, used).map_err(failed("write", &path)));
+        let (tail, count) = (tail.transpose()?, open_count(folder, held.head()).map_err(failed("write", folder))?);
+        let (publish, held) = watch::channel(held);
+        let disk = Disk { folder: folder.into(), files, tail, count, held: publish, _lock: lock };
+        Ok(Self { disk: Arc::new(Mutex::new(disk)), held })
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Disk) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let disk = self.disk.clone();
+        let work = move || {
+            let mut disk = disk.lock().expect("a failed sync stops everything");
+            work(&mut disk).map_err(failed("write to", &disk.folder))
+        };
+        offload(work).await
+    }
+}
+
+#[async_trait]
+impl TickStore for TickFiles {
+    async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
+        self.on_disk(move |disk| disk.append(index, tick)).await
+    }
+
+    async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        let mut held = self.held.clone();
+        let held = held.wait_for(|held| held.head() > from).await.expect("the disk lives as long as we do");
+        let gone = || Error::new(Code::HistoryGone, format!("tick {from} has been trimmed"));
+        let skipped = from.checked_sub(held.first).ok_or_else(gone)?;
+        Ok(held.ticks.range(skipped as usize..).take(TICKS_A_READ).cloned().collect())
+    }
+
+    async fn head(&self) -> Result<TickIndex> {
+        Ok(self.held.borrow().head())
+    }
+
+    async fn trim(&self, before: TickIndex) -> Result<()> {
+        self.on_disk(move |disk| disk.trim(before)).await
+    }
+}
+
+impl Held {
+    fn head(&self) -> TickIndex {
+        self.first + self.ticks.len() as u64
+    }
+
+    /// Takes a file's ticks, and returns how many bytes they fill; or `None` if a good record follows a bad one.
+    fn load(&mut self, content: &[u8]) -> Option<usize> {
+        let mut rest = content;
+        while let Some((checksum, tick, after)) = split_record(rest) {
+            if checksum != xxh3_64_with_seed(tick, self.head()) {
+                let is_good = |(checksum, tick, _)| checksum == xxh3_64_with_seed(tick, self.head() + 1);
+                if split_record(after).is_some_and(is_good) {
+                    return None;
+                }
+                break;
+            }
+            self.ticks.push_back(Bytes::copy_from_slice(tick));
+            rest = after;
+        }
+        Some(content.len() - rest.len())
+    }
+}
+
+impl Disk {
+    fn append(&mut self, index: TickIndex, tick: Bytes) -> io::Result<Appended> {
+        if index != self.held.borrow().head() {
+            return Ok(Appended::Lost);
+        }
+        let length = u32::try_from(tick.len()).expect("ticks are small");
+        let record = [&length.to_le_bytes()[..], &xxh3_64_with_seed(&tick, index).to_le_bytes(), &tick].concat();
+        if self.tail.as_ref().is_none_or(|(_, free)| free.len() < record.len()) {
+            self.start_file(index, record.len())?;
+        }
+        let (file, free) = self.tail.as_mut().expect("a file was just started");
+        file.write_all_at(&record, free.start as u64)?;
+        must_sync(file.sync_data(), &self.folder);
+        free.start += record.len();
+
+        if let Err(error) = self.count.write_all_at(&encode_count(index + 1), 0) {
+            tracing::warn!("cannot count the ticks in {}: {error}", self.folder.display());
+        }
+        self.held.send_modify(|held| held.ticks.push_back(tick));
+        Ok(Appended::Won)
+    }
+
+    fn start_file(&mut self, first: TickIndex, needed_bytes: usize) -> io::Result<()> {
+        let (path, size) = (file_path(&self.folder, first), FILE_BYTES.max(needed_bytes));
+        self.tail = None;
+        write_whole(&self.folder.join("partial"), &path, &vec![0; size])?;
+        if self.files.back() != Some(&first) {
+            self.files.push_back(first);
+        }
+        self.tail = Some((File::options().write(true).open(&path)?, 0..size));
+        Ok(())
+    }
+
+    /// Each deletion is synced before the next, so that a loss of power can't leave a gap between files.
+    fn trim(&mut self, before: TickIndex) -> io::Result<()> {
+        self.held.send_if_modified(|held| {
+            held.ticks.drain(..before.saturating_sub(held.first) as usize);
+            held.first = held.first.max(before);
+            false
+        });
+        while self.files.get(1).is_some_and(|&second| second <= before) {
+            fs::remove_file(file_path(&self.folder, self.files[0]))?;
+            self.files.pop_front();
+            sync_folder(&self.folder)?;
+        }
+        Ok(())
+    }
+}
+
+/// Wipes any torn tail, and writes the rest again: a process that died may have left ticks that never reached the disk.
+fn reopen(path: &Path, mut content: Vec<u8>, used: usize) -> io::Result<(File, Range<usize>)> {
+    content[used..].fill(0);
+    let file = File::options().write(true).open(path)?;
+    file.write_all_at(&content, 0)?;
+    must_sync(file.sync_all(), path);
+    Ok((file, used..content.len()))
+}
+
+fn split_record(bytes: &[u8]) -> Option<(u64, &[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (tick, after) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    Some((u64::from_le_bytes(*checksum), tick, after))
+}
+
+fn list(folder: &Path) -> io::Result<VecDeque<TickIndex>> {
+    let mut firsts = Vec::new();
+    for file in fs::read_dir(folder)? {
+        firsts
+            .extend(file?.file_name().to_str().and_then(|name| name.strip_suffix(".ticks")?.parse::<TickIndex>().ok()));
+    }
+    firsts.sort_unstable();
+    Ok(firsts.into())
+}
+
+fn file_path(folder: &Path, first: TickIndex) -> PathBuf {
+    folder.join(format!("{first:012}.ticks"))
+}
+
+/// The count is only a witness. Without it, the ticks must speak for themselves.
+fn read_count(folder: &Path) -> Result<TickIndex> {
+    let path = folder.join("count");
+    match fs::read(&path).map(|bytes| COUNT_FORMAT.decode(&bytes)) {
+        Ok(Ok(count)) => Ok(u64::from_le_bytes(count)),
+        Ok(Err(error @ FormatError::UnknownVersion { .. })) => Err(unreadable(path.display())(error)),
+        Ok(Err(_)) | Err(_) => Ok(0),
+    }
+}
+
+fn open_count(folder: &Path, count: TickIndex) -> io::Result<File> {
+    let file = File::options().write(true).create(true).truncate(false).open(folder.join("count"))?;
+    let bytes = encode_count(count);
+    file.write_all_at(&bytes, 0)?;
+    file.set_len(bytes.len() as u64)?;
+    sync_folder(folder)?;
+    Ok(file)
+}
+
+/// Always the same length, so that it can be overwritten in place.
+fn encode_count(count: TickIndex) -> Bytes {
+    COUNT_FORMAT.encode(&count.to_le_bytes())
+}
+
+fn lost(folder: &Path, index: TickIndex) -> Error {
+    damaged(format!("tick {index} in {} is damaged or missing", folder.display()))
+}

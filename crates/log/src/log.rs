@@ -1,0 +1,123 @@
+//! The two stores as one log, read patiently.
+//!
+//! Reads here wait out any outage, so an error is final. What is missing is told apart into what was forgotten on
+//! purpose ([`Code::HistoryGone`]) and what was lost ([`Code::Damaged`]), and neither is ever skipped.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_wire::FormatError;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::entry::{Archive, Entry};
+use crate::segment::Header;
+use crate::{BlobName, BlobStore, TickIndex, TickStore};
+
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+
+/// The two stores that hold a log. Cheap to clone.
+#[derive(Clone)]
+pub struct Log {
+    pub blobs: Arc<dyn BlobStore>,
+    pub ticks: Arc<dyn TickStore>,
+}
+
+impl Log {
+    /// Every tick from this one on, as it comes.
+    pub(crate) fn entries(&self, from: TickIndex) -> BoxStream<'static, Result<Entry>> {
+        let pages = stream::try_unfold((self.clone(), from), |(log, from)| async move {
+            let page = match patiently(|| log.ticks.read(from)).await {
+                Err(error) if error.code == Code::HistoryGone => return Err(log.missing(tick(from), from).await),
+                page => page?,
+            };
+            let next = from + page.len() as u64;
+            let entries = (from..).zip(page).map(|(index, bytes)| decode_entry(index, &bytes));
+            Ok(Some((stream::iter(entries), (log, next))))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    pub(crate) async fn head(&self) -> Result<TickIndex> {
+        patiently(|| self.ticks.head()).await
+    }
+
+    /// The state of the archive, as of a moment after this call began.
+    pub(crate) async fn archive(&self) -> Result<Archive> {
+        loop {
+            let Some(last) = self.head().await?.checked_sub(1) else { return Ok(Archive::default()) };
+            match patiently(|| self.ticks.read(last)).await {
+                Err(error) if error.code == Code::HistoryGone => tokio::time::sleep(RETRY_AFTER).await,
+                page => return Ok(decode_entry(last, &page?[0])?.archive),
+            }
+        }
+    }
+
+    pub(crate) async fn put(&self, name: BlobName, bytes: Bytes) -> Result<BlobName> {
+        self.blobs.put(&name, bytes).await.map(|()| name)
+    }
+
+    /// A blob that must exist for as long as tick `needed_by` may be read.
+    pub(crate) async fn fetch(&self, blob: &BlobName, needed_by: TickIndex) -> Result<Bytes> {
+        match patiently(|| self.blobs.get(blob)).await? {
+            Some(bytes) => Ok(bytes),
+            None => Err(self.missing(blob, needed_by).await),
+        }
+    }
+
+    pub(crate) async fn header(&self, segment: &BlobName, admitted_at: TickIndex) -> Result<Arc<Header>> {
+        Header::decode(&self.fetch(segment, admitted_at).await?).map_err(unreadable(segment))
+    }
+
+    async fn missing(&self, what: impl Display, needed_by: TickIndex) -> Error {
+        match self.archive().await {
+            Ok(archive) if needed_by < archive.oldest => Error::new(
+                Code::HistoryGone,
+                format!("the log now starts at tick {}, after {needed_by}", archive.oldest),
+            ),
+            Ok(_) => damaged(format!("{what} is missing")),
+            Err(error) => error,
+        }
+    }
+}
+
+pub(crate) fn damaged(message: String) -> Error {
+    Error::new(Code::Damaged, message)
+        .with_detail("It held acknowledged data, so going on without it would give wrong answers.")
+        .with_hint("Restore the data folder from a backup.")
+}
+
+/// Says what it was that could not be decoded.
+pub(crate) fn unreadable(what: impl Display) -> impl FnOnce(FormatError) -> Error {
+    move |error| {
+        let message = format!("cannot read {what}: {error}");
+        match error {
+            FormatError::UnknownVersion { .. } => Error::new(Code::UnknownVersion, message),
+            FormatError::Damaged | FormatError::WrongKind { .. } => damaged(message),
+        }
+    }
+}
+
+fn decode_entry(index: TickIndex, bytes: &[u8]) -> Result<Entry> {
+    let entry: Entry = Entry::FORMAT.decode(bytes).map_err(unreadable(tick(index)))?;
+    if entry.index == index { Ok(entry) } else { Err(damaged(format!("tick {} stands at {index}", entry.index))) }
+}
+
+fn tick(index: TickIndex) -> impl Display {
+    std::fmt::from_fn(move |f| write!(f, "tick {index}"))
+}
+
+async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    loop {
+        match attempt().await {
+            Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {
+                tracing::debug!("waiting for the log: {error}");
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}

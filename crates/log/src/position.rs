@@ -1,0 +1,40 @@
+//! A point in the log, with all that it takes to read on from there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::CommitTime;
+use deltaflow_plan::{Catalog, CatalogChange};
+use serde::{Deserialize, Serialize};
+
+use crate::TickIndex;
+use crate::entry::Entry;
+
+/// A longer gap between two ticks is an outage, and counts as only this much running time.
+const LONGEST_GAP: Duration = Duration::from_millis(250);
+
+/// A point between two ticks. The default is the start of the log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Position {
+    /// The index of the next tick.
+    pub next: TickIndex,
+    /// The time of the last tick.
+    pub time: CommitTime,
+    /// For how long the log has been ticking, outages left out.
+    pub running: Duration,
+    pub catalog: Arc<Catalog>,
+}
+
+impl Position {
+    /// Steps over a tick, whose change to the catalog has been fetched.
+    pub(crate) fn advance(&mut self, entry: &Entry, change: Option<&CatalogChange>) {
+        assert_eq!(entry.index, self.next, "ticks are read in order");
+        assert!(entry.time > self.time, "tick {} at {} reopens completed time {}", entry.index, entry.time, self.time);
+        self.next += 1;
+        self.running += entry.time.since(self.time).min(LONGEST_GAP);
+        self.time = entry.time;
+        if let Some(change) = change {
+            Arc::make_mut(&mut self.catalog).apply(change).expect("a change is tried before it is admitted");
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! What a cell tells the sequencers: how far it has got, which paces input, and what it may still need to read.
+//!
+//! Both last only while they are repeated, so a dead cell neither throttles input nor pins the log for ever.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::link::Message;
+use crate::tasks::{Task, spawn, unique_id};
+use crate::{Link, TickIndex};
+
+const REPEAT_EVERY: Duration = Duration::from_millis(200);
+
+/// Tells the sequencers how a cell is doing, until dropped. None of its calls block.
+pub struct Progress {
+    report: watch::Sender<Report>,
+    _reporter: Task,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub cell: u64,
+    pub applied: Option<TickIndex>,
+    pub keep_from: Option<TickIndex>,
+}
+
+impl Progress {
+    pub fn start(link: Link) -> Self {
+        let (report, mut latest) = watch::channel(Report { cell: unique_id(), applied: None, keep_from: None });
+        let reporter = spawn(async move {
+            while !matches!(tokio::time::timeout(REPEAT_EVERY, latest.changed()).await, Ok(Err(_dropped))) {
+                link.send(&Message::Progress(*latest.borrow_and_update()));
+            }
+        });
+        Self { report, _reporter: reporter }
+    }
+
+    /// The cell has applied every tick before `next`. Input is held back when the fastest cell lags.
+    pub fn applied(&self, next: TickIndex) {
+        self.report.send_modify(|report| report.applied = Some(next));
+    }
+
+    /// Keeps the ticks from `next` on, and the base at `next` if there is one, in place of what was kept before.
+    pub fn keep_from(&self, next: TickIndex) {
+        self.report.send_modify(|report| report.keep_from = Some(next));
+    }
+}

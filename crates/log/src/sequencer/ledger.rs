@@ -1,0 +1,60 @@
+//! All that must be known of the past to decide a tick: a function of the log alone, so every sequencer has the same.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltaflow_model::CommitTime;
+use serde::{Deserialize, Serialize};
+
+use super::receipts::Receipts;
+use crate::entry::{Archive, Entry, Stamp};
+use crate::segment::Header;
+use crate::{BlobName, Position};
+
+const TIDY_EVERY_TICKS: u64 = 512;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    pub position: Position,
+    pub archive: Archive,
+    pub memory: Memory,
+}
+
+/// What keeps anything from being applied twice. It is saved before the ticks that it came from are trimmed.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    pub receipts: Receipts,
+    /// The segments that have been admitted, each until its time to be admitted by has passed.
+    pub admitted: BTreeMap<BlobName, CommitTime>,
+}
+
+impl Ledger {
+    /// `headers` has one for each of the tick's segments.
+    pub(crate) fn apply(&mut self, entry: &Entry, headers: &[Arc<Header>]) {
+        let Memory { receipts, admitted } = &mut self.memory;
+        for (segment, header) in entry.segments().zip(headers) {
+            assert!(header.is_admissible(entry.time, &self.position.catalog), "{} was wrongly admitted", segment);
+            let earlier = admitted.insert(segment.clone(), header.admit_by());
+            assert!(earlier.is_none(), "{} was admitted twice", segment);
+        }
+        // Names start with that time, so the first is the first to go.
+        while let Some(first) = admitted.first_entry().filter(|first| *first.get() <= entry.time) {
+            first.remove();
+        }
+
+        self.position.advance(entry, headers.last().and_then(|header| header.change()).map(Arc::as_ref));
+        self.archive.clone_from(&entry.archive);
+        for (admission, header) in entry.admitted.iter().zip(headers) {
+            for (place, batch) in
+                (0..).zip(header.batches()).filter(|&(place, _)| admission.passed_over(place).is_none())
+            {
+                let stamp =
+                    Stamp { time: entry.time, order: admission.first_order + place, judged_at: header.judged_at };
+                receipts.record(batch, stamp, self.position.running);
+            }
+        }
+        if entry.index.is_multiple_of(TIDY_EVERY_TICKS) {
+            receipts.tidy(&self.position);
+        }
+    }
+}

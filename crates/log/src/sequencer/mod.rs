@@ -1,0 +1,171 @@
+//! Gives each batch its stamp, by appending ticks.
+//!
+//! Invariant: a new tick is later than every tick before it, even after a restart or a change of leader. There is no
+//! election. Every sequencer hears the same notices and follows the same log; whichever wrote the last tick writes the
+//! next, the others do when it is overdue, and the tick store's compare-and-swap settles any race.
+
+mod ledger;
+mod pace;
+mod proposer;
+mod receipts;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Result};
+use futures::future::{BoxFuture, Fuse, FusedFuture, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use tokio::sync::{SetOnce, mpsc};
+use tokio::time::{Instant, sleep_until};
+
+pub(crate) use self::ledger::{Ledger, Memory};
+use self::proposer::Proposer;
+use crate::archive::Archivist;
+use crate::entry::{Archive, Entry};
+use crate::link::Message;
+use crate::segment::Header;
+use crate::tasks::{Task, spawn, unique_id};
+use crate::{Appended, Clock, Link, Log};
+
+/// How many ticks' headers are fetched at once while catching up.
+const PREFETCH_TICKS: usize = 16;
+
+/// Gives stamps, or stands by to. While it leads, it also folds and trims the log. Stops when dropped.
+pub struct Sequencer {
+    link: Link,
+    failure: Arc<SetOnce<Error>>,
+    _shell: Task,
+}
+
+impl Sequencer {
+    /// Of several sequencers, that of the lowest `rank` (from 0) is the first to step in.
+    pub fn start(log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
+        let (link, messages) = Link::local();
+        let failure = Arc::new(SetOnce::new());
+        let (mut shell, report) = (Shell { log, clock, rank, messages }, failure.clone());
+        let shell = spawn(async move {
+            loop {
+                match shell.run().await {
+                    Err(error) if error.code == Code::HistoryGone => {
+                        tracing::info!("the sequencer starts over: {error}")
+                    }
+                    Err(error) => break drop(report.set(error)),
+                }
+            }
+        });
+        Self { link, failure, _shell: shell }
+    }
+
+    /// A link to this sequencer alone. [`Link::serve`] opens it to other processes.
+    pub fn link(&self) -> Link {
+        self.link.clone()
+    }
+
+    /// Resolves if the log is damaged or unwritable for good. The process should then exit.
+    pub async fn failed(&self) -> Error {
+        self.failure.wait().await.clone()
+    }
+}
+
+/// Does the [`Proposer`]'s reading, writing and waiting.
+struct Shell {
+    log: Log,
+    clock: Arc<dyn Clock>,
+    rank: u32,
+    messages: mpsc::Receiver<Message>,
+}
+
+impl Shell {
+    async fn run(&mut self) -> Result<Infallible> {
+        let ledger = catch_up(&self.log).await?;
+        let mut entries = self.log.entries(ledger.position.next);
+        let mut proposer = Proposer::new(unique_id(), self.rank, ledger, Instant::now());
+        let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();
+        let mut archivist = None;
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut appending => check(outcome)?,
+                Some(entry) = entries.next() => {
+                    self.follow(&mut proposer, &entry?).await?;
+                    appending = Fuse::terminated();
+                    self.appoint(&mut archivist, &proposer);
+                }
+                () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
+                    if let Some(entry) = proposer.propose(self.clock.now(), Instant::now()) {
+                        let ticks = self.log.ticks.clone();
+                        appending = async move { ticks.append(entry.index, Entry::FORMAT.encode(&entry)).await }.boxed().fuse();
+                    }
+                }
+                Some(message) = self.messages.recv() => proposer.hear(message, Instant::now()),
+                archive = offer(&mut archivist) => proposer.offer(archive),
+            }
+        }
+    }
+
+    async fn follow(&mut self, proposer: &mut Proposer, entry: &Entry) -> Result<()> {
+        // Notices that lie unread may be for this very tick, and would save fetching its segments.
+        for _ in 0..self.messages.len() {
+            if let Ok(message) = self.messages.try_recv() {
+                proposer.hear(message, Instant::now());
+            }
+        }
+        let (log, known) = (&self.log, &*proposer);
+        let headers = try_join_all(entry.segments().map(|segment| async move {
+            match known.header(segment) {
+                Some(header) => Ok(header.clone()),
+                None => log.header(segment, entry.index).await,
+            }
+        }));
+        let headers = headers.await?;
+        proposer.apply(entry, &headers, Instant::now());
+        Ok(())
+    }
+
+    /// Only the leader folds, since only it could publish the result.
+    fn appoint(&self, archivist: &mut Option<Archivist>, proposer: &Proposer) {
+        if proposer.is_leading() {
+            let appoint = || {
+                tracing::info!("this sequencer now leads");
+                Archivist::start(self.log.clone())
+            };
+            archivist.get_or_insert_with(appoint).pin(proposer.pinned_from(Instant::now()));
+        } else if archivist.take().is_some() {
+            tracing::info!("another sequencer now leads");
+        }
+    }
+}
+
+/// The ledger at the head: the last one saved, and the headers of the segments admitted since.
+async fn catch_up(log: &Log) -> Result<Ledger> {
+    let (_, mut ledger) = log.last_fold().await?;
+    let behind = log.head().await?.saturating_sub(ledger.position.next);
+    let with_headers = |entry: Result<Entry>| async move {
+        let entry = entry?;
+        let headers: Vec<Arc<Header>> =
+            try_join_all(entry.segments().map(|blob| log.header(blob, entry.index))).await?;
+        Ok::<_, Error>((entry, headers))
+    };
+    let mut ticks = log.entries(ledger.position.next).take(behind as usize).map(with_headers).buffered(PREFETCH_TICKS);
+    while let Some((entry, headers)) = ticks.try_next().await? {
+        ledger.apply(&entry, &headers);
+    }
+    Ok(ledger)
+}
+
+async fn offer(archivist: &mut Option<Archivist>) -> Archive {
+    match archivist {
+        Some(archivist) => archivist.offer().await,
+        None => std::future::pending().await,
+    }
+}
+
+/// Whether an append won is learned by reading the log, so all that matters here is whether to go on.
+fn check(outcome: Result<Appended>) -> Result<()> {
+    match outcome {
+        Err(error) if matches!(error.code, Code::Damaged | Code::UnknownVersion) => return Err(error),
+        Err(error) => tracing::debug!("cannot append a tick: {error}"),
+        Ok(_) => {}
+    }
+    Ok(())
+}

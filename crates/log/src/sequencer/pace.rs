@@ -1,0 +1,97 @@
+//! How many rows the cells can take, judged by how far behind the fastest of them is.
+//!
+//! A stamp is a promise of work, so this is the last place where input can be held back. Backlogs are let in one helping
+//! at a time, each once the last has been digested: as fast as the cells can go, with no rate to tune, and no live row
+//! ever queues behind more than one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::TickIndex;
+use crate::progress::Report;
+use crate::segment::Header;
+
+/// Input is held back while the fastest cell is this many ticks behind, or this many rows.
+const MAX_LAG_TICKS: u64 = 40;
+const MAX_LAG_ROWS: usize = 1_000_000;
+/// What one tick may admit. The segment that crosses a limit still gets in.
+const LIVE_ROWS_A_TICK: usize = 250_000;
+const BACKLOG_ROWS_A_TICK: usize = 50_000;
+/// A cell that has been silent for this long no longer sets the pace,
+const PACES_FOR: Duration = Duration::from_secs(1);
+/// and after this long, which is time enough to restart, no longer pins the log.
+const PINS_FOR: Duration = Duration::from_secs(30);
+
+pub(super) struct Pace {
+    started: Instant,
+    cells: BTreeMap<u64, (Report, Instant)>,
+    /// The latest ticks, oldest first.
+    loads: VecDeque<Load>,
+}
+
+struct Load {
+    index: TickIndex,
+    rows: usize,
+    has_backlog: bool,
+}
+
+/// The rows that the next tick may admit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Budget {
+    pub live_rows: usize,
+    pub backlog_rows: usize,
+}
+
+impl Pace {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { started: now, cells: BTreeMap::new(), loads: VecDeque::new() }
+    }
+
+    pub(super) fn hear(&mut self, report: Report, now: Instant) {
+        self.cells.insert(report.cell, (report, now));
+    }
+
+    pub(super) fn record(&mut self, index: TickIndex, headers: &[Arc<Header>], now: Instant) {
+        let rows = headers.iter().map(|header| header.rows()).sum();
+        self.loads.push_back(Load { index, rows, has_backlog: headers.iter().any(|header| header.is_backlog()) });
+        self.loads.pop_front_if(|oldest| oldest.index + MAX_LAG_TICKS < index);
+        self.cells.retain(|_, (_, heard_at)| now - *heard_at < PINS_FOR);
+    }
+
+    /// How many of the ticks before `next` the fastest cell has yet to apply. With no cell there is nobody to wait for.
+    pub(super) fn lag(&self, next: TickIndex, now: Instant) -> u64 {
+        let living = self.cells.values().filter(|(_, heard_at)| now - *heard_at < PACES_FOR);
+        living.filter_map(|(report, _)| report.applied).max().map_or(0, |applied| next.saturating_sub(applied))
+    }
+
+    pub(super) fn budget(&self, next: TickIndex, now: Instant) -> Budget {
+        let lag = self.lag(next, now);
+        let undigested = || self.loads.iter().filter(|load| load.index + lag >= next);
+        if lag >= MAX_LAG_TICKS || undigested().map(|load| load.rows).sum::<usize>() >= MAX_LAG_ROWS {
+            return Budget::default();
+        }
+        let backlog_rows = if undigested().any(|load| load.has_backlog) { 0 } else { BACKLOG_ROWS_A_TICK };
+        Budget { live_rows: LIVE_ROWS_A_TICK, backlog_rows }
+    }
+
+    /// The first tick that some cell may need. Until every cell has had time to speak, that could be any.
+    pub(super) fn pinned_from(&self, now: Instant) -> Option<TickIndex> {
+        if now - self.started < PINS_FOR {
+            return Some(0);
+        }
+        self.cells.values().filter_map(|(report, _)| report.keep_from).min()
+    }
+}
+
+impl Budget {
+    /// Whether there is room for a segment, which then takes it up.
+    pub(super) fn spend(&mut self, header: &Header) -> bool {
+        let left = if header.is_backlog() { &mut self.backlog_rows } else { &mut self.live_rows };
+        let has_room = *left > 0;
+        *left = left.saturating_sub(header.rows());
+        has_room
+    }
+}

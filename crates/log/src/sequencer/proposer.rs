@@ -1,0 +1,169 @@
+//! Decides when the next tick is due and what is in it. No socket, disk or clock in here.
+//!
+//! Invariant: a proposal changes nothing. State moves only when a tick is read back from the log, whoever wrote it. So a
+//! lost swap, an append in doubt and a leader that wakes from a pause all need no handling: each is a proposal that may
+//! turn up as a tick, and is right if it does, since it can only stand directly after the ticks it was decided on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::CommitTime;
+use tokio::time::Instant;
+
+use super::ledger::Ledger;
+use super::pace::Pace;
+use super::receipts::Receipts;
+use crate::entry::{Admission, Archive, Entry, Stamp};
+use crate::link::Message;
+use crate::segment::{Header, Notice};
+use crate::{BlobName, TickIndex};
+
+/// The time between ticks while input waits and the cells keep up,
+const BRISK: Duration = Duration::from_millis(25);
+/// and otherwise, when a tick would only cost them its overhead.
+const RELAXED: Duration = Duration::from_millis(50);
+/// A change to the catalog needn't wait its turn, or a client that creates views one by one would make 40 a second.
+const PROMPT: Duration = Duration::from_millis(2);
+/// A standby steps in after this much silence, plus a little for each rank so that two seldom race.
+const OVERDUE: Duration = Duration::from_millis(110);
+const OVERDUE_A_RANK: Duration = Duration::from_millis(20);
+/// Notices beyond these are dropped. Their writers repeat them.
+const MAX_WAITING: usize = 4096;
+
+pub(super) struct Proposer {
+    id: u64,
+    rank: u32,
+    ledger: Ledger,
+    pace: Pace,
+    /// In the order that they came.
+    waiting: Vec<Notice>,
+    /// A finished fold, waiting to be published.
+    offer: Option<Archive>,
+    /// Whether the last tick was ours.
+    leading: bool,
+    /// When we last proposed a tick, or saw another's.
+    quiet_since: Instant,
+    /// Whether we have proposed the next tick already.
+    proposed: bool,
+}
+
+impl Proposer {
+    pub(super) fn new(id: u64, rank: u32, ledger: Ledger, now: Instant) -> Self {
+        let (pace, waiting) = (Pace::new(now), Vec::new());
+        Self { id, rank, ledger, pace, waiting, offer: None, leading: false, quiet_since: now, proposed: false }
+    }
+
+    pub(super) fn hear(&mut self, message: Message, now: Instant) {
+        match message {
+            Message::Progress(report) => self.pace.hear(report, now),
+            Message::Written(notice) => {
+                let name = &notice.segment;
+                let is_news = self.header(name).is_none() && !self.ledger.memory.admitted.contains_key(name);
+                if is_news && self.waiting.len() < MAX_WAITING {
+                    self.waiting.push(notice);
+                }
+            }
+        }
+    }
+
+    /// A fold is published only if no other has been since the one that it builds on. That is what fences folders.
+    pub(super) fn offer(&mut self, archive: Archive) {
+        self.offer = Some(archive);
+    }
+
+    /// When to call [`propose`](Self::propose), if nothing happens first.
+    pub(super) fn due(&self, now: Instant) -> Instant {
+        let position = &self.ledger.position;
+        let wait = if !self.leading {
+            OVERDUE + OVERDUE_A_RANK * self.rank
+        } else if self.proposed {
+            RELAXED
+        } else if self.admissible(position.time.next()).any(|notice| notice.header.change().is_some()) {
+            PROMPT
+        } else if self.waiting.is_empty() || self.pace.lag(position.next, now) > 1 {
+            RELAXED
+        } else {
+            BRISK
+        };
+        self.quiet_since + wait
+    }
+
+    /// The next tick, unless nobody can say what time it is.
+    pub(super) fn propose(&mut self, clock: Option<CommitTime>, now: Instant) -> Option<Entry> {
+        (self.quiet_since, self.proposed) = (now, true);
+        let Ledger { position, archive, .. } = &self.ledger;
+        let time = clock?.max(position.time.next());
+
+        let mut budget = self.pace.budget(position.next, now);
+        let throttled = budget.live_rows == 0;
+        let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| notice.header.change().is_none()).collect();
+        rows.retain(|notice| budget.spend(&notice.header));
+        rows.sort_by_key(|notice| notice.header.is_backlog());
+
+        let offer = self.offer.as_ref().filter(|offer| offer.generation == archive.generation + 1);
+        Some(Entry {
+            index: position.next,
+            time,
+            author: self.id,
+            admitted: self.admit(&rows, time),
+            change: self.choose_change(time),
+            throttled,
+            archive: offer.unwrap_or(archive).clone(),
+        })
+    }
+
+    /// Takes in a tick that was read from the log. `headers` has one for each of its segments.
+    pub(super) fn apply(&mut self, entry: &Entry, headers: &[Arc<Header>], now: Instant) {
+        self.ledger.apply(entry, headers);
+        self.pace.record(entry.index, headers, now);
+        let admitted = &self.ledger.memory.admitted;
+        self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
+        (self.leading, self.proposed) = (entry.author == self.id, false);
+        if !self.leading {
+            self.quiet_since = now;
+        }
+    }
+
+    /// A waiting segment's header, which saves fetching it.
+    pub(super) fn header(&self, segment: &BlobName) -> Option<&Arc<Header>> {
+        self.waiting.iter().find(|notice| notice.segment == *segment).map(|notice| &notice.header)
+    }
+
+    pub(super) fn is_leading(&self) -> bool {
+        self.leading
+    }
+
+    pub(super) fn pinned_from(&self, now: Instant) -> Option<TickIndex> {
+        self.pace.pinned_from(now)
+    }
+
+    fn admissible(&self, time: CommitTime) -> impl Iterator<Item = &Notice> {
+        self.waiting.iter().filter(move |notice| notice.header.is_admissible(time, &self.ledger.position.catalog))
+    }
+
+    /// Numbers the segments' batches, and passes over those that repeat an earlier one, even from this very tick.
+    fn admit(&self, notices: &[&Notice], time: CommitTime) -> Vec<Admission> {
+        let (mut this_tick, mut next_order) = (Receipts::default(), 0);
+        let admit = |&Notice { segment, header }: &&Notice| {
+            let (first_order, judged_at, mut passed_over) = (next_order, header.judged_at, Vec::new());
+            for (place, batch) in (0..).zip(header.batches()) {
+                next_order += 1;
+                let Some(origin) = &batch.origin else { continue };
+                let objection = |receipts: &Receipts| receipts.objection(origin, judged_at);
+                match objection(&this_tick).or_else(|| objection(&self.ledger.memory.receipts)) {
+                    Some(reason) => passed_over.push((place, reason)),
+                    None => {
+                        this_tick.record(batch, Stamp { time, order: first_order + place, judged_at }, Duration::ZERO)
+                    }
+                }
+            }
+            Admission { segment: segment.clone(), first_order, passed_over }
+        };
+        notices.iter().map(admit).collect()
+    }
+
+    /// Never throttled, since dropping a view may be the very cure.
+    fn choose_change(&self, time: CommitTime) -> Option<BlobName> {
+        self.admissible(time).find(|notice| notice.header.change().is_some()).map(|notice| notice.segment.clone())
+    }
+}

@@ -1,0 +1,196 @@
+//! The log in a real folder, which is restarted, torn, damaged and filled.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use bytes::Bytes;
+use deltaflow_model::Code;
+use tempfile::{TempDir, tempdir};
+use tokio::time::sleep;
+
+use super::*;
+use crate::{Appended, Receipt};
+
+/// Stopped tasks let go of the folder when the runtime next gets to them.
+async fn reopen(folder: &Path) -> Result<Log> {
+    sleep(Duration::from_millis(1)).await;
+    Log::open(folder)
+}
+
+/// A folder that holds three acknowledged batches, and their receipts.
+async fn three_batches() -> (TempDir, Vec<Receipt>) {
+    let (folder, mut receipts) = (tempdir().unwrap(), Vec::new());
+    let server = Server::start(Log::open(folder.path()).unwrap(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    for id in 0..3 {
+        receipts.push(server.writer.submit(numbered(id, rows([(id, START)]))).await.unwrap());
+    }
+    (folder, receipts)
+}
+
+fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    let mut paths: Vec<PathBuf> = paths.filter(|path| path.extension().is_some_and(|its| its == extension)).collect();
+    paths.sort();
+    paths
+}
+
+fn tick_file(folder: &Path) -> PathBuf {
+    files(&folder.join("ticks"), "ticks").remove(0)
+}
+
+fn used_bytes(content: &[u8]) -> usize {
+    content.iter().rposition(|&byte| byte != 0).unwrap() + 1
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_keeps_rows_and_receipts_and_never_goes_back_in_time() {
+    let (folder, receipts) = three_batches().await;
+    let an_hour_slow = RuntimeClock::from(START.saturating_sub(Duration::from_hours(1)));
+    let server = Server::start(reopen(folder.path()).await.unwrap(), an_hour_slow);
+
+    let resent = server.writer.submit(numbered(1, rows([(1, START)]))).await.unwrap();
+    assert_eq!(resent, Receipt { duplicate: true, ..receipts[1].clone() });
+    let fresh = server.writer.submit(numbered(3, rows([(3, START)]))).await.unwrap();
+    assert!(fresh.time > receipts[2].time);
+    assert_eq!(server.ids().await.unwrap(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn two_servers_cannot_share_a_folder() {
+    let folder = tempdir().unwrap();
+    let _first = Log::open(folder.path()).unwrap();
+    assert!(Log::open(folder.path()).err().unwrap().message.contains("in use by another process"));
+}
+
+#[tokio::test]
+async fn a_tick_torn_anywhere_is_dropped() {
+    let folder = tempdir().unwrap();
+    let (count, log) = (folder.path().join("ticks/count"), Log::open(folder.path()).unwrap());
+    log.ticks.append(0, "whole".into()).await.unwrap();
+    let (count_before, before) = (fs::read(&count).unwrap(), fs::read(tick_file(folder.path())).unwrap());
+    log.ticks.append(1, "a longer one, to be torn".into()).await.unwrap();
+    let after = fs::read(tick_file(folder.path())).unwrap();
+    drop(log);
+
+    for tear in used_bytes(&before)..used_bytes(&after) {
+        fs::write(tick_file(folder.path()), [&after[..tear], &before[tear..]].concat()).unwrap();
+        fs::write(&count, &count_before).unwrap();
+        let log = Log::open(folder.path()).unwrap();
+        assert_eq!(log.ticks.append(1, "anew".into()).await.unwrap(), Appended::Won);
+        drop(log);
+        assert_eq!(Log::open(folder.path()).unwrap().ticks.read(0).await.unwrap(), ["whole", "anew"]);
+    }
+}
+
+#[tokio::test]
+async fn an_acknowledged_tick_flipped_or_cut_anywhere_is_reported() {
+    let folder = tempdir().unwrap();
+    let log = Log::open(folder.path()).unwrap();
+    for index in 0..3 {
+        log.ticks.append(index, "tick".into()).await.unwrap();
+    }
+    drop(log);
+    let (path, refusal) = (tick_file(folder.path()), || Log::open(folder.path()).err().map(|error| error.code));
+    let whole = fs::read(&path).unwrap();
+
+    for at in 0..used_bytes(&whole) {
+        let mut flipped = whole.clone();
+        flipped[at] ^= 0x10;
+        for content in [&flipped[..], &whole[..at]] {
+            fs::write(&path, content).unwrap();
+            assert_eq!(refusal(), Some(Code::Damaged), "at byte {at}");
+        }
+    }
+    fs::remove_file(&path).unwrap();
+    assert_eq!(refusal(), Some(Code::Damaged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn losing_every_tick_is_reported() {
+    let (folder, _) = three_batches().await;
+    fs::remove_dir_all(folder.path().join("ticks")).unwrap();
+    assert_eq!(reopen(folder.path()).await.err().unwrap().code, Code::Damaged);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_cut_or_missing_segment_is_reported() {
+    let harms: [fn(&Path, Vec<u8>); 3] = [
+        |path, bytes| fs::write(path, bytes.iter().map(|byte| byte ^ 1).collect::<Vec<u8>>()).unwrap(),
+        |path, bytes| fs::write(path, &bytes[..bytes.len() - 1]).unwrap(),
+        |path, _| fs::remove_file(path).unwrap(),
+    ];
+    for harm in harms {
+        let (folder, _) = three_batches().await;
+        let segment = &files(&folder.path().join("segments"), "rows")[1];
+        harm(segment, fs::read(segment).unwrap());
+        let server = Server::start(reopen(folder.path()).await.unwrap(), RuntimeClock::from(START));
+        assert_eq!(server.sequencer.failed().await.code, Code::Damaged);
+        assert_eq!(server.ids().await.unwrap_err().code, Code::Damaged);
+    }
+}
+
+#[tokio::test]
+async fn trimming_deletes_whole_files_and_a_gap_between_them_is_reported() {
+    let folder = tempdir().unwrap();
+    let (log, large) = (Log::open(folder.path()).unwrap(), Bytes::from(vec![7; 400_000]));
+    for index in 0..10 {
+        log.ticks.append(index, large.clone()).await.unwrap();
+    }
+    log.ticks.trim(5).await.unwrap();
+    assert_eq!(log.ticks.read(4).await.unwrap_err().code, Code::HistoryGone);
+    assert_eq!(log.ticks.append(4, large.clone()).await.unwrap(), Appended::Lost);
+    drop(log);
+
+    let kept = files(&folder.path().join("ticks"), "ticks");
+    assert_eq!(kept.len(), 3);
+    assert_eq!(Log::open(folder.path()).unwrap().ticks.read(5).await.unwrap().len(), 5);
+    fs::remove_file(&kept[1]).unwrap();
+    assert_eq!(Log::open(folder.path()).err().unwrap().code, Code::Damaged);
+}
+
+/// A real file system of 8 MiB, which only root can make.
+struct SmallDisk(TempDir);
+
+impl SmallDisk {
+    fn mount() -> Option<Self> {
+        let folder = tempdir().unwrap();
+        let mount = Command::new("mount").args(["-t", "tmpfs", "-o", "size=8m", "tmpfs"]).arg(folder.path()).output();
+        mount.is_ok_and(|mount| mount.status.success()).then(|| Self(folder))
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        Command::new("umount").arg("--lazy").arg(self.0.path()).status().ok();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_refuses_input_loses_nothing_and_recovers() {
+    let Some(disk) = SmallDisk::mount() else { return eprintln!("skipped: cannot mount a small disk") };
+    let (data, ballast) = (disk.0.path().join("data"), disk.0.path().join("ballast"));
+    let clock = RuntimeClock::from(START);
+    let server = Server::start(Log::open(&data).unwrap(), clock.clone());
+    let now = |id| numbered(id, rows([(id, clock.now().unwrap())]));
+    server.create(scans()).await;
+    server.writer.submit(now(1)).await.unwrap();
+
+    fs::write(&ballast, vec![0; 8 << 20]).unwrap_err();
+    assert_eq!(server.writer.submit(now(2)).await.unwrap_err().code, Code::DiskFull);
+    let before = server.writer.head().await.unwrap().time;
+    sleep(Duration::from_secs(1)).await;
+    assert!(server.writer.head().await.unwrap().time > before, "ticks go on in the room that they had set aside");
+
+    // Long enough to use up that room too, and then a restart with not a byte to spare.
+    sleep(Duration::from_hours(1)).await;
+    drop(server);
+    let server = Server::start(reopen(&data).await.unwrap(), clock.clone());
+    assert_eq!(server.writer.submit(now(2)).await.unwrap_err().code, Code::DiskFull);
+    assert_eq!(server.ids().await.unwrap(), [1]);
+
+    fs::remove_file(&ballast).unwrap();
+    assert!(!server.writer.submit(now(2)).await.unwrap().duplicate);
+    assert_eq!(server.ids().await.unwrap(), [1, 2]);
+}

@@ -1,0 +1,98 @@
+//! The log's tests, and what they share: one table, `scans (id bigint, at timestamptz)`, and short ways to fill it.
+
+mod local;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::{Chunk, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
+use deltaflow_plan::{CatalogChange, Edit, Item};
+use tokio::time::Instant;
+
+use crate::{Batch, Clock, Log, Origin, Position, Sequencer, Writer};
+
+const START: CommitTime = CommitTime(1_800_000_000_000);
+const LATENESS: Duration = Duration::from_secs(60);
+const SCANS: TableId = TableId(0);
+
+/// Follows the runtime's clock, which a test may pause.
+struct RuntimeClock {
+    started: Instant,
+    from: CommitTime,
+}
+
+impl RuntimeClock {
+    fn from(from: CommitTime) -> Arc<Self> {
+        Arc::new(Self { started: Instant::now(), from })
+    }
+}
+
+impl Clock for RuntimeClock {
+    fn now(&self) -> Option<CommitTime> {
+        Some(self.from.saturating_add(self.started.elapsed()))
+    }
+}
+
+/// A log with one sequencer and one writer.
+struct Server {
+    log: Log,
+    sequencer: Sequencer,
+    writer: Writer,
+}
+
+impl Server {
+    fn start(log: Log, clock: Arc<dyn Clock>) -> Self {
+        let sequencer = Sequencer::start(log.clone(), clock, 0);
+        Self { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
+    }
+
+    async fn edit(&self, edit: Edit) {
+        let version = self.writer.head().await.unwrap().catalog.version();
+        self.writer.change_catalog(CatalogChange { version, edits: vec![edit] }).await.unwrap().unwrap();
+    }
+
+    async fn create(&self, table: Table) {
+        self.edit(Edit::Create(Item::Table(Arc::new(table)))).await;
+    }
+
+    /// The id of every row in the log, in order.
+    async fn ids(&self) -> Result<Vec<i64>> {
+        let head = self.log.ticks.head().await?;
+        let (mut reader, mut ids) = (self.log.read_after(Position::default()), Vec::new());
+        for _ in 0..head {
+            ids.extend(reader.next().await?.batches.iter().flat_map(|(.., rows)| rows.column(0).words()));
+        }
+        Ok(ids)
+    }
+}
+
+fn scans() -> Table {
+    let field = |name: &str, ty| Field { name: name.into(), ty, nullable: false };
+    Table {
+        id: SCANS,
+        name: "scans".into(),
+        fields: vec![field("id", Type::Int8), field("at", Type::TimestampTz)],
+        key: Vec::new(),
+        append_only: true,
+        event_time: Some(1),
+        lateness: Some(LATENESS),
+        earliness: None,
+        retention: None,
+        partition_by: Vec::new(),
+        replicated: false,
+    }
+}
+
+fn rows(rows: impl IntoIterator<Item = (i64, CommitTime)>) -> Chunk {
+    let row = |(id, at): (i64, CommitTime)| ([Value::Word(id), Value::Word(at.as_event_time().0)], 1);
+    Chunk::from_rows(&[Layout::Word; 2], rows.into_iter().map(row))
+}
+
+fn batch(rows: Chunk) -> Batch {
+    Batch { table: SCANS, op: Op::Upsert, rows, malformed: Vec::new(), origin: None }
+}
+
+/// A batch that can be resent.
+fn numbered(sequence: i64, rows: Chunk) -> Batch {
+    Batch { origin: Some(Origin { producer: "scanner".into(), sequence, digest: rows.checksum() }), ..batch(rows) }
+}

@@ -1,0 +1,176 @@
+//! A gateway's end of the log: batches go in, and receipts come out.
+//!
+//! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. It is worked
+//! out from the request and the [`Stamp`] alone, so a resend, to any gateway, gets the very answer that the first did.
+
+mod desk;
+mod head;
+mod request;
+mod shell;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::{Chunk, CommitTime, Error, Op, Result, Table, TableId};
+use deltaflow_plan::CatalogChange;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::desk::{Outcome, in_doubt, overloaded};
+use self::head::{Head, out_of_touch};
+use self::request::{Request, table};
+use self::shell::{Caller, SILENCE_LIMIT, Shell};
+use crate::entry::Stamp;
+use crate::lateness::Cutoffs;
+use crate::segment::{Origin, Write};
+use crate::tasks::{Task, spawn};
+use crate::{Link, Log, Position};
+
+const MAX_ARRIVING: usize = 16_384;
+/// Longer than the desk keeps any request while it is in touch with the log.
+const ANSWER_LIMIT: Duration = Duration::from_secs(20);
+
+/// Cheap to clone. Stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Writer(Arc<Shared>);
+
+struct Shared {
+    requests: mpsc::Sender<(Arc<Request>, Caller)>,
+    latest: watch::Receiver<Position>,
+    head: Head,
+    _shell: Task,
+}
+
+pub struct Batch {
+    pub table: TableId,
+    pub op: Op,
+    /// The well-formed rows, in the order sent, with all of the table's columns.
+    pub rows: Chunk,
+    /// The rows left out of `rows`, by rising index in the request.
+    pub malformed: Vec<Refusal>,
+    pub origin: Option<Origin>,
+}
+
+/// If `accepted` is 0, nothing was applied and the sequence is still free.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub time: CommitTime,
+    pub order: u32,
+    pub accepted: usize,
+    /// Malformed, late and early rows, by rising index in the request.
+    pub refused: Vec<Refusal>,
+    pub duplicate: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub row: usize,
+    pub error: Error,
+}
+
+impl Writer {
+    /// Returns at once. Calls fail with `Unavailable` if the log can't be reached within a few seconds.
+    pub fn start(log: Log, link: Link) -> Self {
+        let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
+        let (publish, latest) = watch::channel(Position::default());
+        let head = Head::start(log.ticks.clone());
+        let shell = spawn(Shell::new(log, link, arriving, publish).run());
+        Self(Arc::new(Shared { requests, latest, head, _shell: shell }))
+    }
+
+    /// Applies the rows that are in time. After `Unavailable` it may or may not have; after any other error it has not.
+    pub async fn submit(&self, Batch { table: id, op, rows, malformed, origin }: Batch) -> Result<Receipt> {
+        let table = self.table(id).await?;
+        let target = [id.0, op as u64].map(u64::to_le_bytes);
+        let origin =
+            origin.map(|origin| Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin });
+        let request = Request::Rows { writes: vec![(id, op, rows.clone())], origin, all_or_nothing: false };
+        let (stamp, duplicate) = self.apply(request).await?;
+
+        let untimely: Vec<(usize, Error)> = Cutoffs::new(&table, stamp.judged_at).refusals(&rows).collect();
+        let accepted = rows.len() - untimely.len();
+        Ok(Receipt {
+            time: stamp.time,
+            order: stamp.order,
+            accepted,
+            refused: interleave(malformed, untimely),
+            duplicate,
+        })
+    }
+
+    /// Applies every row at one stamp, or none, as SQL must: a late or early row is an error.
+    pub async fn transact(&self, writes: Vec<Write>) -> Result<CommitTime> {
+        let mut tables = Vec::new();
+        for (id, ..) in &writes {
+            tables.push(self.table(*id).await?);
+        }
+        let (stamp, _) =
+            self.apply(Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true }).await?;
+        for (table, (.., rows)) in tables.iter().zip(&writes) {
+            if let Some((_, error)) = Cutoffs::new(table, stamp.judged_at).refusals(rows).next() {
+                return Err(error);
+            }
+        }
+        Ok(stamp.time)
+    }
+
+    /// Applies `change` if the catalog is still at its version, and returns the position after it. `None`: bind again.
+    pub async fn change_catalog(&self, change: CatalogChange) -> Result<Option<Position>> {
+        Ok(match self.ask(Request::Change(Arc::new(change))).await? {
+            Outcome::Applied { position, .. } => Some(position),
+            Outcome::Outdated => None,
+        })
+    }
+
+    /// The latest position that this process has heard of, which may be stale.
+    pub fn latest(&self) -> Position {
+        self.0.latest.borrow().clone()
+    }
+
+    /// A position at or after everything that was acknowledged or declared, anywhere, before this call.
+    pub async fn head(&self) -> Result<Position> {
+        let reach = async {
+            let head = self.0.head.read().await?.max(1);
+            let mut latest = self.0.latest.clone();
+            Ok(latest.wait_for(|position| position.next >= head).await.map_err(|_| out_of_touch())?.clone())
+        };
+        timeout(SILENCE_LIMIT, reach).await.map_err(|_| out_of_touch())?
+    }
+
+    async fn table(&self, id: TableId) -> Result<Arc<Table>> {
+        let known = self.0.latest.borrow().catalog.table(id).cloned();
+        match known {
+            Some(table) => Ok(table),
+            None => table(&self.head().await?.catalog, id).cloned(),
+        }
+    }
+
+    /// The stamp of some rows, and whether an earlier request was given it.
+    async fn apply(&self, rows: Request) -> Result<(Stamp, bool)> {
+        match self.ask(rows).await? {
+            Outcome::Applied { stamp, duplicate, .. } => Ok((stamp, duplicate)),
+            Outcome::Outdated => unreachable!("rows are bound to no version of the catalog"),
+        }
+    }
+
+    async fn ask(&self, request: Request) -> Result<Outcome> {
+        let (caller, answer) = oneshot::channel();
+        self.0.requests.try_send((Arc::new(request), caller)).map_err(|_| overloaded())?;
+        timeout(ANSWER_LIMIT, answer).await.ok().and_then(Result::ok).unwrap_or_else(|| Err(in_doubt()))
+    }
+}
+
+/// Merges two lists of refusals. The second counts only the rows that the first left.
+fn interleave(malformed: Vec<Refusal>, untimely: Vec<(usize, Error)>) -> Vec<Refusal> {
+    let (mut refused, mut malformed, mut skipped) = (Vec::new(), malformed.into_iter().peekable(), 0);
+    for (row, error) in untimely {
+        while let Some(earlier) = malformed.next_if(|earlier| earlier.row <= row + skipped) {
+            refused.push(earlier);
+            skipped += 1;
+        }
+        refused.push(Refusal { row: row + skipped, error });
+    }
+    refused.extend(malformed);
+    refused
+}

@@ -1,0 +1,133 @@
+//! Does the [`Desk`]'s reading, writing and waiting.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::{Code, Result};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::desk::{Desk, Effect, Event, Outcome};
+use super::request::{Draft, Request};
+use crate::entry::Entry;
+use crate::link::Message;
+use crate::segment::Notice;
+use crate::tasks::{joined, offload, unique_id};
+use crate::{Link, Log, Position};
+
+/// With no tick for this long, callers are told to try elsewhere.
+pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+
+pub(super) type Caller = oneshot::Sender<Result<Outcome>>;
+
+pub(super) struct Shell {
+    log: Log,
+    link: Link,
+    id: u64,
+    desk: Desk<Caller>,
+    writes: JoinSet<(u64, Result<Notice>)>,
+    requests: mpsc::Receiver<(Arc<Request>, Caller)>,
+    latest: watch::Sender<Position>,
+}
+
+impl Shell {
+    pub(super) fn new(
+        log: Log,
+        link: Link,
+        requests: mpsc::Receiver<(Arc<Request>, Caller)>,
+        latest: watch::Sender<Position>,
+    ) -> Self {
+        let desk = Desk::new(Position::default(), Instant::now());
+        Self { log, link, id: unique_id(), desk, writes: JoinSet::new(), requests, latest }
+    }
+
+    pub(super) async fn run(mut self) {
+        loop {
+            let Err(error) = self.serve().await;
+            self.step(Event::LostTrack);
+            if error.code != Code::HistoryGone {
+                tracing::error!("cannot follow the log: {error}");
+                sleep(SILENCE_LIMIT).await;
+            }
+        }
+    }
+
+    async fn serve(&mut self) -> Result<Infallible> {
+        let (mut ticks, position) = catch_up(&self.log).await?;
+        self.latest.send_replace(position.clone());
+        self.step(Event::Resumed(position));
+        let mut silence = std::pin::pin!(sleep(SILENCE_LIMIT));
+        loop {
+            let due = self.desk.due();
+            let event = tokio::select! {
+                biased;
+                Some(tick) = ticks.next() => {
+                    let (entry, position) = tick?;
+                    silence.as_mut().reset(Instant::now() + SILENCE_LIMIT);
+                    // Before anyone is answered, so that a client's next statement sees the table that it has just made.
+                    self.latest.send_replace(position.clone());
+                    Event::Tick(entry, position)
+                }
+                Some(written) = self.writes.join_next() => {
+                    let (number, notice) = joined(written).await;
+                    Event::Written(number, notice)
+                }
+                Some((request, caller)) = self.requests.recv() => {
+                    if caller.is_closed() { continue } else { Event::Arrived(request, caller) }
+                }
+                () = sleep_until(due.unwrap_or(silence.deadline())), if due.is_some() => Event::Due,
+                () = &mut silence => {
+                    // If it was this process that was paused, ticks are about to pour in. Anyone told so just resends.
+                    silence.as_mut().reset(Instant::now() + SILENCE_LIMIT / 5);
+                    Event::LostTrack
+                }
+            };
+            self.step(event);
+        }
+    }
+
+    fn step(&mut self, event: Event<Caller>) {
+        for effect in self.desk.step(event, Instant::now()) {
+            match effect {
+                Effect::Write(draft) => drop(self.writes.spawn(write(self.log.clone(), self.id, draft))),
+                Effect::Announce(notice) => self.link.send(&Message::Written(notice)),
+                Effect::Answer(caller, outcome) => drop(caller.send(outcome)),
+            }
+        }
+    }
+}
+
+async fn write(log: Log, writer: u64, draft: Draft) -> (u64, Result<Notice>) {
+    let number = draft.number;
+    let pack = move || {
+        let segment = draft.pack();
+        (segment.encode(&format!("{writer:016x}-{number}")), segment.header)
+    };
+    let ((name, bytes), header) = offload(pack).await;
+    (number, log.put(name, bytes).await.map(|segment| Notice { segment, header }))
+}
+
+/// The position at the head, after at least one tick, and each tick from there on with the position that it leads to.
+async fn catch_up(log: &Log) -> Result<(BoxStream<'static, Result<(Entry, Position)>>, Position)> {
+    let mut position = log.last_manifest().await?.position;
+    let state = (log.clone(), log.entries(position.next), position.clone());
+    let ticks = futures::stream::try_unfold(state, |(log, mut entries, mut position)| async move {
+        let Some(entry) = entries.try_next().await? else { return Ok(None) };
+        match &entry.change {
+            Some(segment) => {
+                position.advance(&entry, log.header(segment, entry.index).await?.change().map(Arc::as_ref))
+            }
+            None => position.advance(&entry, None),
+        }
+        Ok(Some(((entry, position.clone()), (log, entries, position))))
+    });
+    let (mut ticks, head) = (ticks.boxed(), log.head().await?);
+    while position.next < head.max(1) {
+        (_, position) = ticks.try_next().await?.expect("the log has no end");
+    }
+    Ok((ticks, position))
+}
