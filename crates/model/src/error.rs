@@ -76,6 +76,7 @@ codes! {
     OutOfRange "out_of_range" "22003",
     DatetimeOverflow "datetime_overflow" "22008",
     InvalidText "invalid_text" "22P02",
+    InvalidDatetime "invalid_datetime" "22007",
     InvalidArgument "invalid_argument" "22023",
     StringTooLong "string_too_long" "22001",
     MoreThanOneRow "more_than_one_row" "21000",

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use deltaflow_model::{Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Comparison, Function};
+use crate::{Comparison, Function, Interval};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Expr {
@@ -93,6 +93,24 @@ impl Expr {
             Self::And(_) | Self::Or(_) => Type::Bool,
             Self::Case(_, otherwise) => otherwise.ty(),
             Self::Coalesce(choices) => choices[0].ty(),
+        }
+    }
+
+    /// The value of a literal that is a word.
+    pub fn as_word(&self) -> Option<i64> {
+        if let Self::Literal(Value::Word(word), _) = self { Some(*word) } else { None }
+    }
+
+    /// The value of a literal interval.
+    pub fn as_interval(&self) -> Option<Interval> {
+        if let Self::Literal(Value::Bytes(bytes), Type::Interval) = self { Some(Interval::decode(bytes)) } else { None }
+    }
+
+    /// The value of a literal string.
+    pub fn as_text(&self) -> Option<&str> {
+        match self {
+            Self::Literal(Value::Bytes(bytes), Type::Text | Type::Varchar(_)) => str::from_utf8(bytes).ok(),
+            _ => None,
         }
     }
 

@@ -1,6 +1,10 @@
 //! The functions and operators that an expression can call.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
+
+use crate::Unit;
 
 /// What a call does. The types of its arguments say which form is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -13,16 +17,125 @@ pub enum Function {
     Same,
     /// Whether the first argument equals one of the others.
     In,
-    /// To the type of the call.
-    Cast,
+    NullIf,
+    Greatest,
+    Least,
     /// See [`Expr::canonical`](crate::Expr::canonical).
     Canonical,
+    /// To the type of the call.
+    Cast,
+    /// As a cast to `varchar(n)`, but refusing to cut the text short.
+    FitLength,
+    /// Where a date, a timestamp or an interval meets another type, it is the first argument.
     Add,
     Subtract,
     Multiply,
     Divide,
     Modulo,
     Negate,
+    Math(MathFunction),
+    Text(TextFunction),
+    Time(TimeFunction),
+    Sum(SumFunction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum MathFunction {
+    Abs,
+    Sign,
+    Round,
+    Trunc,
+    Ceil,
+    Floor,
+    Div,
+    Scale,
+    TrimScale,
+    Sqrt,
+    Cbrt,
+    Power,
+    Exp,
+    Ln,
+    Log,
+    Sin,
+    Cos,
+    Tan,
+    Asin,
+    Acos,
+    Atan,
+    Atan2,
+    Radians,
+    Degrees,
+    BitAnd,
+    BitOr,
+    BitXor,
+    BitNot,
+    ShiftLeft,
+    ShiftRight,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TextFunction {
+    Length,
+    OctetLength,
+    Lower,
+    Upper,
+    Initcap,
+    Reverse,
+    Ascii,
+    Chr,
+    /// `||`, which unlike `concat_ws` is null if either side is.
+    Append,
+    ConcatWs,
+    Substring,
+    Left,
+    Right,
+    Strpos,
+    StartsWith,
+    SplitPart,
+    Btrim,
+    Ltrim,
+    Rtrim,
+    Lpad,
+    Rpad,
+    Repeat,
+    Replace,
+    Translate,
+    Like,
+    Ilike,
+    /// `~`.
+    Matches,
+    /// `~*`.
+    MatchesAnyCase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TimeFunction {
+    DateTrunc(Unit),
+    /// Gives an integer where the field is one, so that casting it to one costs nothing.
+    Extract(Unit),
+    DateBin,
+    Age,
+    ToChar,
+    ToTimestamp,
+    MakeDate,
+    JustifyHours,
+    JustifyDays,
+}
+
+/// The steps before and after a sum that let it be exact. Only the planner calls them, as through
+/// [`Expr::split_limbs`](crate::Expr::split_limbs).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SumFunction {
+    HighLimb,
+    LowLimb,
+    JoinLimbs,
+    ExactNumeric,
+    WithScale,
+    Mean,
+    Months,
+    Days,
+    Micros,
+    JoinInterval,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,6 +149,21 @@ pub enum Comparison {
 }
 
 impl Comparison {
+    /// Whether it is true of two values that are in this `order`.
+    #[inline]
+    pub fn holds(self, order: Ordering) -> bool {
+        // A bit each for less, equal and greater, from the right, so that a loop over rows has no branch.
+        let accepted: u8 = match self {
+            Self::Eq => 0b010,
+            Self::Ne => 0b101,
+            Self::Lt => 0b001,
+            Self::Le => 0b011,
+            Self::Gt => 0b100,
+            Self::Ge => 0b110,
+        };
+        accepted >> (order as i8 + 1) & 1 == 1
+    }
+
     /// The comparison that says the same with its sides swapped.
     pub fn flipped(self) -> Self {
         match self {

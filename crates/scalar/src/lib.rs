@@ -1,9 +1,33 @@
 //! Scalar expressions with PostgreSQL's meaning, evaluated a chunk at a time.
+//!
+//! The binder builds an [`Expr`] through [`Signature`] and [`Expr::cast`], the planner asks it questions and moves it
+//! about, and a worker runs it as part of a [`Map`]. A row that fails is set aside with its error, and the other rows
+//! carry on. Values enter and leave through [`text`] and [`binary`].
 
-mod api;
+mod aggregate;
+pub mod binary;
+mod calendar;
+mod display;
+mod errors;
+mod eval;
 mod expr;
+mod fallible;
+mod fold;
 mod function;
+mod interval;
+mod map;
+mod nulls;
+mod numeric;
+pub mod text;
+mod types;
+mod typing;
 
-pub use api::*;
+pub use aggregate::sum_numerics;
+pub use calendar::Unit;
 pub use expr::Expr;
-pub use function::{Comparison, Function};
+pub use function::{Comparison, Function, MathFunction, SumFunction, TextFunction, TimeFunction};
+pub use interval::Interval;
+pub use map::{Map, Mapped};
+pub use numeric::MAX_PRECISION;
+pub use types::check_range;
+pub use typing::{Coercion, Signature, common_type};

@@ -1,0 +1,72 @@
+//! What it takes to build `sum` and `avg` of every type from sums of words and of numerics.
+//!
+//! A standing sum must forget a row exactly when the row is retracted, so nothing may round or overflow on the way.
+//! Each value is split into parts that add exactly, and the sums of the parts are put together afterwards.
+
+use deltaflow_model::{Column, Diff, Strings, Type};
+
+use crate::numeric::{MAX_PRECISION, Numeric, numeric_type};
+use crate::{Expr, Function, SumFunction};
+
+/// For each of `group_count` groups, the exact sum of its `numerics`, each taken `diffs` times. Nulls count as zero.
+/// A sum has no more decimals than its value needs, so it does not depend on rows that have come and gone.
+pub fn sum_numerics(numerics: &Column, diffs: &[Diff], groups: &[u32], group_count: usize) -> Column {
+    let mut sums = vec![Numeric::default(); group_count];
+    for ((encoded, &diff), &group) in numerics.strings().iter().zip(diffs).zip(groups) {
+        if !encoded.is_empty() {
+            let sum = &mut sums[group as usize];
+            *sum = std::mem::take(sum).plus(Numeric::decode(encoded).times(diff.into()));
+        }
+    }
+    let (mut strings, mut encoded) = (Strings::with_capacity(group_count), Vec::new());
+    for sum in sums {
+        encoded.clear();
+        sum.trim().encode(&mut encoded);
+        strings.push(&encoded);
+    }
+    strings.into()
+}
+
+/// Of these, only [`Expr::join_interval`] can fail.
+impl Expr {
+    /// The high and low halves of a bigint, as bigints, whose sums don't overflow below 2^31 rows.
+    pub fn split_limbs(self) -> [Self; 2] {
+        [SumFunction::HighLimb, SumFunction::LowLimb].map(|limb| step(limb, [self.clone()], Type::Int8))
+    }
+
+    /// The numeric that the sums of those halves stand for.
+    pub fn join_limbs(high: Self, low: Self) -> Self {
+        step(SumFunction::JoinLimbs, [high, low], numeric_type(29, 0))
+    }
+
+    /// The exact value of a float, as a numeric; null for NaN and the infinities. The cast back rounds correctly.
+    pub fn exact_numeric(self) -> Self {
+        step(SumFunction::ExactNumeric, [self], Type::Numeric(None))
+    }
+
+    /// A numeric padded with zeros to `scale` decimals. If that is a literal, the type says so.
+    pub fn with_scale(self, scale: Self) -> Self {
+        let ty = scale.as_word().map_or(Type::Numeric(None), |scale| numeric_type(MAX_PRECISION.into(), scale as i32));
+        step(SumFunction::WithScale, [self, scale], ty)
+    }
+
+    /// `self / count` for a numeric, a double or an interval, as `avg` divides; null if the count is zero.
+    pub fn mean(self, count: Self) -> Self {
+        let ty = if let Type::Numeric(_) = self.ty() { Type::Numeric(None) } else { self.ty() };
+        step(SumFunction::Mean, [self, count], ty)
+    }
+
+    /// An interval's months, days and microseconds, as bigints.
+    pub fn split_interval(self) -> [Self; 3] {
+        [SumFunction::Months, SumFunction::Days, SumFunction::Micros].map(|part| step(part, [self.clone()], Type::Int8))
+    }
+
+    /// The interval with these months, days (bigints) and microseconds (a numeric).
+    pub fn join_interval(months: Self, days: Self, micros: Self) -> Self {
+        step(SumFunction::JoinInterval, [months, days, micros], Type::Interval)
+    }
+}
+
+fn step<const N: usize>(function: SumFunction, arguments: [Expr; N], ty: Type) -> Expr {
+    Expr::Call(Function::Sum(function), arguments.into(), ty)
+}

@@ -1,0 +1,99 @@
+//! Values in the binary format of PostgreSQL's protocol: big-endian, with time counted from the year 2000.
+
+use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef, float_to_word, word_to_float};
+
+use crate::calendar::DAY;
+use crate::numeric::{self, Numeric};
+use crate::{Interval, check_range, text};
+
+const DAYS_TO_2000: i64 = 10_957;
+/// A numeric's sign.
+const POSITIVE: u16 = 0;
+const NEGATIVE: u16 = 0x4000;
+
+pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
+    let word = match ty {
+        Type::Bool => i64::from(exactly(bytes, ty)? != [0]),
+        Type::Int2 => i16::from_be_bytes(exactly(bytes, ty)?).into(),
+        Type::Int4 => i32::from_be_bytes(exactly(bytes, ty)?).into(),
+        Type::Int8 => i64::from_be_bytes(exactly(bytes, ty)?),
+        Type::Float4 => float_to_word(f32::from_be_bytes(exactly(bytes, ty)?).into()),
+        Type::Float8 => float_to_word(f64::from_be_bytes(exactly(bytes, ty)?)),
+        Type::Date => i64::from(i32::from_be_bytes(exactly(bytes, ty)?)) + DAYS_TO_2000,
+        Type::Timestamp | Type::TimestampTz => {
+            i64::from_be_bytes(exactly(bytes, ty)?).saturating_add(DAYS_TO_2000 * DAY)
+        }
+        Type::Text | Type::Varchar(_) => {
+            return Ok(text::fit(str::from_utf8(bytes).map_err(|_| malformed(ty))?, ty)?.into());
+        }
+        Type::Numeric(_) => return parse_numeric(bytes, ty),
+        Type::Interval => return Ok(parse_interval(exactly(bytes, ty)?)),
+    };
+    check_range(word, ty).map(Value::Word)
+}
+
+/// Appends the value, without its length; nothing for a null.
+pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
+    match (value, ty) {
+        (ValueRef::Null, _) => {}
+        (ValueRef::Word(word), Type::Bool) => out.push(word as u8),
+        (ValueRef::Word(word), Type::Int2) => out.extend((word as i16).to_be_bytes()),
+        (ValueRef::Word(word), Type::Int4) => out.extend((word as i32).to_be_bytes()),
+        (ValueRef::Word(word), Type::Float4) => out.extend((word_to_float(word) as f32).to_be_bytes()),
+        (ValueRef::Word(word), Type::Float8) => out.extend(word_to_float(word).to_be_bytes()),
+        (ValueRef::Word(word), Type::Date) => out.extend(((word - DAYS_TO_2000) as i32).to_be_bytes()),
+        (ValueRef::Word(word), Type::Timestamp | Type::TimestampTz) => {
+            out.extend(word.saturating_sub(DAYS_TO_2000 * DAY).to_be_bytes());
+        }
+        (ValueRef::Word(word), _) => out.extend(word.to_be_bytes()),
+        (ValueRef::Bytes(bytes), Type::Numeric(_)) => print_numeric(&Numeric::decode(bytes), out),
+        (ValueRef::Bytes(bytes), Type::Interval) => {
+            let Interval { months, days, micros } = Interval::decode(bytes);
+            out.extend(micros.to_be_bytes().into_iter().chain(days.to_be_bytes()).chain(months.to_be_bytes()));
+        }
+        (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
+    }
+}
+
+/// The number of digits, the place of the first, the sign and the scale; then the digits, in base 10,000.
+fn print_numeric(number: &Numeric, out: &mut Vec<u8>) {
+    let (mut digits, mut first_place) = (Vec::new(), None);
+    number.for_each_group(4, |digit, place, _| {
+        first_place.get_or_insert(place);
+        digits.push(digit);
+    });
+    let sign = if number.is_negative() { NEGATIVE } else { POSITIVE };
+    let header = [digits.len() as u16, first_place.unwrap_or(0) as u16, sign, number.scale() as u16];
+    out.extend(header.into_iter().chain(digits).flat_map(u16::to_be_bytes));
+}
+
+fn parse_numeric(bytes: &[u8], ty: Type) -> Result<Value> {
+    let (pairs, []) = bytes.as_chunks() else { return Err(malformed(ty)) };
+    let words: Vec<u16> = pairs.iter().map(|&pair| u16::from_be_bytes(pair)).collect();
+    let &[count, first_place, sign, scale @ ..0x4000, ref digits @ ..] = &words[..] else { return Err(malformed(ty)) };
+    if ![POSITIVE, NEGATIVE].contains(&sign) {
+        return Err(numeric::not_finite());
+    }
+    if digits.len() != count.into() || digits.iter().any(|&digit| digit >= 10_000) {
+        return Err(malformed(ty));
+    }
+    let exponent = 4 * (i32::from(first_place.cast_signed()) + 1 - i32::from(count));
+    let magnitude = numeric::from_digits(digits.iter().copied(), 10_000);
+    let mut encoded = Vec::new();
+    Numeric::shifted(sign == NEGATIVE, magnitude, exponent, scale.into()).fit(ty)?.encode(&mut encoded);
+    Ok(Value::Bytes(encoded))
+}
+
+fn parse_interval(bytes: [u8; 16]) -> Value {
+    let (parts, mut encoded) = (i128::from_be_bytes(bytes), Vec::new());
+    Interval { micros: (parts >> 64) as i64, days: (parts >> 32) as i32, months: parts as i32 }.encode(&mut encoded);
+    Value::Bytes(encoded)
+}
+
+fn exactly<const N: usize>(bytes: &[u8], ty: Type) -> Result<[u8; N]> {
+    bytes.try_into().map_err(|_| malformed(ty))
+}
+
+fn malformed(ty: Type) -> Error {
+    Error::new(Code::InvalidText, format!("incorrect binary data format for type {ty}"))
+}

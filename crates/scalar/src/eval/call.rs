@@ -1,0 +1,246 @@
+//! Turns a function of plain Rust values into a loop over columns.
+//!
+//! `call.map2(|text: &str, count: i64| ...)` is all that a function has to say. Its parameters' types choose how the
+//! arguments are read, and its result may be an `Option` for null or a `Result` for failure. Each closure gets its own
+//! copy of the loop, with the reading and writing inlined.
+
+use deltaflow_model::{Column, Layout, Result, Strings, Type, ValueRef, float_to_word, word_to_float};
+
+use super::{Evaluated, Failures};
+use crate::numeric::Numeric;
+use crate::types::Family;
+use crate::{Expr, Interval};
+
+/// A call whose arguments have been evaluated.
+pub(super) struct Call<'a> {
+    pub(super) arguments: &'a [Expr],
+    pub(super) columns: &'a [Column],
+    /// The type of the result.
+    pub(super) ty: Type,
+    pub(super) len: usize,
+}
+
+impl<'a> Call<'a> {
+    pub(super) fn type_of(&self, argument: usize) -> Type {
+        self.arguments[argument].ty()
+    }
+
+    pub(super) fn family_of(&self, argument: usize) -> Family {
+        Family::of(self.type_of(argument))
+    }
+
+    pub(super) fn reader(&self, argument: usize) -> Reader<'a> {
+        Reader::new(&self.columns[argument])
+    }
+
+    /// An argument that may have been left out.
+    pub(super) fn optional<A: Input<'a>>(&self, argument: usize, row: usize) -> Option<A> {
+        self.columns.get(argument).map(|column| Reader::new(column).read(row))
+    }
+
+    #[inline]
+    pub(super) fn map<A: Input<'a>, O: Output>(&self, function: impl Fn(A) -> O) -> Evaluated {
+        let a = self.reader(0);
+        self.strictly(move |row| function(a.read(row)))
+    }
+
+    #[inline]
+    pub(super) fn map2<A: Input<'a>, B: Input<'a>, O: Output>(&self, function: impl Fn(A, B) -> O) -> Evaluated {
+        let (a, b) = (self.reader(0), self.reader(1));
+        self.strictly(move |row| function(a.read(row), b.read(row)))
+    }
+
+    #[inline]
+    pub(super) fn map3<A: Input<'a>, B: Input<'a>, C: Input<'a>, O: Output>(
+        &self,
+        function: impl Fn(A, B, C) -> O,
+    ) -> Evaluated {
+        let (a, b, c) = (self.reader(0), self.reader(1), self.reader(2));
+        self.strictly(move |row| function(a.read(row), b.read(row), c.read(row)))
+    }
+
+    /// Computes the rows that have no null argument. The others are null.
+    #[inline]
+    pub(super) fn strictly<O: Output>(&self, compute: impl Fn(usize) -> O) -> Evaluated {
+        let mut sink = Sink::new(self.ty.layout(), self.len);
+        for nulls in self.columns.iter().filter_map(Column::nulls) {
+            sink.nulls.resize(self.len, false);
+            match nulls {
+                [_] => sink.nulls.fill(true),
+                _ => sink.nulls.iter_mut().zip(nulls).for_each(|(any, null)| *any |= null),
+            }
+        }
+        sink.fill(compute)
+    }
+
+    /// Computes every row, null arguments or not.
+    #[inline]
+    pub(super) fn leniently<O: Output>(&self, compute: impl Fn(usize) -> O) -> Evaluated {
+        Sink::new(self.ty.layout(), self.len).fill(compute)
+    }
+
+    /// The first argument, as it is.
+    pub(super) fn unchanged(&self) -> Evaluated {
+        Evaluated::from(self.columns[0].clone()).spread(self.len)
+    }
+}
+
+/// Reads a column by row. A column of one value answers for every row.
+#[derive(Clone, Copy)]
+pub(super) struct Reader<'a> {
+    pub(super) column: &'a Column,
+    words: &'a [i64],
+    row_mask: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub(super) fn new(column: &'a Column) -> Self {
+        let words = if column.layout() == Layout::Word { column.words() } else { &[] };
+        Self { column, words, row_mask: if column.len() == 1 { 0 } else { usize::MAX } }
+    }
+
+    /// Where the row's value is in the column.
+    #[inline]
+    pub(super) fn index(self, row: usize) -> usize {
+        row & self.row_mask
+    }
+
+    #[inline]
+    pub(super) fn is_null(self, row: usize) -> bool {
+        self.column.is_null(self.index(row))
+    }
+
+    #[inline]
+    pub(super) fn read<T: Input<'a>>(self, row: usize) -> T {
+        T::read(self, self.index(row))
+    }
+}
+
+pub(super) trait Input<'a> {
+    fn read(reader: Reader<'a>, index: usize) -> Self;
+}
+
+macro_rules! inputs {
+    ($($ty:ty = |$reader:ident, $index:ident| $read:expr;)*) => {$(
+        impl<'a> Input<'a> for $ty {
+            #[inline]
+            fn read($reader: Reader<'a>, $index: usize) -> Self {
+                $read
+            }
+        }
+    )*};
+}
+
+inputs! {
+    ValueRef<'a> = |reader, index| reader.column.get(index);
+    i64 = |reader, index| reader.words[index];
+    f64 = |reader, index| word_to_float(reader.words[index]);
+    &'a [u8] = |reader, index| reader.column.strings().get(index);
+    &'a str = |reader, index| str::from_utf8(Input::read(reader, index)).expect("text is UTF-8");
+    Numeric = |reader, index| Numeric::decode(Input::read(reader, index));
+    Interval = |reader, index| Interval::decode(Input::read(reader, index));
+}
+
+/// A result that is being written, by rising row.
+pub(super) struct Sink {
+    layout: Layout,
+    len: usize,
+    words: Vec<i64>,
+    strings: Strings,
+    /// Empty until there is a null.
+    nulls: Vec<bool>,
+    failures: Failures,
+    scratch: Vec<u8>,
+}
+
+impl Sink {
+    pub(super) fn new(layout: Layout, len: usize) -> Self {
+        let (words, strings) = match layout {
+            Layout::Word => (vec![0; len], Strings::default()),
+            Layout::Bytes => (Vec::new(), Strings::with_capacity(len)),
+        };
+        Self { layout, len, words, strings, nulls: Vec::new(), failures: Failures::default(), scratch: Vec::new() }
+    }
+
+    /// Computes each row that isn't yet known to be null.
+    #[inline]
+    pub(super) fn fill<O: Output>(mut self, compute: impl Fn(usize) -> O) -> Evaluated {
+        for row in 0..self.len {
+            match self.nulls.get(row) {
+                Some(true) => self.write_null(row),
+                _ => compute(row).write(&mut self, row),
+            }
+        }
+        let column = if self.layout == Layout::Word { Column::from(self.words) } else { Column::from(self.strings) };
+        Evaluated {
+            column: if self.nulls.is_empty() { column } else { column.with_nulls(&self.nulls) },
+            failures: self.failures,
+        }
+    }
+
+    fn write_null(&mut self, row: usize) {
+        self.nulls.resize(self.len, false);
+        self.nulls[row] = true;
+        if self.layout == Layout::Bytes {
+            self.strings.push(&[]);
+        }
+    }
+
+    fn write_encoded(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        self.scratch.clear();
+        encode(&mut self.scratch);
+        self.strings.push(&self.scratch);
+    }
+}
+
+pub(super) trait Output {
+    fn write(self, sink: &mut Sink, row: usize);
+}
+
+/// Bytes that a closure appends to a buffer, which saves an allocation for each row.
+pub(super) struct Written<F>(F);
+
+pub(super) fn written<F: FnOnce(&mut Vec<u8>)>(write: F) -> Written<F> {
+    Written(write)
+}
+
+macro_rules! outputs {
+    ($($(<$generic:ident: $bound:path>)? for $ty:ty = |$value:ident, $sink:ident, $row:ident| $write:expr;)*) => {$(
+        impl$(<$generic: $bound>)? Output for $ty {
+            #[inline]
+            fn write(self, $sink: &mut Sink, $row: usize) {
+                let $value = self;
+                $write;
+            }
+        }
+    )*};
+}
+
+outputs! {
+    for i64 = |word, sink, row| sink.words[row] = word;
+    for bool = |boolean, sink, row| sink.words[row] = boolean.into();
+    for f64 = |float, sink, row| sink.words[row] = float_to_word(float);
+    for &[u8] = |bytes, sink, _row| sink.strings.push(bytes);
+    for &str = |text, sink, _row| sink.strings.push(text.as_bytes());
+    for String = |text, sink, _row| sink.strings.push(text.as_bytes());
+    for Numeric = |number, sink, _row| sink.write_encoded(|out| number.encode(out));
+    for Interval = |interval, sink, _row| sink.write_encoded(|out| interval.encode(out));
+    for ValueRef<'_> = |value, sink, row| match value {
+        ValueRef::Word(word) => word.write(sink, row),
+        ValueRef::Bytes(bytes) => bytes.write(sink, row),
+        ValueRef::Null => sink.write_null(row),
+    };
+    for deltaflow_model::Value = |value, sink, row| value.as_ref().write(sink, row);
+    <F: FnOnce(&mut Vec<u8>)> for Written<F> = |bytes, sink, _row| sink.write_encoded(bytes.0);
+    <T: Output> for Option<T> = |value, sink, row| match value {
+        Some(value) => value.write(sink, row),
+        None => sink.write_null(row),
+    };
+    <T: Output> for Result<T> = |result, sink, row| match result {
+        Ok(value) => value.write(sink, row),
+        Err(error) => {
+            sink.failures.push(row as u32, error);
+            sink.write_null(row);
+        }
+    };
+}

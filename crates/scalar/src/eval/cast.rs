@@ -1,0 +1,66 @@
+//! Casts. Anything becomes text by being printed, and comes from text by being parsed.
+
+use deltaflow_model::{Result, Type, ValueRef};
+
+use super::Evaluated;
+use super::arithmetic::{checked_float, checked_integer};
+use super::call::{Call, written};
+use crate::calendar::DAY;
+use crate::numeric::{self, Numeric};
+use crate::types::{Family, is_subtype};
+use crate::{check_range, errors, text};
+
+pub(super) fn cast(call: &Call<'_>) -> Evaluated {
+    let (from, to) = (call.type_of(0), call.ty);
+    match (Family::of(from), Family::of(to)) {
+        _ if is_subtype(from, to) => call.unchanged(),
+        (Family::Text, Family::Text) => match to {
+            Type::Varchar(Some(length)) => call.map(|text| text::first_chars(text, length as usize)),
+            _ => call.unchanged(),
+        },
+        (Family::Bool, Family::Text) => call.map(|boolean: i64| if boolean == 0 { "false" } else { "true" }),
+        (_, Family::Text) => call.map(|value| written(move |out| text::print(value, from, out))),
+        (Family::Text, _) => call.map(|text| text::parse(text, to, &mut Vec::new()).map(ValueRef::to_value)),
+
+        (Family::Bool, _) => call.unchanged(),
+        (_, Family::Bool) => call.map(|integer: i64| integer != 0),
+        (Family::Date, _) => call.map(|days: i64| days.saturating_mul(DAY)),
+        (_, Family::Date) => call.map(|timestamp: i64| timestamp.div_euclid(DAY)),
+
+        (Family::Integer, Family::Integer) => call.map(move |integer| check_range(integer, to)),
+        (Family::Integer, Family::Float) if to == Type::Float4 => call.map(|integer: i64| f64::from(integer as f32)),
+        (Family::Integer, Family::Float) => call.map(|integer: i64| integer as f64),
+        (Family::Integer, _) => call.map(|integer: i64| Numeric::from(integer).fit(to)),
+        (Family::Float, Family::Integer) => call.map(|float| float_to_integer(float, to)),
+        (Family::Float, Family::Float) => {
+            call.map(|float: f64| checked_float(float, to, float.is_infinite(), float == 0.0))
+        }
+        (Family::Float, _) => call.map(|float| float_to_numeric(float, from)?.fit(to)),
+        (_, Family::Integer) => call.map(|number: Numeric| checked_integer(number.to_integer(), to)),
+        (_, Family::Float) => call.map(|number| numeric_to_float(&number, to)),
+        _ => call.map(|number: Numeric| number.fit(to)),
+    }
+}
+
+fn float_to_integer(float: f64, ty: Type) -> Result<i64> {
+    let rounded = (!float.is_nan()).then(|| float.round_ties_even() as i128);
+    checked_integer(rounded.and_then(|rounded| rounded.try_into().ok()), ty)
+}
+
+/// Keeps only the digits that a float is sure to have right, so that `0.1` stays `0.1`.
+fn float_to_numeric(float: f64, ty: Type) -> Result<Numeric> {
+    if !float.is_finite() {
+        return Err(numeric::not_finite());
+    }
+    let decimals = if ty == Type::Float4 { f32::DIGITS } else { f64::DIGITS } as usize - 1;
+    Numeric::parse(&format!("{float:.decimals$e}")).map(Numeric::trim)
+}
+
+fn numeric_to_float(number: &Numeric, ty: Type) -> Result<f64> {
+    let float =
+        if ty == Type::Float4 { number.to_string().parse::<f32>().map_or(0.0, f64::from) } else { number.to_float() };
+    if float.is_infinite() || (float == 0.0 && !number.is_zero()) {
+        return Err(errors::out_of_range(ty));
+    }
+    Ok(float)
+}

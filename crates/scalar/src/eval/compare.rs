@@ -1,0 +1,80 @@
+//! Comparisons. Values order as they are stored, except that numerics and intervals end with bytes that don't count.
+
+use std::cmp::Ordering;
+
+use deltaflow_model::{Column, Type, ValueRef};
+
+use super::Evaluated;
+use super::call::Call;
+use crate::numeric::{self, Numeric};
+use crate::types::Family;
+use crate::{Comparison, Expr, interval};
+
+pub(super) fn compare(comparison: Comparison, call: &Call<'_>) -> Evaluated {
+    let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
+    match Family::of(ty) {
+        Family::Text => {
+            let (these, those) = (left.column.strings(), right.column.strings());
+            call.strictly(move |row| comparison.holds(these.compare(left.index(row), those, right.index(row))))
+        }
+        Family::Numeric | Family::Interval => call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty)))),
+        _ => call.map2(move |a: i64, b: i64| comparison.holds(a.cmp(&b))),
+    }
+}
+
+pub(super) fn is_null(call: &Call<'_>) -> Evaluated {
+    let column = &call.columns[0];
+    let words =
+        column.nulls().map_or_else(|| vec![0; column.len()], |nulls| nulls.iter().map(|&null| null.into()).collect());
+    Evaluated::from(Column::from(words)).spread(call.len)
+}
+
+pub(super) fn same(call: &Call<'_>) -> Evaluated {
+    let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
+    call.leniently(|row| key(left.read(row), ty) == key(right.read(row), ty))
+}
+
+pub(super) fn null_if(call: &Call<'_>) -> Evaluated {
+    let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
+    call.leniently(|row| Some(left.read(row)).filter(|&value| key(value, ty) != key(right.read(row), ty)))
+}
+
+/// The first argument that no other beats in this direction, nulls aside.
+pub(super) fn extreme(direction: Ordering, call: &Call<'_>) -> Evaluated {
+    let readers: Vec<_> = (0..call.columns.len()).map(|argument| call.reader(argument)).collect();
+    let beats = |value, best| key(value, call.ty).cmp(&key(best, call.ty)) == direction;
+    call.leniently(|row| {
+        let values = readers.iter().map(|reader| reader.read(row)).filter(|&value| value != ValueRef::Null);
+        values.reduce(|best, value| if beats(value, best) { value } else { best })
+    })
+}
+
+/// `IN`. A long list of literals is sorted and searched; any other is compared a column at a time.
+pub(super) fn is_among(call: &Call<'_>) -> Evaluated {
+    const SHORT: usize = 8;
+    let (value, items, ty) = (call.reader(0), &call.columns[1..], call.type_of(0));
+    if items.len() <= SHORT || !call.arguments[1..].iter().all(|item| matches!(item, Expr::Literal(..))) {
+        let equals =
+            |item: &Column| compare(Comparison::Eq, &Call { columns: &[value.column.clone(), item.clone()], ..*call });
+        return super::logic::connect(true, items.iter().map(equals), call.len);
+    }
+    let mut sorted: Vec<ValueRef<'_>> = items.iter().map(|item| key(item.get(0), ty)).collect();
+    sorted.sort_unstable();
+    let if_absent = (sorted.last() != Some(&ValueRef::Null)).then_some(false);
+    let search = |value| if sorted.binary_search(&key(value, ty)).is_ok() { Some(true) } else { if_absent };
+    Call { columns: &call.columns[..1], ..*call }.map(search)
+}
+
+pub(super) fn canonical(call: &Call<'_>) -> Evaluated {
+    if call.ty == Type::Interval { call.map(interval::comparable) } else { call.map(Numeric::trim) }
+}
+
+/// The part of a value by which SQL compares it.
+#[inline]
+fn key(value: ValueRef<'_>, ty: Type) -> ValueRef<'_> {
+    match (value, ty) {
+        (ValueRef::Bytes(bytes), Type::Numeric(_)) => ValueRef::Bytes(numeric::comparable(bytes)),
+        (ValueRef::Bytes(bytes), Type::Interval) => ValueRef::Bytes(interval::comparable(bytes)),
+        _ => value,
+    }
+}

@@ -1,0 +1,49 @@
+//! The rows that have failed so far. There are usually none, and then this costs nothing.
+
+use deltaflow_model::Error;
+
+/// The first error of each row that has one, by rising row.
+#[derive(Default)]
+pub(crate) struct Failures(Vec<(u32, Error)>);
+
+impl Failures {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn rows(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|&(row, _)| row)
+    }
+
+    pub(crate) fn contains(&self, row: u32) -> bool {
+        self.0.binary_search_by_key(&row, |&(row, _)| row).is_ok()
+    }
+
+    /// Adds the failure of a row that comes after all those that are here.
+    pub(crate) fn push(&mut self, row: u32, error: Error) {
+        self.0.push((row, error));
+    }
+
+    /// Adds the `later` failures of the rows that have none yet.
+    pub(crate) fn merge(&mut self, later: Self) {
+        if !later.is_empty() {
+            self.0.extend(later.0);
+            self.0.sort_by_key(|&(row, _)| row);
+            self.0.dedup_by_key(|&mut (row, _)| row);
+        }
+    }
+
+    pub(crate) fn retain(&mut self, keep: impl Fn(u32) -> bool) {
+        self.0.retain(|&(row, _)| keep(row));
+    }
+
+    /// Gives the rows new numbers, in the same order.
+    pub(crate) fn renumber(mut self, number: impl Fn(u32) -> u32) -> Self {
+        self.0.iter_mut().for_each(|(row, _)| *row = number(*row));
+        self
+    }
+
+    pub(crate) fn into_vec(self) -> Vec<(u32, Error)> {
+        self.0
+    }
+}

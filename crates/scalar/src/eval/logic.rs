@@ -1,0 +1,79 @@
+//! `AND`, `OR`, `CASE` and `COALESCE`, which fail only where a part that they needed did.
+
+use deltaflow_model::{Column, Layout, Strings};
+
+use super::call::Reader;
+use super::{Evaluated, Failures};
+
+/// `OR` if the `decisive` value is true, and `AND` if it is false.
+pub(super) fn connect(decisive: bool, terms: impl Iterator<Item = Evaluated>, len: usize) -> Evaluated {
+    let decisive = i64::from(decisive);
+    let (mut decided, mut unknown, mut failures) = (vec![0; len], Vec::new(), Failures::default());
+    for term in terms {
+        let rows = decided.iter_mut().zip(term.column.words());
+        match term.column.nulls() {
+            None => rows.for_each(|(decided, word)| *decided |= word ^ decisive ^ 1),
+            Some(nulls) => {
+                rows.zip(nulls)
+                    .for_each(|((decided, word), &null)| *decided |= (word ^ decisive ^ 1) & i64::from(!null));
+                unknown.resize(len, false);
+                unknown.iter_mut().zip(nulls).for_each(|(unknown, null)| *unknown |= null);
+            }
+        }
+        failures.merge(term.failures);
+    }
+    failures.retain(|row| decided[row as usize] == 0);
+    unknown.iter_mut().zip(&decided).for_each(|(unknown, &decided)| *unknown &= decided == 0);
+    let column = Column::from(decided.into_iter().map(|decided| decided ^ decisive ^ 1).collect::<Vec<_>>());
+    Evaluated { column: if unknown.is_empty() { column } else { column.with_nulls(&unknown) }, failures }
+}
+
+/// There is one more result than there are conditions.
+pub(super) fn case(conditions: impl Iterator<Item = Evaluated>, results: Vec<Evaluated>, len: usize) -> Evaluated {
+    let (mut choices, mut failures) = (vec![0_u32; len], Failures::default());
+    for (branch, Evaluated { column, failures: mut undecided }) in (0..).zip(conditions) {
+        undecided.retain(|row| choices[row as usize] == branch);
+        failures.merge(undecided);
+        for (choice, &holds) in choices.iter_mut().zip(column.words()) {
+            *choice += u32::from((*choice == branch) & (holds == 0));
+        }
+    }
+    choose(results, &choices).failing(failures)
+}
+
+pub(super) fn coalesce(candidates: Vec<Evaluated>, len: usize) -> Evaluated {
+    let mut choices = vec![0_u32; len];
+    for (index, candidate) in (0..).zip(&candidates[..candidates.len() - 1]) {
+        let reader = Reader::new(&candidate.column);
+        for (row, choice) in choices.iter_mut().enumerate() {
+            *choice += u32::from((*choice == index) & reader.is_null(row));
+        }
+        for row in candidate.failures.rows() {
+            choices[row as usize] = choices[row as usize].min(index);
+        }
+    }
+    choose(candidates, &choices)
+}
+
+/// For each row, the value or the failure of the candidate that it chose.
+fn choose(candidates: Vec<Evaluated>, choices: &[u32]) -> Evaluated {
+    let readers: Vec<Reader<'_>> = candidates.iter().map(|candidate| Reader::new(&candidate.column)).collect();
+    let chosen = || choices.iter().map(|&choice| readers[choice as usize]).enumerate();
+    let mut column = match readers[0].column.layout() {
+        Layout::Word => Column::from(chosen().map(|(row, reader)| reader.read(row)).collect::<Vec<i64>>()),
+        Layout::Bytes => {
+            let mut strings = Strings::with_capacity(choices.len());
+            chosen().for_each(|(row, reader)| strings.push_from(reader.column.strings(), reader.index(row)));
+            strings.into()
+        }
+    };
+    if readers.iter().any(|reader| reader.column.nulls().is_some()) {
+        column = column.with_nulls(&chosen().map(|(row, reader)| reader.is_null(row)).collect::<Vec<_>>());
+    }
+    let mut failures = Failures::default();
+    for (index, mut candidate) in (0..).zip(candidates) {
+        candidate.failures.retain(|row| choices[row as usize] == index);
+        failures.merge(candidate.failures);
+    }
+    Evaluated { column, failures }
+}

@@ -1,0 +1,171 @@
+//! Evaluates an expression for many rows at once, one operation after another.
+//!
+//! Every part of an expression is evaluated for every row, which keeps the loops tight. What makes `AND`, `CASE` and
+//! the like guard their parts is that failures are values: [`logic`] forgets those that the answer didn't need.
+
+mod arithmetic;
+mod call;
+mod cast;
+mod compare;
+mod failures;
+mod logic;
+mod math;
+mod pattern;
+mod sum;
+mod text;
+mod time;
+
+use deltaflow_model::{Chunk, Column, Result, Value};
+pub(crate) use failures::Failures;
+pub(crate) use pattern::is_valid_pattern;
+pub(crate) use time::stride;
+
+use crate::{Expr, Function};
+use call::Call;
+
+/// Some of a chunk's rows. A column is gathered only when an expression reads it.
+pub(crate) struct Rows<'a> {
+    chunk: &'a Chunk,
+    /// Rising. `None` stands for them all.
+    positions: Option<Vec<u32>>,
+}
+
+/// An expression's value for each row.
+pub(crate) struct Evaluated {
+    /// Null for a row that failed. A literal has just one value, which stands for all rows.
+    pub(crate) column: Column,
+    pub(crate) failures: Failures,
+}
+
+impl<'a> Rows<'a> {
+    pub(crate) fn all(chunk: &'a Chunk) -> Self {
+        Self { chunk, positions: None }
+    }
+
+    pub(crate) fn at(chunk: &'a Chunk, positions: Vec<u32>) -> Self {
+        Self { chunk, positions: (positions.len() < chunk.len()).then_some(positions) }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.positions.as_ref().map_or(self.chunk.len(), Vec::len)
+    }
+
+    /// Where one of these rows is in the chunk.
+    pub(crate) fn position(&self, row: u32) -> u32 {
+        self.positions.as_ref().map_or(row, |positions| positions[row as usize])
+    }
+
+    /// The positions of the rows whose boolean is true.
+    pub(crate) fn positions_where(&self, booleans: &[i64]) -> Vec<u32> {
+        // Writing each one, and moving on only if it is wanted, spares a branch that can't be predicted.
+        let (mut kept, mut count) = (vec![0; booleans.len()], 0);
+        for (row, &boolean) in (0..).zip(booleans) {
+            kept[count] = self.position(row);
+            count += usize::from(boolean != 0);
+        }
+        kept.truncate(count);
+        kept
+    }
+
+    /// A chunk of `columns`, with these rows' diffs.
+    pub(crate) fn with_columns(&self, columns: Vec<Column>) -> Chunk {
+        let diffs = self.chunk.diffs();
+        match &self.positions {
+            None => self.chunk.with_columns(columns),
+            Some(positions) => Chunk::new(columns, positions.iter().map(|&row| diffs[row as usize]).collect()),
+        }
+    }
+
+    pub(crate) fn evaluate(&self, expr: &Expr) -> Evaluated {
+        let spread = |expr| self.evaluate(expr).spread(self.len());
+        match expr {
+            Expr::Column(index, _) => {
+                let column = self.chunk.column(*index);
+                self.positions.as_ref().map_or_else(|| column.clone(), |positions| column.gather(positions)).into()
+            }
+            Expr::Literal(value, ty) => Column::from_values(ty.layout(), [value.as_ref()]).into(),
+            Expr::Now => panic!("now() reached evaluation without being planned away"),
+            Expr::Call(function, arguments, ty) => {
+                let mut failures = Failures::default();
+                let columns = arguments.iter().map(|argument| {
+                    let evaluated = self.evaluate(argument);
+                    failures.merge(evaluated.failures);
+                    evaluated.column
+                });
+                let call = Call { arguments, columns: &columns.collect::<Vec<_>>(), ty: *ty, len: self.len() };
+                apply(*function, &call).failing(failures)
+            }
+            Expr::And(terms) => logic::connect(false, terms.iter().map(spread), self.len()),
+            Expr::Or(terms) => logic::connect(true, terms.iter().map(spread), self.len()),
+            Expr::Case(branches, otherwise) => {
+                let conditions = branches.iter().map(|(condition, _)| spread(condition));
+                let results = branches.iter().map(|(_, result)| result).chain([&**otherwise]);
+                logic::case(conditions, results.map(|result| self.evaluate(result)).collect(), self.len())
+            }
+            Expr::Coalesce(choices) => {
+                logic::coalesce(choices.iter().map(|choice| self.evaluate(choice)).collect(), self.len())
+            }
+        }
+    }
+}
+
+impl Evaluated {
+    /// With a value for each of `len` rows, even if it is a literal.
+    pub(crate) fn spread(self, len: usize) -> Self {
+        if self.column.len() == len {
+            return self;
+        }
+        Column::repeat(self.column.layout(), self.column.get(0), len).into()
+    }
+
+    /// The same, but for the rows that had failed `earlier`.
+    fn failing(self, mut earlier: Failures) -> Self {
+        if earlier.is_empty() {
+            return self;
+        }
+        let mut failed = vec![false; self.column.len()];
+        earlier.rows().for_each(|row| failed[row as usize] = true);
+        earlier.merge(self.failures);
+        Self { column: self.column.with_nulls(&failed), failures: earlier }
+    }
+}
+
+impl From<Column> for Evaluated {
+    fn from(column: Column) -> Self {
+        Self { column, failures: Failures::default() }
+    }
+}
+
+impl Expr {
+    /// The value of an expression that reads no column and does not mention `now()`.
+    pub fn evaluate_constant(&self) -> Result<Value> {
+        let Evaluated { column, failures } = Rows::all(&Chunk::new(Vec::new(), vec![1])).evaluate(self);
+        failures.into_vec().pop().map_or_else(|| Ok(column.get(0).to_value()), |(_, error)| Err(error))
+    }
+}
+
+fn apply(function: Function, call: &Call<'_>) -> Evaluated {
+    match function {
+        Function::Not => call.map(|boolean: i64| boolean == 0),
+        Function::IsNull => compare::is_null(call),
+        Function::Compare(comparison) => compare::compare(comparison, call),
+        Function::Same => compare::same(call),
+        Function::In => compare::is_among(call),
+        Function::NullIf => compare::null_if(call),
+        Function::Greatest => compare::extreme(std::cmp::Ordering::Greater, call),
+        Function::Least => compare::extreme(std::cmp::Ordering::Less, call),
+        Function::Canonical => compare::canonical(call),
+        Function::Cast => cast::cast(call),
+        Function::FitLength => call.map(|text| crate::text::fit(text, call.ty)),
+        Function::Add => arithmetic::add(1, call),
+        Function::Subtract => arithmetic::add(-1, call),
+        Function::Multiply => arithmetic::multiply(call),
+        Function::Divide => arithmetic::divide(call),
+        Function::Modulo => arithmetic::modulo(call),
+        Function::Negate => arithmetic::negate(call),
+        Function::Math(function) => math::apply(function, call),
+        Function::Text(function) => text::apply(function, call),
+        Function::Time(function) => time::apply(function, call),
+        Function::Sum(function) => sum::apply(function, call),
+    }
+}

@@ -1,0 +1,115 @@
+//! `LIKE` and regular expressions. Neither can take exponential time, so the latter have no back-references.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+
+use deltaflow_model::Result;
+use regex::{Regex, RegexBuilder};
+
+use super::Evaluated;
+use super::call::Call;
+use super::text::starts_char;
+use crate::{Expr, TextFunction, errors};
+
+pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
+    let (text, pattern) = (call.reader(0), call.reader(1));
+    let literal = literal_like(call.arguments);
+    call.strictly(|row| match &literal {
+        Some(tokens) => Ok(is_like(text.read(row), tokens, any_case)),
+        None => Ok(is_like(text.read(row), &tokenize(pattern.read(row), call.optional(2, row))?, any_case)),
+    })
+}
+
+pub(super) fn matches(any_case: bool, call: &Call<'_>) -> Evaluated {
+    call.map2(|text: &str, pattern: &str| with_regex(pattern, any_case, |regex| regex.is_match(text)))
+}
+
+/// Whether a call of one of these functions has a literal pattern that makes sense.
+pub(crate) fn is_valid_pattern(function: TextFunction, arguments: &[Expr]) -> bool {
+    match function {
+        TextFunction::Like | TextFunction::Ilike => literal_like(arguments).is_some(),
+        _ => arguments[1]
+            .as_text()
+            .is_some_and(|pattern| with_regex(pattern, function == TextFunction::MatchesAnyCase, |_| ()).is_ok()),
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Token {
+    Byte(u8),
+    AnyChar,
+    AnyRun,
+}
+
+fn literal_like(arguments: &[Expr]) -> Option<Vec<Token>> {
+    let escape = if let Some(escape) = arguments.get(2) { Some(escape.as_text()?) } else { None };
+    tokenize(arguments[1].as_text()?, escape).ok()
+}
+
+fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<Token>> {
+    let mut escapes = escape.unwrap_or("\\").chars();
+    let (escape, None) = (escapes.next(), escapes.next()) else {
+        return Err(errors::invalid_argument("invalid escape string").with_hint("It must be empty or one character."));
+    };
+    let dangling = || errors::invalid_argument("LIKE pattern must not end with escape character");
+    let bytes = |c: char| c.encode_utf8(&mut [0; 4]).bytes().map(Token::Byte).collect::<Vec<_>>();
+    let (mut tokens, mut chars) = (Vec::new(), pattern.chars());
+    while let Some(c) = chars.next() {
+        match c {
+            _ if Some(c) == escape => tokens.extend(bytes(chars.next().ok_or_else(dangling)?)),
+            '_' => tokens.push(Token::AnyChar),
+            '%' => tokens.push(Token::AnyRun),
+            _ => tokens.extend(bytes(c)),
+        }
+    }
+    Ok(tokens)
+}
+
+/// On a mismatch, lets the latest `%` take one more character. Earlier ones never need to.
+fn is_like<'a>(mut text: &'a [u8], mut tokens: &[Token], any_case: bool) -> bool {
+    let past_char = |text: &'a [u8]| &text[1 + text[1..].iter().take_while(|&&byte| !starts_char(byte)).count()..];
+    let mut retry: Option<(&[u8], &[Token])> = None;
+    loop {
+        (text, tokens) = match (tokens, text) {
+            ([], []) | ([Token::AnyRun], _) => return true,
+            ([Token::AnyRun, rest @ ..], _) => *retry.insert((text, rest)),
+            ([Token::AnyChar, rest @ ..], [_, ..]) => (past_char(text), rest),
+            ([Token::Byte(wanted), rest @ ..], [byte, after @ ..])
+                if byte == wanted || (any_case && byte.eq_ignore_ascii_case(wanted)) =>
+            {
+                (after, rest)
+            }
+            _ => match retry {
+                Some((from @ [_, ..], rest)) => *retry.insert((past_char(from), rest)),
+                _ => return false,
+            },
+        };
+    }
+}
+
+/// Compiling takes far longer than matching, so each thread keeps the expressions that it has used lately.
+fn with_regex<T>(pattern: &str, any_case: bool, apply: impl FnOnce(&Regex) -> T) -> Result<T> {
+    const KEPT: usize = 256;
+    const MAX_BYTES: usize = 256 << 10;
+    thread_local!(static COMPILED: RefCell<[HashMap<String, Regex>; 2]> = RefCell::default());
+    COMPILED.with_borrow_mut(|compiled| {
+        let compiled = &mut compiled[usize::from(any_case)];
+        if let Some(regex) = compiled.get(pattern) {
+            return Ok(apply(regex));
+        }
+        let regex = RegexBuilder::new(pattern)
+            .case_insensitive(any_case)
+            .dot_matches_new_line(true)
+            .size_limit(4 * MAX_BYTES)
+            .dfa_size_limit(MAX_BYTES)
+            .build();
+        let regex = regex.map_err(|error| {
+            errors::invalid_argument(format!("invalid regular expression: {}", errors::quoted(pattern)))
+                .with_detail(error.to_string())
+        })?;
+        if compiled.len() == KEPT {
+            compiled.clear();
+        }
+        Ok(apply(compiled.entry(pattern.to_owned()).or_insert(regex)))
+    })
+}

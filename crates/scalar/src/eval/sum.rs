@@ -1,0 +1,33 @@
+//! The steps before and after an exact sum, which [`crate::aggregate`] describes.
+
+use super::Evaluated;
+use super::call::Call;
+use crate::numeric::{Numeric, Rounding};
+use crate::types::Family;
+use crate::{Interval, SumFunction};
+
+const LIMB_BITS: u32 = 32;
+
+pub(super) fn apply(function: SumFunction, call: &Call<'_>) -> Evaluated {
+    use SumFunction::*;
+    match function {
+        HighLimb => call.map(|word: i64| word >> LIMB_BITS),
+        LowLimb => call.map(|word: i64| word & ((1 << LIMB_BITS) - 1)),
+        JoinLimbs => {
+            call.map2(|high: i64, low: i64| Numeric::new((i128::from(high) << LIMB_BITS) + i128::from(low), 0))
+        }
+        ExactNumeric => call.map(Numeric::exactly),
+        WithScale => call.map2(|number: Numeric, scale: i64| number.round(scale as i32, Rounding::Nearest)),
+        Mean => match call.family_of(0) {
+            Family::Numeric => call.map2(|sum: Numeric, count: i64| sum.over(count.into()).ok()),
+            Family::Float => call.map2(|sum: f64, count: i64| (count != 0).then(|| sum / count as f64)),
+            _ => call.map2(|sum: Interval, count: i64| sum.scaled(|part| part / count as f64).ok()),
+        },
+        Months => call.map(|interval: Interval| i64::from(interval.months)),
+        Days => call.map(|interval: Interval| i64::from(interval.days)),
+        Micros => call.map(|interval: Interval| interval.micros),
+        JoinInterval => call.map3(|months: i64, days: i64, micros: Numeric| {
+            Interval::from_parts(months.into(), days.into(), micros.to_integer().map_or(i128::MAX, i128::from))
+        }),
+    }
+}

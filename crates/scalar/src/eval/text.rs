@@ -1,0 +1,137 @@
+//! Functions of text. Positions count characters from 1, and as in the C collation, only ASCII letters have a case.
+
+use deltaflow_model::{Code, Error, Result, Type};
+
+use super::call::{Call, written};
+use super::{Evaluated, pattern};
+use crate::text::{self, first_chars};
+use crate::{TextFunction, errors};
+
+/// How much longer than its input a function may make a string. A whole chunk of results is held at once.
+const MAX_GROWTH_BYTES: usize = 128 << 10;
+
+pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
+    use TextFunction::*;
+    let subject = call.reader(0);
+    let filler = |argument, row| call.optional(argument, row).unwrap_or(" ");
+    match function {
+        Length => call.map(|text: &[u8]| text.iter().filter(|&&byte| starts_char(byte)).count() as i64),
+        OctetLength => call.map(|text: &[u8]| text.len() as i64),
+        Lower => call.map(|text: &[u8]| written(|out| out.extend(text.iter().map(u8::to_ascii_lowercase)))),
+        Upper => call.map(|text: &[u8]| written(|out| out.extend(text.iter().map(u8::to_ascii_uppercase)))),
+        Initcap => call.map(|text| written(move |out| initcap(text, out))),
+        Reverse => call.map(|text: &str| text.chars().rev().collect::<String>()),
+        Ascii => call.map(|text: &str| text.chars().next().map_or(0, |first| first as i64)),
+        Chr => call.map(character),
+        Append => call.map2(|a: &[u8], b: &[u8]| written(move |out| [a, b].iter().for_each(|part| out.extend(*part)))),
+        ConcatWs => call.leniently(|row| (!subject.is_null(row)).then(|| written(move |out| concat(call, row, out)))),
+        Substring => call.strictly(|row| substring(subject.read(row), call.reader(1).read(row), call.optional(2, row))),
+        Left => call.map2(|text, count| first_chars(text, counted(text, count))),
+        Right => {
+            call.map2(|text: &str, count| &text[first_chars(text, text.chars().count() - counted(text, count)).len()..])
+        }
+        Strpos => {
+            call.map2(|text: &str, part: &str| text.find(part).map_or(0, |at| text[..at].chars().count() as i64 + 1))
+        }
+        StartsWith => call.map2(<[u8]>::starts_with),
+        SplitPart => call.map3(split_part),
+        Btrim => call.strictly(|row| subject.read::<&str>(row).trim_matches(|c| filler(1, row).contains(c))),
+        Ltrim => call.strictly(|row| subject.read::<&str>(row).trim_start_matches(|c| filler(1, row).contains(c))),
+        Rtrim => call.strictly(|row| subject.read::<&str>(row).trim_end_matches(|c| filler(1, row).contains(c))),
+        Lpad | Rpad => call.strictly(|row| {
+            let (kept, padding) = pad(subject.read(row), call.reader(1).read(row), filler(2, row))?;
+            Ok(if function == Lpad { padding + kept } else { kept.to_owned() + &padding })
+        }),
+        Repeat => call.map2(|text: &str, times: i64| {
+            let times = times.max(0) as usize;
+            check_growth(text.len() * times.saturating_sub(1)).map(|()| text.repeat(times))
+        }),
+        Replace => call.map3(replace),
+        Translate => call.map3(|text: &str, from: &str, to: &str| {
+            let translate =
+                |c| from.chars().position(|known| known == c).map_or(Some(c), |index| to.chars().nth(index));
+            text.chars().filter_map(translate).collect::<String>()
+        }),
+        Like | Ilike => pattern::like(function == Ilike, call),
+        Matches | MatchesAnyCase => pattern::matches(function == MatchesAnyCase, call),
+    }
+}
+
+pub(super) fn starts_char(byte: u8) -> bool {
+    byte & 0xc0 != 0x80
+}
+
+fn initcap(text: &[u8], out: &mut Vec<u8>) {
+    for &byte in text {
+        let within_word = out.last().is_some_and(u8::is_ascii_alphanumeric);
+        out.push(if within_word { byte.to_ascii_lowercase() } else { byte.to_ascii_uppercase() });
+    }
+}
+
+fn character(code: i64) -> Result<String> {
+    let character = u32::try_from(code).ok().filter(|&code| code != 0).and_then(char::from_u32);
+    character
+        .map(String::from)
+        .ok_or_else(|| errors::invalid_argument(format!("{code} is not the code of a character")))
+}
+
+/// The arguments that aren't null, whatever their types, with the first one between them.
+fn concat(call: &Call<'_>, row: usize, out: &mut Vec<u8>) {
+    let present = (1..call.columns.len()).filter(|&argument| !call.reader(argument).is_null(row));
+    for (count, argument) in present.enumerate() {
+        if count > 0 {
+            text::print(call.reader(0).read(row), Type::Text, out);
+        }
+        text::print(call.reader(argument).read(row), call.type_of(argument), out);
+    }
+}
+
+fn substring(text: &str, start: i64, length: Option<i64>) -> Result<&str> {
+    let before = |position: i64| first_chars(text, (position - 1).max(0) as usize).len();
+    match length {
+        None => Ok(&text[before(start)..]),
+        Some(length @ 0..) => Ok(&text[before(start)..before(start + length)]),
+        Some(_) => Err(errors::invalid_argument("negative substring length not allowed")),
+    }
+}
+
+/// How many of the characters `count` means. A negative one means all but so many.
+fn counted(text: &str, count: i64) -> usize {
+    let all = text.chars().count() as i64;
+    (if count < 0 { all + count } else { count }).clamp(0, all) as usize
+}
+
+fn split_part<'a>(text: &'a str, delimiter: &str, position: i64) -> Result<&'a str> {
+    let Some(index) = (position.unsigned_abs() as usize).checked_sub(1) else {
+        return Err(errors::invalid_argument("field position must not be zero"));
+    };
+    let part = match position {
+        _ if delimiter.is_empty() => (index == 0).then_some(text),
+        0.. => text.split(delimiter).nth(index),
+        _ => text.split(delimiter).count().checked_sub(index + 1).and_then(|index| text.split(delimiter).nth(index)),
+    };
+    Ok(part.unwrap_or(""))
+}
+
+/// What is kept of `text`, and what brings it to `length`.
+fn pad<'a>(text: &'a str, length: i64, filler: &str) -> Result<(&'a str, String)> {
+    let length = length.max(0) as usize;
+    let missing = if filler.is_empty() { 0 } else { length.saturating_sub(text.chars().count()) };
+    check_growth(missing)?;
+    Ok((first_chars(text, length), filler.chars().cycle().take(missing).collect()))
+}
+
+fn replace(text: &str, from: &str, to: &str) -> Result<String> {
+    if from.is_empty() {
+        return Ok(text.to_owned());
+    }
+    check_growth(text.matches(from).count() * to.len().saturating_sub(from.len())).map(|()| text.replace(from, to))
+}
+
+fn check_growth(bytes: usize) -> Result<()> {
+    if bytes > MAX_GROWTH_BYTES {
+        return Err(Error::new(Code::TooLarge, "requested length too large")
+            .with_detail(format!("A function may lengthen a string by at most {MAX_GROWTH_BYTES} bytes.")));
+    }
+    Ok(())
+}

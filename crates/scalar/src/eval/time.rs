@@ -1,0 +1,138 @@
+//! Functions of dates, timestamps and intervals.
+
+use chrono::NaiveDate;
+use deltaflow_model::{Code, Error, Result, Type};
+
+use super::Evaluated;
+use super::call::{Call, written};
+use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND, Unit};
+use crate::numeric::Numeric;
+use crate::types::Family;
+use crate::{Interval, TimeFunction, check_range, errors, text};
+
+pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
+    use TimeFunction::*;
+    match (function, call.family_of(0)) {
+        (DateTrunc(unit), Family::Interval) => call.map(|interval| truncate_interval(interval, unit)),
+        (DateTrunc(unit), _) => truncate(unit, call),
+        (Extract(unit), Family::Interval) => extract_from_interval(unit, call),
+        (Extract(Unit::Epoch), Family::Date) => call.map(|days: i64| days * (DAY / SECOND)),
+        (Extract(unit), Family::Date) => call.map(|days| i64::from(calendar::field(calendar::date(days), unit))),
+        (Extract(unit), _) => extract(unit, call),
+        (DateBin, _) => match call.arguments[0].as_interval().map(stride) {
+            Some(Ok(stride)) => {
+                Call { columns: &call.columns[1..], ..*call }.map2(|at, origin| bin(stride, at, origin))
+            }
+            _ => call.map3(|interval, at, origin| stride(interval).map(|stride| bin(stride, at, origin))),
+        },
+        (Age, _) => call.map2(calendar::age),
+        (ToChar, _) => call.map2(|at, template: &str| {
+            (!template.is_empty()).then(|| written(move |out| text::format_timestamp(at, template, out)))
+        }),
+        (ToTimestamp, _) => call.map(from_epoch),
+        (MakeDate, _) => call.map3(make_date),
+        (JustifyHours, _) => call.map(|Interval { months, days, micros }| {
+            let (days, micros) = carry(days.into(), micros, DAY);
+            Interval::from_parts(months.into(), days, micros)
+        }),
+        (JustifyDays, _) => call.map(|Interval { months, days, micros }| {
+            let (months, days) = carry(months.into(), days.into(), 30);
+            Interval::from_parts(months, days, micros.into())
+        }),
+    }
+}
+
+/// Each length gets a loop of its own, in which the compiler turns the division into a multiplication.
+fn truncate(unit: Unit, call: &Call<'_>) -> Evaluated {
+    fn floor<const LENGTH: i64>(at: i64) -> i64 {
+        at.saturating_sub(at.rem_euclid(LENGTH))
+    }
+    match unit {
+        Unit::Microsecond => call.unchanged(),
+        Unit::Millisecond => call.map(floor::<1000>),
+        Unit::Second => call.map(floor::<SECOND>),
+        Unit::Minute => call.map(floor::<MINUTE>),
+        Unit::Hour => call.map(floor::<HOUR>),
+        Unit::Day => call.map(floor::<DAY>),
+        _ => call.map(|at| calendar::midnight(calendar::beginning(calendar::split(at).0, unit))),
+    }
+}
+
+fn truncate_interval(Interval { months, days, micros }: Interval, unit: Unit) -> Interval {
+    match unit.length().expect("only units truncate") {
+        Interval { months: one @ 1.., .. } => Interval { months: months - months % one, days: 0, micros: 0 },
+        Interval { micros: one @ 1.., .. } => Interval { months, days, micros: micros - micros % one },
+        _ => Interval { months, days, micros: 0 },
+    }
+}
+
+fn extract(unit: Unit, call: &Call<'_>) -> Evaluated {
+    match unit {
+        Unit::Microsecond => call.map(|at: i64| at.rem_euclid(MINUTE)),
+        Unit::Millisecond => call.map(|at: i64| Numeric::new(at.rem_euclid(MINUTE), 3)),
+        Unit::Second => call.map(|at: i64| Numeric::new(at.rem_euclid(MINUTE), 6)),
+        Unit::Minute => call.map(|at: i64| at.rem_euclid(HOUR) / MINUTE),
+        Unit::Hour => call.map(|at: i64| at.rem_euclid(DAY) / HOUR),
+        Unit::Epoch => call.map(|at: i64| Numeric::new(at, 6)),
+        _ => call.map(|at| i64::from(calendar::field(calendar::split(at).0, unit))),
+    }
+}
+
+fn extract_from_interval(unit: Unit, call: &Call<'_>) -> Evaluated {
+    match unit {
+        Unit::Millisecond => call.map(|interval: Interval| Numeric::new(interval.micros % MINUTE, 3)),
+        Unit::Second => call.map(|interval: Interval| Numeric::new(interval.micros % MINUTE, 6)),
+        // Here a whole year is 365.25 days, and not twelve months of 30.
+        Unit::Epoch => call.map(|interval: Interval| {
+            Numeric::new(interval.span() + i128::from(interval.months / 12) * i128::from(5 * DAY + 6 * HOUR), 6)
+        }),
+        _ => call.map(|Interval { months, days, micros }| match unit {
+            Unit::Microsecond => micros % MINUTE,
+            Unit::Minute => micros % HOUR / MINUTE,
+            Unit::Hour => micros / HOUR,
+            Unit::Day => days.into(),
+            Unit::Month => (months % 12).into(),
+            Unit::Quarter => (months % 12 / 3 + 1).into(),
+            _ => (months / unit.length().expect("the other fields are years").months).into(),
+        }),
+    }
+}
+
+/// The width of `date_bin`'s bins.
+pub(crate) fn stride(interval: Interval) -> Result<i64> {
+    match i64::try_from(interval.span()) {
+        _ if interval.months != 0 => {
+            Err(Error::new(Code::NotSupported, "timestamps cannot be binned into intervals containing months or years"))
+        }
+        Ok(stride @ 1..) => Ok(stride),
+        Ok(_) => Err(Error::new(Code::DatetimeOverflow, "stride must be greater than zero")),
+        Err(_) => Err(errors::out_of_range(Type::Interval)),
+    }
+}
+
+#[inline]
+fn bin(stride: i64, at: i64, origin: i64) -> i64 {
+    at.saturating_sub(at.saturating_sub(origin).rem_euclid(stride))
+}
+
+/// PostgreSQL moves the seconds to its own epoch before it scales them, which shows in how they round.
+fn from_epoch(seconds: f64) -> Result<i64> {
+    const SECONDS_TO_2000: i64 = 946_684_800;
+    let micros = ((seconds - SECONDS_TO_2000 as f64) * 1e6).round_ties_even();
+    let micros = if micros.is_nan() { i64::MAX } else { micros as i64 };
+    check_range(micros.saturating_add(SECONDS_TO_2000 * SECOND), Type::TimestampTz)
+}
+
+fn make_date(year: i64, month: i64, day: i64) -> Result<i64> {
+    let date =
+        NaiveDate::from_ymd_opt((year + i64::from(year < 0)) as i32, month as u32, day as u32).filter(|_| year != 0);
+    let impossible =
+        || Error::new(Code::DatetimeOverflow, format!("date field value out of range: {year}-{month:02}-{day:02}"));
+    check_range(date.ok_or_else(impossible)?.to_epoch_days().into(), Type::Date)
+}
+
+/// Moves whole multiples of `base` from `small` into `large`, and leaves the two with one sign.
+fn carry(large: i128, small: i64, base: i64) -> (i128, i128) {
+    let total = large * i128::from(base) + i128::from(small);
+    (total / i128::from(base), total % i128::from(base))
+}

@@ -1,0 +1,183 @@
+//! Which expressions can fail.
+//!
+//! Invariant: an expression that is said not to never does, for the planner then keeps no track of its errors. Saying
+//! so as often as possible matters too, since errors cost a second evaluation and stand in the way of sharing.
+
+use deltaflow_model::{Type, Value};
+
+use crate::calendar::{self, Unit};
+use crate::numeric::{Numeric, scale_of, whole_digits_of};
+use crate::types::{Family, is_subtype, range};
+use crate::{Expr, Function, MathFunction, SumFunction, TextFunction, TimeFunction, eval};
+
+impl Expr {
+    /// Whether some row might make it fail.
+    pub fn can_fail(&self) -> bool {
+        self.any(&|part| matches!(part, Self::Call(function, arguments, ty) if !is_total(*function, arguments, *ty)))
+    }
+}
+
+/// Whether the function itself succeeds, whatever values these arguments have.
+fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
+    use Function::*;
+    match function {
+        Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical => true,
+        FitLength => false,
+        Cast => is_total_cast(&arguments[0], ty),
+        Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),
+        Math(function) => is_total_math(function, arguments, ty),
+        Text(function) => is_total_text(function, arguments),
+        Time(TimeFunction::DateBin) => arguments[0].as_interval().is_some_and(|stride| eval::stride(stride).is_ok()),
+        Time(function) => {
+            use TimeFunction::*;
+            matches!(function, DateTrunc(_) | Extract(_) | Age | ToChar)
+        }
+        Sum(function) => function != SumFunction::JoinInterval,
+    }
+}
+
+fn is_total_cast(argument: &Expr, to: Type) -> bool {
+    let from = argument.ty();
+    // Rounding away decimals may carry into one more digit.
+    let whole_digits =
+        whole_digits_of(from).map(|digits| digits + i32::from(scale_of(from) > scale_of(to).or(Some(0))));
+    match (Family::of(from), Family::of(to)) {
+        _ if is_subtype(from, to) => true,
+        (Family::Text, to) => to == Family::Text,
+        (Family::Bool | Family::Date | Family::Timestamp, _) | (_, Family::Bool | Family::Text) => true,
+        (Family::Float, _) => false,
+        (Family::Integer, Family::Integer) => Bounds::of(argument).fit(to),
+        (_, Family::Float) => matches!(from, Type::Numeric(Some((..=37, _)))) || Family::of(from) == Family::Integer,
+        (_, Family::Integer) => whole_digits.is_some_and(|digits| Some(digits) < whole_digits_of(to)),
+        _ => to == Type::Numeric(None) || whole_digits.is_some_and(|digits| Some(digits) <= whole_digits_of(to)),
+    }
+}
+
+fn is_total_arithmetic(function: Function, arguments: &[Expr], ty: Type) -> bool {
+    let last = &arguments[arguments.len() - 1];
+    match (Family::of(arguments[0].ty()), function) {
+        (Family::Integer, _) => Bounds::of_call(function, arguments).is_some_and(|bounds| bounds.fit(ty)),
+        (Family::Numeric, Function::Multiply) => arguments.iter().any(|factor| whole_digits_of(factor.ty()).is_some()),
+        (Family::Numeric, Function::Divide | Function::Modulo) => is_never_zero(last),
+        (Family::Numeric, _) | (Family::Float, Function::Negate) => true,
+        (Family::Date | Family::Timestamp, _) => match Family::of(last.ty()) {
+            Family::Interval => last.as_interval().is_some_and(calendar::is_ordinary),
+            Family::Integer => last.as_word().is_some_and(calendar::are_ordinary_days),
+            _ => true,
+        },
+        _ => false,
+    }
+}
+
+fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
+    use MathFunction::*;
+    match function {
+        Abs => Family::of(ty) != Family::Integer || Bounds::of(&arguments[0]).negated().fit(ty),
+        Div => is_never_zero(&arguments[1]),
+        Sign | Round | Trunc | Ceil | Floor | Scale | TrimScale | Cbrt | Atan | Atan2 => true,
+        BitAnd | BitOr | BitXor | BitNot | ShiftLeft | ShiftRight => true,
+        Sqrt | Power | Exp | Ln | Log | Sin | Cos | Tan | Asin | Acos | Radians | Degrees => false,
+    }
+}
+
+fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
+    use TextFunction::*;
+    match function {
+        Length | OctetLength | Lower | Upper | Initcap | Reverse | Ascii | Append | ConcatWs | Left | Right => true,
+        Strpos | StartsWith | Btrim | Ltrim | Rtrim | Translate => true,
+        Substring => arguments.get(2).is_none_or(|length| Bounds::of(length).least >= 0),
+        SplitPart => !Bounds::of(&arguments[2]).include_zero(),
+        Lpad | Rpad => Bounds::of(&arguments[1]).fit(Type::Int2),
+        Replace => {
+            matches!((arguments[1].as_text(), arguments[2].as_text()), (Some(from), Some(to)) if to.len() <= from.len())
+        }
+        Like | Ilike | Matches | MatchesAnyCase => eval::is_valid_pattern(function, arguments),
+        Chr | Repeat => false,
+    }
+}
+
+/// A numeric literal other than zero, or the customary `nullif(x, 0)`.
+fn is_never_zero(divisor: &Expr) -> bool {
+    let is_zero = |expr: &Expr| match expr {
+        Expr::Literal(Value::Bytes(encoded), _) => Some(Numeric::decode(encoded).is_zero()),
+        Expr::Literal(Value::Word(word), _) => Some(*word == 0),
+        _ => None,
+    };
+    match divisor {
+        Expr::Call(Function::NullIf, arguments, _) => is_zero(&arguments[1]) == Some(true),
+        Expr::Call(Function::Cast, arguments, ty) if Family::of(arguments[0].ty()) == Family::Integer => {
+            scale_of(*ty).is_some() && is_never_zero(&arguments[0])
+        }
+        _ => is_zero(divisor) == Some(false),
+    }
+}
+
+/// What an integer expression's values lie between.
+#[derive(Clone, Copy)]
+struct Bounds {
+    least: i128,
+    most: i128,
+}
+
+impl Bounds {
+    fn of(expr: &Expr) -> Self {
+        let known = match expr {
+            Expr::Literal(Value::Word(word), _) => Some(Self::between(*word, *word)),
+            Expr::Call(function, arguments, _) => Self::of_call(*function, arguments),
+            Expr::Case(branches, otherwise) => {
+                Some(branches.iter().map(|(_, result)| Self::of(result)).fold(Self::of(otherwise), Self::union))
+            }
+            Expr::Coalesce(choices) => choices.iter().map(Self::of).reduce(Self::union),
+            _ => None,
+        };
+        let (least, most) = range(expr.ty()).into_inner();
+        known.filter(|bounds| bounds.fit(expr.ty())).unwrap_or(Self::between(least, most))
+    }
+
+    /// The bounds before any check for overflow. Nothing is known of a division that might be by zero.
+    fn of_call(function: Function, arguments: &[Expr]) -> Option<Self> {
+        let argument = |index: usize| Self::of(&arguments[index]);
+        let divisor = || Some(argument(1)).filter(|divisor| !divisor.include_zero());
+        match (function, Family::of(arguments[0].ty())) {
+            (Function::Cast, Family::Integer | Family::Bool) => Some(argument(0)),
+            (Function::Negate, Family::Integer) => Some(argument(0).negated()),
+            (Function::Add, Family::Integer) => Some(argument(0).combine(argument(1), |a, b| a + b)),
+            (Function::Subtract, Family::Integer) => Some(argument(0).combine(argument(1), |a, b| a - b)),
+            (Function::Multiply, Family::Integer) => Some(argument(0).combine(argument(1), |a, b| a * b)),
+            (Function::Divide, Family::Integer) => Some(argument(0).combine(divisor()?, |a, b| a / b)),
+            (Function::Modulo, Family::Integer) => divisor().map(|divisor| divisor.union(divisor.negated())),
+            (Function::Time(TimeFunction::Extract(unit)), Family::Date | Family::Timestamp) => {
+                (!matches!(unit, Unit::Epoch | Unit::Microsecond)).then(|| Self::between(-300_000, 300_000))
+            }
+            _ => None,
+        }
+    }
+
+    fn between(least: i64, most: i64) -> Self {
+        Self { least: least.into(), most: most.into() }
+    }
+
+    fn negated(self) -> Self {
+        Self { least: -self.most, most: -self.least }
+    }
+
+    fn union(self, other: Self) -> Self {
+        Self { least: self.least.min(other.least), most: self.most.max(other.most) }
+    }
+
+    /// For an operation whose extremes lie at its operands' extremes.
+    fn combine(self, other: Self, operation: impl Fn(i128, i128) -> i128) -> Self {
+        let mut corners = [self.least, self.most].map(|a| [other.least, other.most].map(|b| operation(a, b)));
+        corners.as_flattened_mut().sort_unstable();
+        Self { least: corners[0][0], most: corners[1][1] }
+    }
+
+    fn include_zero(self) -> bool {
+        (self.least..=self.most).contains(&0)
+    }
+
+    fn fit(self, ty: Type) -> bool {
+        let (least, most) = range(ty).into_inner();
+        i128::from(least) <= self.least && self.most <= i128::from(most)
+    }
+}

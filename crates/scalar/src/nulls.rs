@@ -1,0 +1,63 @@
+//! What can be said about an expression and null without seeing a row. Each answer errs on the safe side.
+
+use deltaflow_model::Value;
+
+use crate::{Expr, Function, SumFunction, TextFunction, TimeFunction};
+
+impl Expr {
+    /// Whether it might be null, given which columns might.
+    pub fn nullable(&self, column: &impl Fn(usize) -> bool) -> bool {
+        let nullable = |part: &Self| part.nullable(column);
+        match self {
+            Self::Column(index, _) => column(*index),
+            Self::Literal(value, _) => *value == Value::Null,
+            Self::Case(branches, otherwise) => {
+                branches.iter().any(|(_, result)| nullable(result)) || nullable(otherwise)
+            }
+            Self::Coalesce(choices) | Self::Call(Function::Greatest | Function::Least, choices, _) => {
+                choices.iter().all(nullable)
+            }
+            Self::Call(Function::IsNull | Function::Same, ..) => false,
+            Self::Call(Function::Text(TextFunction::ConcatWs), arguments, _) => nullable(&arguments[0]),
+            Self::Call(Function::NullIf | Function::Time(TimeFunction::ToChar), ..)
+            | Self::Call(Function::Sum(SumFunction::ExactNumeric | SumFunction::Mean), ..) => true,
+            _ => self.children().any(nullable),
+        }
+    }
+
+    /// Whether it is sure to be null when all these columns are.
+    pub fn propagates_null(&self, column: &impl Fn(usize) -> bool) -> bool {
+        let propagates = |part: &Self| part.propagates_null(column);
+        match self {
+            Self::Column(index, _) => column(*index),
+            Self::Literal(value, _) => *value == Value::Null,
+            Self::Now | Self::Call(Function::IsNull | Function::Same, ..) => false,
+            Self::Case(branches, otherwise) => {
+                propagates(otherwise) && branches.iter().all(|(_, result)| propagates(result))
+            }
+            Self::And(parts)
+            | Self::Or(parts)
+            | Self::Coalesce(parts)
+            | Self::Call(Function::Greatest | Function::Least, parts, _) => {
+                !parts.is_empty() && parts.iter().all(propagates)
+            }
+            Self::Call(Function::In | Function::NullIf | Function::Text(TextFunction::ConcatWs), arguments, _) => {
+                propagates(&arguments[0])
+            }
+            Self::Call(_, arguments, _) => arguments.iter().any(propagates),
+        }
+    }
+
+    /// Whether it is sure not to be true when all these columns are null.
+    pub fn rejects_null(&self, column: &impl Fn(usize) -> bool) -> bool {
+        match self {
+            Self::Literal(value, _) => *value != Value::Word(1),
+            Self::And(terms) => terms.iter().any(|term| term.rejects_null(column)),
+            Self::Or(terms) | Self::Coalesce(terms) => terms.iter().all(|term| term.rejects_null(column)),
+            Self::Call(Function::Not, negated, _) if let [Self::Call(Function::IsNull, tested, _)] = &negated[..] => {
+                tested[0].propagates_null(column)
+            }
+            _ => self.propagates_null(column),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Roots, powers and logarithms of numerics, each to the scale that PostgreSQL would choose.
+
+use std::f64::consts::{LN_10, LOG10_E};
+
+use dashu_int::IBig;
+use dashu_int::ops::{BitTest, SquareRoot, UnsignedAbs};
+use deltaflow_model::Result;
+
+use super::{Numeric, Rounding, inexact_scale, ten_to};
+use crate::errors;
+
+/// Digits carried beyond those of the result, to soak up the errors of the steps.
+const GUARD_DIGITS: u32 = 24;
+/// `exp` overflows from here on, which also bounds its work.
+const MAX_EXPONENT: f64 = 6000.0;
+
+impl Numeric {
+    pub(crate) fn sqrt(self) -> Result<Self> {
+        if self.is_negative() {
+            return Err(errors::negative_root());
+        }
+        let scale = inexact_scale(2 * self.leading_group().0 + 1, self.scale);
+        Ok(self.root(scale + 1).nearest(scale))
+    }
+
+    pub(crate) fn exp(self) -> Result<Self> {
+        let scale = inexact_scale((self.to_float() * LOG10_E).clamp(-2000.0, 2000.0) as i32, self.scale);
+        self.exp_to(scale)
+    }
+
+    pub(crate) fn ln(self) -> Result<Self> {
+        let scale = inexact_scale(self.ln_magnitude()?, self.scale);
+        Ok(self.ln_to(scale + GUARD_DIGITS).nearest(scale))
+    }
+
+    pub(crate) fn log(self, base: Self) -> Result<Self> {
+        let (base_magnitude, magnitude) = (base.ln_magnitude()?, self.ln_magnitude()?);
+        let scale = inexact_scale(magnitude - base_magnitude, self.scale.max(base.scale));
+        let working = scale + GUARD_DIGITS + 2 * base_magnitude.unsigned_abs();
+        self.ln_to(working).divide(base.ln_to(working), scale, Rounding::Nearest)
+    }
+
+    pub(crate) fn power(self, exponent: Self) -> Result<Self> {
+        let exponent_scale = exponent.scale;
+        let exponent = exponent.trim();
+        let whole = exponent.to_integer().and_then(|whole| i32::try_from(whole).ok()).filter(|_| exponent.scale == 0);
+        if self.is_zero() && exponent.is_negative() {
+            return Err(errors::zero_to_negative_power());
+        }
+        if self.is_negative() && exponent.scale > 0 {
+            return Err(errors::complex_power());
+        }
+        if self.is_zero() || exponent.is_zero() {
+            let scale = inexact_scale(0, if whole.is_some() { self.scale } else { 0 });
+            return Ok(Self::from(i64::from(exponent.is_zero())).nearest(scale));
+        }
+        let logarithm = self.clone().abs().rough_ln() * exponent.to_float();
+        let scale = match whole {
+            Some(_) => inexact_scale(0, self.scale),
+            None => inexact_scale((logarithm * LOG10_E).max(-2000.0) as i32, self.scale.max(exponent_scale)),
+        };
+        match whole {
+            Some(whole)
+                if whole.unsigned_abs() as usize * (self.coefficient.bit_len() + self.scale as usize) < 1 << 15 =>
+            {
+                self.small_power(whole, scale)
+            }
+            _ if logarithm < MAX_EXPONENT => self.power_by_logarithm(exponent, logarithm, scale),
+            _ => Err(errors::numeric_overflow()),
+        }
+    }
+
+    fn small_power(self, exponent: i32, scale: u32) -> Result<Self> {
+        let times = exponent.unsigned_abs();
+        let power = Self::new(self.coefficient.pow(times as usize), self.scale * times);
+        if exponent < 0 { Self::from(1).divide(power, scale, Rounding::Nearest) } else { Ok(power.nearest(scale)) }
+    }
+
+    fn power_by_logarithm(self, exponent: Self, logarithm: f64, scale: u32) -> Result<Self> {
+        let negative = self.is_negative() && exponent.coefficient.bit(0);
+        let whole_digits = (logarithm * LOG10_E) as u32 + exponent.whole_digits().max(0) as u32;
+        let magnitude = self.abs().ln_to(scale + GUARD_DIGITS + whole_digits).times(exponent).exp_to(scale)?;
+        Ok(if negative { magnitude.negate() } else { magnitude })
+    }
+
+    /// Halves the argument until Taylor's series is quick, and then squares the sum as often.
+    fn exp_to(self, scale: u32) -> Result<Self> {
+        let rough = self.to_float();
+        if rough.abs() >= MAX_EXPONENT {
+            return if rough < 0.0 { Ok(Self::new(0, scale)) } else { Err(errors::numeric_overflow()) };
+        }
+        const HALVINGS: usize = 20;
+        let working = scale + GUARD_DIGITS + (rough * LOG10_E) as u32;
+        let (one, small) = (ten_to(working), self.nearest(working).coefficient / (1 << HALVINGS));
+        let (mut sum, mut term, mut index) = (IBig::ZERO, one.clone(), 0);
+        while !term.is_zero() {
+            index += 1;
+            sum += &term;
+            term = term * &small / &one / index;
+        }
+        let result = (0..HALVINGS).fold(sum, |root, _| &root * &root / &one);
+        Ok(Self::new(result, working).nearest(scale))
+    }
+
+    /// Takes square roots until the argument is near 1, where `ln x = 2 atanh((x - 1) / (x + 1))` is quick.
+    fn ln_to(mut self, working: u32) -> Self {
+        let mut doublings = 1;
+        while self.rough_ln().abs() > 0.01 {
+            let leading_zeros = (-self.whole_digits()).max(0) as u32;
+            (self, doublings) = (self.root(working + leading_zeros), doublings + 1);
+        }
+        let (one, near_one) = (ten_to(working), self.nearest(working).coefficient);
+        let mut power = (&near_one - &one) * &one / (near_one + &one);
+        let (square, mut sum, mut index) = (&power * &power / &one, IBig::ZERO, 1);
+        while !power.is_zero() {
+            sum += &power / index;
+            (power, index) = (power * &square / &one, index + 2);
+        }
+        Self::new(sum << doublings, working)
+    }
+
+    /// About the power of ten that the logarithm is.
+    fn ln_magnitude(&self) -> Result<i32> {
+        if self.is_zero() || self.is_negative() {
+            return Err(errors::bad_logarithm(self.is_zero()));
+        }
+        let excess = self.clone().minus(1.into());
+        Ok(match excess.to_float().abs() {
+            _ if excess.is_zero() => 0,
+            ..=0.1 => excess.whole_digits() - 1,
+            _ => libm::log10(self.rough_ln().abs()) as i32,
+        })
+    }
+
+    /// The logarithm of a positive number, which may be beyond the range of floats.
+    fn rough_ln(&self) -> f64 {
+        let excess = self.clone().minus(1.into()).to_float();
+        if excess.abs() < 0.5 {
+            return libm::log1p(excess);
+        }
+        let fraction = Self::new(self.coefficient.clone(), self.with_digits(<[u8]>::len) as u32);
+        libm::log(fraction.to_float()) + f64::from(self.whole_digits()) * LN_10
+    }
+
+    /// The square root, cut off at `scale`.
+    fn root(self, scale: u32) -> Self {
+        let square = Self::shifted(false, self.coefficient.unsigned_abs(), -(self.scale as i32), 2 * scale);
+        Self::new(square.coefficient.unsigned_abs().sqrt(), scale)
+    }
+
+    fn nearest(self, scale: u32) -> Self {
+        self.round(scale as i32, Rounding::Nearest)
+    }
+}

@@ -1,0 +1,65 @@
+//! Numerics as bytes that sort as the numbers do.
+//!
+//! ```text
+//! 12.50  =  C0     19      64      00 02
+//!           place  2*12+1  2*50    scale
+//! ```
+//! The first byte orders numbers by the place of their first digit, in base 100. Each digit is doubled, and all but
+//! the last have one added, so that no number is the beginning of another. A negative number has those bytes inverted.
+//! The scale comes last, where it only breaks ties. Up to 22 digits take at most 15 bytes, which a column holds inline.
+
+use super::{Numeric, from_digits};
+
+const ZERO: u8 = 0x80;
+/// The first byte of a number from 1 to 100. Those of nearby places lie on either side.
+const UNITS: u8 = 0xc0;
+const NEARBY: i32 = 62;
+/// First bytes that are followed by the place in full.
+const TINY: u8 = 0x81;
+const HUGE: u8 = 0xff;
+
+impl Numeric {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        self.for_each_group(2, |digit, place, last| {
+            if out.len() == start {
+                encode_place(place, out);
+            }
+            out.push(2 * digit as u8 + u8::from(!last));
+        });
+        if self.is_zero() {
+            out.push(ZERO);
+        } else if self.is_negative() {
+            out[start..].iter_mut().for_each(|byte| *byte = !*byte);
+        }
+        out.extend_from_slice(&(self.scale as u16).to_be_bytes());
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let (number, scale) = bytes.split_last_chunk().expect("a numeric ends with its scale");
+        let negative = number[0] < ZERO;
+        let mut bytes = number.iter().map(|&byte| if negative { !byte } else { byte });
+        let mut next = || bytes.next().expect("a numeric begins with its place");
+        let place = match next() {
+            TINY | HUGE => i32::from_be_bytes([next(), next(), next(), next()]),
+            nearby => i32::from(nearby) - i32::from(UNITS),
+        };
+        let exponent = if bytes.len() == 0 { 0 } else { 2 * (place + 1 - bytes.len() as i32) };
+        let magnitude = from_digits(bytes.map(|byte| (byte / 2).into()), 100);
+        Self::shifted(negative, magnitude, exponent, u16::from_be_bytes(*scale).into())
+    }
+}
+
+/// The part of an encoded numeric that SQL's comparisons look at.
+pub(crate) fn comparable(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.len().saturating_sub(size_of::<u16>())]
+}
+
+fn encode_place(place: i32, out: &mut Vec<u8>) {
+    if place.abs() <= NEARBY {
+        out.push((i32::from(UNITS) + place) as u8);
+    } else {
+        out.push(if place < 0 { TINY } else { HUGE });
+        out.extend_from_slice(&place.to_be_bytes());
+    }
+}

@@ -1,0 +1,220 @@
+//! Dates and timestamps in ISO 8601 order: `2027-01-31 09:30:00.25+01`.
+
+use chrono::{Datelike, NaiveDate};
+use deltaflow_model::{Code, Error, Result, Type};
+
+use super::print_integer;
+use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
+use crate::{check_range, errors};
+
+/// Appends a timestamp, in Unix microseconds, as `2027-01-01T03:00:00.25Z`, without quotes. RFC 3339 stops at the
+/// years 0 and 9999; beyond them the year has a sign, as in ISO 8601.
+pub fn print_rfc3339(micros: i64, out: &mut Vec<u8>) {
+    let (date, time) = calendar::split(micros);
+    match date.year() {
+        ..0 => out.push(b'-'),
+        0..10_000 => {}
+        _ => out.push(b'+'),
+    }
+    print_date(date.year().unsigned_abs(), date, out);
+    out.push(b'T');
+    print_time(time as u64, out);
+    out.push(b'Z');
+}
+
+pub(super) fn print(word: i64, ty: Type, out: &mut Vec<u8>) {
+    let (date, time) = if ty == Type::Date { (calendar::date(word), 0) } else { calendar::split(word) };
+    let (after_christ, year) = date.year_ce();
+    print_date(year, date, out);
+    if ty != Type::Date {
+        out.push(b' ');
+        print_time(time as u64, out);
+    }
+    if ty == Type::TimestampTz {
+        out.extend_from_slice(b"+00");
+    }
+    if !after_christ {
+        out.extend_from_slice(b" BC");
+    }
+}
+
+/// Hours, minutes, seconds, and as many decimals as are needed.
+#[inline]
+pub(super) fn print_time(micros: u64, out: &mut Vec<u8>) {
+    let (seconds, fraction) = (micros / SECOND as u64, (micros % SECOND as u64) as u32);
+    let ([m, mm], [s, ss]) = (two_digits((seconds / 60 % 60) as u32), two_digits((seconds % 60) as u32));
+    match seconds / 3600 {
+        hours @ ..100 => out.extend_from_slice(&two_digits(hours as u32)),
+        hours => print_integer(hours, 2, out),
+    }
+    out.extend_from_slice(&[b':', m, mm, b':', s, ss]);
+    if fraction != 0 {
+        out.push(b'.');
+        out.extend_from_slice([fraction / 10_000, fraction / 100 % 100, fraction % 100].map(two_digits).as_flattened());
+        while out.pop_if(|digit| *digit == b'0').is_some() {}
+    }
+}
+
+#[inline]
+fn print_date(year: u32, date: NaiveDate, out: &mut Vec<u8>) {
+    if year >= 10_000 {
+        print_integer(year / 10_000, 1, out);
+    }
+    let [[c, cc], [y, yy], [m, mm], [d, dd]] = [year / 100 % 100, year % 100, date.month(), date.day()].map(two_digits);
+    out.extend_from_slice(&[c, cc, y, yy, b'-', m, mm, b'-', d, dd]);
+}
+
+#[inline]
+fn two_digits(number: u32) -> [u8; 2] {
+    [b'0' + (number / 10) as u8, b'0' + (number % 10) as u8]
+}
+
+/// As in PostgreSQL, a `date` ignores the time, and a `timestamp` the zone.
+pub(super) fn parse(text: &str, ty: Type) -> Result<i64> {
+    let Some(written) = Cursor(text.trim_ascii().as_bytes()).timestamp() else { return parse_name(text, ty) };
+    let overflow =
+        |what: &str| Error::new(Code::DatetimeOverflow, format!("{what} out of range: {}", errors::quoted(text)));
+    let (days, time) = written.validate().ok_or_else(|| overflow("date/time field value"))?;
+    let word = match ty {
+        Type::Date => days,
+        Type::Timestamp => days * DAY + time,
+        _ => days * DAY + time - written.offset,
+    };
+    check_range(word, ty).map_err(|_| overflow(if ty == Type::Date { "date" } else { "timestamp" }))
+}
+
+fn parse_name(text: &str, ty: Type) -> Result<i64> {
+    let refusal = errors::invalid_text(ty, text);
+    match text.trim_ascii().to_ascii_lowercase().as_str() {
+        "epoch" => Ok(0),
+        "infinity" | "-infinity" => Err(refusal.with_detail("Dates and timestamps are finite.")),
+        "now" | "today" | "tomorrow" | "yesterday" => Err(refusal.with_hint("Use now().")),
+        _ => Err(refusal.with_hint("Write it as 2027-01-31 09:30:00+01, with the zone as an offset.")),
+    }
+}
+
+/// The fields of a timestamp, not yet checked.
+#[derive(Default)]
+struct Written {
+    /// Counted with a year zero.
+    year: Option<i64>,
+    month: i64,
+    day: i64,
+    clock: [i64; 3],
+    fraction: i64,
+    offset: i64,
+}
+
+impl Written {
+    /// The day, and the time on it. `24:00:00` and a leap second run over into what follows.
+    fn validate(&self) -> Option<(i64, i64)> {
+        let date = NaiveDate::from_ymd_opt(self.year?.try_into().ok()?, self.month as u32, self.day as u32)?;
+        let [hour, minute, second] = self.clock;
+        let time = hour * HOUR + minute * MINUTE + second * SECOND + self.fraction;
+        (minute < 60 && second <= 60 && time <= DAY).then(|| (date.to_epoch_days().into(), time))
+    }
+}
+
+/// What is left of the text.
+struct Cursor<'a>(&'a [u8]);
+
+impl Cursor<'_> {
+    fn timestamp(mut self) -> Option<Written> {
+        let mut written = self.date()?;
+        if (self.eat("T") || self.skip_spaces()) && self.0.first().is_some_and(u8::is_ascii_digit) {
+            self.time(&mut written)?;
+        }
+        self.skip_spaces();
+        written.offset = self.offset()?;
+        self.skip_spaces();
+        if self.eat("BC") {
+            written.year = written.year.filter(|&year| year > 0).map(|year| 1 - year);
+        } else {
+            self.eat("AD");
+        }
+        self.0.is_empty().then_some(written)
+    }
+
+    fn date(&mut self) -> Option<Written> {
+        let sign = self.sign();
+        let (year, month, day) = match self.number(8)? {
+            (packed, 8) => (packed / 10_000, packed / 100 % 100, packed % 100),
+            (year, 3..) => (year, self.after_separator()?, self.after_separator()?),
+            _ => return None,
+        };
+        let year = sign.map(|sign| sign * year).or((year != 0).then_some(year));
+        Some(Written { year, month, day, ..Written::default() })
+    }
+
+    fn after_separator(&mut self) -> Option<i64> {
+        if self.eat("-") || self.eat("/") { Some(self.number(2)?.0) } else { None }
+    }
+
+    fn time(&mut self, written: &mut Written) -> Option<()> {
+        written.clock[0] = self.number(2)?.0;
+        self.eat(":").then_some(())?;
+        written.clock[1] = self.number(2)?.0;
+        if self.eat(":") {
+            written.clock[2] = self.number(2)?.0;
+            if self.eat(".") {
+                written.fraction = self.fraction();
+            }
+        }
+        Some(())
+    }
+
+    /// The digits after a point, in microseconds. Beyond six they round as a float would, since PostgreSQL's do.
+    fn fraction(&mut self) -> i64 {
+        let (digits, count) = self.number(15).unwrap_or_default();
+        while self.number(15).is_some() {}
+        match 6_u32.checked_sub(count) {
+            Some(missing) => digits * 10_i64.pow(missing),
+            None => (digits as f64 / 10_i64.pow(count) as f64 * 1e6).round_ties_even() as i64,
+        }
+    }
+
+    fn offset(&mut self) -> Option<i64> {
+        if self.eat("Z") || self.eat("UTC") || self.eat("GMT") {
+            return Some(0);
+        }
+        let Some(sign) = self.sign() else { return Some(0) };
+        let hours = self.number(2)?.0;
+        let [minutes, seconds] = [(); 2].map(|()| {
+            self.eat(":");
+            self.number(2).unwrap_or_default().0
+        });
+        (hours < 16 && minutes < 60 && seconds < 60)
+            .then(|| sign * (hours * HOUR + minutes * MINUTE + seconds * SECOND))
+    }
+
+    fn sign(&mut self) -> Option<i64> {
+        self.eat("+").then_some(1).or_else(|| self.eat("-").then_some(-1))
+    }
+
+    /// A number of one to `most` digits, and how many it had.
+    #[inline]
+    fn number(&mut self, most: u32) -> Option<(i64, u32)> {
+        let (mut number, mut count) = (0, 0);
+        while count < most
+            && let [digit @ b'0'..=b'9', rest @ ..] = self.0
+        {
+            (number, count, self.0) = (10 * number + i64::from(digit - b'0'), count + 1, rest);
+        }
+        (count > 0).then_some((number, count))
+    }
+
+    #[inline]
+    fn eat(&mut self, word: &str) -> bool {
+        let found = self.0.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word.as_bytes()));
+        if found {
+            self.0 = &self.0[word.len()..];
+        }
+        found
+    }
+
+    fn skip_spaces(&mut self) -> bool {
+        let before = self.0.len();
+        self.0 = self.0.trim_ascii_start();
+        self.0.len() < before
+    }
+}

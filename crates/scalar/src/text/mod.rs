@@ -1,0 +1,138 @@
+//! Values as text, read and written as PostgreSQL does with `DateStyle = ISO` and the time zone UTC.
+
+mod datetime;
+mod interval;
+mod template;
+
+use std::io::Write;
+use std::num::IntErrorKind;
+
+pub use datetime::print_rfc3339;
+use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word, word_to_float};
+pub(crate) use template::format_timestamp;
+
+use crate::numeric::Numeric;
+use crate::{Interval, check_range, errors};
+
+/// Reads `text` for a column of type `ty`, rounding or refusing to fit it. RFC 3339 timestamps are understood too.
+/// Text is borrowed, and a numeric or an interval is encoded in `scratch`, so nothing is allocated.
+pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<ValueRef<'a>> {
+    scratch.clear();
+    match ty {
+        Type::Bool => return parse_boolean(text).map(|boolean| ValueRef::Word(boolean.into())),
+        Type::Int2 | Type::Int4 | Type::Int8 => return parse_integer(text, ty).map(ValueRef::Word),
+        Type::Float4 | Type::Float8 => return parse_float(text, ty).map(float_to_word).map(ValueRef::Word),
+        Type::Date | Type::Timestamp | Type::TimestampTz => return datetime::parse(text, ty).map(ValueRef::Word),
+        Type::Text | Type::Varchar(_) => return fit(text, ty).map(|text| ValueRef::Bytes(text.as_bytes())),
+        Type::Numeric(_) => Numeric::parse(text)?.fit(ty)?.encode(scratch),
+        Type::Interval => text.parse::<Interval>()?.encode(scratch),
+    }
+    Ok(ValueRef::Bytes(scratch))
+}
+
+/// Appends what PostgreSQL would send in its text format; nothing for a null.
+pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
+    match (value, ty) {
+        (ValueRef::Null, _) => {}
+        (ValueRef::Word(word), Type::Bool) => out.push(if word == 0 { b'f' } else { b't' }),
+        (ValueRef::Word(word), Type::Float4 | Type::Float8) => print_float(word_to_float(word), ty, out),
+        (ValueRef::Word(word), Type::Date | Type::Timestamp | Type::TimestampTz) => datetime::print(word, ty, out),
+        (ValueRef::Word(word), _) => print_integer(word, 1, out),
+        (ValueRef::Bytes(bytes), Type::Numeric(_)) => Numeric::decode(bytes).print(out),
+        (ValueRef::Bytes(bytes), Type::Interval) => interval::print(Interval::decode(bytes), out),
+        (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
+    }
+}
+
+/// As [`print`], where one more allocation doesn't matter.
+pub fn to_string(value: ValueRef<'_>, ty: Type) -> String {
+    let mut text = Vec::new();
+    print(value, ty, &mut text);
+    String::from_utf8(text).expect("values print as UTF-8")
+}
+
+/// The first `count` characters, or all if there are fewer.
+pub(crate) fn first_chars(text: &str, count: usize) -> &str {
+    text.char_indices().nth(count).map_or(text, |(end, _)| &text[..end])
+}
+
+/// The text as a column of type `ty` would hold it. Only spaces may be cut off.
+pub(crate) fn fit(text: &str, ty: Type) -> Result<&str> {
+    let kept = match ty {
+        _ if text.as_bytes().contains(&0) => {
+            return Err(Error::new(Code::InvalidText, "text cannot contain the character 0x00"));
+        }
+        Type::Varchar(Some(length)) if text.len() > length as usize => first_chars(text, length as usize),
+        _ => return Ok(text),
+    };
+    if text[kept.len()..].bytes().any(|byte| byte != b' ') {
+        return Err(Error::new(Code::StringTooLong, format!("value too long for type {ty}")));
+    }
+    Ok(kept)
+}
+
+fn parse_boolean(text: &str) -> Result<bool> {
+    let word = text.trim_ascii();
+    let abbreviates = |name: &str| name.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
+    match (
+        ["true", "yes", "on", "1"].into_iter().any(abbreviates),
+        ["false", "no", "off", "0"].into_iter().any(abbreviates),
+    ) {
+        (is_true, is_false) if is_true != is_false => Ok(is_true),
+        _ => Err(errors::invalid_text(Type::Bool, text)),
+    }
+}
+
+fn parse_integer(text: &str, ty: Type) -> Result<i64> {
+    let too_large =
+        || Error::new(Code::OutOfRange, format!("value {} is out of range for type {ty}", errors::quoted(text)));
+    match text.trim_ascii().parse() {
+        Ok(integer) => check_range(integer, ty).map_err(|_| too_large()),
+        Err(error) if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => Err(too_large()),
+        Err(_) => Err(errors::invalid_text(ty, text)),
+    }
+}
+
+pub(crate) fn parse_float(text: &str, ty: Type) -> Result<f64> {
+    let trimmed = text.trim_ascii();
+    let parsed = if ty == Type::Float4 { trimmed.parse::<f32>().map(f64::from) } else { trimmed.parse() };
+    let float = parsed.map_err(|_| errors::invalid_text(ty, text))?;
+    let mut mantissa = trimmed.bytes().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
+    if (float == 0.0 || float.is_infinite()) && mantissa.any(|byte| matches!(byte, b'1'..=b'9')) {
+        return Err(Error::new(Code::OutOfRange, format!("{} is out of range for type {ty}", errors::quoted(text))));
+    }
+    Ok(float)
+}
+
+/// The fewest digits that read back as the same float.
+fn print_float(float: f64, ty: Type, out: &mut Vec<u8>) {
+    let (single, start) = (float as f32, out.len());
+    let written = match ty {
+        _ if float.is_infinite() => write!(out, "{}Infinity", if float < 0.0 { "-" } else { "" }),
+        _ if float.is_nan() || float == 0.0 => write!(out, "{float}"),
+        Type::Float4 if (1e-4..1e6).contains(&single.abs()) => write!(out, "{single}"),
+        Type::Float4 => write!(out, "{single:e}"),
+        _ if (1e-4..1e15).contains(&float.abs()) => write!(out, "{float}"),
+        _ => write!(out, "{float:e}"),
+    };
+    written.expect("a vector takes all that is written");
+    // An exponent has a sign and at least two digits.
+    if let Some(offset) = out[start..].iter().position(|&byte| byte == b'e') {
+        let sign = start + offset + 1;
+        if out[sign] != b'-' {
+            out.insert(sign, b'+');
+        }
+        if out.len() == sign + 2 {
+            out.insert(sign + 1, b'0');
+        }
+    }
+}
+
+/// Pads with zeros to at least `width`.
+#[inline]
+fn print_integer(integer: impl itoa::Integer, width: usize, out: &mut Vec<u8>) {
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(integer).as_bytes();
+    out.resize(out.len() + width.saturating_sub(digits.len()), b'0');
+    out.extend_from_slice(digits);
+}

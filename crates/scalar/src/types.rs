@@ -1,0 +1,71 @@
+//! What the types have in common.
+
+use std::ops::RangeInclusive;
+
+use deltaflow_model::{Result, Type};
+
+use crate::calendar::{DATES, TIMESTAMPS};
+use crate::errors;
+
+/// Types of one family share a representation and a unit, so their values compare with no cast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Family {
+    Bool,
+    Integer,
+    Float,
+    Numeric,
+    Text,
+    Date,
+    Timestamp,
+    Interval,
+}
+
+impl Family {
+    pub(crate) fn of(ty: Type) -> Self {
+        match ty {
+            Type::Bool => Self::Bool,
+            Type::Int2 | Type::Int4 | Type::Int8 => Self::Integer,
+            Type::Float4 | Type::Float8 => Self::Float,
+            Type::Numeric(_) => Self::Numeric,
+            Type::Text | Type::Varchar(_) => Self::Text,
+            Type::Date => Self::Date,
+            Type::Timestamp | Type::TimestampTz => Self::Timestamp,
+            Type::Interval => Self::Interval,
+        }
+    }
+}
+
+/// Refuses a word that is outside the range of `ty`. Values that come neither as text nor in binary must pass here.
+#[inline]
+pub fn check_range(word: i64, ty: Type) -> Result<i64> {
+    if range(ty).contains(&word) { Ok(word) } else { Err(errors::out_of_range(ty)) }
+}
+
+#[inline]
+pub(crate) fn range(ty: Type) -> RangeInclusive<i64> {
+    match ty {
+        Type::Bool => 0..=1,
+        Type::Int2 => i16::MIN.into()..=i16::MAX.into(),
+        Type::Int4 => i32::MIN.into()..=i32::MAX.into(),
+        Type::Date => DATES.start..=DATES.end - 1,
+        Type::Timestamp | Type::TimestampTz => TIMESTAMPS.start..=TIMESTAMPS.end - 1,
+        _ => i64::MIN..=i64::MAX,
+    }
+}
+
+/// Whether every value of `from` is a value of `to` just as it is stored.
+pub(crate) fn is_subtype(from: Type, to: Type) -> bool {
+    match (from, to) {
+        (Type::Numeric(Some((precision, scale))), Type::Numeric(Some((to_precision, to_scale)))) => {
+            scale == to_scale && precision <= to_precision
+        }
+        (Type::Varchar(Some(length)), Type::Varchar(Some(to_length))) => length <= to_length,
+        (Type::Numeric(_), Type::Numeric(None))
+        | (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None))
+        | (Type::Int2, Type::Int4 | Type::Int8)
+        | (Type::Int4, Type::Int8)
+        | (Type::Float4, Type::Float8)
+        | (Type::Timestamp | Type::TimestampTz, Type::Timestamp | Type::TimestampTz) => true,
+        _ => from == to,
+    }
+}

@@ -1,0 +1,171 @@
+//! Which types turn into which, and how readily.
+
+use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
+
+use crate::numeric::{Numeric, numeric_type, scale_of, whole_digits_of};
+use crate::types::{Family, is_subtype, range};
+use crate::{Expr, Function, text};
+
+/// How freely a value may change type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coercion {
+    /// To suit a function, or the other branches of a `CASE`.
+    Implicit,
+    /// To be stored in a column.
+    Assignment,
+    /// Because the query says so.
+    Explicit,
+}
+
+/// Types that may turn into each other implicitly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Category {
+    Boolean,
+    Number,
+    String,
+    Instant,
+    Span,
+}
+
+impl Category {
+    pub(super) fn of(ty: Type) -> Self {
+        match Family::of(ty) {
+            Family::Bool => Self::Boolean,
+            Family::Integer | Family::Float | Family::Numeric => Self::Number,
+            Family::Text => Self::String,
+            Family::Date | Family::Timestamp => Self::Instant,
+            Family::Interval => Self::Span,
+        }
+    }
+}
+
+impl Expr {
+    /// A quoted literal, read as `ty`.
+    pub fn parse(text: &str, ty: Type) -> Result<Self> {
+        Ok(Self::Literal(text::parse(text, ty, &mut Vec::new()).map(ValueRef::to_value)?, ty))
+    }
+
+    /// An unquoted number: `integer`, `bigint` or `numeric`, whichever first holds it.
+    pub fn number(text: &str) -> Result<Self> {
+        match text.parse() {
+            Ok(word) if range(Type::Int4).contains(&word) => Ok(Self::Literal(Value::Word(word), Type::Int4)),
+            Ok(word) => Ok(Self::bigint(word)),
+            Err(_) => Ok(Self::parse(text, Type::Numeric(None))?.with_known_scale()),
+        }
+    }
+
+    /// The result has exactly the type `to`.
+    pub fn cast(self, to: Type, coercion: Coercion) -> Result<Self> {
+        let from = self.ty();
+        if required(from, to).is_none_or(|required| required > coercion) {
+            let error = Error::new(Code::TypeMismatch, format!("cannot cast type {from} to {to}"));
+            return Err(if required(from, to).is_some() { error.with_hint("Write the cast out.") } else { error });
+        }
+        Ok(match to {
+            Type::Varchar(Some(_)) if !is_subtype(from, to) => {
+                let function = if coercion == Coercion::Explicit { Function::Cast } else { Function::FitLength };
+                Self::Call(function, vec![self.convert(Type::Text)], to).fold_top()
+            }
+            _ => self.convert(to),
+        })
+    }
+
+    /// A cast that is known to be allowed.
+    pub(super) fn convert(self, to: Type) -> Self {
+        match (self.ty(), Category::of(to)) {
+            (from, _) if from == to => self,
+            (_, Category::Number) => Self::Call(Function::Cast, vec![self.unwrap_integer()], to).fold_top(),
+            _ => Self::Call(Function::Cast, vec![self], to).fold_top(),
+        }
+    }
+
+    /// As a numeric, of a type that still tells its scale.
+    pub(super) fn into_numeric(self) -> Self {
+        match (self.ty(), whole_digits_of(self.ty())) {
+            (Type::Numeric(_), _) => self.with_known_scale(),
+            (_, Some(digits)) => self.convert(numeric_type(digits, 0)),
+            (_, None) => self.convert(Type::Numeric(None)),
+        }
+    }
+
+    /// The integer itself, if this merely makes a numeric of one. Words are far quicker.
+    pub(super) fn unwrap_integer(self) -> Self {
+        match self {
+            Self::Call(Function::Cast, mut cast, to @ Type::Numeric(_))
+                if Family::of(cast[0].ty()) == Family::Integer
+                    && (to == Type::Numeric(None)
+                        || (scale_of(to) == Some(0) && whole_digits_of(to) >= whole_digits_of(cast[0].ty()))) =>
+            {
+                cast.remove(0)
+            }
+            _ => self,
+        }
+    }
+
+    /// Gives a numeric literal its scale. Its precision is rounded up, so that views which differ only in such a
+    /// literal have the same types, and can be one family.
+    fn with_known_scale(self) -> Self {
+        const STEP: u32 = 10;
+        let Self::Literal(Value::Bytes(encoded), Type::Numeric(None)) = self else { return self };
+        let number = Numeric::decode(&encoded);
+        let whole_digits = (number.whole_digits().max(1) as u32).next_multiple_of(STEP);
+        Self::Literal(Value::Bytes(encoded), numeric_type(whole_digits as i32, number.scale() as i32))
+    }
+}
+
+/// The type that the branches of `construct` (`CASE`, `UNION`, `VALUES`) are all cast to. Text, if none has a type.
+pub fn common_type(construct: &str, types: &[Option<Type>]) -> Result<Type> {
+    let mut known = types.iter().flatten().copied();
+    let Some(first) = known.next() else { return Ok(Type::Text) };
+    let common = known.try_fold(first, |common, next| {
+        if Category::of(common) != Category::of(next) {
+            let message = format!("{construct} types {} and {} cannot be matched", base(common), base(next));
+            return Err(Error::new(Code::TypeMismatch, message));
+        }
+        Ok(if common == next { common } else { wider(common, next) })
+    })?;
+    // A literal that has no type yet may have any length or scale.
+    Ok(if types.contains(&None) { base(common) } else { common })
+}
+
+fn wider(this: Type, that: Type) -> Type {
+    let wider = base(if rank(that) > rank(this) { that } else { this });
+    match (wider, scale_of(this), whole_digits_of(this), whole_digits_of(that)) {
+        (Type::Numeric(_), Some(scale), Some(these), Some(those)) if scale_of(that) == Some(scale) => {
+            numeric_type(these.max(those), scale)
+        }
+        _ => wider,
+    }
+}
+
+/// The least coercion that allows a cast, if any does.
+pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
+    match (Category::of(from), Category::of(to)) {
+        (this, that) if this == that && rank(from) <= rank(to) => Some(Coercion::Implicit),
+        (this, that) if this == that => Some(Coercion::Assignment),
+        (_, Category::String) => Some(Coercion::Assignment),
+        (Category::String, _) => Some(Coercion::Explicit),
+        _ => matches!((from, to), (Type::Bool, Type::Int4) | (Type::Int4, Type::Bool)).then_some(Coercion::Explicit),
+    }
+}
+
+/// The type without its length, or its precision and scale.
+pub(super) fn base(ty: Type) -> Type {
+    match ty {
+        Type::Numeric(_) => Type::Numeric(None),
+        Type::Varchar(_) => Type::Varchar(None),
+        _ => ty,
+    }
+}
+
+/// Within a category, a type turns implicitly into any of at least its rank.
+fn rank(ty: Type) -> u8 {
+    match ty {
+        Type::Bool | Type::Text | Type::Varchar(_) | Type::Interval | Type::Int2 | Type::Date => 0,
+        Type::Int4 | Type::Timestamp => 1,
+        Type::Int8 | Type::TimestampTz => 2,
+        Type::Numeric(_) => 3,
+        Type::Float4 => 4,
+        Type::Float8 => 5,
+    }
+}

@@ -1,0 +1,224 @@
+//! Every function and operator that takes fixed types, by name.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use deltaflow_model::Type::{
+    self, Bool, Date, Float4, Float8, Int2, Int4, Int8, Interval, Text, Timestamp, TimestampTz,
+};
+use deltaflow_model::{Result, float_to_word};
+use itertools::iproduct;
+
+use super::time;
+use crate::{Comparison, Expr, Function, MathFunction, TextFunction, TimeFunction};
+
+const NUMERIC: Type = Type::Numeric(None);
+const INTEGERS: [Type; 3] = [Int2, Int4, Int8];
+const FLOATS: [Type; 2] = [Float4, Float8];
+const TIMESTAMPS: [Type; 2] = [Timestamp, TimestampTz];
+
+/// One way to call a function.
+pub(super) struct Form {
+    pub(super) parameters: Vec<Type>,
+    pub(super) meaning: Meaning,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Meaning {
+    /// A call, and the type of its result.
+    Call(Function, Type),
+    /// The negation of a call.
+    Not(Function),
+    /// What this makes of the arguments, once they have been cast.
+    Built(Builder),
+}
+
+pub(super) type Builder = fn(Vec<Expr>) -> Result<Expr>;
+
+pub(super) fn named(name: &str) -> &'static [Form] {
+    static FORMS: LazyLock<Forms> = LazyLock::new(|| {
+        let mut forms = Forms::default();
+        for add in [comparisons, arithmetic, math, text, time_arithmetic, time_functions] {
+            add(&mut forms);
+        }
+        forms
+    });
+    FORMS.0.get(name).map_or(&[], Vec::as_slice)
+}
+
+#[derive(Default)]
+struct Forms(HashMap<&'static str, Vec<Form>>);
+
+impl Forms {
+    /// `names` are synonyms, divided by commas.
+    fn add(&mut self, names: &'static str, parameters: &[Type], meaning: Meaning) {
+        for name in names.split(", ") {
+            self.0.entry(name).or_default().push(Form { parameters: parameters.to_vec(), meaning });
+        }
+    }
+
+    fn call(&mut self, names: &'static str, parameters: &[Type], result: Type, function: Function) {
+        self.add(names, parameters, Meaning::Call(function, result));
+    }
+
+    fn built(&mut self, names: &'static str, parameters: &[Type], build: Builder) {
+        self.add(names, parameters, Meaning::Built(build));
+    }
+}
+
+/// Each pair of numbers that meets without a cast.
+fn number_pairs() -> impl Iterator<Item = [Type; 2]> {
+    iproduct!(INTEGERS, INTEGERS).chain(iproduct!(FLOATS, FLOATS)).chain([(NUMERIC, NUMERIC)]).map(Into::into)
+}
+
+fn comparisons(forms: &mut Forms) {
+    use Comparison::*;
+    let timestamps = iproduct!(TIMESTAMPS, TIMESTAMPS).map(Into::into);
+    for pair in number_pairs().chain(timestamps).chain([Bool, Text, Date, Interval].map(|ty| [ty, ty])) {
+        for (names, comparison) in [("=", Eq), ("<>, !=", Ne), ("<", Lt), ("<=", Le), (">", Gt), (">=", Ge)] {
+            forms.call(names, &pair, Bool, Function::Compare(comparison));
+        }
+        forms.call("is not distinct from", &pair, Bool, Function::Same);
+        forms.call("nullif", &pair, pair[0], Function::NullIf);
+    }
+}
+
+fn arithmetic(forms: &mut Forms) {
+    use Function::*;
+    for [left, right] in number_pairs() {
+        for (name, function) in [("+", Add), ("-", Subtract), ("*", Multiply), ("/", Divide)] {
+            forms.call(name, &[left, right], left.max(right), function);
+        }
+    }
+    for ty in INTEGERS.into_iter().chain([NUMERIC]) {
+        forms.call("%, mod", &[ty, ty], ty, Modulo);
+    }
+    for ty in INTEGERS.into_iter().chain(FLOATS).chain([NUMERIC]) {
+        forms.call("-", &[ty], ty, Negate);
+        forms.built("+", &[ty], |mut only| Ok(only.remove(0)));
+        forms.call("abs, @", &[ty], ty, Math(MathFunction::Abs));
+    }
+}
+
+fn math(forms: &mut Forms) {
+    use MathFunction::*;
+    forms.built("pi", &[], |_| Ok(Expr::Literal(float_to_word(std::f64::consts::PI).into(), Float8)));
+    let mut add =
+        |names, parameters: &[Type], result, function| forms.call(names, parameters, result, Function::Math(function));
+    for ty in INTEGERS {
+        [("&", BitAnd), ("|", BitOr), ("#", BitXor)]
+            .into_iter()
+            .for_each(|(name, function)| add(name, &[ty, ty], ty, function));
+        add("~", &[ty], ty, BitNot);
+        add("<<", &[ty, Int4], ty, ShiftLeft);
+        add(">>", &[ty, Int4], ty, ShiftRight);
+    }
+    for ty in [Float8, NUMERIC] {
+        let rounding = [("sign", Sign), ("round", Round), ("trunc", Trunc), ("ceil, ceiling", Ceil), ("floor", Floor)];
+        for (names, function) in
+            rounding.into_iter().chain([("sqrt", Sqrt), ("exp", Exp), ("ln", Ln), ("log, log10", Log)])
+        {
+            add(names, &[ty], ty, function);
+        }
+        add("^, power, pow", &[ty, ty], ty, Power);
+    }
+    let circular = [("sin", Sin), ("cos", Cos), ("tan", Tan), ("asin", Asin), ("acos", Acos), ("atan", Atan)];
+    for (name, function) in circular.into_iter().chain([("cbrt", Cbrt), ("radians", Radians), ("degrees", Degrees)]) {
+        add(name, &[Float8], Float8, function);
+    }
+    add("atan2", &[Float8, Float8], Float8, Atan2);
+    add("round", &[NUMERIC, Int4], NUMERIC, Round);
+    add("trunc", &[NUMERIC, Int4], NUMERIC, Trunc);
+    add("div", &[NUMERIC, NUMERIC], NUMERIC, Div);
+    add("log", &[NUMERIC, NUMERIC], NUMERIC, Log);
+    add("scale", &[NUMERIC], Int4, Scale);
+    add("trim_scale", &[NUMERIC], NUMERIC, TrimScale);
+}
+
+fn text(forms: &mut Forms) {
+    use TextFunction::*;
+    for (name, function) in [("!~", Matches), ("!~*", MatchesAnyCase), ("!~~", Like), ("!~~*", Ilike)] {
+        forms.add(name, &[Text, Text], Meaning::Not(Function::Text(function)));
+    }
+    // Each of these may be called without its last argument.
+    let mut add = |names, parameters: &[Type], result, function| {
+        forms.call(names, parameters, result, Function::Text(function));
+        if matches!(function, Substring | Btrim | Ltrim | Rtrim | Lpad | Rpad | Like | Ilike) {
+            forms.call(names, &parameters[..parameters.len() - 1], result, Function::Text(function));
+        }
+    };
+    add("substring, substr", &[Text, Int4, Int4], Text, Substring);
+    add("btrim", &[Text, Text], Text, Btrim);
+    add("ltrim", &[Text, Text], Text, Ltrim);
+    add("rtrim", &[Text, Text], Text, Rtrim);
+    add("lpad", &[Text, Int4, Text], Text, Lpad);
+    add("rpad", &[Text, Int4, Text], Text, Rpad);
+    add("like, ~~", &[Text, Text, Text], Bool, Like);
+    add("ilike, ~~*", &[Text, Text, Text], Bool, Ilike);
+
+    add("length, char_length, character_length", &[Text], Int4, Length);
+    add("octet_length", &[Text], Int4, OctetLength);
+    add("lower", &[Text], Text, Lower);
+    add("upper", &[Text], Text, Upper);
+    add("initcap", &[Text], Text, Initcap);
+    add("reverse", &[Text], Text, Reverse);
+    add("ascii", &[Text], Int4, Ascii);
+    add("chr", &[Int4], Text, Chr);
+    add("||", &[Text, Text], Text, Append);
+    add("left", &[Text, Int4], Text, Left);
+    add("right", &[Text, Int4], Text, Right);
+    add("strpos", &[Text, Text], Int4, Strpos);
+    add("starts_with, ^@", &[Text, Text], Bool, StartsWith);
+    add("split_part", &[Text, Text, Int4], Text, SplitPart);
+    add("repeat", &[Text, Int4], Text, Repeat);
+    add("replace", &[Text, Text, Text], Text, Replace);
+    add("translate", &[Text, Text, Text], Text, Translate);
+    add("~", &[Text, Text], Bool, Matches);
+    add("~*", &[Text, Text], Bool, MatchesAnyCase);
+}
+
+fn time_arithmetic(forms: &mut Forms) {
+    use Function::*;
+    for ty in [Timestamp, TimestampTz, Interval] {
+        forms.call("+", &[ty, Interval], ty, Add);
+        forms.call("-", &[ty, Interval], ty, Subtract);
+    }
+    for ty in TIMESTAMPS {
+        forms.call("-", &[ty, ty], Interval, Subtract);
+    }
+    forms.call("+", &[Date, Int4], Date, Add);
+    forms.call("-", &[Date, Int4], Date, Subtract);
+    forms.call("-", &[Date, Date], Int4, Subtract);
+    forms.call("-", &[Interval], Interval, Negate);
+    forms.call("*", &[Interval, Float8], Interval, Multiply);
+    forms.call("/", &[Interval, Float8], Interval, Divide);
+
+    forms.built("+", &[Date, Interval], |arguments| time::from_midnight("+", arguments));
+    forms.built("-", &[Date, Interval], |arguments| time::from_midnight("-", arguments));
+    for parameters in [[Interval, Timestamp], [Interval, TimestampTz], [Interval, Date], [Int4, Date]] {
+        forms.built("+", &parameters, |arguments| Expr::call("+", arguments.into_iter().rev().collect()));
+    }
+    forms.built("*", &[Float8, Interval], |arguments| Expr::call("*", arguments.into_iter().rev().collect()));
+}
+
+fn time_functions(forms: &mut Forms) {
+    use TimeFunction::*;
+    for ty in TIMESTAMPS {
+        forms.call("date_bin", &[Interval, ty, ty], ty, Function::Time(DateBin));
+        forms.call("age", &[ty, ty], Interval, Function::Time(Age));
+        forms.call("to_char", &[ty, Text], Text, Function::Time(ToChar));
+        forms.built("date", &[ty], |mut only| Ok(only.remove(0).convert(Date)));
+        forms.built("timezone", &[Text, ty], time::at_time_zone);
+    }
+    for ty in [Timestamp, TimestampTz, Interval] {
+        forms.built("date_trunc", &[Text, ty], time::date_trunc);
+    }
+    for ty in [Date, Timestamp, TimestampTz, Interval] {
+        forms.built("extract", &[Text, ty], time::extract);
+        forms.built("date_part", &[Text, ty], time::date_part);
+    }
+    forms.call("to_timestamp", &[Float8], TimestampTz, Function::Time(ToTimestamp));
+    forms.call("make_date", &[Int4, Int4, Int4], Date, Function::Time(MakeDate));
+    forms.call("justify_hours", &[Interval], Interval, Function::Time(JustifyHours));
+    forms.call("justify_days", &[Interval], Interval, Function::Time(JustifyDays));
+}

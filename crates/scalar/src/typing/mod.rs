@@ -1,0 +1,11 @@
+//! Gives calls, casts and literals their types, by the rules in the "Type Conversion" chapter of PostgreSQL's manual.
+
+mod cast;
+mod forms;
+mod numeric;
+mod overload;
+mod signature;
+mod time;
+
+pub use cast::{Coercion, common_type};
+pub use signature::Signature;

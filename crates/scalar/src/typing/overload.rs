@@ -1,0 +1,65 @@
+//! Chooses among the forms of a function or operator, by narrowing them down in the steps that PostgreSQL takes.
+
+use deltaflow_model::Type;
+use itertools::Itertools;
+
+use super::cast::{Category, Coercion, base, required};
+use super::forms::Form;
+
+/// The forms that suit the `arguments` best. Unless there is just one, the call is in error.
+pub(super) fn best<'a>(forms: &'a [Form], arguments: &[Option<Type>], is_operator: bool) -> Vec<&'a Form> {
+    let arguments: Vec<Option<Type>> = arguments.iter().map(|argument| argument.map(base)).collect();
+    let only_type = arguments.iter().flatten().copied().all_equal_value().ok();
+    let mut candidates: Vec<&Form> = forms.iter().filter(|form| accepts(form, &arguments)).collect();
+
+    // An operator's untyped side is first tried as the type of its other side.
+    if is_operator
+        && let Some(ty) = only_type
+        && let Some(exact) = candidates.iter().find(|form| form.parameters == [ty, ty])
+    {
+        return vec![exact];
+    }
+    let count = |form: &Form, test: &dyn Fn(Type, Type) -> bool| {
+        let pairs = arguments.iter().zip(&form.parameters);
+        pairs.filter(|&(argument, &parameter)| argument.is_some_and(|argument| test(argument, parameter))).count()
+    };
+    candidates =
+        candidates.into_iter().max_set_by_key(|form| count(form, &|argument, parameter| argument == parameter));
+    candidates = candidates
+        .into_iter()
+        .max_set_by_key(|form| count(form, &|argument, parameter| argument == parameter || is_preferred(parameter)));
+
+    for position in arguments.iter().positions(Option::is_none) {
+        candidates = suit_untyped(candidates, position);
+    }
+    if candidates.len() > 1
+        && let Some(ty) = only_type
+    {
+        let assumed = vec![Some(ty); arguments.len()];
+        if let Ok(only) = candidates.iter().copied().filter(|form| accepts(form, &assumed)).exactly_one() {
+            return vec![only];
+        }
+    }
+    candidates
+}
+
+fn accepts(form: &Form, arguments: &[Option<Type>]) -> bool {
+    let suits = |(argument, &parameter): (&Option<Type>, &Type)| {
+        argument.is_none_or(|argument| required(argument, parameter) == Some(Coercion::Implicit))
+    };
+    form.parameters.len() == arguments.len() && arguments.iter().zip(&form.parameters).all(suits)
+}
+
+/// An untyped literal looks most like a string. Failing that, all forms must agree on its category.
+fn suit_untyped(candidates: Vec<&Form>, position: usize) -> Vec<&Form> {
+    let category = |form: &&Form| Category::of(form.parameters[position]);
+    let strings = candidates.into_iter().max_set_by_key(|form| category(form) == Category::String);
+    if !strings.iter().map(category).all_equal() {
+        return strings;
+    }
+    strings.into_iter().max_set_by_key(|form| is_preferred(form.parameters[position]))
+}
+
+fn is_preferred(ty: Type) -> bool {
+    matches!(ty, Type::Bool | Type::Float8 | Type::Text | Type::TimestampTz | Type::Interval)
+}

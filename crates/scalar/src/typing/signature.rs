@@ -1,0 +1,165 @@
+//! From a name and some arguments to a typed call.
+
+use deltaflow_model::{Code, Error, Result, Type};
+use itertools::Itertools;
+
+use super::cast::{Category, base, common_type};
+use super::forms::{self, Builder, Meaning};
+use super::{numeric, overload};
+use crate::types::Family;
+use crate::{Expr, Function, TextFunction};
+
+/// The form of a function that suits some arguments.
+pub struct Signature {
+    /// The type that each argument is taken as. Give an untyped literal, null or parameter this type.
+    pub parameters: Vec<Type>,
+    meaning: Meaning,
+}
+
+impl Signature {
+    /// Chooses among the forms of `name`; `None` stands for an argument that has no type yet.
+    ///
+    /// `name` is an operator, or a function in lower case. SQL's special syntax goes by these names: `like` and `ilike`
+    /// (text, pattern, and perhaps an escape), `is not distinct from`, `in` (value, items), `extract` (field as text,
+    /// source), `timezone` (zone, value), `substring`, `strpos`, `btrim`, `ltrim` and `rtrim`.
+    pub fn resolve(name: &str, arguments: &[Option<Type>]) -> Result<Self> {
+        let as_given = || arguments.iter().map(|argument| argument.unwrap_or(Type::Text)).collect();
+        let alike = || common_type(&name.to_uppercase(), arguments).map(|ty| vec![ty; arguments.len()]);
+        let is_text = |argument: &Option<Type>| argument.is_none_or(|ty| Category::of(ty) == Category::String);
+        let (parameters, build): (Vec<Type>, Builder) = match (name, arguments) {
+            ("coalesce", [_, ..]) => (alike()?, |choices| alike_call(choices, |choices, _| Expr::Coalesce(choices))),
+            ("greatest", [_, ..]) => {
+                (alike()?, |all| alike_call(all, |all, ty| Expr::Call(Function::Greatest, all, ty)))
+            }
+            ("least", [_, ..]) => (alike()?, |all| alike_call(all, |all, ty| Expr::Call(Function::Least, all, ty))),
+            ("in", [value, items @ ..]) if !items.is_empty() => (in_parameters(*value, items)?, is_among),
+            ("concat", [_, ..]) => {
+                (as_given(), |parts| Ok(concat([vec![Expr::parse("", Type::Text)?], parts].concat())))
+            }
+            ("concat_ws", [separator, _, ..]) if is_text(separator) => (as_given(), |parts| Ok(concat(parts))),
+            ("||", [left, right]) if is_text(left) != is_text(right) => {
+                (as_given(), |sides| Expr::call("||", sides.into_iter().map(|side| side.convert(Type::Text)).collect()))
+            }
+            _ => return Self::resolve_overloaded(name, arguments),
+        };
+        Ok(Self { parameters, meaning: Meaning::Built(build) })
+    }
+
+    /// Calls it, casting the arguments as needed.
+    pub fn call(&self, arguments: Vec<Expr>) -> Result<Expr> {
+        let arguments =
+            arguments.into_iter().zip(&self.parameters).map(|(argument, &ty)| adapt(argument, ty)).collect();
+        Ok(match self.meaning {
+            Meaning::Call(function @ (Function::Compare(_) | Function::Same), ty) => {
+                Expr::Call(function, as_words(arguments), ty)
+            }
+            Meaning::Call(function, Type::Numeric(_)) => {
+                let ty = numeric::result_type(function, &arguments);
+                Expr::Call(function, arguments, ty)
+            }
+            Meaning::Call(function, ty) => Expr::Call(function, arguments, ty),
+            Meaning::Not(function) => !Expr::Call(function, arguments, Type::Bool),
+            Meaning::Built(build) => build(arguments)?,
+        })
+    }
+
+    fn resolve_overloaded(name: &str, arguments: &[Option<Type>]) -> Result<Self> {
+        let is_operator = !name.starts_with(char::is_alphabetic) || ["nullif", "is not distinct from"].contains(&name);
+        let candidates = overload::best(forms::named(name), arguments, is_operator);
+        if let [form] = candidates[..] {
+            return Ok(Self { parameters: form.parameters.clone(), meaning: form.meaning });
+        }
+        let problem = if candidates.is_empty() { "does not exist" } else { "is not unique" };
+        let types =
+            arguments.iter().map(|argument| argument.map_or("unknown".into(), |ty| base(ty).to_string())).collect_vec();
+        let message = match &types[..] {
+            [left, right] if is_operator => {
+                format!(
+                    "operator {problem}: {left} {} {right}",
+                    if name.starts_with(char::is_alphabetic) { "=" } else { name }
+                )
+            }
+            [only] if is_operator => format!("operator {problem}: {name} {only}"),
+            _ => format!("function {name}({}) {problem}", types.join(", ")),
+        };
+        let hint = if forms::named(name).is_empty() {
+            "Check its spelling."
+        } else {
+            "Cast the arguments to types that it takes."
+        };
+        Err(Error::new(Code::UndefinedFunction, message).with_hint(hint))
+    }
+}
+
+impl Expr {
+    /// [`Signature::resolve`] and [`Signature::call`], for arguments that all have types.
+    pub fn call(name: &str, arguments: Vec<Self>) -> Result<Self> {
+        Signature::resolve(name, &types_of(&arguments))?.call(arguments)
+    }
+}
+
+/// Casts an argument only as far as its parameter needs, so that what its type says of its values isn't lost.
+fn adapt(argument: Expr, parameter: Type) -> Expr {
+    match Family::of(parameter) {
+        Family::Numeric => argument.into_numeric(),
+        Family::Text => argument,
+        _ => argument.convert(parameter),
+    }
+}
+
+fn types_of(arguments: &[Expr]) -> Vec<Option<Type>> {
+    arguments.iter().map(|argument| Some(argument.ty())).collect()
+}
+
+/// A call whose arguments and result all have one type.
+fn alike_call(arguments: Vec<Expr>, call: fn(Vec<Expr>, Type) -> Expr) -> Result<Expr> {
+    let ty = common_type("argument", &types_of(&arguments))?;
+    Ok(call(arguments.into_iter().map(|argument| argument.convert(ty)).collect(), ty))
+}
+
+fn concat(arguments: Vec<Expr>) -> Expr {
+    Expr::Call(Function::Text(TextFunction::ConcatWs), arguments, Type::Text)
+}
+
+/// Integers that meet as numerics, as in `extract(hour FROM at) < 9`, can be compared as they were.
+fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
+    if Family::of(sides[0].ty()) != Family::Numeric {
+        return sides;
+    }
+    let as_word = |side: &Expr| match side {
+        Expr::Literal(_, Type::Numeric(Some((..=18, 0)))) => side.clone().convert(Type::Int8),
+        _ => side.clone().unwrap_integer(),
+    };
+    let words = sides.iter().map(as_word).collect_vec();
+    if words.iter().all(|word| Family::of(word.ty()) == Family::Integer) { words } else { sides }
+}
+
+/// Only untyped arguments take the list's common type here. [`is_among`] casts the others.
+fn in_parameters(value: Option<Type>, items: &[Option<Type>]) -> Result<Vec<Type>> {
+    let all = [&[value], items].concat();
+    let common = common_type("IN", &all).or_else(|mismatch| {
+        items.iter().try_for_each(|&item| Signature::resolve("=", &[value, item]).map(drop))?;
+        Err(mismatch)
+    })?;
+    Ok(all.into_iter().map(|ty| ty.unwrap_or(common)).collect())
+}
+
+/// Two or more constants are one list, of one type with the value. Any other item is compared on its own.
+fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
+    let value = arguments.remove(0);
+    let (mut constants, mut others): (Vec<Expr>, Vec<Expr>) =
+        arguments.into_iter().map(Expr::fold).partition(Expr::is_literal);
+    let mut terms = Vec::new();
+    if constants.len() > 1 {
+        constants.insert(0, value.clone());
+        let ty = common_type("IN", &types_of(&constants))?;
+        let adapt = |argument| if Family::of(ty) == Family::Integer { argument } else { adapt(argument, ty) };
+        terms.push(Expr::Call(Function::In, as_words(constants.into_iter().map(adapt).collect()), Type::Bool));
+    } else {
+        others.append(&mut constants);
+    }
+    for item in others {
+        terms.push(Expr::call("=", vec![value.clone(), item])?);
+    }
+    Ok(Expr::or(terms))
+}

@@ -1,0 +1,84 @@
+//! Functions of time whose first argument, a unit or a zone, is settled when the query is bound.
+
+use deltaflow_model::{Code, Error, Result, Type, Value};
+
+use crate::calendar::Unit;
+use crate::numeric::numeric_type;
+use crate::{Expr, Function, TimeFunction, errors};
+
+pub(super) fn date_trunc(arguments: Vec<Expr>) -> Result<Expr> {
+    let (name, source) = setting(arguments)?;
+    let ty = source.ty();
+    let Some(name) = name else { return Ok(Expr::null(ty)) };
+    let unit = unit(&name, ty, |unit| unit.length().is_some() && (ty, unit) != (Type::Interval, Unit::Week))?;
+    Ok(Expr::Call(Function::Time(TimeFunction::DateTrunc(unit)), vec![source], ty))
+}
+
+pub(super) fn extract(arguments: Vec<Expr>) -> Result<Expr> {
+    let (name, source) = setting(arguments)?;
+    let Some(name) = name else { return Ok(Expr::null(Type::Numeric(None))) };
+    let unit = unit(&name, source.ty(), |unit| match source.ty() {
+        Type::Date => unit >= Unit::Day,
+        Type::Interval => unit == Unit::Epoch || (unit != Unit::Week && unit.length().is_some()),
+        _ => true,
+    })?;
+    let ty = match (unit, source.ty()) {
+        (Unit::Epoch, Type::Date) | (Unit::Hour, Type::Interval) => Type::Int8,
+        (Unit::Epoch, _) => numeric_type(16, 6),
+        (Unit::Second, _) => numeric_type(2, 6),
+        (Unit::Millisecond, _) => numeric_type(5, 3),
+        _ => Type::Int4,
+    };
+    Ok(Expr::Call(Function::Time(TimeFunction::Extract(unit)), vec![source], ty).into_numeric())
+}
+
+pub(super) fn date_part(mut arguments: Vec<Expr>) -> Result<Expr> {
+    if arguments[1].ty() == Type::Date {
+        arguments[1] = arguments[1].clone().convert(Type::Timestamp);
+    }
+    Ok(extract(arguments)?.convert(Type::Float8))
+}
+
+/// A date and an interval: the date is taken as its midnight.
+pub(super) fn from_midnight(operator: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
+    let midnight = arguments.remove(0).convert(Type::Timestamp);
+    Expr::call(operator, vec![midnight, arguments.remove(0)])
+}
+
+/// Only UTC. The rules of other zones change, and a row must retract the very value that it gave a year ago.
+pub(super) fn at_time_zone(arguments: Vec<Expr>) -> Result<Expr> {
+    let (zone, source) = setting(arguments)?;
+    let ty = if source.ty() == Type::Timestamp { Type::TimestampTz } else { Type::Timestamp };
+    match zone {
+        None => Ok(Expr::null(ty)),
+        Some(zone) if ["UTC", "GMT", "Z", "Etc/UTC"].iter().any(|utc| zone.eq_ignore_ascii_case(utc)) => {
+            Ok(source.convert(ty))
+        }
+        Some(zone) => {
+            Err(Error::new(Code::NotSupported, format!("time zone {} is not supported", errors::quoted(&zone)))
+                .with_hint("Only UTC is. Add the zone's offset as an interval."))
+        }
+    }
+}
+
+/// The first of two arguments, which must be constant, and the second.
+fn setting(mut arguments: Vec<Expr>) -> Result<(Option<String>, Expr)> {
+    let (setting, source) = (arguments.remove(0).fold(), arguments.remove(0));
+    match setting {
+        Expr::Literal(Value::Null, _) => Ok((None, source)),
+        _ if let Some(text) = setting.as_text() => Ok((Some(text.to_owned()), source)),
+        _ => {
+            Err(Error::new(Code::NotSupported, "a unit or a time zone must be a constant")
+                .with_hint("Use CASE to choose."))
+        }
+    }
+}
+
+fn unit(name: &str, ty: Type, supported: impl Fn(Unit) -> bool) -> Result<Unit> {
+    let quoted = errors::quoted(name);
+    match Unit::parse(name) {
+        Some(unit) if supported(unit) => Ok(unit),
+        Some(_) => Err(Error::new(Code::NotSupported, format!("unit {quoted} not supported for type {ty}"))),
+        None => Err(errors::invalid_argument(format!("unit {quoted} not recognized for type {ty}"))),
+    }
+}
