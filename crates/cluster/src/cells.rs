@@ -1,33 +1,107 @@
 //! What a gateway sees of the computation, whether that runs in its own process or on other machines.
 
-use deltaflow_model::{CommitTime, Result};
+use std::collections::HashSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use deltaflow_dataflow::Shape;
+use deltaflow_log::{Link, Log};
+use deltaflow_model::{CommitTime, Error, Result};
 use deltaflow_plan::Relation;
+use deltaflow_wire::ClusterId;
 
-use crate::{Content, Feed, ProcessStats};
+use crate::cell::{Cell, Host, Restored, restore};
+use crate::checkpoint::{Folder, Incarnation, PartId, choose};
+use crate::mirror::Mirror;
+use crate::stats::Vitals;
+use crate::threads::Task;
+use crate::{CHECKPOINT_EVERY, Content, Feed, ProcessStats, Topology};
 
-/// A handle on the cells. Clones share it.
+/// What a lone process is called, in metrics and in its checkpoints.
+const LOCAL: &str = "local";
+
+/// A handle on the cells. Clones share it, and what it started stops when the last is dropped.
 #[derive(Clone)]
-pub struct Cells {
-    feed: Feed,
+pub struct Cells(Arc<Place>);
+
+enum Place {
+    Local(Cell, Task),
+    Remote(Mirror),
 }
 
 impl Cells {
+    /// Starts one cell in this process, on the current Tokio runtime. It keeps its checkpoints in `folder`.
+    pub fn local(log: Log, link: Link, folder: impl Into<PathBuf>, threads: usize) -> Self {
+        let folder = Folder::new(folder.into(), ClusterId::named(LOCAL));
+        Self::local_on(Host { log, link, folder, checkpoint_every: CHECKPOINT_EVERY }, threads)
+    }
+
+    pub(crate) fn local_on(host: Host, threads: usize) -> Self {
+        let (cell, helm) = Cell::new(Vitals::default());
+        let task = Task::spawn(async move {
+            let incarnation = Incarnation::new(1, threads);
+            let restored = restore_best(&host, incarnation).await;
+            helm.lead(&host, incarnation, Shape::alone(threads), restored).await
+        });
+        Self(Arc::new(Place::Local(cell, task)))
+    }
+
+    /// Follows whichever cells the topology's workers form, on the current Tokio runtime.
+    pub fn remote(topology: &Topology) -> Self {
+        Self(Arc::new(Place::Remote(Mirror::start(topology))))
+    }
+
     pub fn feed(&self) -> &Feed {
-        &self.feed
+        match &*self.0 {
+            Place::Local(cell, _) => &cell.feed,
+            Place::Remote(mirror) => &mirror.feed,
+        }
     }
 
     /// Runs a one-off query at one complete time, `at_least` or later. Dropping the future cancels it.
-    pub async fn query(&self, _relation: Relation, _at_least: CommitTime) -> Result<Content> {
-        todo!()
+    pub async fn query(&self, relation: Relation, at_least: CommitTime) -> Result<Content> {
+        match &*self.0 {
+            Place::Local(cell, _) => cell.query(relation, at_least).await,
+            Place::Remote(mirror) => mirror.query(relation, at_least).await,
+        }
     }
 
     /// Whether a cell that has caught up with the log is being heard from.
     pub fn is_ready(&self) -> bool {
-        todo!()
+        match &*self.0 {
+            Place::Local(cell, _) => cell.is_caught_up(),
+            Place::Remote(mirror) => mirror.is_ready(),
+        }
     }
 
     /// The latest from each process of each cell.
     pub fn stats(&self) -> Vec<ProcessStats> {
-        todo!()
+        match &*self.0 {
+            Place::Local(cell, _) => vec![cell.vitals.lock().stats(LOCAL)],
+            Place::Remote(mirror) => mirror.stats(),
+        }
     }
+
+    /// Resolves if a local cell stops for good. The process should then exit. Remote ones replace themselves.
+    pub async fn failed(&self) -> Error {
+        match &*self.0 {
+            Place::Local(_, task) => task.failed().await,
+            Place::Remote(_) => std::future::pending().await,
+        }
+    }
+}
+
+/// The latest checkpoint in the host's folder that will load, or else nothing.
+async fn restore_best(host: &Host, incarnation: Incarnation) -> Restored {
+    let held: Vec<_> = host.folder.parts().await.into_iter().map(|part| (0, part)).collect();
+    let mut passed_over = HashSet::new();
+    while let Some(choice) = choose(incarnation, &[0], &held, &passed_over) {
+        let part = PartId { checkpoint: choice.checkpoint, process: 0 };
+        match async { restore(host, part, host.folder.read(part).await?).await }.await {
+            Ok(restored) => return restored,
+            Err(error) => tracing::warn!("passing over {}: {error}", choice.checkpoint),
+        }
+        passed_over.insert(choice.checkpoint);
+    }
+    Restored::default()
 }

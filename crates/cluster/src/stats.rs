@@ -1,18 +1,23 @@
-//! What a cell's processes say about themselves, for `/metrics`.
+//! What a cell's processes say about themselves.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use deltaflow_dataflow::WorkerStats;
 use deltaflow_model::ViewId;
-use deltaflow_plan::NodeId;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// One process of a cell.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// A cell is caught up while it has completed all that the log held this long ago.
+const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(2);
+
+/// One process of a cell, for `/metrics`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProcessStats {
     /// The name of its node.
     pub node: String,
     pub workers: Vec<WorkerStats>,
-    /// How much commit time a restart would have to replay. None until there is a checkpoint.
+    /// How long ago its latest checkpoint was taken. None until it has saved one.
     pub checkpoint_age: Option<Duration>,
     /// How far the cell trails the log. Only its first process knows.
     pub lag: Option<Duration>,
@@ -20,21 +25,31 @@ pub struct ProcessStats {
     pub catching_up: Vec<(ViewId, u64)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WorkerStats {
-    pub worker: usize,
-    pub busy: Duration,
-    pub nodes: Vec<NodeStats>,
-    pub updates: u64,
+/// Where the parts of a process note how they are doing.
+pub(crate) type Vitals = Arc<Mutex<Readings>>;
+
+#[derive(Default)]
+pub(crate) struct Readings {
+    pub(crate) workers: Vec<WorkerStats>,
+    pub(crate) checkpoint_taken: Option<Instant>,
+    pub(crate) lag: Option<Duration>,
+    pub(crate) catching_up: Vec<(ViewId, u64)>,
+    /// The cell has completed all that the log held at this moment.
+    pub(crate) current_as_of: Option<Instant>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeStats {
-    pub node: NodeId,
-    pub busy: Duration,
-    pub updates: u64,
-    pub rows: usize,
-    pub bytes: usize,
-    pub compaction_lag: Duration,
-    pub catching_up: Option<u64>,
+impl Readings {
+    pub(crate) fn stats(&self, node: &str) -> ProcessStats {
+        ProcessStats {
+            node: node.to_owned(),
+            workers: self.workers.clone(),
+            checkpoint_age: self.checkpoint_taken.map(|taken| taken.elapsed()),
+            lag: self.lag,
+            catching_up: self.catching_up.clone(),
+        }
+    }
+
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.current_as_of.is_some_and(|moment| moment.elapsed() < CAUGHT_UP_WITHIN)
+    }
 }

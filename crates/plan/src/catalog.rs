@@ -19,6 +19,7 @@ pub struct Catalog {
     next_id: u64,
     items: Arc<BTreeMap<u64, Item>>,
     ids: Arc<BTreeMap<Arc<str>, u64>>,
+    suspensions: Arc<BTreeMap<ViewId, String>>,
 }
 
 /// Tables and views share one space of names, and one of ids.
@@ -59,6 +60,8 @@ pub enum Edit {
     Create(Item),
     /// Drops the item with this name, on which nothing depends.
     Drop(String),
+    /// Stops maintaining a view, if it still exists, and with it every view that reads it.
+    Suspend { view: ViewId, reason: String },
 }
 
 impl Catalog {
@@ -97,6 +100,11 @@ impl Catalog {
         self.items().filter_map(Item::as_view).filter(|view| view.materialized)
     }
 
+    /// Why the view is no longer maintained, if it isn't.
+    pub fn suspension(&self, view: ViewId) -> Option<&str> {
+        self.suspensions.get(&view).map(String::as_str)
+    }
+
     /// The views that mention this name.
     pub fn dependents(&self, name: &str) -> impl Iterator<Item = &Arc<View>> {
         self.items().filter_map(Item::as_view).filter(move |view| view.dependencies.contains(name))
@@ -133,6 +141,10 @@ impl Catalog {
         match edit {
             Edit::Create(item) => self.create(item),
             Edit::Drop(name) => self.remove(name),
+            Edit::Suspend { view, reason } => {
+                self.suspend(*view, reason);
+                Ok(())
+            }
         }
     }
 
@@ -140,6 +152,9 @@ impl Catalog {
         let name = item.name();
         if self.ids.contains_key(name) {
             return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists")));
+        }
+        if let Some(reason) = item.as_view().and_then(|view| self.inherited_suspension(view)) {
+            return Err(Error::new(Code::ViewSuspended, format!("cannot create \"{name}\": {reason}")));
         }
         assert_eq!(item.id(), self.next_id, "\"{name}\" was bound against another catalog");
         Arc::make_mut(&mut self.ids).insert(name.into(), self.next_id);
@@ -158,7 +173,22 @@ impl Catalog {
         let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
         let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
         Arc::make_mut(&mut self.items).remove(&id);
+        Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
         Ok(())
+    }
+
+    fn suspend(&mut self, id: ViewId, reason: &str) {
+        for view in self.items.clone().range(id.0..).filter_map(|(_, item)| item.as_view()) {
+            let reason = if view.id == id { Some(reason.to_owned()) } else { self.inherited_suspension(view) };
+            if let Some(reason) = reason {
+                Arc::make_mut(&mut self.suspensions).entry(view.id).or_insert(reason);
+            }
+        }
+    }
+
+    fn inherited_suspension(&self, view: &View) -> Option<String> {
+        let is_suspended = |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
+        view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
     }
 }
 

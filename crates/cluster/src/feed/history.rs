@@ -12,15 +12,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_dataflow::Changes;
 use deltaflow_model::{Chunk, CommitTime, Diff, Error};
 use serde::{Deserialize, Serialize};
 
-use super::update::{Changes, Update};
+use super::update::Update;
 
 /// History is measured in marks, not by the clock, so that downtime of any length uses up only one.
 const MARK_EVERY: Duration = Duration::from_secs(1);
 /// The promised minute, and slack for restarts and for readers on their way.
 const MARKS_KEPT: usize = 68;
+/// Even a trickle of changes to a large view is folded in this soon, so that its history stays short.
+const REBASE_WITHIN: Duration = Duration::from_secs(300);
 /// An update costs about as much to unpack as this many rows, however few it has.
 const UPDATE_WEIGHT_ROWS: usize = 16;
 
@@ -108,8 +111,9 @@ impl History {
 
     /// Whether the updates since the base outweigh it, so that moving it up costs a constant for each change.
     pub(super) fn wants_rebase(&self) -> bool {
-        let pending = self.between(self.base.time(), self.outline.complete);
-        pending.map(|update| update.rows() + UPDATE_WEIGHT_ROWS).sum::<usize>() > self.base.rows()
+        let pending = || self.between(self.base.time(), self.outline.complete);
+        pending().next().is_some_and(|oldest| self.outline.complete.since(oldest.time()) > REBASE_WITHIN)
+            || pending().map(|update| update.rows() + UPDATE_WEIGHT_ROWS).sum::<usize>() > self.base.rows()
     }
 
     pub(super) fn rebase(&mut self, base: Arc<Update>) {

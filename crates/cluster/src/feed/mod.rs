@@ -4,6 +4,7 @@
 //! A cell writes its own feed, and a gateway's is written by both twins at once. Views move independently, and no
 //! reader can hold up a writer. See `journal/feeds.md`.
 
+mod bulletin;
 mod history;
 mod subscription;
 mod update;
@@ -16,10 +17,14 @@ use std::time::Duration;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use tokio::sync::watch;
 
+pub(crate) use self::bulletin::{Bulletin, Follower, Positions};
 pub use self::history::Content;
+pub(crate) use self::history::{History, Outline};
 pub use self::subscription::{Advance, Subscription};
-pub use self::update::{Changes, Update};
+pub use self::update::Update;
+pub(crate) use self::view::News;
 pub use self::view::View;
+use crate::threads::spawn_vital;
 
 const TIDY_EVERY: Duration = Duration::from_millis(500);
 
@@ -41,16 +46,34 @@ impl Feed {
     pub(crate) fn new() -> Self {
         let feed = Self(Arc::default());
         let listing = Arc::downgrade(&feed.0);
-        let keeper = std::thread::Builder::new().name("feed-keeper".into());
-        keeper.spawn(move || keep_tidy(&listing)).expect("the system can start a thread");
+        spawn_vital("feed-keeper", move || keep_tidy(&listing));
         feed
     }
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
     pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<View>> {
-        let mut listing = self.0.subscribe();
+        let mut listing = self.watch();
         let settled = listing.wait_for(|listing| listing.views.contains_key(&id) || listing.time >= listed_at).await;
         settled.expect("we hold the sender").views.get(&id).cloned().ok_or_else(dropped)
+    }
+
+    pub(crate) fn listing(&self) -> Listing {
+        self.0.borrow().clone()
+    }
+
+    /// Waits until the listing has reached `time`.
+    pub(crate) async fn listed(&self, time: CommitTime) {
+        self.watch().wait_for(|listing| listing.time >= time).await.expect("we hold the sender");
+    }
+
+    /// Wakes when the listing moves, and at each [`Self::pulse`].
+    pub(crate) fn watch(&self) -> watch::Receiver<Listing> {
+        self.0.subscribe()
+    }
+
+    /// Says that some views have moved, once for all of them.
+    pub(crate) fn pulse(&self) {
+        self.0.send_modify(|_| ());
     }
 
     /// Moves the listing on to `time`, unless it is there. With no `roster`, the same views exist as before.
@@ -83,7 +106,7 @@ impl Listing {
 /// Runs on a thread of its own, so that summing up a large view delays no tick.
 fn keep_tidy(listing: &Weak<watch::Sender<Listing>>) {
     while let Some(views) = listing.upgrade().map(|listing| listing.borrow().views.clone()) {
-        views.values().for_each(|view| _ = view.tidy());
+        views.values().for_each(|view| view.tidy());
         drop(views);
         std::thread::sleep(TIDY_EVERY);
     }

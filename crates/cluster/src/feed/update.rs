@@ -3,15 +3,10 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
-use deltaflow_model::{Chunk, CommitTime, Diff, Error};
+use deltaflow_dataflow::Changes;
+use deltaflow_model::{CommitTime, Diff, Error};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Changes {
-    pub rows: Chunk,
-    pub errors: Vec<(Diff, Error)>,
-}
 
 /// A view's consolidated changes at one time. Every reader of a feed shares the one object.
 ///
@@ -91,8 +86,9 @@ impl Update {
         self.rows
     }
 
-    pub(crate) fn packed_bytes(&self) -> usize {
-        self.packed.len()
+    /// Roughly its size on the wire.
+    pub(crate) fn bytes(&self) -> usize {
+        self.packed.len() + 4 * size_of::<u64>()
     }
 }
 
@@ -102,7 +98,7 @@ impl Default for Encodings {
     }
 }
 
-/// Like [`Chunk::checksum`], it adds up: a view's content has the sum of the checksums of its changes.
+/// Like a chunk's checksum, it adds up: a view's content has the sum of the checksums of its changes.
 fn checksum(changes: &Changes) -> u64 {
     let term = |(diff, error): &(Diff, Error)| {
         let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();

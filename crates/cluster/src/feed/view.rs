@@ -7,13 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use deltaflow_dataflow::Changes;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::history::{Content, History, Recipe};
-use super::update::{Changes, Update};
+use super::update::Update;
+use crate::threads::blocking;
 
 /// How long an update's encodings are kept for other subscribers.
 const ENCODINGS_KEPT: Duration = Duration::from_secs(1);
@@ -79,14 +81,7 @@ impl View {
     pub async fn read_as_of(&self, time: CommitTime) -> Result<Content> {
         self.reach(time).await?;
         let recipe = self.with_history(time, |history| history.recipe(time))?;
-        if recipe.rows() <= INLINE_ROWS {
-            return Ok(recipe.cook());
-        }
-        match tokio::task::spawn_blocking(|| recipe.cook()).await {
-            Ok(content) => Ok(content),
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            Err(_) => Err(Error::new(Code::Unavailable, "this node is shutting down")),
-        }
+        Ok(if recipe.rows() <= INLINE_ROWS { recipe.cook() } else { blocking(|| recipe.cook()).await })
     }
 
     /// Why the view will declare nothing further, if that is so.
@@ -176,19 +171,18 @@ impl View {
         self.announce(&state);
     }
 
-    /// Does the work that appending put off. Returns the bytes held.
-    pub(super) fn tidy(&self) -> usize {
+    /// Does the work that appending put off.
+    pub(super) fn tidy(&self) {
         let wanted = |history: &History| history.wants_rebase().then(|| history.recipe(history.outline.complete));
         let recipe = self.with_history(CommitTime(u64::MAX), wanted).ok().flatten();
         let base = recipe.map(Recipe::cook).map(Content::pack);
 
-        let State::Live { history, released_through } = &mut *self.state.lock() else { return 0 };
+        let State::Live { history, released_through } = &mut *self.state.lock() else { return };
         base.into_iter().for_each(|base| history.rebase(base));
         history.trim();
         let stale = history.outline.complete.saturating_sub(ENCODINGS_KEPT);
         history.between(*released_through, stale).for_each(|update| update.release_encodings());
         *released_through = stale;
-        history.base.packed_bytes()
     }
 
     fn announce(&self, state: &State) {
@@ -199,6 +193,14 @@ impl View {
 }
 
 impl News {
+    /// Roughly its size on the wire.
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::Whole(history) => history.updates.iter().chain([&history.base]).map(|update| update.bytes()).sum(),
+            Self::Changes { updates, .. } => updates.iter().map(|update| update.bytes()).sum(),
+        }
+    }
+
     pub(crate) fn through(&self) -> CommitTime {
         match self {
             Self::Whole(history) => history.outline.complete,

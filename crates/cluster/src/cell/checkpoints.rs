@@ -1,0 +1,60 @@
+//! Takes checkpoints, one after another, beside the driver and never in its way.
+
+use std::time::Duration;
+
+use deltaflow_log::{Position, Progress};
+use deltaflow_model::{CommitTime, Error, ViewId};
+use tokio::sync::{Semaphore, oneshot};
+
+use super::driver::Request;
+use super::process::Saver;
+use super::{Cell, stopped};
+use crate::checkpoint::Head;
+use crate::feed::{Feed, History};
+use crate::threads::blocking;
+
+/// How long a view may take to reach a checkpoint that the workers have reached, before it is left out.
+const VIEW_PATIENCE: Duration = Duration::from_secs(5);
+/// While checkpoints fail, the log is kept for the last good one only so long: the disk may well be full.
+const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
+
+pub(super) async fn keep_saving(
+    cell: &Cell,
+    mut saver: Saver,
+    parts_saved: &Semaphore,
+    progress: &Progress,
+    mut last_saved: Position,
+) -> Error {
+    loop {
+        tokio::time::sleep(saver.every).await;
+        let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
+        if saved || position.running > last_saved.running + LOG_KEPT_AT_MOST {
+            // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
+            progress.keep_from(std::mem::replace(&mut last_saved, position).next);
+        }
+    }
+}
+
+async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
+    let (answer, answered) = oneshot::channel();
+    cell.requests.send(Request::Checkpoint { answer }).await.ok()?;
+    let (position, planner) = answered.await.ok()?;
+    let (time, workers) = saver.collect().await;
+    assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");
+    let mut saved = false;
+    if let Some(workers) = workers {
+        let head = Head { position: position.clone(), planner, views: histories(&cell.feed, time).await };
+        saved = saver.save(time, workers, Some(head)).await;
+    }
+    parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();
+    Some((position, saved))
+}
+
+/// A history may run past `time`: a feed ignores the ticks that it is then given again.
+async fn histories(feed: &Feed, time: CommitTime) -> Vec<(ViewId, History)> {
+    let views = feed.listing().views;
+    let begun = views.values().filter(|view| view.complete().is_some());
+    tokio::time::timeout(VIEW_PATIENCE, futures::future::join_all(begun.map(|view| view.reach(time)))).await.ok();
+    let covers = move |history: &History| (history.outline.since..=history.outline.complete).contains(&time);
+    blocking(move || views.iter().filter_map(|(&id, view)| Some((id, view.history().filter(covers)?))).collect()).await
+}

@@ -1,0 +1,28 @@
+//! Finds the view or query to stop when the arrangements are about to outgrow the machine.
+
+use std::collections::HashMap;
+
+use deltaflow_model::ViewId;
+use deltaflow_plan::NodeId;
+
+/// The arrangements may take this share of the memory that the process may use. The rest is for merges and feeds.
+const BUDGET_PERCENT: usize = 60;
+
+/// What a process's arrangements may take. Unbounded where the system won't say what there is.
+pub(super) fn budget_bytes() -> usize {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let machine_kib = read("/proc/meminfo").split_whitespace().nth(1).and_then(|total| total.parse::<usize>().ok());
+    let container = read("/sys/fs/cgroup/memory.max").trim().parse::<usize>().ok();
+    let limit = machine_kib.map(|kib| kib << 10).into_iter().chain(container).min();
+    limit.map_or(usize::MAX, |bytes| bytes / 100 * BUDGET_PERCENT)
+}
+
+/// The view that holds more than all else together, if there is one. Each is charged an equal share of every node in
+/// its footprint. When none stands out, it is the machine that is too small, and stopping a view would not help.
+pub(super) fn hog(bytes: &HashMap<NodeId, usize>, footprints: &[(ViewId, Vec<NodeId>)]) -> Option<(ViewId, usize)> {
+    let mut readers = HashMap::<NodeId, usize>::new();
+    footprints.iter().flat_map(|(_, nodes)| nodes).for_each(|&node| *readers.entry(node).or_default() += 1);
+    let share = |node: &NodeId| bytes.get(node).map_or(0, |bytes| bytes / readers[node]);
+    let shares = footprints.iter().map(|(view, nodes)| (*view, nodes.iter().map(share).sum::<usize>()));
+    shares.max_by_key(|&(_, held)| held).filter(|&(_, held)| 2 * held > bytes.values().sum())
+}

@@ -1,0 +1,140 @@
+//! A cell: one dataflow, in one process or several, that follows the log and writes a feed.
+//!
+//! ```text
+//!   log ──▶ driver ──▶ engine ──▶ publisher ──▶ feed
+//!             ▲          │                       │
+//!           pacer        └───▶ checkpoints ◀─────┘
+//! ```
+//!
+//! Invariant: what a cell declares depends on the log alone, never on when or from what it was started. So a cell is
+//! never repaired: at its first failure it is dropped, and another is made.
+
+mod checkpoints;
+mod driver;
+mod memory;
+mod opening;
+mod pace;
+mod process;
+mod publisher;
+mod suspension;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltaflow_dataflow::Shape;
+use deltaflow_log::{Link, Log, Progress, Writer};
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_plan::Relation;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+use self::driver::{Driver, Request};
+pub(crate) use self::opening::{Restored, restore};
+pub(crate) use self::process::Process;
+use self::publisher::Publisher;
+use crate::checkpoint::{Folder, Incarnation};
+use crate::feed::{Content, Feed};
+use crate::stats::Vitals;
+
+/// Further one-off queries wait for their turn.
+const QUERIES_AT_ONCE: usize = 32;
+const ASK_HEAD_EVERY: Duration = Duration::from_millis(250);
+/// A cell that has just started is not caught up until its views have begun, but one of them may never do so.
+const OPENING_PATIENCE: Duration = Duration::from_secs(120);
+
+/// What a node gives to each cell that it takes part in.
+#[derive(Clone)]
+pub(crate) struct Host {
+    pub(crate) log: Log,
+    pub(crate) link: Link,
+    pub(crate) folder: Arc<Folder>,
+    pub(crate) checkpoint_every: Duration,
+}
+
+/// A handle on a cell, in its first process.
+#[derive(Clone)]
+pub(crate) struct Cell {
+    pub(crate) feed: Feed,
+    pub(crate) vitals: Vitals,
+    requests: mpsc::Sender<Request>,
+    query_turns: Arc<Semaphore>,
+}
+
+/// The right to run a [`Cell`].
+pub(crate) struct Helm {
+    cell: Cell,
+    requests: mpsc::Receiver<Request>,
+    /// Gains a permit whenever another process is done with its part of a checkpoint.
+    pub(crate) parts_saved: Arc<Semaphore>,
+}
+
+impl Cell {
+    pub(crate) fn new(vitals: Vitals) -> (Self, Helm) {
+        let (requests, inbox) = mpsc::channel(QUERIES_AT_ONCE);
+        let cell = Self { feed: Feed::new(), vitals, requests, query_turns: Arc::new(Semaphore::new(QUERIES_AT_ONCE)) };
+        (cell.clone(), Helm { cell, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
+    }
+
+    pub(crate) async fn query(&self, relation: Relation, at_least: CommitTime) -> Result<Content> {
+        let _turn = self.query_turns.acquire().await;
+        self.feed.listed(at_least).await;
+        let (answer, answered) = oneshot::channel();
+        let (_interest, abandoned) = oneshot::channel();
+        self.requests.send(Request::Query { relation, answer, abandoned }).await.map_err(|_| stopped())?;
+        answered.await.map_err(|_| stopped())?
+    }
+
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.vitals.lock().is_caught_up()
+    }
+
+    /// Keeps checking that the cell reaches the head of the log, which it learns afresh each time: a cell that was
+    /// paused or cut off has no other way to know that it is behind.
+    async fn watch_head(&self, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
+        let views = self.feed.listing().views;
+        let begun = futures::future::join_all(views.values().map(|view| view.reach(CommitTime::default())));
+        tokio::time::timeout(OPENING_PATIENCE, begun).await.ok();
+        drop(views);
+        loop {
+            let asked = Instant::now();
+            if let Ok(head) = writer.head().await {
+                if done.wait_for(|&done| done >= head.time).await.is_err() {
+                    return stopped();
+                }
+                self.vitals.lock().current_as_of = Some(asked);
+            }
+            tokio::time::sleep_until((asked + ASK_HEAD_EVERY).into()).await;
+        }
+    }
+}
+
+impl Helm {
+    /// Runs the cell's first process until something fails. With nothing `restored`, it starts from the log's tables.
+    pub(crate) async fn lead(self, host: &Host, incarnation: Incarnation, shape: Shape, restored: Restored) -> Error {
+        let Self { cell, requests, parts_saved } = self;
+        let Restored { part, ledger, progress } = restored;
+        let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone()));
+        let writer = Writer::start(host.log.clone(), host.link.clone());
+        let (publisher, publish) = Publisher::new(cell.feed.clone());
+        let (mut process, saver) =
+            Process::start(host, incarnation, shape, part.workers, ledger, &cell.vitals, publish);
+        let opened = opening::open(part.head, &host.log, &progress, &mut process, &publisher).await;
+        let (position, planner) = match opened {
+            Ok(opened) => opened,
+            Err(error) => return error,
+        };
+
+        let (done, done_watch) = watch::channel(CommitTime::default());
+        let reader = host.log.read_after(position.clone());
+        let saving = checkpoints::keep_saving(&cell, saver, &parts_saved, &progress, position.clone());
+        let driver = Driver::new(process, publisher, position, planner, writer.clone(), cell.vitals.clone());
+        tokio::select! {
+            error = driver.run(reader, requests, &progress, done) => error,
+            error = saving => error,
+            error = cell.watch_head(&writer, done_watch) => error,
+        }
+    }
+}
+
+fn stopped() -> Error {
+    Error::new(Code::Unavailable, "the cell has stopped").with_hint("Try again.")
+}

@@ -1,0 +1,117 @@
+//! Decides how far a cell may run ahead of its views, and which views it has stopped waiting for.
+//!
+//! Two things look alike from here. Under overload views fall behind, and the cure is to hold back input. A runaway
+//! view falls behind too, and must not hold back anything. So input waits for any view for a few seconds, and after
+//! that only for the majority. Ticks themselves never wait for a straggler: one of them may be the one that drops it.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use deltaflow_log::TickIndex;
+use deltaflow_model::{CommitTime, ViewId};
+
+/// How far the ticks sent may run ahead of the tables.
+const TABLES_WINDOW: Window = Window { ticks: 64, rows: 250_000 };
+/// How far they may run ahead of a view that is not straggling.
+const VIEWS_WINDOW: Window = Window { ticks: 1024, rows: 1_000_000 };
+/// A view that has taken this long over a tick is straggling.
+const STRAGGLING_AFTER: Duration = Duration::from_secs(10);
+/// One that straggles for this long and gains no ground is a runaway.
+pub(super) const RUNAWAY_AFTER: Duration = Duration::from_secs(90);
+
+/// Every `now` is on a clock that stands still while the process does.
+pub(super) struct Pacer {
+    /// Never empty, and by rising time.
+    sent: VecDeque<Sent>,
+    /// Since when each has been straggling, and how far behind it was then.
+    stragglers: HashMap<ViewId, (Duration, Duration)>,
+}
+
+#[derive(Clone, Copy)]
+struct Sent {
+    time: CommitTime,
+    next: TickIndex,
+    rows_so_far: usize,
+    at: Duration,
+}
+
+struct Window {
+    ticks: u64,
+    rows: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Pace {
+    /// Whether another tick may be sent.
+    pub(super) has_room: bool,
+    /// The last tick that counts as done, for admitting input.
+    pub(super) done: CommitTime,
+    pub(super) done_before: TickIndex,
+}
+
+impl Pacer {
+    pub(super) fn new(time: CommitTime, next: TickIndex) -> Self {
+        Self { sent: [Sent { time, next, rows_so_far: 0, at: Duration::ZERO }].into(), stragglers: HashMap::new() }
+    }
+
+    pub(super) fn note_sent(&mut self, now: Duration, time: CommitTime, next: TickIndex, rows: usize) {
+        self.sent.push_back(Sent { time, next, rows_so_far: self.last().rows_so_far + rows, at: now });
+    }
+
+    /// `views` are the times at which those that have begun are complete.
+    pub(super) fn review(&mut self, now: Duration, applied: CommitTime, views: &mut [CommitTime]) -> Pace {
+        let overdue = self.overdue(now);
+        let keeping_up = views.iter().copied().filter(|&complete| complete >= overdue).fold(applied, CommitTime::min);
+        let median = if views.is_empty() { applied } else { *views.select_nth_unstable(views.len() / 2).1 };
+        let done = self.at(keeping_up.min(median));
+        let has_room = self.is_within(applied, TABLES_WINDOW) && self.is_within(keeping_up, VIEWS_WINDOW);
+        while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
+            self.sent.pop_front();
+        }
+        Pace { has_room, done: done.time, done_before: done.next }
+    }
+
+    /// Blames no view while the tables are late as well, since then it is the whole cell that is stuck.
+    pub(super) fn runaways(
+        &mut self,
+        now: Duration,
+        applied: CommitTime,
+        views: &[(ViewId, CommitTime)],
+    ) -> Vec<ViewId> {
+        let (overdue, last) = (self.overdue(now), self.last().time);
+        let (before, mut runaways) = (std::mem::take(&mut self.stragglers), Vec::new());
+        for &(view, complete) in views.iter().filter(|&&(_, complete)| complete < overdue && applied >= overdue) {
+            let lag = last.since(complete);
+            let (since, lag_then) = before.get(&view).copied().unwrap_or((now, lag));
+            let is_due = now >= since + RUNAWAY_AFTER;
+            if is_due && lag >= lag_then {
+                runaways.push(view);
+            }
+            self.stragglers.insert(view, if is_due { (now, lag) } else { (since, lag_then) });
+        }
+        runaways
+    }
+
+    /// The latest time that a view should have completed by now.
+    pub(super) fn overdue(&self, now: Duration) -> CommitTime {
+        let count = self.sent.partition_point(|sent| sent.at + STRAGGLING_AFTER <= now);
+        count.checked_sub(1).map_or(CommitTime::default(), |last| self.sent[last].time)
+    }
+
+    fn is_within(&self, time: CommitTime, window: Window) -> bool {
+        let (then, last) = (self.at(time), self.last());
+        last.next - then.next < window.ticks && last.rows_so_far - then.rows_so_far < window.rows
+    }
+
+    fn at(&self, time: CommitTime) -> Sent {
+        self.sent[self.sent.partition_point(|sent| sent.time <= time).saturating_sub(1)]
+    }
+
+    fn last(&self) -> Sent {
+        self.sent[self.sent.len() - 1]
+    }
+}
+
+#[cfg(test)]
+#[path = "pace_tests.rs"]
+mod tests;

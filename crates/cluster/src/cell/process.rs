@@ -1,0 +1,139 @@
+//! What every process of a cell does: run its share of the engine, and save its part of each checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltaflow_dataflow::{Command, Engine, Report, Shape, WorkerState};
+use deltaflow_model::{Code, CommitTime, Error};
+use tokio::sync::mpsc;
+
+use super::Host;
+use crate::checkpoint::{CheckpointId, Folder, Head, Incarnation, Ledger, Part, PartId};
+use crate::stats::Vitals;
+use crate::threads::blocking;
+
+pub(super) const STATS_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Process {
+    /// Taken only when dropped.
+    engine: Option<Engine>,
+    failure: mpsc::Receiver<String>,
+    vitals: Vitals,
+}
+
+pub(crate) struct Saver {
+    /// Each worker's index and state, unless it has given up on the checkpoint.
+    states: mpsc::Receiver<(CommitTime, Option<(usize, WorkerState)>)>,
+    ledger: Ledger,
+    folder: Arc<Folder>,
+    incarnation: Incarnation,
+    process: usize,
+    vitals: Vitals,
+    pub(super) every: Duration,
+}
+
+impl Process {
+    /// `publish` gets the reports on views and tables, which come only in the first process.
+    pub(crate) fn start(
+        host: &Host,
+        incarnation: Incarnation,
+        shape: Shape,
+        restored: Vec<WorkerState>,
+        ledger: Ledger,
+        vitals: &Vitals,
+        publish: impl Fn(Report) + Send + Sync + 'static,
+    ) -> (Self, Saver) {
+        let (fail, failure) = mpsc::channel(1);
+        // There is always room, since a checkpoint is asked for only when every process is done with the last.
+        let (hand_in, states) = mpsc::channel(shape.threads);
+        let (folder, process, every) = (host.folder.clone(), shape.process, host.checkpoint_every);
+        let engine = Engine::start(shape, restored, move |report| match report {
+            Report::Failed(reason) => drop(fail.try_send(reason)),
+            Report::Checkpoint { time, worker, state } => drop(hand_in.try_send((time, Some((worker, state))))),
+            Report::CheckpointAbandoned { time } => drop(hand_in.try_send((time, None))),
+            report => publish(report),
+        });
+        let saver = Saver { states, ledger, folder, incarnation, process, vitals: vitals.clone(), every };
+        (Self { engine: Some(engine), failure, vitals: vitals.clone() }, saver)
+    }
+
+    /// Runs a process other than the first, until the engine fails.
+    pub(crate) async fn assist(mut self, mut saver: Saver, on_saved: mpsc::Sender<()>) -> Error {
+        let saving = async {
+            loop {
+                if let (time, Some(workers)) = saver.collect().await {
+                    saver.save(time, workers, None).await;
+                }
+                on_saved.send(()).await.ok();
+            }
+        };
+        let mut saving = std::pin::pin!(saving);
+        let mut stats = tokio::time::interval(STATS_EVERY);
+        loop {
+            tokio::select! {
+                biased;
+                error = self.failed() => return error,
+                never = &mut saving => return never,
+                _ = stats.tick() => self.note_stats(),
+            }
+        }
+    }
+
+    pub(super) fn send(&mut self, command: Command) {
+        self.engine.as_mut().expect("the engine runs until dropped").send(command);
+    }
+
+    pub(super) fn note_stats(&self) {
+        let stats = self.engine.as_ref().expect("the engine runs until dropped").stats();
+        self.vitals.lock().workers = stats;
+    }
+
+    /// Cancel safe.
+    pub(super) async fn failed(&mut self) -> Error {
+        let reason = self.failure.recv().await.unwrap_or_else(|| "its workers have gone".into());
+        Error::new(Code::Unavailable, format!("the dataflow has stopped: {reason}"))
+    }
+}
+
+impl Drop for Process {
+    /// Joining the workers and freeing their state takes too long for a thread that also sends heartbeats.
+    fn drop(&mut self) {
+        let engine = self.engine.take();
+        std::thread::spawn(move || drop(engine));
+    }
+}
+
+impl Saver {
+    pub(super) fn other_processes(&self) -> u32 {
+        self.incarnation.processes as u32 - 1
+    }
+
+    /// Waits for all of this process's workers to answer a checkpoint. If one gave up, there are no states.
+    pub(super) async fn collect(&mut self) -> (CommitTime, Option<Vec<WorkerState>>) {
+        let mut answers = Vec::new();
+        while answers.len() < self.incarnation.threads {
+            answers.push(self.states.recv().await.expect("the engine outlives its saver's work"));
+        }
+        let time = answers[0].0;
+        assert!(answers.iter().all(|(at, _)| *at == time), "workers handed in states of different times");
+        let states: Option<BTreeMap<_, _>> = answers.into_iter().map(|(_, state)| state).collect();
+        (time, states.map(|states| states.into_values().collect()))
+    }
+
+    /// Says whether it worked. If not, the only cost is a longer replay after the next restart.
+    pub(super) async fn save(&mut self, time: CommitTime, workers: Vec<WorkerState>, head: Option<Head>) -> bool {
+        let id = PartId { checkpoint: CheckpointId { time, by: self.incarnation }, process: self.process };
+        let (mut ledger, folder, taken) = (std::mem::take(&mut self.ledger), self.folder.clone(), Instant::now());
+        let outcome;
+        (outcome, self.ledger) = blocking(move || (ledger.save(&folder, id, Part { workers, head }), ledger)).await;
+        match &outcome {
+            Ok(()) => {
+                tracing::debug!("saved {} in {:.0?}", id.checkpoint, taken.elapsed());
+                self.vitals.lock().checkpoint_taken = Some(taken);
+            }
+            Err(error) => tracing::warn!("skipping {}: {error}", id.checkpoint),
+        }
+        outcome.is_ok()
+    }
+}

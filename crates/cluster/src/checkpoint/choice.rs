@@ -1,0 +1,42 @@
+//! Picks the checkpoint that a new cell starts from, and who supplies each part.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{CheckpointId, Incarnation, PartId};
+
+/// Replaying this much more of the log is better than drawing a whole checkpoint from the twin that is serving.
+const WORTH_REPLAYING: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    pub(crate) checkpoint: CheckpointId,
+    /// For each process, a node that holds its part.
+    pub(crate) sources: Vec<usize>,
+}
+
+/// `members` are the cell's nodes, by process, and `held` says which nodes hold which parts.
+pub(crate) fn choose(
+    cell: Incarnation,
+    members: &[usize],
+    held: &[(usize, PartId)],
+    passed_over: &HashSet<CheckpointId>,
+) -> Option<Choice> {
+    let fits = |id: &CheckpointId| (id.by.processes, id.by.threads) == (cell.processes, cell.threads);
+    let source = |part: PartId| {
+        let holders = held.iter().filter(|(_, held)| *held == part).map(|&(node, _)| node);
+        holders.max_by_key(|&node| node == members[part.process])
+    };
+    let gather = |checkpoint| {
+        let sources = (0..cell.processes).map(|process| source(PartId { checkpoint, process }));
+        Some(Choice { checkpoint, sources: sources.collect::<Option<_>>()? })
+    };
+    let merit = |choice: &Choice| {
+        let bonus = if choice.sources == members { WORTH_REPLAYING } else { Duration::ZERO };
+        choice.checkpoint.time.saturating_add(bonus)
+    };
+    let candidates = held.iter().map(|(_, part)| part.checkpoint).filter(|id| fits(id) && !passed_over.contains(id));
+    candidates.filter_map(gather).max_by_key(merit)
+}

@@ -1,0 +1,140 @@
+//! A node's folder of checkpoints.
+//!
+//! Invariant: a manifest gets its name only once it and all that it points to are on disk. Anything else that a crash
+//! leaves behind is named by no manifest, and is swept up later.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltaflow_wire::ClusterId;
+use futures::stream::{self, BoxStream, StreamExt};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::PartId;
+use super::manifest::{Extent, FileId, MANIFEST, Manifest};
+use crate::threads::blocking;
+
+/// Syncing this often keeps each burst short, for the sake of the log's own syncs on the same disk.
+const SYNC_EVERY_BYTES: u64 = 8 << 20;
+const PARALLEL_READS: usize = 4;
+
+/// A part's manifest, and then each piece that it points to, all still in their envelopes.
+pub(crate) type Pieces = BoxStream<'static, io::Result<Bytes>>;
+
+pub(crate) struct Folder {
+    path: PathBuf,
+    pub(super) cluster: ClusterId,
+    /// A cell's last save may outlive it, and overlap with the next cell's first.
+    writer: Mutex<()>,
+}
+
+/// A data file being written.
+pub(super) struct DataFile {
+    id: FileId,
+    file: File,
+    bytes: u64,
+    synced_bytes: u64,
+}
+
+impl Folder {
+    pub(crate) fn new(path: PathBuf, cluster: ClusterId) -> Arc<Self> {
+        Arc::new(Self { path, cluster, writer: Mutex::new(()) })
+    }
+
+    /// The parts that seem to be here.
+    pub(crate) async fn parts(self: &Arc<Self>) -> Vec<PartId> {
+        let folder = self.clone();
+        blocking(move || folder.names().filter_map(|name| PartId::from_name(&name)).collect()).await
+    }
+
+    /// Opens all of a part's files at once, so that it can be read to the end even if it is swept meanwhile.
+    pub(crate) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<Pieces> {
+        let folder = self.clone();
+        let (manifest, extents) = blocking(move || folder.open(part)).await?;
+        let read = |(file, extent): (Arc<File>, Extent)| {
+            blocking(move || {
+                let mut bytes = vec![0; extent.bytes];
+                file.read_exact_at(&mut bytes, extent.offset).map(|()| bytes.into())
+            })
+        };
+        Ok(stream::iter([Ok(manifest)]).chain(stream::iter(extents).map(read).buffered(PARALLEL_READS)).boxed())
+    }
+
+    fn open(&self, part: PartId) -> io::Result<(Bytes, Vec<(Arc<File>, Extent)>)> {
+        let sealed = fs::read(self.path.join(part.name()))?;
+        let manifest: Manifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
+        let ids: HashSet<FileId> = manifest.extents().map(|extent| extent.file).collect();
+        let open = |id: FileId| Ok((id, Arc::new(File::open(self.path.join(id.name()))?)));
+        let files: HashMap<_, _> = ids.into_iter().map(open).collect::<io::Result<_>>()?;
+        Ok((sealed.into(), manifest.extents().map(|&extent| (files[&extent.file].clone(), extent)).collect()))
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, ()> {
+        self.writer.lock()
+    }
+
+    pub(super) fn data_file_bytes(&self) -> HashMap<FileId, u64> {
+        let measure = |name: String| Some((FileId::from_name(&name)?, fs::metadata(self.path.join(name)).ok()?.len()));
+        self.names().filter_map(measure).collect()
+    }
+
+    pub(super) fn create(&self) -> io::Result<DataFile> {
+        fs::create_dir_all(&self.path)?;
+        let id = FileId(super::nonce());
+        Ok(DataFile { id, file: File::create_new(self.path.join(id.name()))?, bytes: 0, synced_bytes: 0 })
+    }
+
+    /// Makes a part exist. Its data files must have been finished.
+    pub(super) fn commit(&self, manifest: &Manifest) -> io::Result<()> {
+        let mut draft = self.create()?;
+        draft.append(&MANIFEST.encode(manifest))?;
+        let draft_path = self.path.join(draft.id.name());
+        draft.finish()?;
+        let folder = File::open(&self.path)?;
+        folder.sync_all()?;
+        fs::rename(draft_path, self.path.join(manifest.part.name()))?;
+        folder.sync_all()
+    }
+
+    /// Deletes all of our files but these, manifests first. One that won't go is tried again next time.
+    pub(super) fn sweep(&self, kept: &HashSet<&String>) {
+        let manifests = self.names().filter(|name| PartId::from_name(name).is_some());
+        let data = self.names().filter(|name| FileId::from_name(name).is_some());
+        for name in manifests.chain(data).filter(|name| !kept.contains(name)) {
+            if let Err(error) = fs::remove_file(self.path.join(&name)) {
+                tracing::warn!("cannot delete {name}, of an old checkpoint: {error}");
+            }
+        }
+    }
+
+    /// A folder that can't be listed holds no checkpoints.
+    fn names(&self) -> impl Iterator<Item = String> {
+        fs::read_dir(&self.path)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(|entry| entry.file_name().into_string().ok())
+    }
+}
+
+impl DataFile {
+    pub(super) fn append(&mut self, bytes: &[u8]) -> io::Result<Extent> {
+        let extent = Extent { file: self.id, offset: self.bytes, bytes: bytes.len() };
+        self.file.write_all(bytes)?;
+        self.bytes += bytes.len() as u64;
+        if self.bytes - self.synced_bytes >= SYNC_EVERY_BYTES {
+            self.file.sync_data()?;
+            self.synced_bytes = self.bytes;
+        }
+        Ok(extent)
+    }
+
+    pub(super) fn finish(self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}

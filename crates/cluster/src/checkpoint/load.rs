@@ -1,0 +1,100 @@
+//! Reads a part back, from this node's disk or another's, checking and decoding its pieces on several threads.
+
+use std::io;
+use std::sync::Arc;
+
+use deltaflow_dataflow::{Run, STATE_VERSION, WorkerState};
+use deltaflow_log::Position;
+use deltaflow_model::ViewId;
+use futures::{StreamExt, TryStreamExt};
+
+use super::folder::{Folder, Pieces};
+use super::manifest::{MANIFEST, Manifest, PIECE, Piece, Stored, StoredView};
+use super::{Head, Ledger, Part, PartId};
+use crate::feed::{History, Update};
+use crate::threads::blocking;
+
+const PARALLEL_DECODES: usize = 8;
+
+/// A part whose manifest has been read, and found to be what was asked for.
+pub(crate) struct Loading {
+    manifest: Manifest,
+    pieces: Pieces,
+}
+
+/// Puts decoded pieces together, in the order of [`Manifest::extents`].
+struct Assembly {
+    pieces: std::vec::IntoIter<Piece>,
+    ledger: Ledger,
+}
+
+impl Loading {
+    /// `home` is this node's own folder, wherever the pieces come from.
+    pub(crate) async fn begin(mut pieces: Pieces, part: PartId, home: &Folder) -> io::Result<Self> {
+        let sealed = pieces.try_next().await?.ok_or_else(cut_short)?;
+        let manifest: Manifest = blocking(move || MANIFEST.decode(&sealed)).await.map_err(io::Error::other)?;
+        if manifest.state_version != STATE_VERSION {
+            let found = manifest.state_version;
+            return Err(io::Error::other(format!("its state is of version {found}, not {STATE_VERSION}")));
+        }
+        if manifest.cluster != home.cluster || manifest.part != part {
+            return Err(io::Error::other("it belongs to another cluster or cell"));
+        }
+        Ok(Self { manifest, pieces })
+    }
+
+    /// Where the log must be read from, if this is the first process's part.
+    pub(crate) fn position(&self) -> Option<&Position> {
+        self.manifest.head.as_ref().map(|(position, _)| position)
+    }
+
+    pub(crate) async fn finish(self) -> io::Result<(Part, Ledger)> {
+        let Self { manifest, pieces } = self;
+        let decoded = pieces.map(|sealed| blocking(move || PIECE.decode(&sealed?).map_err(io::Error::other)));
+        let pieces: Vec<Piece> = decoded.buffered(PARALLEL_DECODES).try_collect().await?;
+        blocking(move || Assembly { pieces: pieces.into_iter(), ledger: Ledger::default() }.part(manifest)).await
+    }
+}
+
+impl Assembly {
+    fn part(mut self, manifest: Manifest) -> io::Result<(Part, Ledger)> {
+        self.ledger.note_files(&manifest);
+        let mut workers = Vec::new();
+        for stored_traces in manifest.workers {
+            let mut runs = |runs: Vec<Stored>| runs.iter().map(|run| self.run(run)).collect::<io::Result<_>>();
+            let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, runs(stored)?)));
+            workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()? });
+        }
+        let views = manifest.views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
+        let head = manifest.head.map(|(position, planner)| Head { position, planner, views });
+        Ok((Part { workers, head }, self.ledger))
+    }
+
+    fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
+        let mut pages = Vec::new();
+        for _ in stored {
+            let Some(Piece::Pages(more)) = self.pieces.next() else { return Err(cut_short()) };
+            pages.extend(more);
+        }
+        let run = Arc::new(Run::from_pages(pages));
+        self.ledger.note(&run, stored);
+        Ok(run)
+    }
+
+    fn view(&mut self, view: StoredView) -> io::Result<(ViewId, History)> {
+        let base = self.updates(&view.base)?.pop().ok_or_else(cut_short)?;
+        let stretches = view.stretches.iter().map(|stretch| self.updates(stretch)).collect::<io::Result<Vec<_>>>()?;
+        let updates = stretches.into_iter().flatten().filter(|update| update.time() > view.outline.since).collect();
+        Ok((view.id, History { outline: view.outline, base, updates }))
+    }
+
+    fn updates(&mut self, stored: &Stored) -> io::Result<Vec<Arc<Update>>> {
+        let Some(Piece::Updates(updates)) = self.pieces.next() else { return Err(cut_short()) };
+        self.ledger.note(updates.last().ok_or_else(cut_short)?, stored);
+        Ok(updates)
+    }
+}
+
+fn cut_short() -> io::Error {
+    io::Error::other("it lacks a piece that its manifest lists")
+}

@@ -1,0 +1,97 @@
+//! The form of a checkpoint on disk.
+
+use std::fmt;
+use std::sync::Arc;
+
+use deltaflow_dataflow::{Page, TraceId};
+use deltaflow_log::Position;
+use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_plan::Planner;
+use deltaflow_wire::{ClusterId, Format};
+use serde::{Deserialize, Serialize};
+
+use super::{CheckpointId, Incarnation, PartId};
+use crate::feed::{Outline, Update};
+
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 1);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 1);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub(super) state_version: u32,
+    pub(super) cluster: ClusterId,
+    pub(super) part: PartId,
+    /// For each worker, each trace's runs.
+    pub(super) workers: Vec<Vec<(TraceId, Vec<Stored>)>>,
+    pub(super) head: Option<(Position, Arc<Planner>)>,
+    pub(super) views: Vec<StoredView>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredView {
+    pub(super) id: ViewId,
+    pub(super) outline: Outline,
+    pub(super) base: Stored,
+    /// Its updates, as successive checkpoints found them. The first may begin with some that are forgotten by now.
+    pub(super) stretches: Vec<Stored>,
+}
+
+/// Where the pieces of one run, base or stretch lie.
+pub(super) type Stored = Vec<Extent>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub(super) file: FileId,
+    pub(super) offset: u64,
+    pub(super) bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct FileId(pub(super) u64);
+
+/// The unit that is checksummed, sent to another node, and decoded on a thread of its own.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Piece {
+    Pages(Vec<Arc<Page>>),
+    Updates(Vec<Arc<Update>>),
+}
+
+impl Manifest {
+    /// In the order that loading wants them.
+    pub(super) fn extents(&self) -> impl Iterator<Item = &Extent> {
+        let runs = self.workers.iter().flatten().flat_map(|(_, runs)| runs);
+        let views = self.views.iter().flat_map(|view| std::iter::once(&view.base).chain(&view.stretches));
+        runs.chain(views).flatten()
+    }
+}
+
+impl FileId {
+    pub(super) fn name(self) -> String {
+        format!("{:016x}.data", self.0)
+    }
+
+    pub(super) fn from_name(name: &str) -> Option<Self> {
+        u64::from_str_radix(name.strip_suffix(".data")?, 16).ok().map(Self)
+    }
+}
+
+impl PartId {
+    /// The name of its manifest, which says all that is needed to choose among checkpoints without reading any.
+    pub(super) fn name(self) -> String {
+        let CheckpointId { time, by: Incarnation { nonce, processes, threads } } = self.checkpoint;
+        format!("{time}-{nonce}-{processes}-{threads}-{}.manifest", self.process)
+    }
+
+    pub(super) fn from_name(name: &str) -> Option<Self> {
+        let numbers = name.strip_suffix(".manifest")?.split('-').map(|number| number.parse().ok());
+        let [time, nonce, processes, threads, process] = numbers.collect::<Option<Vec<u64>>>()?.try_into().ok()?;
+        let by = Incarnation { nonce, processes: processes as usize, threads: threads as usize };
+        Some(Self { checkpoint: CheckpointId { time: CommitTime(time), by }, process: process as usize })
+    }
+}
+
+impl fmt::Display for CheckpointId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the checkpoint at {}", self.time)
+    }
+}

@@ -1,0 +1,79 @@
+//! Saves a cell's state as it runs, so that a restart replays seconds of the log and recomputes nothing.
+//!
+//! A checkpoint has one part for each process. A part is a manifest, which points into data files that it shares with
+//! the parts before it: state is immutable runs and updates, so only the new ones are written.
+//!
+//! Invariant: a checkpoint is only ever a short cut. Every byte is checked when it is read, and whatever is wrong with
+//! one, the answer is to pass it over. See `journal/checkpoints.md`.
+
+mod choice;
+mod folder;
+mod load;
+mod manifest;
+mod save;
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+
+use deltaflow_dataflow::WorkerState;
+use deltaflow_log::Position;
+use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_plan::Planner;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::choice::{Choice, choose};
+pub(crate) use self::folder::{Folder, Pieces};
+pub(crate) use self::load::Loading;
+pub(crate) use self::save::Ledger;
+use crate::feed::History;
+
+/// One life of a cell, from its forming to its first failure. Nothing from two of them is ever mixed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Incarnation {
+    pub(crate) nonce: u64,
+    pub(crate) processes: usize,
+    /// In each process.
+    pub(crate) threads: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct CheckpointId {
+    pub(crate) time: CommitTime,
+    pub(crate) by: Incarnation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct PartId {
+    pub(crate) checkpoint: CheckpointId,
+    pub(crate) process: usize,
+}
+
+/// One process's share of a checkpoint.
+#[derive(Default)]
+pub(crate) struct Part {
+    pub(crate) workers: Vec<WorkerState>,
+    /// In the first process's part alone.
+    pub(crate) head: Option<Head>,
+}
+
+/// What a cell holds outside its dataflow.
+pub(crate) struct Head {
+    pub(crate) position: Position,
+    pub(crate) planner: Arc<Planner>,
+    /// Each is complete at the position, or later. A view that was not is left out, and begins afresh.
+    pub(crate) views: Vec<(ViewId, History)>,
+}
+
+impl Incarnation {
+    pub(crate) fn new(processes: usize, threads: usize) -> Self {
+        Self { nonce: nonce(), processes, threads }
+    }
+}
+
+/// A number that no other call, here or on another machine, is likely to give.
+fn nonce() -> u64 {
+    RandomState::new().hash_one(())
+}
+
+#[cfg(test)]
+mod tests;

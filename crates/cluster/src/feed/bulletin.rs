@@ -1,0 +1,93 @@
+//! Copies one feed into another.
+//!
+//! The sender keeps no queue, only the time to which it has told of each view. A follower that is slow gets larger
+//! steps, and one that has fallen out of a view's history gets the view afresh.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use deltaflow_model::{CommitTime, ViewId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::{Feed, Listing, News, Roster, View};
+
+/// A bulletin stops growing at this size, so that a newcomer's first few don't hog the sender.
+const BULLETIN_BYTES: usize = 2 << 20;
+
+/// The time at which each view is complete in a feed.
+pub(crate) type Positions = HashMap<ViewId, CommitTime>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Bulletin {
+    pub(crate) listed: CommitTime,
+    /// Only if it has changed since the last bulletin.
+    roster: Option<Roster>,
+    news: Vec<(ViewId, News)>,
+}
+
+/// The sender's record of one who follows its feed.
+pub(crate) struct Follower {
+    listing: watch::Receiver<Listing>,
+    known: Positions,
+    roster_told: Option<Arc<BTreeMap<ViewId, Arc<View>>>>,
+    /// Where the next bulletin begins, so that views take turns when not all fit.
+    resume_at: ViewId,
+}
+
+impl Follower {
+    pub(crate) fn new(feed: &Feed, known: Positions) -> Self {
+        let mut listing = feed.watch();
+        listing.mark_changed();
+        Self { listing, known, roster_told: None, resume_at: ViewId(0) }
+    }
+
+    /// Waits for the feed to move. `None` once it is gone.
+    pub(crate) async fn next(&mut self) -> Option<Bulletin> {
+        self.listing.changed().await.ok()?;
+        let Listing { time, views } = self.listing.borrow_and_update().clone();
+        let roster = self.roster_told.as_ref().is_none_or(|told| !Arc::ptr_eq(told, &views)).then(|| {
+            self.known.retain(|id, known| views.contains_key(id) || *known > time);
+            views.iter().map(|(&id, view)| (id, view.ending())).collect()
+        });
+        let news = self.gather(&views);
+        self.roster_told = Some(views);
+        Some(Bulletin { listed: time, roster, news })
+    }
+
+    fn gather(&mut self, views: &BTreeMap<ViewId, Arc<View>>) -> Vec<(ViewId, News)> {
+        let (mut gathered, mut bytes) = (Vec::new(), 0);
+        for (&id, view) in views.range(self.resume_at..).chain(views.range(..self.resume_at)) {
+            if bytes >= BULLETIN_BYTES {
+                self.resume_at = id;
+                self.listing.mark_changed();
+                break;
+            }
+            let Some(news) = view.news(self.known.get(&id).copied()) else { continue };
+            if Some(news.through()) < view.complete() {
+                self.listing.mark_changed();
+            }
+            self.known.insert(id, news.through());
+            bytes += news.bytes();
+            gathered.push((id, news));
+        }
+        gathered
+    }
+}
+
+impl Feed {
+    pub(crate) fn positions(&self) -> Positions {
+        self.listing().views.iter().filter_map(|(&id, view)| Some((id, view.complete()?))).collect()
+    }
+
+    pub(crate) fn hear(&self, bulletin: Bulletin) {
+        self.list(bulletin.listed, bulletin.roster);
+        let views = self.listing().views;
+        for (id, news) in bulletin.news {
+            // A twin that trails the other may still speak of a view that has been dropped.
+            if let Some(view) = views.get(&id) {
+                view.hear(news);
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Gathers a cell's processes, as its founder or as one who is invited.
+
+use std::collections::HashSet;
+use std::io;
+
+use deltaflow_dataflow::Shape;
+use deltaflow_model::{Code, Error};
+use deltaflow_wire::Replies;
+use futures::StreamExt;
+use futures::stream::{self, FuturesUnordered};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::protocol::{Charter, Control, Membership, Request, Response};
+use super::{Node, mesh};
+use crate::cell::{Cell, Process, Restored, restore};
+use crate::checkpoint::{CheckpointId, Incarnation, PartId, Pieces, choose};
+
+/// Why a cell is no more.
+enum Ending {
+    CannotRestore(String),
+    Failed(Error),
+}
+
+/// Founds a cell and leads it for as long as it lasts.
+pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut HashSet<CheckpointId>) -> Error {
+    let (cell, helm) = Cell::new(node.vitals.clone());
+    node.leading.send_replace(Some(cell));
+    let incarnation = Incarnation::new(members.len(), node.topology.threads);
+    let held = parts_held(node).await;
+    passed_over.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
+    let charter = Charter { start_from: choose(incarnation, &members, &held, passed_over), incarnation, members };
+    tracing::info!(members = ?charter.members, from = ?charter.start_from, "founding a cell");
+
+    let parts_saved = helm.parts_saved.clone();
+    let mut memberships: FuturesUnordered<_> =
+        (1..incarnation.processes).map(|process| invite(node, &charter, process, &parts_saved)).collect();
+    let leading = async {
+        match take_place(node, &charter, 0).await {
+            Ok((shape, restored)) => Ending::Failed(helm.lead(&node.host, incarnation, shape, restored).await),
+            Err(ending) => ending,
+        }
+    };
+    let ending = tokio::select! {
+        ending = leading => ending,
+        Some(ending) = memberships.next() => ending,
+    };
+    match ending {
+        Ending::Failed(error) => error,
+        Ending::CannotRestore(reason) => {
+            passed_over.extend(charter.start_from.as_ref().map(|choice| choice.checkpoint));
+            Error::new(Code::Unavailable, format!("passing over a checkpoint: {reason}"))
+        }
+    }
+}
+
+/// Serves as `process` of another's cell, until it fails or the founder hangs up.
+pub(super) async fn join(node: &Node, charter: Charter, process: usize, replies: Replies<Control>) {
+    let Ok(_seat) = node.seat.try_acquire() else { return };
+    tracing::info!(members = ?charter.members, process, "joining a cell");
+    *node.vitals.lock() = Default::default();
+    let tell = async |news| replies.send(&Response::Membership(news)).await.is_ok();
+    let (shape, Restored { part, ledger, .. }) = match take_place(node, &charter, process).await {
+        Ok(place) => place,
+        Err(Ending::CannotRestore(reason)) => {
+            tell(Membership::CannotRestore(reason)).await;
+            return;
+        }
+        Err(Ending::Failed(error)) => return tracing::warn!("cannot join the cell: {error}"),
+    };
+    let (process, saver) =
+        Process::start(&node.host, charter.incarnation, shape, part.workers, ledger, &node.vitals, drop);
+    let (on_saved, mut saved) = mpsc::channel(1);
+    tokio::select! {
+        error = process.assist(saver, on_saved) => tracing::warn!("the cell has ended: {error}"),
+        () = async { while saved.recv().await.is_some() && tell(Membership::PartSaved).await {} } => {}
+    }
+}
+
+/// Lasts as long as the member does.
+async fn invite(node: &Node, charter: &Charter, process: usize, parts_saved: &Semaphore) -> Ending {
+    let worker = charter.members[process];
+    let name = &node.topology.workers[worker].name;
+    let lost = |how: String| Ending::Failed(Error::new(Code::Unavailable, format!("lost {name}: {how}")));
+    let mut news = match node.peers[worker].stream(&Request::Join { charter: charter.clone(), process }).await {
+        Ok(news) => news,
+        Err(error) => return lost(error.to_string()),
+    };
+    loop {
+        match news.next().await {
+            Ok(Some(Response::Membership(Membership::PartSaved))) => parts_saved.add_permits(1),
+            Ok(Some(Response::Membership(Membership::CannotRestore(reason)))) => return Ending::CannotRestore(reason),
+            Ok(_) => return lost("it left, or is in another cell".into()),
+            Err(error) => return lost(error.to_string()),
+        }
+    }
+}
+
+/// Loads this process's state, and then connects it to the others, which waits for them to have loaded theirs.
+async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(Shape, Restored), Ending> {
+    let restored = match &charter.start_from {
+        None => Restored::default(),
+        Some(choice) => {
+            let (part, source) = (PartId { checkpoint: choice.checkpoint, process }, choice.sources[process]);
+            let restored = async { restore(&node.host, part, pieces(node, source, part).await?).await }.await;
+            let holder = &node.topology.workers[source].name;
+            restored.map_err(|error| Ending::CannotRestore(format!("{} on {holder}: {error}", part.checkpoint)))?
+        }
+    };
+    let peers = mesh::connect(node, charter, process).await.map_err(|error| {
+        Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the cell's processes: {error}")))
+    })?;
+    Ok((Shape { threads: charter.incarnation.threads, process, peers }, restored))
+}
+
+async fn pieces(node: &Node, source: usize, part: PartId) -> io::Result<Pieces> {
+    if source == node.index {
+        return node.host.folder.read(part).await;
+    }
+    let responses = node.peers[source].stream(&Request::Fetch(part)).await.map_err(io::Error::other)?;
+    let pieces = stream::try_unfold(responses, async |mut responses| match responses.next().await {
+        Ok(Some(Response::Piece(piece))) => Ok(Some((piece, responses))),
+        Ok(_) => Ok(None),
+        Err(error) => Err(io::Error::other(error)),
+    });
+    Ok(pieces.boxed())
+}
+
+async fn parts_held(node: &Node) -> Vec<(usize, PartId)> {
+    let answers = futures::future::join_all(node.peers.iter().map(|peer| peer.call(&Request::Parts))).await;
+    let mut held = Vec::new();
+    for (worker, answer) in answers.into_iter().enumerate() {
+        if let Ok(Response::Parts(parts)) = answer {
+            held.extend(parts.into_iter().map(|part| (worker, part)));
+        }
+    }
+    held
+}

@@ -1,0 +1,79 @@
+//! Connects each pair of a cell's processes by a socket, for the engine's own exchange.
+//!
+//! Invariant: both ends of a socket are of one incarnation. The later process dials the earlier and says who it is,
+//! and keeps dialling until it is told that it was expected, so callers left over from earlier cells do no harm.
+
+use std::io;
+use std::time::Duration;
+
+use deltaflow_wire::Format;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use super::protocol::Charter;
+
+const GREETING: Format = Format::new("exchange greeting", 1);
+const WELCOME: u8 = 1;
+const GREETING_PATIENCE: Duration = Duration::from_secs(1);
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+
+/// Waits for as long as it takes: if a member is lost meanwhile, the founder ends the cell. Returns blocking sockets,
+/// by process, with none for this one.
+pub(super) async fn connect(
+    node: &Node,
+    charter: &Charter,
+    process: usize,
+) -> io::Result<Vec<Option<std::net::TcpStream>>> {
+    let earlier = futures::future::join_all((0..process).map(|earlier| async move {
+        let address = &node.topology.workers[charter.members[earlier]].exchange;
+        loop {
+            match dial(address, &greeting(node, charter, process)).await {
+                Ok(socket) => return Some(socket),
+                Err(_) => sleep(REDIAL_AFTER).await,
+            }
+        }
+    }));
+    let (earlier, later) = tokio::join!(earlier, welcome(node, charter, process + 1));
+    let sockets = earlier.into_iter().chain([None]).chain(later?);
+    sockets.map(|socket| socket.map(into_blocking).transpose()).collect()
+}
+
+async fn dial(address: &str, greeting: &[u8]) -> io::Result<TcpStream> {
+    let mut socket = timeout(GREETING_PATIENCE, TcpStream::connect(address)).await??;
+    socket.write_all(greeting).await?;
+    match socket.read_u8().await? {
+        WELCOME => Ok(socket),
+        _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
+/// The sockets of the processes from `first` on.
+async fn welcome(node: &Node, charter: &Charter, first: usize) -> io::Result<Vec<Option<TcpStream>>> {
+    let expected: Vec<_> = (first..charter.members.len()).map(|process| greeting(node, charter, process)).collect();
+    let mut sockets: Vec<_> = expected.iter().map(|_| None).collect();
+    while sockets.iter().any(Option::is_none) {
+        let (mut socket, _) = node.exchange.accept().await?;
+        let mut heard = vec![0; expected[0].len()];
+        if let Ok(Ok(_)) = timeout(GREETING_PATIENCE, socket.read_exact(&mut heard)).await
+            && let Some(caller) = expected.iter().position(|greeting| *greeting == heard)
+        {
+            socket.write_u8(WELCOME).await?;
+            sockets[caller] = Some(socket);
+        }
+    }
+    Ok(sockets)
+}
+
+/// Equally long for every process of a cell.
+fn greeting(node: &Node, charter: &Charter, process: usize) -> bytes::Bytes {
+    GREETING.encode(&(node.topology.cluster, charter.incarnation, (process as u32).to_le_bytes()))
+}
+
+fn into_blocking(socket: TcpStream) -> io::Result<std::net::TcpStream> {
+    socket.set_nodelay(true)?;
+    let socket = socket.into_std()?;
+    socket.set_nonblocking(false)?;
+    Ok(socket)
+}

@@ -1,0 +1,74 @@
+//! What gateways and other workers say to a worker.
+
+use bytes::Bytes;
+use deltaflow_model::{CommitTime, Result};
+use deltaflow_plan::Relation;
+use deltaflow_wire::{Format, Protocol};
+use serde::{Deserialize, Serialize};
+
+use super::census::Standing;
+use crate::checkpoint::{Choice, Incarnation, PartId};
+use crate::feed::{Bulletin, Content, Positions};
+use crate::stats::ProcessStats;
+
+pub(crate) struct Control;
+
+impl Protocol for Control {
+    const FORMAT: Format = Format::new("worker conversation", 1);
+    type Request = Request;
+    type Response = Response;
+}
+
+/// A worker that is in no position to answer a request just ends it.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Standing,
+    Stats,
+    /// Which parts of checkpoints it holds.
+    Parts,
+    /// A stream of the pieces of one.
+    Fetch(PartId),
+    /// A stream of [`Membership`] that lasts as long as the worker is this process of this cell.
+    Join {
+        charter: Charter,
+        process: usize,
+    },
+    /// Answered once the worker leads a cell, however long that takes.
+    AwaitLeading,
+    /// A stream of bulletins, for a feed that has got this far.
+    Follow(Positions),
+    Query {
+        relation: Relation,
+        at_least: CommitTime,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Standing(Standing),
+    Stats(ProcessStats),
+    Parts(Vec<PartId>),
+    Piece(Bytes),
+    Membership(Membership),
+    Leading,
+    Bulletin { bulletin: Bulletin, caught_up: bool },
+    Answer(Result<Content>),
+}
+
+/// All that a process must know to take its place in a cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Charter {
+    pub(super) incarnation: Incarnation,
+    /// The worker that is each process.
+    pub(super) members: Vec<usize>,
+    /// With none, the cell starts from the log's tables.
+    pub(super) start_from: Option<Choice>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Membership {
+    /// Its part of the charter's checkpoint can't be had, for this reason.
+    CannotRestore(String),
+    /// It is done with its part of the latest checkpoint, saved or not.
+    PartSaved,
+}

@@ -1,0 +1,70 @@
+//! Answers gateways and other workers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_wire::Replies;
+use futures::StreamExt;
+use tokio::time::{Instant, sleep_until};
+
+use super::protocol::{Control, Request, Response};
+use super::{Node, Standing, founding};
+use crate::cell::Cell;
+use crate::checkpoint::PartId;
+use crate::feed::{Follower, Positions};
+
+/// A checkpoint is drawn from the twin that is doing all the serving, so it gets only so much of its disk and network.
+const FETCH_BYTES_PER_SECOND: f64 = 250e6;
+
+pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<Control>) {
+    let response = match request {
+        Request::Standing => Some(Response::Standing(node.standing())),
+        Request::Stats => (node.standing() != Standing::Idle)
+            .then(|| Response::Stats(node.vitals.lock().stats(&node.topology.workers[node.index].name))),
+        Request::Parts => Some(Response::Parts(node.host.folder.parts().await)),
+        Request::Fetch(part) => return send_part(&node, part, &replies).await,
+        Request::Join { charter, process } => return founding::join(&node, charter, process, replies).await,
+        Request::AwaitLeading => {
+            node.leading.subscribe().wait_for(Option::is_some).await.ok().map(|_| Response::Leading)
+        }
+        Request::Follow(known) => while_leading(&node, |cell| send_feed(cell, known, &replies)).await.and(None),
+        Request::Query { relation, at_least } => {
+            while_leading(&node, |cell| async move { Response::Answer(cell.query(relation, at_least).await) }).await
+        }
+    };
+    if let Some(response) = response {
+        replies.send(&response).await.ok();
+    }
+}
+
+/// Does `work` with the cell that this worker leads, and gives up if there is none, or as soon as that ends.
+async fn while_leading<F: Future>(node: &Node, work: impl FnOnce(Cell) -> F) -> Option<F::Output> {
+    let mut leading = node.leading.subscribe();
+    let cell = leading.borrow_and_update().clone()?;
+    tokio::select! {
+        done = work(cell) => Some(done),
+        _ = leading.changed() => None,
+    }
+}
+
+async fn send_feed(cell: Cell, known: Positions, replies: &Replies<Control>) {
+    let mut follower = Follower::new(&cell.feed, known);
+    while let Some(bulletin) = follower.next().await
+        && replies.send(&Response::Bulletin { bulletin, caught_up: cell.is_caught_up() }).await.is_ok()
+    {}
+}
+
+/// Stops at a piece that can't be read. The receiver checks for itself that it has them all.
+async fn send_part(node: &Node, part: PartId, replies: &Replies<Control>) {
+    let Ok(mut pieces) = node.host.folder.read(part).await else { return };
+    let mut due = Instant::now();
+    while let Some(Ok(piece)) = pieces.next().await {
+        due += Duration::from_secs_f64(piece.len() as f64 / FETCH_BYTES_PER_SECOND);
+        if replies.send(&Response::Piece(piece)).await.is_err() {
+            return;
+        }
+        if due > Instant::now() {
+            sleep_until(due).await;
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! The three ways in which this crate hands off work. In each, a panic is as fatal as it would have been in place.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use deltaflow_model::Error;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Work that goes on until it fails, or this is dropped.
+pub(crate) struct Task {
+    failure: watch::Receiver<Option<Error>>,
+    _running: AbortOnDropHandle<()>,
+}
+
+impl Task {
+    pub(crate) fn spawn(work: impl Future<Output = Error> + Send + 'static) -> Self {
+        let (fail, failure) = watch::channel(None);
+        let running = tokio::spawn(async move { drop(fail.send_replace(Some(work.await))) });
+        Self { failure, _running: AbortOnDropHandle::new(running) }
+    }
+
+    pub(crate) async fn failed(&self) -> Error {
+        let mut failure = self.failure.clone();
+        let failure = failure.wait_for(Option::is_some).await.ok().and_then(|failure| failure.clone());
+        failure.expect("the task panicked")
+    }
+}
+
+/// Runs `work` where it may block. If the runtime is shutting down, it never resolves.
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(done) => done,
+        Err(Ok(panic)) => resume_unwind(panic),
+        Err(Err(_cancelled)) => std::future::pending().await,
+    }
+}
+
+/// Starts a thread without which the process would go on looking healthy, and answer nothing.
+pub(crate) fn spawn_vital(name: &str, work: impl FnOnce() + Send + 'static) {
+    let run = move || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort());
+    std::thread::Builder::new().name(name.into()).spawn(run).expect("the system can start a thread");
+}
