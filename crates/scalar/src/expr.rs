@@ -4,10 +4,11 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_model::{Type, Value};
+use deltaflow_model::{Code, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Comparison, Function, Interval};
+use crate::numeric::scale_of;
+use crate::{Comparison, Function, Interval, TimeFunction};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Expr {
@@ -68,6 +69,17 @@ impl Expr {
         Self::Coalesce(vec![self, Self::boolean(false)])
     }
 
+    /// A timestamp plus a bigint of microseconds. It stops at the ends of a word, and so never fails.
+    pub fn shift(self, micros: Self) -> Self {
+        Self::Call(Function::Time(TimeFunction::Shift), vec![self, micros], Type::TimestampTz)
+    }
+
+    /// A condition that fails for any row that needs it.
+    pub fn more_than_one_row() -> Self {
+        let message = "more than one row returned by a subquery used as an expression";
+        Self::Call(Function::Raise(Code::MoreThanOneRow), vec![Self::Literal(message.into(), Type::Text)], Type::Bool)
+    }
+
     /// A value that is equal to, and orders against, others of this expression as its representation does.
     /// Only intervals and numerics of no fixed scale need changing for that: `1.0 = 1.00`, `'1 day' = '24 hours'`.
     pub fn canonical(self) -> Self {
@@ -79,11 +91,21 @@ impl Expr {
 
     /// The two sides of an `=`, changed if need be so that they are equal when their representations are.
     pub fn canonical_pair(left: Self, right: Self) -> (Self, Self) {
-        match (left.ty(), right.ty()) {
-            (Type::Numeric(Some((_, this))), Type::Numeric(Some((_, that)))) if this == that => (left, right),
-            (Type::Numeric(_) | Type::Interval, _) => (left.canonicalised(), right.canonicalised()),
-            _ => (left, right),
-        }
+        let [left, right] = Self::canonical_together(vec![left, right]).try_into().expect("two went in");
+        (left, right)
+    }
+
+    /// Numerics whose scales are all known are padded to the largest, which usually changes only the literals.
+    pub(crate) fn canonical_together(all: Vec<Self>) -> Vec<Self> {
+        let scales: Option<Vec<i32>> = all.iter().map(|each| scale_of(each.ty())).collect();
+        let largest = scales.and_then(|scales| scales.into_iter().max());
+        let canonical = |each: Self| match (each.ty(), largest) {
+            (ty, Some(_)) if scale_of(ty) == largest => each,
+            (Type::Numeric(_), Some(scale)) => each.with_scale(Self::bigint(scale.into())).fold_top(),
+            (Type::Numeric(_) | Type::Interval, _) => each.canonicalised(),
+            _ => each,
+        };
+        all.into_iter().map(canonical).collect()
     }
 
     pub fn ty(&self) -> Type {
@@ -191,7 +213,7 @@ impl Expr {
         let ty = if self.ty() == Type::Interval { Type::Interval } else { Type::Numeric(None) };
         match self {
             Self::Call(Function::Canonical, ..) => self,
-            _ => Self::Call(Function::Canonical, vec![self], ty),
+            _ => Self::Call(Function::Canonical, vec![self], ty).fold_top(),
         }
     }
 }

@@ -22,7 +22,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
     use Function::*;
     match function {
         Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical => true,
-        FitLength => false,
+        FitLength | Raise(_) => false,
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),
         Math(function) => is_total_math(function, arguments, ty),
@@ -30,7 +30,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         Time(TimeFunction::DateBin) => arguments[0].as_interval().is_some_and(|stride| eval::stride(stride).is_ok()),
         Time(function) => {
             use TimeFunction::*;
-            matches!(function, DateTrunc(_) | Extract(_) | Age | ToChar)
+            matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | ToChar)
         }
         Sum(function) => function != SumFunction::JoinInterval,
     }

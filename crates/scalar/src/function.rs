@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use deltaflow_model::Code;
 use serde::{Deserialize, Serialize};
 
 use crate::Unit;
@@ -12,6 +13,7 @@ pub enum Function {
     Not,
     IsNull,
     /// Both sides have one layout and one unit, though not always one type: an `integer` meets a `bigint` as it is.
+    /// The sides of `=`, `<>`, `Same` and `In` are canonical, so they can serve as the keys of a join.
     Compare(Comparison),
     /// `IS NOT DISTINCT FROM`.
     Same,
@@ -33,6 +35,8 @@ pub enum Function {
     Divide,
     Modulo,
     Negate,
+    /// Always fails, with its argument as the message.
+    Raise(Code),
     Math(MathFunction),
     Text(TextFunction),
     Time(TimeFunction),
@@ -113,6 +117,8 @@ pub enum TimeFunction {
     DateTrunc(Unit),
     /// Gives an integer where the field is one, so that casting it to one costs nothing.
     Extract(Unit),
+    /// See [`Expr::shift`](crate::Expr::shift).
+    Shift,
     DateBin,
     Age,
     ToChar,

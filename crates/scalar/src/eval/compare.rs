@@ -30,8 +30,8 @@ pub(super) fn is_null(call: &Call<'_>) -> Evaluated {
 }
 
 pub(super) fn same(call: &Call<'_>) -> Evaluated {
-    let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
-    call.leniently(|row| key(left.read(row), ty) == key(right.read(row), ty))
+    let (left, right) = (call.reader(0), call.reader(1));
+    call.leniently(|row| left.read::<ValueRef<'_>>(row) == right.read(row))
 }
 
 pub(super) fn null_if(call: &Call<'_>) -> Evaluated {
@@ -52,16 +52,16 @@ pub(super) fn extreme(direction: Ordering, call: &Call<'_>) -> Evaluated {
 /// `IN`. A long list of literals is sorted and searched; any other is compared a column at a time.
 pub(super) fn is_among(call: &Call<'_>) -> Evaluated {
     const SHORT: usize = 8;
-    let (value, items, ty) = (call.reader(0), &call.columns[1..], call.type_of(0));
+    let (value, items) = (call.reader(0), &call.columns[1..]);
     if items.len() <= SHORT || !call.arguments[1..].iter().all(|item| matches!(item, Expr::Literal(..))) {
         let equals =
             |item: &Column| compare(Comparison::Eq, &Call { columns: &[value.column.clone(), item.clone()], ..*call });
         return super::logic::connect(true, items.iter().map(equals), call.len);
     }
-    let mut sorted: Vec<ValueRef<'_>> = items.iter().map(|item| key(item.get(0), ty)).collect();
+    let mut sorted: Vec<ValueRef<'_>> = items.iter().map(|item| item.get(0)).collect();
     sorted.sort_unstable();
     let if_absent = (sorted.last() != Some(&ValueRef::Null)).then_some(false);
-    let search = |value| if sorted.binary_search(&key(value, ty)).is_ok() { Some(true) } else { if_absent };
+    let search = |value| if sorted.binary_search(&value).is_ok() { Some(true) } else { if_absent };
     Call { columns: &call.columns[..1], ..*call }.map(search)
 }
 

@@ -15,7 +15,7 @@ mod sum;
 mod text;
 mod time;
 
-use deltaflow_model::{Chunk, Column, Result, Value};
+use deltaflow_model::{Chunk, Column, Error, Result, Value};
 pub(crate) use failures::Failures;
 pub(crate) use pattern::is_valid_pattern;
 pub(crate) use time::stride;
@@ -163,6 +163,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Divide => arithmetic::divide(call),
         Function::Modulo => arithmetic::modulo(call),
         Function::Negate => arithmetic::negate(call),
+        Function::Raise(code) => call.map(|message: &str| Err::<bool, _>(Error::new(code, message))),
         Function::Math(function) => math::apply(function, call),
         Function::Text(function) => text::apply(function, call),
         Function::Time(function) => time::apply(function, call),

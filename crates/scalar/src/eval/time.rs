@@ -25,6 +25,7 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
             }
             _ => call.map3(|interval, at, origin| stride(interval).map(|stride| bin(stride, at, origin))),
         },
+        (Shift, _) => call.map2(i64::saturating_add),
         (Age, _) => call.map2(calendar::age),
         (ToChar, _) => call.map2(|at, template: &str| {
             (!template.is_empty()).then(|| written(move |out| text::format_timestamp(at, template, out)))

@@ -7,7 +7,7 @@ use super::cast::{Category, base, common_type};
 use super::forms::{self, Builder, Meaning};
 use super::{numeric, overload};
 use crate::types::Family;
-use crate::{Expr, Function, TextFunction};
+use crate::{Comparison, Expr, Function, TextFunction};
 
 /// The form of a function that suits some arguments.
 pub struct Signature {
@@ -50,9 +50,10 @@ impl Signature {
         let arguments =
             arguments.into_iter().zip(&self.parameters).map(|(argument, &ty)| adapt(argument, ty)).collect();
         Ok(match self.meaning {
-            Meaning::Call(function @ (Function::Compare(_) | Function::Same), ty) => {
-                Expr::Call(function, as_words(arguments), ty)
+            Meaning::Call(function @ (Function::Compare(Comparison::Eq | Comparison::Ne) | Function::Same), _) => {
+                equality(function, arguments)
             }
+            Meaning::Call(function @ Function::Compare(_), ty) => Expr::Call(function, as_words(arguments), ty),
             Meaning::Call(function, Type::Numeric(_)) => {
                 let ty = numeric::result_type(function, &arguments);
                 Expr::Call(function, arguments, ty)
@@ -121,6 +122,10 @@ fn concat(arguments: Vec<Expr>) -> Expr {
     Expr::Call(Function::Text(TextFunction::ConcatWs), arguments, Type::Text)
 }
 
+fn equality(function: Function, sides: Vec<Expr>) -> Expr {
+    Expr::Call(function, Expr::canonical_together(as_words(sides)), Type::Bool)
+}
+
 /// Integers that meet as numerics, as in `extract(hour FROM at) < 9`, can be compared as they were.
 fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
     if Family::of(sides[0].ty()) != Family::Numeric {
@@ -154,7 +159,7 @@ fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
         constants.insert(0, value.clone());
         let ty = common_type("IN", &types_of(&constants))?;
         let adapt = |argument| if Family::of(ty) == Family::Integer { argument } else { adapt(argument, ty) };
-        terms.push(Expr::Call(Function::In, as_words(constants.into_iter().map(adapt).collect()), Type::Bool));
+        terms.push(equality(Function::In, constants.into_iter().map(adapt).collect()));
     } else {
         others.append(&mut constants);
     }
