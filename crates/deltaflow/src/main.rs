@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use deltaflow::{process, serve};
+use deltaflow_marrow::bench;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -14,6 +15,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Runs the whole engine in one process.
     Serve(serve::Options),
+    /// Measures freshness and cost under Marrow's load, and checks the answers.
+    Bench(Box<bench::Options>),
 }
 
 fn main() -> ExitCode {
@@ -21,6 +24,10 @@ fn main() -> ExitCode {
     process::run(async {
         match command {
             Command::Serve(options) => serve::run(options).await,
+            Command::Bench(options) => tokio::select! {
+                outcome = bench::run(*options) => outcome,
+                _ = process::interrupted() => anyhow::bail!("interrupted"),
+            },
         }
     })
 }

@@ -1,0 +1,181 @@
+//! Starts, kills and stops the engine under test, as an operator would: by its command line alone.
+//!
+//! So any version of the program can be measured by this version of the benchmark.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
+use serde::Deserialize;
+use tempfile::TempDir;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::options::Target;
+use super::usage::Meter;
+use crate::client::Client;
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const START_WITHIN: Duration = Duration::from_secs(120);
+const LOG_LINES_SHOWN: usize = 20;
+
+/// Dropping it stops the engine and deletes its data.
+pub(super) struct Engine {
+    launcher: Launcher,
+    /// The server itself, or the command that brings the cluster up and then exits.
+    child: Child,
+}
+
+struct Launcher {
+    target: Target,
+    program: PathBuf,
+    scratch: TempDir,
+}
+
+/// What `cluster.json` says.
+#[derive(Default, Deserialize)]
+struct Roster {
+    token: Option<String>,
+    http: Vec<String>,
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Node {
+    pid: Option<u32>,
+}
+
+impl Engine {
+    pub(super) async fn start(target: &Target) -> Result<(Self, Client)> {
+        let program = target.bin.clone().map_or_else(std::env::current_exe, Ok)?;
+        let scratch = TempDir::with_prefix_in("deltaflow-bench-", &target.scratch)
+            .with_context(|| format!("making a folder in {}", target.scratch.display()))?;
+        let launcher = Launcher { target: target.clone(), program, scratch };
+        let mut engine = Self { child: launcher.launch()?, launcher };
+        let began = Instant::now();
+        loop {
+            sleep(POLL_EVERY).await;
+            if let Some(client) = engine.client()?
+                && client.is_ready().await
+            {
+                return Ok((engine, client));
+            }
+            ensure!(
+                began.elapsed() < START_WITHIN,
+                "the engine didn't become ready:\n{}",
+                engine.launcher.last_words()
+            );
+        }
+    }
+
+    pub(super) fn folder(&self) -> PathBuf {
+        self.launcher.folder()
+    }
+
+    /// Keeps the meter running, and on each signal kills the engine and starts it again. Fails if it dies by itself.
+    pub(super) async fn supervise(&mut self, meter: &mut Meter, kill: &Notify) -> Result<Infallible> {
+        loop {
+            self.has_exited()?;
+            meter.sample(&self.pids());
+            tokio::select! {
+                () = sleep(POLL_EVERY) => {}
+                () = kill.notified() => {
+                    meter.kill(&self.pids());
+                    self.child.wait()?;
+                    self.child = self.launcher.launch()?;
+                }
+            }
+        }
+    }
+
+    /// Nothing while a cluster is still coming up.
+    fn client(&mut self) -> Result<Option<Client>> {
+        let exited = self.has_exited()?;
+        let (gateways, token) = match self.launcher.target.nodes {
+            None => (vec![self.launcher.address(0)], self.launcher.target.token.clone()),
+            Some(_) if exited => self.launcher.roster().map(|roster| (roster.http, roster.token))?,
+            Some(_) => return Ok(None),
+        };
+        Client::new(gateways, token).map(Some)
+    }
+
+    /// Fails unless the child is running, or has done its job.
+    fn has_exited(&mut self) -> Result<bool> {
+        match self.child.try_wait()? {
+            None => Ok(false),
+            Some(status) if status.success() && self.launcher.target.nodes.is_some() => Ok(true),
+            Some(status) => bail!("the engine stopped ({status}):\n{}", self.launcher.last_words()),
+        }
+    }
+
+    fn pids(&self) -> Vec<u32> {
+        match self.launcher.target.nodes {
+            None => vec![self.child.id()],
+            Some(_) => self.launcher.roster().unwrap_or_default().nodes.iter().filter_map(|node| node.pid).collect(),
+        }
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        if let Err(error) = self.child.kill().and_then(|()| self.child.wait()) {
+            eprintln!("could not stop the engine: {error}");
+        }
+        if self.launcher.target.nodes.is_some()
+            && let Err(error) = self.launcher.take_cluster_down()
+        {
+            eprintln!("could not stop the cluster: {error:#}");
+        }
+    }
+}
+
+impl Launcher {
+    fn launch(&self) -> Result<Child> {
+        let mut command = self.command()?;
+        match self.target.nodes {
+            None => command.args(["serve", "--http", &self.address(0), "--pg", &self.address(1), "--data"]),
+            Some(nodes) => command
+                .args(["cluster", "up", "--nodes", &nodes.to_string()])
+                .args(["--base-port", &self.target.base_port.to_string()]),
+        };
+        command.arg(self.folder()).args(&self.target.arguments);
+        command.spawn().with_context(|| format!("starting {}", self.program.display()))
+    }
+
+    fn take_cluster_down(&self) -> Result<()> {
+        let status = self.command()?.args(["cluster", "down"]).arg(self.folder()).status()?;
+        ensure!(status.success(), "{}", self.last_words());
+        Ok(())
+    }
+
+    fn command(&self) -> Result<Command> {
+        let log = File::options().create(true).append(true).open(self.log())?;
+        let mut command = Command::new(&self.program);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    fn roster(&self) -> Result<Roster> {
+        Ok(serde_json::from_slice(&fs::read(self.folder().join("cluster.json"))?)?)
+    }
+
+    fn last_words(&self) -> String {
+        fs::read_to_string(self.log()).unwrap_or_default().lines().tail(LOG_LINES_SHOWN).join("\n")
+    }
+
+    fn address(&self, offset: u16) -> String {
+        format!("127.0.0.1:{}", self.target.base_port + offset)
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.scratch.path().join("data")
+    }
+
+    fn log(&self) -> impl AsRef<Path> {
+        self.scratch.path().join("log")
+    }
+}

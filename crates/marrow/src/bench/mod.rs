@@ -1,0 +1,51 @@
+//! `deltaflow bench`: measures freshness under Marrow's load, and checks the answers.
+//!
+//! Freshness runs from when a row was due to be sent until a subscriber to all the views sees its stamp complete. So it
+//! includes every queue, resend and restart on the way. See `journal/benchmark.md`.
+
+mod engine;
+mod lanes;
+mod options;
+mod report;
+mod search;
+mod trial;
+mod usage;
+mod watcher;
+
+use anyhow::{Context, Result, bail, ensure};
+
+pub use self::options::Options;
+use self::report::Report;
+
+/// Fails if an answer was wrong or a limit was missed. If this future is dropped, the engine that it started is stopped.
+pub async fn run(options: Options) -> Result<()> {
+    let Options { load, target, .. } = &options;
+    if options.sql {
+        print!("{}", load.traffic().schema.sql());
+        return Ok(());
+    }
+    ensure!(target.kill_after.is_none_or(|after| after < load.seconds), "--kill-after must be less than --seconds");
+    if !load.lane.is_first() {
+        return lanes::assist(load, target).await;
+    }
+
+    let report = if options.find_max {
+        search::highest_rate(load, target, options.max_p99_ms).await?
+    } else {
+        trial::run(load, target, trial::LONG_GRACE).await?.context("the engine fell too far behind to finish")?
+    };
+    println!("{report}");
+    if let Some(path) = &options.json {
+        let json = serde_json::to_string_pretty(&report)?;
+        std::fs::write(path, json).with_context(|| format!("writing {}", path.display()))?;
+    }
+    judge(&report, options.max_p99_ms)
+}
+
+fn judge(report: &Report, max_p99_ms: Option<u64>) -> Result<()> {
+    ensure!(report.answers.wrong.is_empty(), "the engine gave wrong answers");
+    match max_p99_ms {
+        Some(limit_ms) if !report.holds(limit_ms) => bail!("the engine didn't hold the rate within {limit_ms} ms"),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,118 @@
+//! The benchmark's command line.
+
+use std::path::PathBuf;
+
+use clap::value_parser;
+
+use crate::Schema;
+use crate::traffic::{Lane, Traffic};
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(after_help = "\
+Examples:
+  deltaflow bench --rate 50000                        one process, for a minute
+  deltaflow bench --nodes 12 --find-max               the highest rate that a cluster holds
+  deltaflow bench --rate 50000 --hold 50000000 --kill-after 30     recovery from kill -9
+  deltaflow bench --http HOST:7070 --lane 1/4 --start-at TIME      one of four machines' share")]
+pub struct Options {
+    /// Prints Marrow's tables and views, and does nothing else.
+    #[arg(long)]
+    pub(super) sql: bool,
+    /// Also writes the report to this file, as JSON.
+    #[arg(long, value_name = "FILE")]
+    pub(super) json: Option<PathBuf>,
+    /// Fails if the 99th percentile of freshness is above this.
+    #[arg(long, value_name = "MS")]
+    pub(super) max_p99_ms: Option<u64>,
+    /// Searches, starting from --rate, for the highest rate that keeps within --max-p99-ms (or 1000).
+    #[arg(long, conflicts_with_all = ["http", "kill_after"])]
+    pub(super) find_max: bool,
+
+    #[command(flatten, next_help_heading = "Load")]
+    pub(super) load: Load,
+    #[command(flatten, next_help_heading = "Engine")]
+    pub(super) target: Target,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub(super) struct Load {
+    /// Scans a second, over all lanes.
+    #[arg(long, default_value_t = 50_000, value_parser = value_parser!(u64).range(100..=MOST_RATE))]
+    pub rate: u64,
+    /// How long to measure.
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..))]
+    pub seconds: u64,
+    /// How long to send before measuring.
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    pub warmup: u64,
+    /// Decides every row.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How many standing queries to create.
+    #[arg(long, value_name = "N", default_value_t = 600, value_parser = value_parser!(u32).range(300..))]
+    pub views: u32,
+    /// How late a scan may be.
+    #[arg(long, value_name = "SECONDS", default_value_t = Schema::default().lateness_s)]
+    pub lateness: u32,
+    /// How long a scan is held. Make it short to measure with rows expiring as fast as they come.
+    #[arg(long, value_name = "SECONDS", default_value_t = Schema::default().retention_s)]
+    pub retention: u32,
+    /// How many trucks upload a backlog within one second, every 20 s. Each holds a fifth of a second's scans.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub trucks: u64,
+    /// First loads this many scans, as fast as they are accepted.
+    #[arg(long, value_name = "SCANS", default_value_t = 0)]
+    pub hold: u64,
+    /// Creates three more views halfway through.
+    #[arg(long, conflicts_with = "kill_after")]
+    pub late_views: bool,
+    /// This machine's share. Give all the same load options. Lane 0 creates the views, measures and checks.
+    #[arg(long, value_name = "I/N", default_value_t = Lane::ONLY, hide_default_value = true, requires = "start_at")]
+    pub lane: Lane,
+    /// When all lanes begin, in Unix seconds. Leave lane 0 time to set up, and keep the machines' clocks in step.
+    #[arg(long, value_name = "TIME", requires = "http")]
+    pub start_at: Option<u64>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub(super) struct Target {
+    /// The gateways of an engine that is running and empty. Without this, the benchmark starts its own.
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',', conflicts_with_all = ["bin", "nodes", "kill_after"])]
+    pub http: Vec<String>,
+    /// That engine's token.
+    #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// The program to start, if not this one.
+    #[arg(long, value_name = "FILE")]
+    pub bin: Option<PathBuf>,
+    /// Starts a cluster of this many processes, in place of one.
+    #[arg(long, value_name = "N")]
+    pub nodes: Option<usize>,
+    /// The first of the ports that the engine listens on.
+    #[arg(long, value_name = "PORT", default_value_t = 17_000, value_parser = value_parser!(u16).range(1..65_000))]
+    pub base_port: u16,
+    /// Where to make the engine's temporary folder.
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    pub scratch: PathBuf,
+    /// Kills the whole engine this far into the measurement, and starts it again at once.
+    #[arg(long, value_name = "SECONDS")]
+    pub kill_after: Option<u64>,
+    /// More arguments for `serve` or `cluster up`.
+    #[arg(last = true, value_name = "ENGINE_ARGS")]
+    pub arguments: Vec<String>,
+}
+
+/// At this rate one slot's scans are the most that a batch may hold.
+pub(super) const MOST_RATE: u64 = 5_000_000;
+
+impl Load {
+    pub(super) fn traffic(&self) -> Traffic {
+        let schema = Schema { lateness_s: self.lateness, retention_s: self.retention, views: self.views as usize };
+        Traffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks }
+    }
+
+    /// How much traffic it takes to make the scans that are loaded first.
+    pub(super) fn history_ms(&self) -> u64 {
+        self.hold * 1000 / self.rate
+    }
+}

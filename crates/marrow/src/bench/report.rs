@@ -1,0 +1,152 @@
+//! Turns the record of a run into figures.
+
+use std::fmt;
+use std::ops::Range;
+
+use itertools::Itertools;
+use serde::Serialize;
+
+use super::options::Load;
+use super::usage::Usage;
+use super::watcher::Sightings;
+use crate::check::Verdict;
+use crate::figures::{Delays, grouped};
+use crate::sender::Sent;
+use crate::traffic::Cargo;
+
+/// After a kill, answers count as fresh again once they are this recent.
+const FRESH_MS: u64 = 1000;
+/// If one batch in a hundred leaves later than this, the figures say too much about the benchmark itself.
+const MOST_OWN_DELAY_MS: u64 = 50;
+
+pub(super) struct Record {
+    pub measured_ms: Range<u64>,
+    pub streamed: Vec<Sent>,
+    pub sightings: Sightings,
+    pub killed_at_ms: Option<u64>,
+    pub answers: Verdict,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Report {
+    pub seed: u64,
+    pub views: u32,
+    pub seconds: u64,
+    pub offered_rate: u64,
+    /// Of the scans that were due during the measurement, how many a second were ever accepted.
+    pub accepted_rate: u64,
+    pub live: Option<Delays>,
+    pub backlog: Option<Delays>,
+    pub recovery: Option<Recovery>,
+    /// How late batches left through the benchmark's own fault.
+    pub own_delay: Option<Delays>,
+    pub usage: Option<Usage>,
+    pub answers: Verdict,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Recovery {
+    /// From the kill until the subscriber first saw a fresh answer, if it ever did.
+    pub fresh_after_ms: Option<u64>,
+}
+
+impl Report {
+    pub(super) fn new(load: &Load, record: Record, usage: Option<Usage>) -> Self {
+        let freshness = |wanted: fn(Cargo) -> bool| {
+            Delays::of(record.measured(wanted).map(|sent| (record.freshness_ms(sent), sent.applied.receipt.accepted)))
+        };
+        let scans = record.measured(|cargo| cargo == Cargo::Scans).map(|sent| sent.applied.receipt.accepted);
+        Self {
+            seed: load.seed,
+            views: load.views,
+            seconds: load.seconds,
+            offered_rate: load.rate,
+            accepted_rate: scans.sum::<u64>() / load.seconds,
+            live: freshness(|cargo| !matches!(cargo, Cargo::Backlog(_))),
+            backlog: freshness(|cargo| matches!(cargo, Cargo::Backlog(_))),
+            recovery: record.killed_at_ms.map(|at_ms| Recovery { fresh_after_ms: record.fresh_after_ms(at_ms) }),
+            own_delay: Delays::of(record.measured(|_| true).map(|sent| (sent.own_delay_ms, 1))),
+            usage,
+            answers: record.answers,
+        }
+    }
+
+    /// Whether every live scan was accepted, and 99 rows in 100 were visible within the limit.
+    pub(super) fn holds(&self, p99_ms: u64) -> bool {
+        self.accepted_rate >= self.offered_rate && self.live.is_some_and(|live| live.p99_ms <= p99_ms)
+    }
+
+    pub(super) fn fell_behind_itself(&self) -> bool {
+        self.own_delay.is_some_and(|delay| delay.p99_ms > MOST_OWN_DELAY_MS)
+    }
+}
+
+impl Record {
+    fn measured(&self, wanted: fn(Cargo) -> bool) -> impl Iterator<Item = &Sent> {
+        let counts =
+            move |sent: &&Sent| wanted(sent.applied.dispatch.cargo) && self.measured_ms.contains(&due_ms(sent));
+        self.streamed.iter().filter(counts)
+    }
+
+    fn freshness_ms(&self, sent: &Sent) -> u64 {
+        self.sightings.seen_ms(sent.applied.receipt.stamp).saturating_sub(due_ms(sent))
+    }
+
+    /// Looks for a whole second of scans that were all fresh, since the first to get through may have jumped a queue.
+    fn fresh_after_ms(&self, killed_at_ms: u64) -> Option<u64> {
+        let later = self.measured(|cargo| cargo == Cargo::Scans).filter(|sent| due_ms(sent) > killed_at_ms);
+        let by_freshness =
+            later.sorted_by_key(|sent| due_ms(sent)).chunk_by(|sent| self.freshness_ms(sent) <= FRESH_MS);
+        by_freshness.into_iter().filter(|(fresh, _)| *fresh).find_map(|(_, mut streak)| {
+            let (first, last) = (streak.next()?, streak.last()?);
+            (due_ms(last) - due_ms(first) >= 1000).then(|| due_ms(first) + self.freshness_ms(first) - killed_at_ms)
+        })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "\nMarrow, {} views, seed {}, measured for {} s", self.views, self.seed, self.seconds)?;
+        writeln!(f, "  scans a second   {} of {}", grouped(self.accepted_rate), grouped(self.offered_rate))?;
+        for (label, delays) in [("live rows", self.live), ("backlogs", self.backlog), ("own delay", self.own_delay)] {
+            if let Some(Delays { p50_ms, p99_ms, max_ms }) = delays {
+                writeln!(f, "  {label:16} p50 {p50_ms} ms, p99 {p99_ms} ms, max {max_ms} ms")?;
+            }
+        }
+        match self.recovery.as_ref().map(|recovery| recovery.fresh_after_ms) {
+            Some(Some(ms)) => writeln!(f, "  after kill -9    fresh in {:.1} s", ms as f64 / 1000.0)?,
+            Some(None) => writeln!(f, "  after kill -9    not fresh again before the run ended")?,
+            None => {}
+        }
+        if let Some(usage) = &self.usage {
+            write_usage(f, usage, self.answers.held_scans)?;
+        }
+        if self.fell_behind_itself() {
+            writeln!(f, "  WARNING          the benchmark sent late, so the engine may be better than this")?;
+        }
+        let Verdict { views, rows, wrong, .. } = &self.answers;
+        match &wrong[..] {
+            [] => write!(f, "  answers          right, in {views} views of {} rows", grouped(*rows as u64)),
+            _ => write!(f, "  answers          WRONG\n    {}", wrong.join("\n    ")),
+        }
+    }
+}
+
+fn write_usage(f: &mut fmt::Formatter<'_>, usage: &Usage, held_scans: usize) -> fmt::Result {
+    let megabytes = |bytes: u64| format!("{} MB", grouped(bytes / 1_000_000));
+    let (steady, peak) = (usage.steady_bytes, usage.peak_bytes);
+    let (ratio, each) = (peak as f64 / steady as f64, usage.table_bytes as f64 / held_scans as f64);
+    writeln!(f, "  cores            {:.2}", usage.cores)?;
+    writeln!(f, "  memory           {} steady, {} at peak ({ratio:.2} times)", megabytes(steady), megabytes(peak))?;
+    writeln!(
+        f,
+        "  disk             {}, of which tables {}",
+        megabytes(usage.disk_bytes),
+        megabytes(usage.table_bytes)
+    )?;
+    writeln!(f, "  scans held       {}, at {each:.1} bytes of tables each", grouped(held_scans as u64))
+}
+
+fn due_ms(sent: &Sent) -> u64 {
+    sent.applied.dispatch.due_ms()
+}

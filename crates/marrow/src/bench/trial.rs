@@ -1,0 +1,145 @@
+//! One run of the benchmark: set up, send, wait for the last stamp, check.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::engine::Engine;
+use super::lanes;
+use super::options::{Load, Target};
+use super::report::{Record, Report};
+use super::usage::Meter;
+use super::watcher::Watcher;
+use crate::check;
+use crate::client::Client;
+use crate::clock::{now_ms, sleep_until};
+use crate::figures::grouped;
+use crate::sender::{self, LOADING, STREAMING, Sent};
+
+pub(super) const LONG_GRACE: Duration = Duration::from_secs(120);
+/// Lets the first batches be made before they are due.
+const HEAD_START_MS: u64 = 300;
+
+/// Gives no report if the engine is still behind, `grace` after the last row was due.
+pub(super) async fn run(load: &Load, target: &Target, grace: Duration) -> Result<Option<Report>> {
+    if !target.http.is_empty() {
+        let client = Client::new(target.http.clone(), target.token.clone())?;
+        let record = Trial { client, load, grace, kill_after_s: None, kill: Notify::new() }.drive().await?;
+        return Ok(record.map(|record| Report::new(load, record, None)));
+    }
+
+    let (mut engine, client) = Engine::start(target).await?;
+    let trial = Trial { client, load, grace, kill_after_s: target.kill_after, kill: Notify::new() };
+    let mut meter = Meter::new()?;
+    let record = tokio::select! {
+        record = trial.drive() => record?,
+        Err(failure) = engine.supervise(&mut meter, &trial.kill) => return Err(failure),
+    };
+    Ok(record.map(|record| {
+        let usage = meter.usage(&record.measured_ms, engine.folder());
+        Report::new(load, record, usage)
+    }))
+}
+
+/// Sends this lane's share of the stream, whose first batch is due at `begin_ms`.
+pub(super) async fn stream(client: &Client, load: &Load, begin_ms: u64) -> Result<Vec<Sent>> {
+    let (traffic, history_ms, mut ledger) = (load.traffic(), load.history_ms(), Vec::new());
+    let stretch = history_ms..history_ms + (load.warmup + load.seconds) * 1000;
+    let dispatches = traffic.stream(begin_ms - history_ms, stretch, load.lane);
+    sender::send(client, traffic, dispatches, STREAMING, |sent| ledger.push(sent)).await?;
+    Ok(ledger)
+}
+
+struct Trial<'a> {
+    client: Client,
+    load: &'a Load,
+    grace: Duration,
+    kill_after_s: Option<u64>,
+    /// Tells the engine's supervisor that the moment has come.
+    kill: Notify,
+}
+
+impl Trial<'_> {
+    async fn drive(&self) -> Result<Option<Record>> {
+        let (load, traffic) = (self.load, self.load.traffic());
+        let loaded = self.set_up().await?;
+        let mut watcher = Watcher::start(self.client.clone());
+        watcher.catch_up().await?;
+
+        let begin_ms = load.start_at.map_or(now_ms() + HEAD_START_MS, |seconds| seconds * 1000);
+        ensure!(begin_ms > now_ms(), "setting up took until after --start-at: choose a later time");
+        let measured_ms = begin_ms + load.warmup * 1000..begin_ms + (load.warmup + load.seconds) * 1000;
+        eprintln!("sending {} scans a second for {} + {} s", grouped(load.rate), load.warmup, load.seconds);
+
+        let limit = Duration::from_millis(measured_ms.end.saturating_sub(now_ms())) + self.grace;
+        let Ok(outcome) = timeout(limit, self.measure(begin_ms, &measured_ms, &mut watcher)).await else {
+            return Ok(None);
+        };
+        let (streamed, killed_at_ms) = outcome?;
+        let (sightings, sums) = watcher.finish().await?;
+
+        eprintln!("checking the answers");
+        let ledger = loaded.iter().chain(&streamed).map(|sent| sent.applied.clone()).collect();
+        let answers = check::judge(&self.client, traffic, ledger, sums, load.late_views).await?;
+        Ok(Some(Record { measured_ms, streamed, sightings, killed_at_ms, answers }))
+    }
+
+    async fn set_up(&self) -> Result<Vec<Sent>> {
+        let (traffic, history_ms, began_ms) = (self.load.traffic(), self.load.history_ms(), now_ms());
+        self.client.sql(&traffic.schema.sql()).await?;
+        lanes::prepare(&self.client, self.load.lane).await?;
+        let created_ms = now_ms();
+        eprintln!("created {} views in {} ms", traffic.schema.views, created_ms.saturating_sub(began_ms));
+
+        let (start_ms, mut ledger) = (created_ms - history_ms, Vec::new());
+        let dispatches = traffic.opening(start_ms).chain(traffic.history(start_ms, history_ms));
+        sender::send(&self.client, traffic, dispatches, LOADING, |sent| ledger.push(sent)).await?;
+        let rows = ledger.iter().map(|sent| sent.applied.receipt.accepted).sum();
+        eprintln!("loaded {} rows in {} ms", grouped(rows), grouped(now_ms().saturating_sub(created_ms)));
+        Ok(ledger)
+    }
+
+    /// Returns once the watcher has seen every lane's last stamp complete.
+    async fn measure(
+        &self,
+        begin_ms: u64,
+        measured_ms: &Range<u64>,
+        watcher: &mut Watcher,
+    ) -> Result<(Vec<Sent>, Option<u64>)> {
+        let streaming = stream(&self.client, self.load, begin_ms);
+        let everything = async { tokio::try_join!(streaming, self.ask_late(measured_ms), self.strike(measured_ms)) };
+        let (mut streamed, late_views_at, killed_at_ms) = tokio::select! {
+            outcome = everything => outcome?,
+            Err(failure) = watcher.reach(u64::MAX) => return Err(failure),
+        };
+        streamed.extend(lanes::collect(&self.client, self.load.lane).await?);
+        let stamps = streamed.iter().map(|sent| sent.applied.receipt.stamp);
+        watcher.reach(stamps.chain(late_views_at).max().unwrap_or(0)).await?;
+        Ok((streamed, killed_at_ms))
+    }
+
+    /// Returns a time at which the late views can be read.
+    async fn ask_late(&self, measured_ms: &Range<u64>) -> Result<Option<u64>> {
+        if !self.load.late_views {
+            return Ok(None);
+        }
+        let (schema, halfway_ms) = (self.load.traffic().schema, measured_ms.start.midpoint(measured_ms.end));
+        sleep_until(halfway_ms).await;
+        self.client.sql(&schema.late_sql()).await?;
+        let readable_at = check::await_late_views(&self.client, &schema).await?;
+        eprintln!("the late views answered after {} ms", grouped(now_ms().saturating_sub(halfway_ms)));
+        Ok(Some(readable_at))
+    }
+
+    /// Returns the time of the kill.
+    async fn strike(&self, measured_ms: &Range<u64>) -> Result<Option<u64>> {
+        let Some(after_s) = self.kill_after_s else { return Ok(None) };
+        sleep_until(measured_ms.start + after_s * 1000).await;
+        eprintln!("killing the engine");
+        self.kill.notify_one();
+        Ok(Some(now_ms()))
+    }
+}

@@ -1,0 +1,94 @@
+//! What the engine's processes cost, as the operating system tells it.
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::Result;
+use foldhash::HashMap;
+use itertools::Itertools;
+use serde::Serialize;
+use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
+use walkdir::WalkDir;
+
+use crate::clock::now_ms;
+
+pub(super) struct Meter {
+    system: System,
+    /// Processes that have ended stay here, so that the total never falls.
+    cpu_ms: HashMap<Pid, u64>,
+    samples: Vec<Sample>,
+}
+
+struct Sample {
+    at_ms: u64,
+    cpu_ms: u64,
+    resident_bytes: u64,
+}
+
+/// Of all the engine's processes together.
+#[derive(Debug, Serialize)]
+pub(super) struct Usage {
+    pub cores: f64,
+    /// The median of resident memory.
+    pub steady_bytes: u64,
+    pub peak_bytes: u64,
+    pub disk_bytes: u64,
+    /// The part of the disk that is Parquet files: all tables, and all copies.
+    pub table_bytes: u64,
+}
+
+impl Meter {
+    pub(super) fn new() -> Result<Self> {
+        Ok(Self { system: System::new()?, cpu_ms: HashMap::default(), samples: Vec::new() })
+    }
+
+    pub(super) fn sample(&mut self, pids: &[u32]) {
+        let mut resident_bytes = 0;
+        for pid in self.refresh(pids) {
+            if let Some(process) = self.system.process(pid) {
+                self.cpu_ms.insert(pid, process.accumulated_cpu_time());
+                resident_bytes += process.memory();
+            }
+        }
+        self.samples.push(Sample { at_ms: now_ms(), cpu_ms: self.cpu_ms.values().sum(), resident_bytes });
+    }
+
+    /// As `kill -9` does. Returns once the processes have let go of their ports and files.
+    pub(super) fn kill(&mut self, pids: &[u32]) {
+        loop {
+            let living = self.refresh(pids).into_iter().filter_map(|pid| self.system.process(pid));
+            let signalled = living.filter(|process| process.status() != ProcessStatus::Zombie && process.kill());
+            if signalled.count() == 0 {
+                return;
+            }
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+    }
+
+    /// Processor and memory over a span of the run, and the disk now.
+    pub(super) fn usage(&self, span_ms: &Range<u64>, folder: impl AsRef<Path>) -> Option<Usage> {
+        let samples = self.samples.iter().filter(|sample| span_ms.contains(&sample.at_ms)).collect_vec();
+        let [first, .., last] = samples[..] else { return None };
+        let memory = samples.iter().map(|sample| sample.resident_bytes).sorted_unstable().collect_vec();
+        Some(Usage {
+            cores: last.cpu_ms.saturating_sub(first.cpu_ms) as f64 / (last.at_ms - first.at_ms) as f64,
+            steady_bytes: memory[memory.len() / 2],
+            peak_bytes: memory[memory.len() - 1],
+            disk_bytes: bytes_in(folder.as_ref(), |_| true),
+            table_bytes: bytes_in(folder.as_ref(), |path| path.to_string_lossy().ends_with(".parquet")),
+        })
+    }
+
+    fn refresh(&mut self, pids: &[u32]) -> Vec<Pid> {
+        let pids = pids.iter().map(|&pid| Pid::from_u32(pid)).collect_vec();
+        let what = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, what);
+        pids
+    }
+}
+
+/// Files that vanish while we look are passed over: the engine is still running.
+fn bytes_in(folder: &Path, counts: impl Fn(&Path) -> bool) -> u64 {
+    let entries = WalkDir::new(folder).into_iter().flatten().filter(|entry| counts(entry.path()));
+    entries.filter_map(|entry| entry.metadata().ok()).filter(|file| file.is_file()).map(|file| file.len()).sum()
+}

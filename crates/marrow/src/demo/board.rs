@@ -1,0 +1,140 @@
+//! All that the demo knows, which is only what it sent and what its one subscription told it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+
+use anyhow::{Context, Result};
+use foldhash::HashMap;
+use itertools::Itertools;
+use serde::de::IgnoredAny;
+
+use super::story::{ROUTES_IN_THE_STORY, Truck};
+use crate::client::Progress;
+use crate::clock::{self, Micros};
+use crate::figures::Delays;
+use crate::sender::Sent;
+use crate::traffic::Cargo;
+
+pub(super) const DELAYED_ROUTES: &str = "delayed_routes";
+/// The rates and the freshness are of this much of the recent past.
+const RECENT_MS: u64 = 5000;
+
+/// Route, late parcels, oldest promise.
+type DelayedRow<'a> = (i32, u64, &'a str);
+/// Route, hour, scans, weight.
+type ThroughputRow<'a> = (i32, &'a str, i64, IgnoredAny);
+
+#[derive(Default)]
+pub(super) struct Board {
+    pub truck: Option<Truck>,
+    pub sealed: Option<u64>,
+    /// Copies of each row of the view `delayed_routes`.
+    delayed: HashMap<Delayed, i64>,
+    /// Scans by route and hour, from the `throughput` views.
+    hourly: BTreeMap<(i32, Micros), i64>,
+    ticks: VecDeque<Tick>,
+    batches: VecDeque<Batch>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Delayed {
+    pub route: i32,
+    pub parcels: u64,
+    pub oldest_promise: Micros,
+}
+
+/// The figures of the recent past.
+pub(super) struct Pulse {
+    pub complete: u64,
+    pub scans_a_second: u64,
+    pub changes_a_second: u64,
+    pub freshness: Delays,
+}
+
+struct Tick {
+    complete: u64,
+    seen_ms: u64,
+    changes: u64,
+}
+
+struct Batch {
+    stamp: u64,
+    due_ms: u64,
+    scans: u64,
+}
+
+impl Board {
+    pub(super) fn note(&mut self, Sent { applied, .. }: &Sent) {
+        if applied.dispatch.cargo == Cargo::Scans {
+            let (stamp, scans) = (applied.receipt.stamp, applied.receipt.accepted);
+            self.batches.push_back(Batch { stamp, due_ms: applied.dispatch.due_ms(), scans });
+        }
+    }
+
+    pub(super) fn apply(&mut self, progress: &Progress, seen_ms: u64) -> Result<()> {
+        let mut count = 0;
+        for changes in &progress.changes {
+            count += changes.rows::<IgnoredAny>()?.len() as u64;
+            if changes.view == DELAYED_ROUTES {
+                self.change_delayed(changes.rows()?)?;
+            } else if changes.view.starts_with("throughput_") {
+                self.change_hourly(changes.rows()?)?;
+            }
+        }
+        self.sealed = progress.sealed;
+        self.ticks.push_back(Tick { complete: progress.complete, seen_ms, changes: count });
+        self.ticks.retain(|tick| tick.complete + RECENT_MS >= progress.complete);
+        let oldest = self.ticks[0].complete;
+        self.batches.retain(|batch| batch.stamp > oldest);
+        Ok(())
+    }
+
+    /// The most delayed first.
+    pub(super) fn delayed(&self) -> Vec<Delayed> {
+        self.delayed.keys().copied().sorted_by_key(|row| (Reverse(row.parcels), row.route)).collect()
+    }
+
+    pub(super) fn scans_in_hour(&self, route: i32, hour: Micros) -> u64 {
+        self.hourly.get(&(route, hour)).map_or(0, |&scans| scans as u64)
+    }
+
+    /// When a stamp was seen complete, if that has happened.
+    pub(super) fn seen_ms(&self, stamp: u64) -> Option<u64> {
+        self.ticks.iter().find(|tick| tick.complete >= stamp).map(|tick| tick.seen_ms)
+    }
+
+    /// Nothing until there has been time to measure.
+    pub(super) fn pulse(&self) -> Option<Pulse> {
+        let (first, last) = (self.ticks.front()?, self.ticks.back()?);
+        let a_second = |count: u64| (count * 1000).checked_div(last.complete - first.complete);
+        let seen = self.batches.iter().filter_map(|b| Some((self.seen_ms(b.stamp)?.saturating_sub(b.due_ms), b.scans)));
+        Some(Pulse {
+            complete: last.complete,
+            scans_a_second: a_second(seen.clone().map(|(_, scans)| scans).sum())?,
+            changes_a_second: a_second(self.ticks.iter().skip(1).map(|tick| tick.changes).sum())?,
+            freshness: Delays::of(seen)?,
+        })
+    }
+
+    fn change_delayed(&mut self, changes: Vec<(i64, DelayedRow)>) -> Result<()> {
+        for (diff, (route, parcels, promise)) in changes {
+            *self.delayed.entry(Delayed { route, parcels, oldest_promise: timestamp(promise)? }).or_default() += diff;
+        }
+        self.delayed.retain(|_, copies| *copies != 0);
+        Ok(())
+    }
+
+    fn change_hourly(&mut self, changes: Vec<(i64, ThroughputRow)>) -> Result<()> {
+        for (diff, (route, hour, scans, _)) in changes {
+            if ROUTES_IN_THE_STORY.contains(&route) {
+                *self.hourly.entry((route, timestamp(hour)?)).or_default() += diff * scans;
+            }
+        }
+        self.hourly.retain(|_, scans| *scans != 0);
+        Ok(())
+    }
+}
+
+fn timestamp(text: &str) -> Result<Micros> {
+    clock::parse(text).with_context(|| format!("{text:?} is not a timestamp"))
+}

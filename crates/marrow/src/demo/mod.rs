@@ -1,0 +1,85 @@
+//! `deltaflow demo`: Marrow's 600 views under live traffic, and the story of one truck after another.
+//!
+//! A truck with overdue parcels is out of signal, so its route tops the list of delayed routes. When it reconnects,
+//! its five-hour-old scans show that it delivered them. The route drops, and an hour long past is corrected.
+
+mod board;
+mod screen;
+mod story;
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use self::board::Board;
+use self::screen::Screen;
+use crate::Schema;
+use crate::client::{Client, Subscription};
+use crate::clock::now_ms;
+use crate::figures::grouped;
+use crate::sender::{self, LOADING, STREAMING};
+use crate::traffic::{Lane, Traffic};
+
+/// The demo's own trucks are the only ones with backlogs, so that what it points at is all that happened.
+const OTHER_BACKLOGS: u64 = 0;
+const FRAME: Duration = Duration::from_millis(200);
+
+/// An engine that is running and empty, and what to do with it.
+pub struct Demo {
+    pub http: SocketAddr,
+    pub pg: SocketAddr,
+    /// Scans a second.
+    pub rate: u64,
+    /// Without one, it runs until it is dropped.
+    pub length: Option<Duration>,
+}
+
+impl Demo {
+    pub async fn run(&self) -> Result<()> {
+        let client = Client::new(vec![self.http.to_string()], None)?;
+        let traffic = Traffic { seed: 1, rate: self.rate, schema: Schema::default(), trucks: OTHER_BACKLOGS };
+        set_up(&client, traffic).await?;
+
+        let board = RefCell::new(Board::default());
+        let stream = traffic.stream(now_ms(), 0..u64::MAX, Lane::ONLY);
+        tokio::select! {
+            outcome = sender::send(&client, traffic, stream, STREAMING, |sent| board.borrow_mut().note(&sent)) => outcome,
+            outcome = follow(&client, &board) => outcome,
+            outcome = story::tell(&client, &board) => outcome,
+            outcome = self.show(&board) => outcome,
+            () = sleep(self.length.unwrap_or(Duration::MAX)) => Ok(()),
+        }
+    }
+
+    async fn show(&self, board: &RefCell<Board>) -> Result<()> {
+        let (mut screen, mut frames) = (Screen::open(self)?, interval(FRAME));
+        frames.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            frames.tick().await;
+            screen.draw(&board.borrow())?;
+        }
+    }
+}
+
+async fn set_up(client: &Client, traffic: Traffic) -> Result<()> {
+    let began_ms = now_ms();
+    client.sql(&traffic.schema.sql()).await?;
+    println!("Created Marrow's tables and {} views in {} ms.", traffic.schema.views, now_ms().saturating_sub(began_ms));
+    let mut rows = 0;
+    sender::send(client, traffic, traffic.opening(now_ms()), LOADING, |sent| rows += sent.applied.receipt.accepted)
+        .await?;
+    println!("Loaded {} rows: the hubs, the routes, and the parcels that are under way.", grouped(rows));
+    // The traffic would otherwise begin by queueing behind the load.
+    client.read(board::DELAYED_ROUTES, None).await.map(drop)
+}
+
+async fn follow(client: &Client, board: &RefCell<Board>) -> Result<()> {
+    let mut subscription = Subscription::new(client.clone(), "*");
+    loop {
+        let progress = subscription.next().await?;
+        board.borrow_mut().apply(&progress, now_ms())?;
+    }
+}

@@ -1,0 +1,126 @@
+//! The trucks that the demo follows. Each is ordinary input, sent through the API like the rest.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::time::sleep;
+
+use super::board::Board;
+use crate::client::{Client, Producer};
+use crate::clock::{HOUR, Micros, SECOND, micros, now_ms, sleep_until, truncate};
+use crate::network::{Kind, SCANNERS};
+use crate::rows::{Manifest, Rows, Scan};
+use crate::sender;
+
+/// Busy enough to be among the delayed routes anyway, so that they are seen to fall and not just to vanish.
+pub(super) const ROUTES_IN_THE_STORY: Range<i32> = 3..7;
+const SILENCE_MS: u64 = 7000;
+const TIME_TO_READ: Duration = Duration::from_secs(10);
+/// Far above any parcel of the ordinary traffic.
+const FIRST_PARCEL: i64 = 1 << 40;
+const FEWEST_PARCELS: u64 = 200;
+
+#[derive(Clone, Copy)]
+pub(super) struct Truck {
+    pub device: i32,
+    pub route: i32,
+    pub parcels: u64,
+    /// When it made its deliveries, which nobody knows until it reconnects.
+    pub delivered_at: Micros,
+    pub reconnects_ms: u64,
+    pub correction: Option<Correction>,
+}
+
+/// What a truck's backlog did.
+#[derive(Clone, Copy)]
+pub(super) struct Correction {
+    pub visible_after_ms: u64,
+    pub before: Standing,
+    pub after: Standing,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    /// Nothing if the route is not among the most delayed.
+    pub late_parcels: Option<u64>,
+    pub scans_in_hour: u64,
+}
+
+pub(super) async fn tell(client: &Client, board: &RefCell<Board>) -> Result<()> {
+    let (mut producer, mut first_parcel) = (sender::producer(client), FIRST_PARCEL);
+    // Until the subscription has opened, the board would say that no route is delayed.
+    visible(board, 0).await;
+    for (device, route) in (SCANNERS..).zip(ROUTES_IN_THE_STORY.cycle()) {
+        let worst = board.borrow().delayed().first().map_or(0, |row| row.parcels);
+        let mut truck = Truck::new(device, route, FEWEST_PARCELS.max(worst * 3 / 2));
+        let parcels = first_parcel..first_parcel + truck.parcels as i64;
+        first_parcel = parcels.end;
+
+        publish(&mut producer, board, truck.manifests(parcels.clone())).await?;
+        publish(&mut producer, board, truck.scans(parcels.clone(), Kind::Loaded, truck.delivered_at - HOUR / 2))
+            .await?;
+        board.borrow_mut().truck = Some(truck);
+        sleep_until(truck.reconnects_ms).await;
+
+        let before = truck.standing(&board.borrow());
+        let backlog = truck.scans(parcels, Kind::Delivered, truck.delivered_at);
+        let visible_after_ms = publish(&mut producer, board, backlog).await?;
+        truck.correction = Some(Correction { visible_after_ms, before, after: truck.standing(&board.borrow()) });
+        board.borrow_mut().truck = Some(truck);
+        sleep(TIME_TO_READ).await;
+    }
+    Ok(())
+}
+
+impl Truck {
+    pub(super) fn hour(&self) -> Micros {
+        truncate(self.delivered_at, HOUR)
+    }
+
+    fn new(device: i32, route: i32, parcels: u64) -> Self {
+        let delivered_at = truncate(micros(now_ms()), SECOND) - 5 * HOUR;
+        Self { device, route, parcels, delivered_at, reconnects_ms: now_ms() + SILENCE_MS, correction: None }
+    }
+
+    /// They were promised for before they were even loaded, which is what makes them late.
+    fn manifests(&self, parcels: Range<i64>) -> Rows {
+        let manifest = |parcel_id| Manifest {
+            parcel_id,
+            route_id: self.route,
+            customer_id: 0,
+            service: "overnight",
+            weight_g: 1000,
+            created_at: self.delivered_at - 2 * HOUR,
+            promised_at: self.delivered_at - HOUR,
+        };
+        Rows::Manifests(parcels.map(manifest).collect())
+    }
+
+    fn scans(&self, parcels: Range<i64>, kind: Kind, scanned_at: Micros) -> Rows {
+        let scan = |parcel_id| Scan { parcel_id, device_id: self.device, hub_id: 1, kind, scanned_at };
+        Rows::Scans(parcels.map(scan).collect())
+    }
+
+    fn standing(&self, board: &Board) -> Standing {
+        let late_parcels = board.delayed().iter().find(|row| row.route == self.route).map(|row| row.parcels);
+        Standing { late_parcels, scans_in_hour: board.scans_in_hour(self.route, self.hour()) }
+    }
+}
+
+/// Sends rows, and returns how many milliseconds passed until the board showed their effect.
+async fn publish(producer: &mut Producer, board: &RefCell<Board>, rows: Rows) -> Result<u64> {
+    let sent_ms = now_ms();
+    let receipt = producer.send(&rows.encode()).await?.context("the truck's scans were refused as too late")?;
+    Ok(visible(board, receipt.stamp).await.saturating_sub(sent_ms))
+}
+
+async fn visible(board: &RefCell<Board>, stamp: u64) -> u64 {
+    loop {
+        if let Some(seen_ms) = board.borrow().seen_ms(stamp) {
+            return seen_ms;
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+}

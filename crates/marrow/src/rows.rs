@@ -1,0 +1,138 @@
+//! The rows of Marrow's four tables, and their encoding as Arrow.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+
+use crate::client::Upload;
+use crate::clock::Micros;
+use crate::network::Kind;
+
+/// One batch for one table.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Rows {
+    Hubs(Vec<Hub>),
+    Routes(Vec<Route>),
+    Manifests(Vec<Manifest>),
+    /// The parcels whose manifests are to be deleted.
+    Cancellations(Vec<i64>),
+    Scans(Vec<Scan>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Hub {
+    pub hub_id: i32,
+    pub name: String,
+    pub region: &'static str,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Route {
+    pub route_id: i32,
+    pub origin_hub: i32,
+    pub dest_hub: i32,
+    pub region: &'static str,
+    pub planned_minutes: i32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Manifest {
+    pub parcel_id: i64,
+    pub route_id: i32,
+    pub customer_id: i32,
+    pub service: &'static str,
+    pub weight_g: i32,
+    pub created_at: Micros,
+    pub promised_at: Micros,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Scan {
+    pub parcel_id: i64,
+    pub device_id: i32,
+    pub hub_id: i32,
+    pub kind: Kind,
+    pub scanned_at: Micros,
+}
+
+impl Rows {
+    pub(crate) fn len(&self) -> usize {
+        match self {
+            Self::Hubs(hubs) => hubs.len(),
+            Self::Routes(routes) => routes.len(),
+            Self::Manifests(manifests) => manifests.len(),
+            Self::Cancellations(parcels) => parcels.len(),
+            Self::Scans(scans) => scans.len(),
+        }
+    }
+
+    pub(crate) fn encode(&self) -> Upload {
+        match self {
+            Self::Hubs(hubs) => Upload::upsert("hubs", &hub_columns(hubs)),
+            Self::Routes(routes) => Upload::upsert("routes", &route_columns(routes)),
+            Self::Manifests(manifests) => Upload::upsert("manifests", &manifest_columns(manifests)),
+            Self::Cancellations(ids) => Upload::delete("manifests", &batch([("parcel_id", bigints(ids, |id| *id))])),
+            Self::Scans(scans) => Upload::upsert("scans", &scan_columns(scans)),
+        }
+    }
+}
+
+fn hub_columns(hubs: &[Hub]) -> RecordBatch {
+    batch([
+        ("hub_id", ints(hubs, |hub| hub.hub_id)),
+        ("name", texts(hubs, |hub| &hub.name)),
+        ("region", texts(hubs, |hub| hub.region)),
+    ])
+}
+
+fn route_columns(routes: &[Route]) -> RecordBatch {
+    batch([
+        ("route_id", ints(routes, |route| route.route_id)),
+        ("origin_hub", ints(routes, |route| route.origin_hub)),
+        ("dest_hub", ints(routes, |route| route.dest_hub)),
+        ("region", texts(routes, |route| route.region)),
+        ("planned_minutes", ints(routes, |route| route.planned_minutes)),
+    ])
+}
+
+fn manifest_columns(manifests: &[Manifest]) -> RecordBatch {
+    batch([
+        ("parcel_id", bigints(manifests, |manifest| manifest.parcel_id)),
+        ("route_id", ints(manifests, |manifest| manifest.route_id)),
+        ("customer_id", ints(manifests, |manifest| manifest.customer_id)),
+        ("service", texts(manifests, |manifest| manifest.service)),
+        ("weight_g", ints(manifests, |manifest| manifest.weight_g)),
+        ("created_at", timestamps(manifests, |manifest| manifest.created_at)),
+        ("promised_at", timestamps(manifests, |manifest| manifest.promised_at)),
+    ])
+}
+
+fn scan_columns(scans: &[Scan]) -> RecordBatch {
+    batch([
+        ("parcel_id", bigints(scans, |scan| scan.parcel_id)),
+        ("device_id", ints(scans, |scan| scan.device_id)),
+        ("hub_id", ints(scans, |scan| scan.hub_id)),
+        ("kind", texts(scans, |scan| scan.kind.name())),
+        ("scanned_at", timestamps(scans, |scan| scan.scanned_at)),
+    ])
+}
+
+fn batch<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
+    RecordBatch::try_from_iter(columns).expect("every column is made from the same rows")
+}
+
+fn ints<R>(rows: &[R], field: impl Fn(&R) -> i32) -> ArrayRef {
+    Arc::new(Int32Array::from_iter_values(rows.iter().map(field)))
+}
+
+fn bigints<R>(rows: &[R], field: impl Fn(&R) -> i64) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(rows.iter().map(field)))
+}
+
+fn texts<R>(rows: &[R], field: impl Fn(&R) -> &str) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(rows.iter().map(field)))
+}
+
+fn timestamps<R>(rows: &[R], field: impl Fn(&R) -> Micros) -> ArrayRef {
+    Arc::new(TimestampMicrosecondArray::from_iter_values(rows.iter().map(field)).with_timezone("UTC"))
+}

@@ -1,0 +1,69 @@
+//! Seeded randomness that is the same on every machine and in every version.
+//!
+//! A batch is made twice, perhaps by different builds: once to be sent, and once to check the answers. Libraries keep
+//! the right to change their sequences, so the few lines that we need are here.
+
+/// A sequence of random numbers (SplitMix64), determined by the numbers that it was made from.
+pub(super) struct Dice(u64);
+
+impl Dice {
+    pub(super) fn new(seeds: &[u64]) -> Self {
+        Self(seeds.iter().fold(0, |state, seed| Self(state ^ seed).roll()))
+    }
+
+    pub(super) fn roll(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9E37_79B9_7F4A_7C15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+        mixed ^ (mixed >> 31)
+    }
+
+    /// At least 0, and less than `end`.
+    pub(super) fn below(&mut self, end: i64) -> i64 {
+        ((u128::from(self.roll()) * end as u128) >> 64) as i64
+    }
+
+    /// At least 0, and less than 1.
+    pub(super) fn fraction(&mut self) -> f64 {
+        (self.roll() >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Between 0 and 1 too, but mostly small.
+    pub(super) fn small_fraction(&mut self) -> f64 {
+        let fraction = self.fraction();
+        let square = fraction * fraction;
+        square * square
+    }
+}
+
+/// Deals out tickets by share, so that a skewed draw is one look-up.
+pub(super) struct Lottery<T> {
+    tickets: Vec<T>,
+}
+
+impl<T: Copy> Lottery<T> {
+    /// Enough for the rarest route to hold several.
+    const TICKETS: usize = 1 << 20;
+
+    /// The shares must sum to one.
+    pub(super) fn new(shares: impl IntoIterator<Item = (T, f64)>) -> Self {
+        let (mut tickets, mut dealt) = (Vec::with_capacity(Self::TICKETS), 0.0);
+        for (prize, share) in shares {
+            dealt += share;
+            tickets.resize((dealt * Self::TICKETS as f64).round() as usize, prize);
+        }
+        assert_eq!(tickets.len(), Self::TICKETS, "the shares sum to {dealt}");
+        Self { tickets }
+    }
+
+    pub(super) fn draw(&self, dice: &mut Dice) -> T {
+        self.tickets[dice.roll() as usize % Self::TICKETS]
+    }
+}
+
+/// Divides `whole` into `count` shares by Zipf's law: the second is half the first, the third a third of it.
+pub(super) fn zipf(count: usize, whole: f64) -> impl Iterator<Item = f64> {
+    let weights = (1..=count).map(|rank| 1.0 / rank as f64);
+    let total: f64 = weights.clone().sum();
+    weights.map(move |weight| whole * weight / total)
+}

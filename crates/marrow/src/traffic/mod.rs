@@ -1,0 +1,141 @@
+//! Marrow's traffic: what is sent, and when.
+//!
+//! Invariant: a batch is a pure function of the [`Traffic`] and its [`Dispatch`]. So several machines can share a load
+//! without talking, and a checker needs only a list of what was acknowledged to make every row again.
+//!
+//! What makes the traffic hard, at 400,000 scans a second (all but the network scales with the rate):
+//!
+//! - Hub 0 gets 30% of all scans. The other hubs, the routes and the customers follow Zipf's law.
+//! - Each scan is of one of 2,000,000 live parcels, so a parcel's state is seldom in any cache.
+//! - Every 20 s a truck uploads 80,000 five-hour-old scans, which fall on about three routes.
+//! - Every 20 s one batch is too late altogether, and another is partly so.
+//! - 2% of manifests are rerouted, 0.1% cancelled, and 0.5% come after their parcel's first scans.
+//! - Five routes a second change, now and then to another region, and take their parcels along.
+
+mod chance;
+mod lane;
+mod world;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::lane::Lane;
+use self::world::World;
+use crate::Schema;
+use crate::rows::Rows;
+
+const SLOT_MS: u64 = 20;
+const ROUTE_CHANGE_EVERY_MS: u64 = 200;
+/// The rarer events repeat with this period.
+const CYCLE_MS: u64 = 20_000;
+const TOO_LATE_AT_MS: u64 = 5_000;
+const BACKLOG_AT_MS: u64 = 10_000;
+/// The live parcels number this many seconds of scans.
+const LIVE_S: u64 = 5;
+/// The size of a batch that is sent before the clock starts.
+const BULK_ROWS: u64 = 50_000;
+
+/// Everything that the rows depend on, but for the clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Traffic {
+    pub seed: u64,
+    /// Scans a second, over all lanes.
+    pub rate: u64,
+    pub schema: Schema,
+    /// How many trucks upload their backlogs within one second, once in each cycle.
+    pub trucks: u64,
+}
+
+/// Names one batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Dispatch {
+    /// The wall-clock time at which the traffic began.
+    pub start_ms: u64,
+    /// The stretch of traffic that the batch belongs to, in milliseconds since `start_ms`.
+    pub slot: Range<u64>,
+    pub lane: Lane,
+    pub cargo: Cargo,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Cargo {
+    Hubs,
+    Routes,
+    /// Manifests of the parcels that are live at the start, from this one on.
+    FirstManifests(u64),
+    /// One scan each of the same parcels.
+    FirstScans(u64),
+    Bookings,
+    Cancellations,
+    Scans,
+    RouteChange,
+    /// The backlog of this cycle's truck of this number.
+    Backlog(u64),
+    TooLate,
+    PartlyTooLate,
+}
+
+impl Traffic {
+    /// The network, and the live parcels with one scan each, reaching back so far that something soon expires.
+    pub(crate) fn opening(&self, start_ms: u64) -> impl Iterator<Item = Dispatch> + use<> {
+        let firsts = (0..self.live_parcels()).step_by(BULK_ROWS as usize);
+        let parcels = firsts.flat_map(|first| [Cargo::FirstManifests(first), Cargo::FirstScans(first)]);
+        let dispatch = move |cargo| Dispatch { start_ms, slot: 0..0, lane: Lane::ONLY, cargo };
+        [Cargo::Hubs, Cargo::Routes].into_iter().chain(parcels).map(dispatch)
+    }
+
+    /// The ordinary traffic of the first `length_ms`, in large batches, to give the engine a past in a hurry.
+    pub(crate) fn history(&self, start_ms: u64, length_ms: u64) -> impl Iterator<Item = Dispatch> + use<> {
+        let slot_ms = (BULK_ROWS * 1000 / self.rate).max(1);
+        (0..length_ms).step_by(slot_ms as usize).flat_map(move |from| {
+            let slot = from..length_ms.min(from + slot_ms);
+            Cargo::ORDINARY.map(|cargo| Dispatch { start_ms, slot: slot.clone(), lane: Lane::ONLY, cargo })
+        })
+    }
+
+    /// One lane's share of a stretch of the traffic, by rising due time.
+    pub(crate) fn stream(&self, start_ms: u64, ms: Range<u64>, lane: Lane) -> impl Iterator<Item = Dispatch> + use<> {
+        let (traffic, first_ms) = (*self, ms.start);
+        ms.step_by(SLOT_MS as usize).flat_map(move |from| {
+            let cargoes = traffic.cargoes((from - first_ms) % CYCLE_MS, lane);
+            cargoes.into_iter().map(move |cargo| Dispatch { start_ms, slot: from..from + SLOT_MS, lane, cargo })
+        })
+    }
+
+    pub(crate) fn rows(&self, dispatch: &Dispatch) -> Rows {
+        World::new(self, dispatch).rows()
+    }
+
+    fn live_parcels(&self) -> u64 {
+        (LIVE_S * self.rate).max(1000)
+    }
+
+    /// What a lane sends in the slot that begins this far into a cycle.
+    fn cargoes(&self, phase_ms: u64, lane: Lane) -> Vec<Cargo> {
+        let mut cargoes = Cargo::ORDINARY.to_vec();
+        if lane.is_first() && phase_ms.is_multiple_of(ROUTE_CHANGE_EVERY_MS) {
+            cargoes.push(Cargo::RouteChange);
+        }
+        if lane.is_first() && phase_ms == TOO_LATE_AT_MS {
+            cargoes.extend([Cargo::TooLate, Cargo::PartlyTooLate]);
+        }
+        let uploads_now = |truck: &u64| phase_ms == BACKLOG_AT_MS + truck * SLOT_MS % 1000;
+        cargoes.extend(lane.share(0..self.trucks).filter(uploads_now).map(Cargo::Backlog));
+        cargoes
+    }
+}
+
+impl Dispatch {
+    /// Lanes take turns within a slot, so that together they don't send in bursts.
+    pub(crate) fn due_ms(&self) -> u64 {
+        self.start_ms + self.slot.start + self.lane.offset(self.slot.end - self.slot.start)
+    }
+}
+
+impl Cargo {
+    const ORDINARY: [Self; 3] = [Self::Bookings, Self::Cancellations, Self::Scans];
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,286 @@
+//! Makes the rows of one batch.
+//!
+//! Parcels are numbered in booking order, and everything on a manifest follows from the number. That is how batches
+//! agree about a parcel though each is made alone.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use super::chance::{Dice, Lottery, zipf};
+use super::{BULK_ROWS, CYCLE_MS, Cargo, Dispatch, Traffic};
+use crate::clock::{HOUR, Micros, SECOND, micros};
+use crate::network::{CUSTOMERS, HUBS, Kind, REGIONS, ROUTES, SCANNERS, SERVICES, TRUCKS};
+use crate::rows::{Hub, Manifest, Route, Rows, Scan};
+
+const SCANS_PER_PARCEL: u64 = 12;
+/// Hours from booking to the promised delivery, for each of `SERVICES`.
+const PROMISED_HOURS: [i64; 4] = [12, 24, 48, 96];
+const MANIFEST_DELAY_MS: u64 = 3_000;
+const MANIFEST_CHANGE_MS: u64 = 5_000;
+/// The trucks are in this many convoys, and each cycle one convoy is out of signal.
+const CONVOYS: i32 = 50;
+/// The most that the API takes in one batch.
+const LARGEST_BACKLOG: u64 = 100_000;
+
+static ODDS: LazyLock<Odds> = LazyLock::new(Odds::new);
+
+pub(super) struct World<'a> {
+    traffic: &'a Traffic,
+    dispatch: &'a Dispatch,
+    odds: &'static Odds,
+    dice: Dice,
+    /// The parcels that may be scanned now.
+    live: Range<u64>,
+    silent_convoy: i32,
+}
+
+/// What becomes of a manifest.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Ordinary,
+    Delayed,
+    Rerouted,
+    Cancelled,
+}
+
+/// The facts about a parcel or a route that are drawn independently of each other.
+enum Fact {
+    Fate,
+    Route,
+    SecondRoute,
+    Contents,
+    Ends,
+}
+
+struct Odds {
+    hubs: Lottery<u16>,
+    routes: Lottery<u16>,
+    customers: Lottery<u16>,
+    services: Lottery<u8>,
+    kinds: Lottery<Kind>,
+    fates: Lottery<Fate>,
+}
+
+impl<'a> World<'a> {
+    pub(super) fn new(traffic: &'a Traffic, dispatch: &'a Dispatch) -> Self {
+        let Dispatch { slot, lane, cargo, .. } = dispatch;
+        let (purpose, number) = match *cargo {
+            Cargo::FirstScans(first) => (1, first),
+            Cargo::Backlog(truck) => (2, truck),
+            Cargo::Scans => (3, 0),
+            _ => (0, 0),
+        };
+        let booked = booked_by(traffic, slot.start);
+        Self {
+            traffic,
+            dispatch,
+            odds: &ODDS,
+            dice: Dice::new(&[traffic.seed, slot.start, lane.index, purpose, number]),
+            live: booked - traffic.live_parcels()..booked,
+            silent_convoy: (slot.start / CYCLE_MS % CONVOYS as u64) as i32,
+        }
+    }
+
+    pub(super) fn rows(mut self) -> Rows {
+        match self.dispatch.cargo {
+            Cargo::Hubs => Rows::Hubs((0..HUBS).map(hub).collect()),
+            Cargo::Routes => Rows::Routes((0..ROUTES).map(|route| self.route(route, false)).collect()),
+            Cargo::FirstManifests(first) => Rows::Manifests(self.bulk(first).map(|p| self.manifest(p)).collect()),
+            Cargo::FirstScans(first) => Rows::Scans(self.bulk(first).map(|parcel| self.first_scan(parcel)).collect()),
+            Cargo::Bookings => Rows::Manifests(self.bookings()),
+            Cargo::Cancellations => Rows::Cancellations(self.changing(Fate::Cancelled).map(|p| p as i64).collect()),
+            Cargo::Scans => Rows::Scans(self.fresh_scans()),
+            Cargo::RouteChange => Rows::Routes(vec![self.route_change()]),
+            Cargo::Backlog(_) => Rows::Scans(self.backlog()),
+            Cargo::TooLate => Rows::Scans(self.scans_past_the_limit(6..16)),
+            Cargo::PartlyTooLate => Rows::Scans(self.scans_past_the_limit(-10..10)),
+        }
+    }
+
+    // Routes
+
+    fn route(&mut self, route: usize, moved: bool) -> Route {
+        let mut ends = self.fact(Fact::Ends, route as u64);
+        Route {
+            route_id: route as i32,
+            origin_hub: ends.below(HUBS as i64) as i32,
+            dest_hub: ends.below(HUBS as i64) as i32,
+            region: REGIONS[(route + usize::from(moved)) % REGIONS.len()],
+            planned_minutes: 30 + self.dice.below(870) as i32,
+        }
+    }
+
+    fn route_change(&mut self) -> Route {
+        let (route, moved) = (self.dice.below(ROUTES as i64), self.dice.below(10) == 0);
+        self.route(route as usize, moved)
+    }
+
+    // Manifests
+
+    fn bookings(&self) -> Vec<Manifest> {
+        let prompt = self.booked(0).filter(|&parcel| self.fate(parcel) != Fate::Delayed);
+        let delayed = self.booked(MANIFEST_DELAY_MS).filter(|&parcel| self.fate(parcel) == Fate::Delayed);
+        let reroute = |parcel| Manifest { route_id: self.route_of(parcel, Fact::SecondRoute), ..self.manifest(parcel) };
+        let rerouted = self.changing(Fate::Rerouted).map(reroute);
+        prompt.chain(delayed).map(|parcel| self.manifest(parcel)).chain(rerouted).collect()
+    }
+
+    fn manifest(&self, parcel: u64) -> Manifest {
+        let mut contents = self.fact(Fact::Contents, parcel);
+        let service = usize::from(self.odds.services.draw(&mut contents));
+        // One promise in 30 is rash: two hours at most, and often seconds, so that some lapse in any run.
+        let allowed = match contents.below(30) {
+            0 => (contents.small_fraction() * (2 * HOUR) as f64) as Micros,
+            _ => PROMISED_HOURS[service] * HOUR,
+        };
+        let created_at = self.created_at(parcel);
+        Manifest {
+            parcel_id: parcel as i64,
+            route_id: self.route_of(parcel, Fact::Route),
+            customer_id: self.odds.customers.draw(&mut contents).into(),
+            service: SERVICES[service],
+            weight_g: 50 + (contents.small_fraction() * 29_950.0) as i32,
+            created_at,
+            promised_at: created_at + allowed,
+        }
+    }
+
+    /// The parcels that are live at the start were booked evenly over the scans' retention.
+    fn created_at(&self, parcel: u64) -> Micros {
+        let at_start = self.traffic.live_parcels();
+        let seconds_apart = if parcel < at_start {
+            f64::from(self.traffic.schema.retention_s) / at_start as f64
+        } else {
+            SCANS_PER_PARCEL as f64 / self.traffic.rate as f64
+        };
+        micros(self.dispatch.start_ms) + ((parcel as f64 - at_start as f64) * seconds_apart * SECOND as f64) as Micros
+    }
+
+    /// This lane's share of the parcels that were booked in the slot `ago_ms` before this one.
+    fn booked(&self, ago_ms: u64) -> impl Iterator<Item = u64> {
+        let by = |ms: u64| booked_by(self.traffic, ms.saturating_sub(ago_ms));
+        self.dispatch.lane.share(by(self.dispatch.slot.start)..by(self.dispatch.slot.end))
+    }
+
+    fn changing(&self, fate: Fate) -> impl Iterator<Item = u64> {
+        self.booked(MANIFEST_CHANGE_MS).filter(move |&parcel| self.fate(parcel) == fate)
+    }
+
+    fn fate(&self, parcel: u64) -> Fate {
+        self.odds.fates.draw(&mut self.fact(Fact::Fate, parcel))
+    }
+
+    fn route_of(&self, parcel: u64, which: Fact) -> i32 {
+        self.odds.routes.draw(&mut self.fact(which, parcel)).into()
+    }
+
+    // Scans
+
+    fn fresh_scans(&mut self) -> Vec<Scan> {
+        let Dispatch { slot, lane, .. } = self.dispatch;
+        let (now, by) = (self.now(), |ms| self.traffic.rate * ms / 1000);
+        let scan = |_| {
+            let (parcel, age) = (self.live_parcel(), self.dice.below(2 * SECOND));
+            self.scan(parcel, now - age)
+        };
+        lane.share(by(slot.start)..by(slot.end)).map(scan).collect()
+    }
+
+    fn first_scan(&mut self, parcel: u64) -> Scan {
+        let earliest = self.created_at(parcel).max(self.now() - self.lateness() / 2);
+        let scanned_at = earliest + self.dice.below(self.now() - earliest + 1);
+        self.scan(parcel, scanned_at)
+    }
+
+    /// One silent truck's scans of the parcels on three routes, from ten minutes that are five hours past.
+    fn backlog(&mut self) -> Vec<Scan> {
+        let count = (self.traffic.rate / 5).clamp(10, LARGEST_BACKLOG);
+        let mut load: Vec<u64> = (0..2 * count).map(|_| self.live_parcel()).collect();
+        let routes = [load[0], load[1], load[2]].map(|parcel| self.route_of(parcel, Fact::Route));
+        load.retain(|&parcel| routes.contains(&self.route_of(parcel, Fact::Route)));
+
+        let device_id = SCANNERS + CONVOYS * self.dice.below((TRUCKS / CONVOYS).into()) as i32 + self.silent_convoy;
+        let (from, span) = (self.now() - self.lateness() * 5 / 6, self.lateness() / 36);
+        let scan = |_| {
+            let (parcel, scanned_at) =
+                (load[self.dice.below(load.len() as i64) as usize], from + self.dice.below(span));
+            Scan { device_id, ..self.scan(parcel, scanned_at) }
+        };
+        (0..count).map(scan).collect()
+    }
+
+    fn scans_past_the_limit(&mut self, seconds_over: Range<i64>) -> Vec<Scan> {
+        let limit = self.now() - self.lateness();
+        let scan = |seconds| {
+            let parcel = self.live_parcel();
+            self.scan(parcel, limit - seconds * SECOND)
+        };
+        seconds_over.map(scan).collect()
+    }
+
+    /// A parcel is delivered in the last twelfth of its life.
+    fn scan(&mut self, parcel: u64, scanned_at: Micros) -> Scan {
+        let leaving = parcel < self.live.start + (self.live.end - self.live.start) / SCANS_PER_PARCEL;
+        let device = self.dice.below((SCANNERS + TRUCKS).into()) as i32;
+        let silent = device >= SCANNERS && device % CONVOYS == self.silent_convoy;
+        Scan {
+            parcel_id: parcel as i64,
+            device_id: if silent { device - TRUCKS } else { device },
+            hub_id: self.odds.hubs.draw(&mut self.dice).into(),
+            kind: if leaving { Kind::Delivered } else { self.odds.kinds.draw(&mut self.dice) },
+            scanned_at,
+        }
+    }
+
+    fn live_parcel(&mut self) -> u64 {
+        self.live.start + self.dice.below((self.live.end - self.live.start) as i64) as u64
+    }
+
+    fn bulk(&self, first: u64) -> Range<u64> {
+        first..self.live.end.min(first + BULK_ROWS)
+    }
+
+    /// The dice that decide a fact, whichever batch asks.
+    fn fact(&self, fact: Fact, about: u64) -> Dice {
+        Dice::new(&[self.traffic.seed, fact as u64, about])
+    }
+
+    fn now(&self) -> Micros {
+        micros(self.dispatch.due_ms())
+    }
+
+    fn lateness(&self) -> Micros {
+        Micros::from(self.traffic.schema.lateness_s) * SECOND
+    }
+}
+
+impl Odds {
+    fn new() -> Self {
+        use {Fate::*, Kind::*};
+        let (routine, trouble) = (0.25, 0.001);
+        Self {
+            hubs: Lottery::new((0..).zip([0.3].into_iter().chain(zipf(HUBS - 1, 0.7)))),
+            routes: Lottery::new((0..).zip(zipf(ROUTES, 1.0))),
+            customers: Lottery::new((0..).zip(zipf(CUSTOMERS, 1.0))),
+            services: Lottery::new((0..).zip([0.1, 0.2, 0.5, 0.2])),
+            kinds: Lottery::new([
+                (Arrived, routine),
+                (Sorted, routine),
+                (Loaded, routine),
+                (Departed, routine - 2.0 * trouble),
+                (Damaged, trouble),
+                (Misrouted, trouble),
+            ]),
+            fates: Lottery::new([(Ordinary, 0.974), (Delayed, 0.005), (Rerouted, 0.02), (Cancelled, 0.001)]),
+        }
+    }
+}
+
+/// How many parcels there have been, `ms` into the traffic.
+fn booked_by(traffic: &Traffic, ms: u64) -> u64 {
+    traffic.live_parcels() + ms * traffic.rate / (1000 * SCANS_PER_PARCEL)
+}
+
+fn hub(hub: usize) -> Hub {
+    Hub { hub_id: hub as i32, name: format!("Hub {hub}"), region: REGIONS[hub % REGIONS.len()] }
+}
