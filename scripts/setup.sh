@@ -1,0 +1,70 @@
+# Installs what is missing, and only that. Sourced by ./demo and ./test, from the root of the repository.
+#
+# System packages are installed on Debian and its relatives, as root or through sudo. Elsewhere they are only named.
+
+RUST_VERSION=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+
+say() { echo "==> $*" >&2; }
+
+as_root() {
+    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+}
+
+refresh_package_lists() {
+    [ -n "${lists_are_fresh:-}" ] || as_root apt-get update -qq
+    lists_are_fresh=yes
+}
+
+need_packages() {
+    if ! command -v apt-get >/dev/null; then
+        say "this is not Debian, so make sure that you have its equivalent of: $*"
+        return
+    fi
+    local package missing=()
+    for package in "$@"; do
+        [ "$(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null)" = installed ] || missing+=("$package")
+    done
+    [ ${#missing[@]} -gt 0 ] || return 0
+    say "installing ${missing[*]}"
+    refresh_package_lists
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${missing[@]}" >&2
+}
+
+is_new_enough() {
+    [ -n "$1" ] && printf '%s\n' "$RUST_VERSION" "$1" | sort --version-sort --check=quiet
+}
+
+# The plain `rustc` of a stable Debian is too old, but the one that it keeps for building browsers is often not.
+debian_has_our_rust() {
+    command -v apt-get >/dev/null || return 1
+    refresh_package_lists
+    is_new_enough "$(LC_ALL=C apt-cache policy rustc-web | sed -n 's/ *Candidate: \([0-9.]*\).*/\1/p')"
+}
+
+need_rust() {
+    need_packages gcc libc6-dev make ca-certificates
+    PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin
+    if is_new_enough "$(cargo --version 2>/dev/null | cut -d ' ' -f 2)"; then
+        return
+    elif ! command -v rustup >/dev/null && debian_has_our_rust; then
+        need_packages rustc-web cargo-web rustfmt-web rust-web-clippy
+        return
+    fi
+    PATH=${CARGO_HOME:-$HOME/.cargo}/bin:$PATH
+    if ! command -v rustup >/dev/null; then
+        say "installing rustup"
+        need_packages curl
+        curl --proto =https -fsS https://sh.rustup.rs | sh -s -- -y --no-modify-path --default-toolchain none
+    fi
+    say "using Rust $RUST_VERSION from rustup; your default stays as it is"
+    rustup toolchain install "$RUST_VERSION" --profile minimal --component clippy,rustfmt
+    export RUSTUP_TOOLCHAIN=$RUST_VERSION
+}
+
+# The tests use no stand-ins. They start each of these servers themselves, on their own ports and folders.
+need_test_servers() {
+    local cluster=(etcd-server iproute2)
+    local oracle=(postgresql)
+    local clients=(postgresql-client python3-psycopg)
+    need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"
+}

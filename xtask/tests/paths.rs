@@ -1,0 +1,58 @@
+//! Maps rot. These tests fail when the documents, or the comments that point into the journal, name a file that is gone.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use walkdir::WalkDir;
+
+const PROSE: [&str; 3] = ["README.md", "ARCHITECTURE.md", "docs"];
+const FOLDERS: [&str; 7] = ["crates/", "docs/", "journal/", "scripts/", "src/", "tests/", "xtask/"];
+
+#[test]
+fn the_documents_name_only_paths_that_exist() {
+    let is_prose = |path: &Path| PROSE.iter().any(|prose| path.starts_with(root().join(prose))) && has(path, "md");
+    let is_path = |code: &str| code.ends_with(".rs") || FOLDERS.iter().any(|folder| code.starts_with(folder));
+    assert_eq!(missing(is_prose, is_path), [""; 0]);
+}
+
+#[test]
+fn the_code_names_only_journal_entries_that_exist() {
+    assert_eq!(missing(|path| has(path, "rs"), |code| code.starts_with("journal/")), [""; 0]);
+}
+
+#[test]
+fn links_between_documents_lead_somewhere() {
+    for document in tree().iter().filter(|path| has(path, "md")) {
+        let text = fs::read_to_string(document).unwrap();
+        let links = text.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
+        for link in links.filter(|link| !link.contains([':', ' ', '\n'])) {
+            assert!(document.with_file_name(link).exists(), "{} links to {link}", document.display());
+        }
+    }
+}
+
+/// The paths in backquotes that no file's path ends with. A crate's paragraph may leave out the crate's own folder.
+fn missing(is_read: impl Fn(&Path) -> bool, is_path: impl Fn(&str) -> bool) -> Vec<String> {
+    let (tree, mut missing) = (tree(), Vec::new());
+    for file in tree.iter().filter(|path| is_read(path)) {
+        let text = fs::read_to_string(file).unwrap();
+        let names = text.split('`').filter(|code| is_path(code) && !code.contains([' ', '\n', '*', '{']));
+        let gone = names.filter(|name| !tree.iter().any(|path| path.ends_with(name)));
+        missing.extend(gone.map(|name| format!("{} names {name}", file.display())));
+    }
+    missing
+}
+
+fn tree() -> Vec<PathBuf> {
+    let entries = WalkDir::new(root()).min_depth(1).into_iter();
+    let ours = entries.filter_entry(|entry| !matches!(entry.file_name().to_str(), Some("target" | ".git")));
+    ours.map(|entry| entry.unwrap().into_path()).collect()
+}
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
+}
+
+fn has(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|actual| actual == extension)
+}
