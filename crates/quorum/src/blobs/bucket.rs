@@ -1,0 +1,76 @@
+//! An S3 bucket in place of the stores. It keeps its own copies, so there is nothing to repair.
+//!
+//! Only plain reads and writes are used. A name fixes its bytes, so nothing rests on conditional writes, which some
+//! servers silently ignore.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_log::{BlobName, BlobStore};
+use deltaflow_model::{Code, Error, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+
+use crate::unavailable;
+
+/// Callers retry for themselves, and a gateway's client is waiting.
+const RETRY_FOR: Duration = Duration::from_secs(5);
+
+pub struct Bucket(PrefixStore<AmazonS3>);
+
+impl Bucket {
+    /// Opens `s3://BUCKET/PREFIX`. The usual `AWS_*` variables give the region, the credentials and any other endpoint.
+    ///
+    /// Each cluster has a folder of its own there, since it deletes whatever in that folder its log doesn't name.
+    pub fn open(url: &str, cluster_name: &str) -> Result<Self> {
+        let invalid = |why: &str| Error::new(Code::InvalidArgument, format!("cannot use the bucket {url}: {why}"));
+        let path = url.strip_prefix("s3://").ok_or_else(|| invalid("it is not of the form s3://BUCKET/PREFIX"))?;
+        let (name, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
+        let bucket = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(retry).build();
+        let bucket = bucket.map_err(|error| invalid(&error.to_string()))?;
+        Ok(Self(PrefixStore::new(bucket, format!("{prefix}/{cluster_name}"))))
+    }
+
+    /// Fails if the bucket doesn't exist, or doesn't accept our credentials.
+    pub async fn check(&self) -> Result<()> {
+        self.0.list_with_delimiter(None).await.map(drop).map_err(failed)
+    }
+}
+
+#[async_trait]
+impl BlobStore for Bucket {
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+        self.0.put(&key(name), bytes.into()).await.map(drop).map_err(failed)
+    }
+
+    async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        let bytes = match self.0.get(&key(name)).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found.map_err(failed)?.bytes().await.map_err(failed)?,
+        };
+        name.verify(&bytes).map(|()| Some(bytes))
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
+        let objects: Vec<_> = self.0.list(Some(&folder.into())).try_collect().await.map_err(failed)?;
+        Ok(objects.iter().filter_map(|object| object.location.as_ref().parse().ok()).collect())
+    }
+
+    async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        let keys: Vec<_> = names.iter().map(key).map(Ok).collect();
+        self.0.delete_stream(stream::iter(keys).boxed()).map_ok(drop).try_collect().await.map_err(failed)
+    }
+}
+
+fn key(name: &BlobName) -> Path {
+    name.as_str().into()
+}
+
+fn failed(error: object_store::Error) -> Error {
+    unavailable(format!("the bucket: {error}"))
+}

@@ -1,0 +1,119 @@
+//! Writes to three stores and waits for two; reads from whichever answers.
+//!
+//! Invariant: no call waits for a single store, except to conclude that a blob does not exist.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_log::{BlobName, BlobStore};
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_wire::{Client, ClusterId};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use tokio::time::timeout;
+
+use super::{COPIES, QUORUM, Request, Response, StoreProtocol, homes};
+use crate::hedge::hedged;
+use crate::unavailable;
+
+/// A healthy store returns a segment in a millisecond or two.
+const HEDGE_AFTER: Duration = Duration::from_millis(25);
+/// A store that is dead or paused fails a call much sooner. This is for one whose disk has stalled.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// All of a cluster's stores, used as one.
+#[derive(Clone)]
+pub struct Stores(Arc<[Client<StoreProtocol>]>);
+
+impl Stores {
+    /// Every node must list the same stores in the same order, and at least three.
+    pub fn connect(addresses: &[String], cluster: ClusterId) -> Self {
+        assert!(addresses.len() >= COPIES, "a cluster has at least {COPIES} stores");
+        Self(addresses.iter().map(|address| Client::new(address, cluster)).collect())
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) async fn names_on(&self, store: usize, folder: &str) -> Result<Vec<BlobName>> {
+        match self.ask(store, &Request::List { folder: folder.into() }).await? {
+            Response::Names(names) => Ok(names),
+            _ => Err(unavailable(format!("store {store} did not list its blobs"))),
+        }
+    }
+
+    pub(super) async fn read_from(&self, store: usize, name: &BlobName) -> Result<Option<Bytes>> {
+        match self.ask(store, &Request::Get(name.clone())).await? {
+            Response::Found(bytes) => name.verify(&bytes).map(|()| Some(bytes)),
+            _ => Ok(None),
+        }
+    }
+
+    async fn ask(&self, store: usize, request: &Request) -> Result<Response> {
+        let client = &self.0[store];
+        match timeout(PATIENCE, client.call(request)).await {
+            Ok(Ok(answer)) => answer,
+            Ok(Err(error)) => Err(unavailable(format!("the store at {}: {error}", client.address()))),
+            Err(_) => Err(unavailable(format!("the store at {} is too slow", client.address()))),
+        }
+    }
+}
+
+#[async_trait]
+impl BlobStore for Stores {
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+        // Each write is a task of its own, so that the third goes on after we return.
+        let write = |store| {
+            let (stores, request) = (self.clone(), Request::Put(name.clone(), bytes.clone()));
+            tokio::spawn(async move { stores.ask(store, &request).await })
+        };
+        let mut writes: FuturesUnordered<_> = homes(name, self.len()).map(write).collect();
+        let (mut synced, mut failures) = (0, Vec::new());
+        while let Some(Ok(outcome)) = writes.next().await {
+            match outcome {
+                Ok(_) => synced += 1,
+                Err(error) => failures.push(error),
+            }
+            if synced == QUORUM {
+                return Ok(());
+            }
+        }
+        Err(sum_up(format!("cannot write {name} to {QUORUM} stores"), &failures))
+    }
+
+    async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        let mut answers = pin!(hedged(homes(name, self.len()).map(|store| self.read_from(store, name)), HEDGE_AFTER));
+        let (mut denials, mut failures) = (0, Vec::new());
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Some(bytes)) => return Ok(Some(bytes)),
+                Ok(None) => denials += 1,
+                Err(error) => failures.push(error),
+            }
+        }
+        if denials >= QUORUM { Ok(None) } else { Err(sum_up(format!("cannot read {name}"), &failures)) }
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
+        let listings = join_all((0..self.len()).map(|store| self.names_on(store, folder))).await;
+        Ok(listings.into_iter().flatten().flatten().unique().collect())
+    }
+
+    async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        let request = Request::Delete(names.to_vec());
+        join_all((0..self.len()).map(|store| self.ask(store, &request))).await;
+        Ok(())
+    }
+}
+
+/// Damage or a full disk is the verdict only if every store that failed says so. Otherwise, waiting may help.
+fn sum_up(message: String, failures: &[Error]) -> Error {
+    let code = failures.iter().map(|failure| failure.code).all_equal_value().unwrap_or(Code::Unavailable);
+    Error::new(code, message).with_detail(failures.iter().join("; "))
+}

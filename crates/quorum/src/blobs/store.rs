@@ -1,0 +1,102 @@
+//! One store: a folder of blobs, served to the cluster.
+//!
+//! Invariant: it confirms a write only once that is synced, and denies having a blob only once it has caught up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use deltaflow_log::{BlobName, BlobStore};
+use deltaflow_model::Result;
+use deltaflow_wire::{ClusterId, Replies};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use super::{Request, Response, StoreProtocol, Stores};
+use crate::unavailable;
+
+/// Each takes a thread while it syncs.
+const MOST_WRITES_AT_ONCE: usize = 32;
+
+pub struct Store {
+    /// This store's place among `peers`.
+    pub(super) number: usize,
+    pub(super) peers: Stores,
+    pub(super) disk: Arc<dyn BlobStore>,
+    /// What is on the disk. Peers ask every few seconds, which is too often to walk the folder.
+    pub(super) inventory: Mutex<BTreeSet<BlobName>>,
+    pub(super) has_caught_up: AtomicBool,
+    pub(super) repairing: tokio::sync::Mutex<()>,
+    writes: Arc<Semaphore>,
+}
+
+impl Store {
+    pub async fn open(disk: Arc<dyn BlobStore>, number: usize, peers: Stores) -> Result<Arc<Self>> {
+        let inventory = Mutex::new(disk.list("").await?.into_iter().collect());
+        let writes = Arc::new(Semaphore::new(MOST_WRITES_AT_ONCE));
+        let (has_caught_up, repairing) = Default::default();
+        Ok(Arc::new(Self { number, peers, disk, inventory, has_caught_up, repairing, writes }))
+    }
+
+    /// Serves, repairs and scrubs, until dropped.
+    pub async fn run(self: Arc<Self>, listener: TcpListener, cluster: ClusterId) {
+        let store = self.clone();
+        let serving = deltaflow_wire::serve(listener, cluster, move |request, replies: Replies<StoreProtocol>| {
+            let store = store.clone();
+            async move { replies.send(&store.answer(request).await).await }
+        });
+        tokio::join!(serving, self.keep_repairing(), self.keep_scrubbing());
+    }
+
+    async fn answer(self: &Arc<Self>, request: Request) -> Result<Response> {
+        match request {
+            Request::Put(name, bytes) => self.write(name, bytes).await.map(|()| Response::Done),
+            Request::Get(name) => {
+                let has_caught_up = self.has_caught_up.load(Ordering::SeqCst);
+                match self.read(&name).await? {
+                    Some(bytes) => Ok(Response::Found(bytes)),
+                    None if has_caught_up => Ok(Response::Missing),
+                    None => Err(unavailable(format!("store {} is still catching up", self.number))),
+                }
+            }
+            Request::List { folder } => {
+                let is_inside =
+                    |name: &&BlobName| folder.is_empty() || name.as_str().split('/').next() == Some(&folder);
+                Ok(Response::Names(self.inventory.lock().iter().filter(is_inside).cloned().collect()))
+            }
+            Request::Delete(names) => {
+                self.disk.delete(&names).await?;
+                let mut inventory = self.inventory.lock();
+                for name in &names {
+                    inventory.remove(name);
+                }
+                Ok(Response::Done)
+            }
+        }
+    }
+
+    /// Once begun, it finishes even if the caller gives up, so that the inventory stays true.
+    pub(super) async fn write(self: &Arc<Self>, name: BlobName, bytes: Bytes) -> Result<()> {
+        name.verify(&bytes)?;
+        let (store, turn) = (self.clone(), self.writes.clone().acquire_owned().await);
+        let writing = tokio::spawn(async move {
+            let _turn = turn;
+            store.disk.put(&name, bytes).await?;
+            store.inventory.lock().insert(name);
+            Ok(())
+        });
+        writing.await.unwrap_or_else(|_| Err(unavailable("the store is stopping")))
+    }
+
+    /// A copy that proves unreadable is struck from the inventory, so the next repair replaces it.
+    pub(super) async fn read(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        let was_listed = self.inventory.lock().contains(name);
+        let outcome = self.disk.get(name).await;
+        if was_listed && !matches!(outcome, Ok(Some(_))) && self.inventory.lock().remove(name) {
+            tracing::warn!("this store's copy of {name} is missing or damaged");
+        }
+        outcome
+    }
+}

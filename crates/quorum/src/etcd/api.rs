@@ -1,0 +1,99 @@
+//! The little that we use of etcd's API, by way of its JSON gateway. The gRPC clients need `protoc` in order to build.
+//!
+//! Keys and values travel as base64, 64-bit numbers as strings, and a field that has its default value is left out.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use deltaflow_model::Result;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+
+use crate::unavailable;
+
+/// One member's client URL.
+pub(super) struct Endpoint {
+    url: String,
+    http: reqwest::Client,
+}
+
+impl Endpoint {
+    pub(super) fn new(url: &str) -> Self {
+        let mut http = reqwest::Client::builder().no_proxy();
+        if !url.starts_with("https:") {
+            // Loading the system's certificates is slow, and fails on a machine that has none.
+            http = http.tls_certs_only([]);
+        }
+        Self { url: url.trim_end_matches('/').into(), http: http.build().expect("the system's certificates load") }
+    }
+
+    pub(super) async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T> {
+        let fail = |why: &dyn std::fmt::Display| unavailable(format!("etcd at {}: {why}", self.url));
+        let sending = self.http.post(format!("{}/v3/{method}", self.url)).json(request).send();
+        let response = sending.await.map_err(|error| fail(&error.without_url()))?;
+        if !response.status().is_success() {
+            return Err(fail(&response.text().await.unwrap_or_default()));
+        }
+        response.json().await.map_err(|error| fail(&error))
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Txn {
+    pub(super) succeeded: bool,
+    pub(super) responses: Vec<TxnResponse>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct TxnResponse {
+    pub(super) response_range: Range,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Range {
+    pub(super) kvs: Vec<KeyValue>,
+}
+
+impl Range {
+    pub(super) fn into_value(self) -> Option<Bytes> {
+        self.kvs.into_iter().next().map(|pair| pair.value)
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct KeyValue {
+    /// Still in base64.
+    pub(super) key: String,
+    #[serde(deserialize_with = "from_base64")]
+    pub(super) value: Bytes,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct MemberList {
+    pub(super) members: Vec<ListedMember>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct ListedMember {
+    #[serde(rename = "ID")]
+    pub(super) id: String,
+    /// Empty until the member has run.
+    pub(super) name: String,
+    #[serde(rename = "peerURLs")]
+    pub(super) peer_urls: Vec<String>,
+}
+
+pub(super) fn base64(bytes: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(bytes)
+}
+
+fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(deserializer)?).map(Bytes::from).map_err(serde::de::Error::custom)
+}

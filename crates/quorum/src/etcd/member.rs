@@ -1,0 +1,176 @@
+//! Gets one of our own etcd members ready to start, whatever has become of its disk.
+//!
+//! Invariant: if the other members have a quorum, this one discards its disk and joins under a new identity. It can't
+//! tell an old disk from a good one, and with an old one etcd either panics or votes against what it once confirmed.
+//! Only when there is no quorum does it start from its disk, and then the witnesses guard against a shortened log.
+
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use deltaflow_model::{Code, Error, Result};
+use futures::future::join_all;
+use itertools::Itertools;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use super::api::{Endpoint, ListedMember, MemberList, base64};
+use crate::{Witnesses, unavailable};
+
+pub const PROGRAM: &str = "etcd";
+
+/// A dead or frozen leader is replaced in about a quarter of a second.
+const TIMING: [&str; 4] =
+    ["--heartbeat-interval=15", "--election-timeout=150", "--pre-vote=true", "--initial-election-tick-advance=false"];
+/// Forty ticks a second would otherwise fill etcd's history, and lengthen the log that a new member replays.
+const UPKEEP: [&str; 3] =
+    ["--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=10000"];
+
+const CALL_PATIENCE: Duration = Duration::from_secs(1);
+/// How long members that are running get to elect a leader, before we conclude that they need our vote.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// Each is `host:port`.
+#[derive(Clone)]
+pub struct MemberAddress {
+    pub client: String,
+    pub peer: String,
+}
+
+pub struct Member {
+    /// All the members, this one included.
+    pub members: Vec<MemberAddress>,
+    pub number: usize,
+    pub folder: PathBuf,
+    pub cluster_name: String,
+}
+
+pub fn check_installed() -> Result<()> {
+    Command::new(PROGRAM).arg("--version").stdout(Stdio::null()).status().map(drop).map_err(|error| {
+        Error::new(Code::Unavailable, format!("cannot run `{PROGRAM}`: {error}"))
+            .with_hint("Install etcd 3.4 or later: `apt-get install etcd-server`, or `brew install etcd`.")
+    })
+}
+
+impl MemberAddress {
+    /// Succeeds if this member is in touch with a quorum, and has applied all that was committed before the call.
+    pub async fn check(&self) -> Result<()> {
+        self.call::<IgnoredAny>("kv/range", json!({"key": base64("/deltaflow")})).await.map(drop)
+    }
+
+    async fn call<T: DeserializeOwned>(&self, method: &str, request: Value) -> Result<T> {
+        let endpoint = Endpoint::new(&format!("http://{}", self.client));
+        let answer = timeout(CALL_PATIENCE, endpoint.call(method, &request)).await;
+        answer.unwrap_or_else(|_| Err(unavailable(format!("etcd at {} has no quorum", self.client))))
+    }
+
+    async fn is_listening(&self) -> bool {
+        matches!(timeout(CALL_PATIENCE, TcpStream::connect(&self.peer)).await, Ok(Ok(_)))
+    }
+}
+
+impl Member {
+    /// Waits until the member can safely start, and returns the command that starts it.
+    ///
+    /// With `refound`, a member with an empty disk and no quorum to join founds etcd anew, as in a new cluster.
+    pub async fn prepare(&self, witnesses: &Witnesses, refound: bool) -> io::Result<Command> {
+        let mut is_first_try = true;
+        loop {
+            if self.others_have_quorum().await {
+                match self.rejoin().await {
+                    Ok(()) => return Ok(self.command("existing")),
+                    Err(error) => tracing::warn!("cannot rejoin etcd yet: {error}"),
+                }
+            } else if self.folder.join("member/wal").try_exists()? {
+                tracing::info!("the other members have no quorum, so this one starts from its disk");
+                return Ok(self.command("existing"));
+            } else if refound || witnesses.know_no_ticks().await.unwrap_or(false) {
+                return Ok(self.command("new"));
+            } else if std::mem::take(&mut is_first_try) {
+                tracing::info!("this member's disk is empty, so it waits for the others to have a quorum");
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn others_have_quorum(&self) -> bool {
+        let began = Instant::now();
+        while began.elapsed() < ELECTION_PATIENCE
+            && !join_all(self.others().map(MemberAddress::is_listening)).await.contains(&false)
+        {
+            if join_all(self.others().map(MemberAddress::check)).await.iter().all(Result::is_ok) {
+                return true;
+            }
+            sleep(RETRY_AFTER).await;
+        }
+        false
+    }
+
+    /// May be interrupted and repeated at any step.
+    async fn rejoin(&self) -> Result<()> {
+        let sponsor = self.others().next().expect("others have a quorum");
+        if let Some(former) = self.listing_by(sponsor).await? {
+            sponsor.call::<IgnoredAny>("cluster/member/remove", json!({"ID": former.id})).await?;
+        }
+        if self.folder.exists() {
+            let cannot = |error| unavailable(format!("cannot empty {}: {error}", self.folder.display()));
+            fs::remove_dir_all(&self.folder).map_err(cannot)?;
+        }
+        sponsor.call::<IgnoredAny>("cluster/member/add", json!({"peerURLs": [self.peer_url()]})).await?;
+
+        // etcd asks any one of the others who the members are, and gives up if that one has yet to hear of us.
+        for other in self.others() {
+            if !self.listing_by(other).await?.is_some_and(|listed| listed.name.is_empty()) {
+                return Err(unavailable(format!("etcd at {} does not expect a new member", other.client)));
+            }
+        }
+        tracing::info!("joining etcd as a new member");
+        Ok(())
+    }
+
+    async fn listing_by(&self, other: &MemberAddress) -> Result<Option<ListedMember>> {
+        // A member lists what it has applied, which after a quorum read is up to date.
+        other.check().await?;
+        let list: MemberList = other.call("cluster/member/list", json!({})).await?;
+        Ok(list.members.into_iter().find(|member| member.peer_urls.contains(&self.peer_url())))
+    }
+
+    fn command(&self, cluster_state: &str) -> Command {
+        let own = &self.members[self.number];
+        let members =
+            self.members.iter().enumerate().map(|(number, member)| format!("etcd-{number}=http://{}", member.peer));
+        let mut command = Command::new(PROGRAM);
+        command.arg(format!("--name=etcd-{}", self.number)).arg("--data-dir").arg(&self.folder).args([
+            format!("--listen-client-urls={}", listen_url(&own.client)),
+            format!("--advertise-client-urls=http://{}", own.client),
+            format!("--listen-peer-urls={}", listen_url(&own.peer)),
+            format!("--initial-advertise-peer-urls={}", self.peer_url()),
+            format!("--initial-cluster={}", members.format(",")),
+            format!("--initial-cluster-state={cluster_state}"),
+            format!("--initial-cluster-token={}", self.cluster_name),
+        ]);
+        // The strict check makes a new member wait until the others have been in touch for five seconds.
+        command.args(TIMING).args(UPKEEP).args(["--strict-reconfig-check=false", "--logger=zap"]);
+        command
+    }
+
+    fn others(&self) -> impl Iterator<Item = &MemberAddress> {
+        self.members.iter().enumerate().filter(|(number, _)| *number != self.number).map(|(_, member)| member)
+    }
+
+    fn peer_url(&self) -> String {
+        format!("http://{}", self.members[self.number].peer)
+    }
+}
+
+/// etcd listens only on a numeric address.
+fn listen_url(address: &str) -> String {
+    match address.rsplit_once(':') {
+        Some((_name, port)) if address.parse::<std::net::SocketAddr>().is_err() => format!("http://0.0.0.0:{port}"),
+        _ => format!("http://{address}"),
+    }
+}

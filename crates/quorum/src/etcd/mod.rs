@@ -1,0 +1,136 @@
+//! etcd as the judge of which tick gets each index, and the care of its members.
+//!
+//! ```text
+//! /deltaflow/CLUSTER/head          the index of the next tick
+//! /deltaflow/CLUSTER/ticks/INDEX   a tick
+//! ```
+
+mod api;
+mod member;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltaflow_log::TickIndex;
+use deltaflow_model::{Code, Error, Result};
+use futures::StreamExt;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use self::api::{Endpoint, Range, Txn, base64};
+pub use self::member::{Member, MemberAddress, PROGRAM, check_installed};
+use crate::hedge::hedged;
+use crate::unavailable;
+
+/// A follower drops what it forwarded to a leader that has died, so a request must be repeated, not just waited for.
+const HEDGE_AFTER: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_secs(1);
+const MOST_TICKS_PER_READ: usize = 1024;
+
+/// Cheap to clone. It connects only when used.
+#[derive(Clone)]
+pub struct Etcd {
+    endpoints: Arc<[Endpoint]>,
+    /// The endpoint that last answered first.
+    favourite: Arc<AtomicUsize>,
+    prefix: Arc<str>,
+}
+
+pub(crate) enum Swap {
+    /// The index has this tick, ours or another's. It is absent if it has been trimmed.
+    Taken(Option<Bytes>),
+    /// The head is this, which is short of the index.
+    Behind(TickIndex),
+}
+
+impl Etcd {
+    /// `urls` are the members' client URLs.
+    pub fn new(urls: &[String], cluster_name: &str) -> Self {
+        assert!(!urls.is_empty(), "etcd has at least one member");
+        let endpoints = urls.iter().map(|url| Endpoint::new(url)).collect();
+        Self { endpoints, favourite: Arc::default(), prefix: format!("/deltaflow/{cluster_name}").into() }
+    }
+
+    /// Makes `tick` the one at `index`, and the last, if the head is `head`. It does no harm to repeat this.
+    pub(crate) async fn swap(&self, head: TickIndex, index: TickIndex, tick: &Bytes) -> Result<Swap> {
+        let (head_key, tick_key) = (self.head_key(), self.tick_key(index));
+        let is_head = match head {
+            0 => json!({"key": head_key, "target": "VERSION", "version": 0}),
+            _ => json!({"key": head_key, "target": "VALUE", "value": base64(head.to_string())}),
+        };
+        let request = json!({
+            "compare": [is_head],
+            "success": [
+                {"request_put": {"key": tick_key, "value": base64(tick)}},
+                {"request_put": {"key": head_key, "value": base64((index + 1).to_string())}},
+            ],
+            "failure": [{"request_range": {"key": head_key}}, {"request_range": {"key": tick_key}}],
+        });
+        let txn: Txn = self.call("kv/txn", &request).await?;
+        if txn.succeeded {
+            return Ok(Swap::Taken(Some(tick.clone())));
+        }
+        let mut ranges = txn.responses.into_iter().map(|response| response.response_range);
+        let head = parse_head(ranges.next().unwrap_or_default())?;
+        Ok(if head > index { Swap::Taken(ranges.next().and_then(Range::into_value)) } else { Swap::Behind(head) })
+    }
+
+    pub(crate) async fn head(&self) -> Result<TickIndex> {
+        parse_head(self.call("kv/range", &json!({"key": self.head_key()})).await?)
+    }
+
+    /// Some consecutive ticks, or none if etcd lacks the one at `from`.
+    pub(crate) async fn ticks_from(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        let end = self.tick_key(from + MOST_TICKS_PER_READ as TickIndex);
+        let range: Range = self.call("kv/range", &json!({"key": self.tick_key(from), "range_end": end})).await?;
+        let consecutive = (from..).zip(range.kvs).take_while(|(index, pair)| pair.key == self.tick_key(*index));
+        Ok(consecutive.map(|(_, pair)| pair.value).collect())
+    }
+
+    pub(crate) async fn trim(&self, before: TickIndex) -> Result<()> {
+        let request = json!({"key": self.tick_key(0), "range_end": self.tick_key(before)});
+        self.call::<IgnoredAny>("kv/deleterange", &request).await.map(drop)
+    }
+
+    /// Sends the request to one member after another, round and round, until any answers.
+    async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T> {
+        let attempt = |member: usize| async move {
+            let outcome = self.endpoints[member].call(method, request).await;
+            if outcome.is_err() {
+                sleep(HEDGE_AFTER / 5).await;
+            }
+            (member, outcome)
+        };
+        let members = (0..self.endpoints.len()).cycle().skip(self.favourite.load(Ordering::Relaxed));
+        let mut outcomes = pin!(hedged(members.map(attempt), HEDGE_AFTER).take_until(sleep(PATIENCE)));
+        let mut failure = unavailable("no member of etcd answered");
+        while let Some((member, outcome)) = outcomes.next().await {
+            match outcome {
+                Ok(response) => {
+                    self.favourite.store(member, Ordering::Relaxed);
+                    return Ok(response);
+                }
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    fn head_key(&self) -> String {
+        base64(format!("{}/head", self.prefix))
+    }
+
+    fn tick_key(&self, index: TickIndex) -> String {
+        base64(format!("{}/ticks/{index:020}", self.prefix))
+    }
+}
+
+fn parse_head(range: Range) -> Result<TickIndex> {
+    let Some(digits) = range.into_value() else { return Ok(0) };
+    let head = str::from_utf8(&digits).ok().and_then(|digits| digits.parse().ok());
+    head.ok_or_else(|| Error::new(Code::Damaged, "the head of the log in etcd is not a number"))
+}

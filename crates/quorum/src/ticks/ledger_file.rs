@@ -1,0 +1,84 @@
+//! A witness's ledger on disk: its entries one after another, each a length and an envelope.
+//!
+//! A torn or damaged entry ends the file. What came after is lost, just as with an old disk, and comes back the same way.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use deltaflow_wire::{Format, FormatError};
+
+use super::ledger::{Entry, Ledger};
+
+const FORMAT: Format = Format::new("witness ledger", 1);
+const FILE_NAME: &str = "ledger";
+/// Spares a short ledger from being rewritten all the time.
+const SLACK_ENTRIES: u64 = 1000;
+
+pub(super) struct LedgerFile {
+    folder: PathBuf,
+    file: File,
+    entries: usize,
+}
+
+impl LedgerFile {
+    pub(super) fn open(folder: &Path) -> io::Result<(Self, Ledger)> {
+        fs::create_dir_all(folder)?;
+        File::open(folder.join(".."))?.sync_all()?;
+        let ledger = match fs::read(folder.join(FILE_NAME)) {
+            Ok(bytes) => replay(&bytes).map_err(io::Error::other)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ledger::default(),
+            Err(error) => return Err(error),
+        };
+        Ok((Self::create(folder, &ledger.entries())?, ledger))
+    }
+
+    pub(super) fn is_mostly_trimmed(&self, ledger: &Ledger) -> bool {
+        self.entries as u64 > 2 * (ledger.head() - ledger.first()) + SLACK_ENTRIES
+    }
+
+    /// Returns once they are synced. After an error the file must not be used again.
+    pub(super) fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        for sealed in entries.iter().map(|entry| FORMAT.encode(entry)) {
+            bytes.extend((sealed.len() as u32).to_le_bytes());
+            bytes.extend_from_slice(&sealed);
+        }
+        self.entries += entries.len();
+        self.file.write_all(&bytes)?;
+        self.file.sync_data()
+    }
+
+    /// Puts these entries in place of all the others, atomically.
+    pub(super) fn rewrite(&mut self, entries: &[Entry]) -> io::Result<()> {
+        *self = Self::create(&self.folder, entries)?;
+        Ok(())
+    }
+
+    fn create(folder: &Path, entries: &[Entry]) -> io::Result<Self> {
+        let draft = folder.join(FILE_NAME).with_extension("draft");
+        let mut created = Self { folder: folder.into(), file: File::create(&draft)?, entries: 0 };
+        created.append(entries)?;
+        fs::rename(draft, folder.join(FILE_NAME))?;
+        File::open(folder)?.sync_all()?;
+        Ok(created)
+    }
+}
+
+fn replay(mut bytes: &[u8]) -> Result<Ledger, FormatError> {
+    let mut ledger = Ledger::default();
+    while let Some((length, rest)) = bytes.split_first_chunk()
+        && let Some((sealed, rest)) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)
+    {
+        match FORMAT.decode(sealed) {
+            Ok(entry) => ledger.apply(entry),
+            Err(FormatError::Damaged) => break,
+            Err(foreign) => return Err(foreign),
+        }
+        bytes = rest;
+    }
+    if !bytes.is_empty() {
+        tracing::warn!("the ledger's last {} bytes are torn or damaged; its peers will supply them", bytes.len());
+    }
+    Ok(ledger)
+}

@@ -1,0 +1,180 @@
+//! One witness: it syncs each tick it is offered, and fills its gaps from its peers.
+//!
+//! Invariant: after a start, its head doesn't count and it takes no offer until it has everything that two of three
+//! sources have: its two peers, and etcd. A tick that it once vouched for is in etcd and with a peer, so it has it again.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_log::{Clock, SystemClock, TickIndex};
+use deltaflow_model::Result;
+use deltaflow_wire::{ClusterId, Replies};
+use futures::future::join_all;
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+
+use super::Witnesses;
+use super::ledger::{Entry, Ledger};
+use super::ledger_file::LedgerFile;
+use super::protocol::{Request, Statement, WitnessProtocol};
+use crate::etcd::Etcd;
+use crate::unavailable;
+
+const MOST_TICKS_PER_READ: usize = 1024;
+/// If one witness dies just as another has missed an offer, readers wait this long.
+const COPY_EVERY: Duration = Duration::from_millis(100);
+const AUDIT_EVERY: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Witness {
+    /// This witness's place among `witnesses`.
+    number: usize,
+    witnesses: Witnesses,
+    etcd: Etcd,
+    /// Changes only after the file has, and only under its lock.
+    ledger: watch::Sender<Ledger>,
+    file: Arc<Mutex<LedgerFile>>,
+    has_caught_up: watch::Sender<bool>,
+}
+
+impl Witness {
+    pub fn open(folder: &Path, number: usize, witnesses: Witnesses, etcd: Etcd) -> io::Result<Arc<Self>> {
+        let (file, ledger) = LedgerFile::open(folder)?;
+        let (file, ledger) = (Arc::new(Mutex::new(file)), watch::Sender::new(ledger));
+        Ok(Arc::new(Self { number, witnesses, etcd, ledger, file, has_caught_up: watch::Sender::new(false) }))
+    }
+
+    /// Serves and keeps up with its peers, until dropped.
+    pub async fn run(self: Arc<Self>, listener: TcpListener, cluster: ClusterId) {
+        let witness = self.clone();
+        let serving = deltaflow_wire::serve(listener, cluster, move |request, replies: Replies<WitnessProtocol>| {
+            let witness = witness.clone();
+            async move { replies.send(&witness.answer(request).await).await }
+        });
+        let copying = join_all(self.peers().map(|peer| self.keep_copying(peer)));
+        tokio::join!(serving, copying, self.keep_auditing(), async {
+            while self.catch_up().await.is_err() {
+                sleep(COPY_EVERY).await;
+            }
+        });
+    }
+
+    /// Succeeds once this witness holds every tick that stood when the call began.
+    pub async fn catch_up(&self) -> Result<()> {
+        let peers = join_all(self.peers().map(|peer| self.witnesses.ask(peer, &Request::Status)));
+        let (peers, etcd_head) = tokio::join!(peers, self.etcd.head());
+        let mut heads: Vec<_> = peers.into_iter().flatten().map(|statement| statement.head).collect();
+        let peers_head = heads.iter().copied().max().unwrap_or(0);
+        heads.extend(etcd_head);
+        if heads.len() < 2 {
+            return Err(unavailable("a witness needs both its peers, or one and etcd, to catch up"));
+        }
+
+        // Our peers come first, since after forgetting etcd may hold ticks that never stood.
+        let target = heads.into_iter().fold(0, TickIndex::max);
+        timeout(PATIENCE, self.reach(peers_head))
+            .await
+            .map_err(|_| unavailable("the witness is still copying ticks"))?;
+        while let from = self.head()
+            && from < target
+        {
+            let ticks = self.etcd.ticks_from(from).await?;
+            if ticks.is_empty() {
+                return Err(unavailable(format!("only a witness that is out of touch can supply tick {from}")));
+            }
+            self.amend(|ledger| ledger.adopt(from, ticks)).await;
+        }
+        if !self.has_caught_up.send_replace(true) {
+            tracing::info!("the witness has caught up, at tick {target}");
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, request: Request) -> Statement {
+        let mut ticks = Vec::new();
+        match request {
+            Request::Status => {}
+            Request::Read(from) => {
+                self.reach(from.saturating_add(1)).await;
+                ticks.extend(self.ledger.borrow().starting_at(from).take(MOST_TICKS_PER_READ).cloned());
+            }
+            Request::Offer(index, tick) => {
+                self.has_caught_up.subscribe().wait_for(|has| *has).await.ok();
+                self.reach(index).await;
+                self.amend(|ledger| ledger.adopt(index, vec![tick])).await;
+            }
+            Request::Trim(before) => self.amend(|ledger| ledger.trim(before)).await,
+        }
+        let has_caught_up = *self.has_caught_up.borrow();
+        let ledger = self.ledger.borrow();
+        Statement { first: ledger.first(), head: ledger.head(), has_caught_up, clock: SystemClock.now(), ticks }
+    }
+
+    /// Whatever a peer holds was chosen by etcd, so it is as good as an offer that came late.
+    async fn keep_copying(&self, peer: usize) {
+        loop {
+            let from = self.head();
+            if let Some(Statement { first, head, ticks, .. }) = self.witnesses.ask(peer, &Request::Read(from)).await {
+                self.amend(|ledger| ledger.trim(first)).await;
+                self.amend(|ledger| ledger.adopt(from, ticks)).await;
+                if self.head() < head {
+                    continue;
+                }
+            }
+            sleep(COPY_EVERY).await;
+        }
+    }
+
+    /// Compares each tick held with the one that stands. They differ only if etcd forgot, and chose twice.
+    async fn keep_auditing(&self) {
+        let mut audited = 0;
+        loop {
+            let head = self.head();
+            audited = audited.max(self.ledger.borrow().first());
+            while audited < head
+                && let Ok(standing) = self.witnesses.read(audited).await
+            {
+                let count = standing.len() as TickIndex;
+                self.amend(|ledger| ledger.correct(audited, standing)).await;
+                audited = head.min(audited + count);
+            }
+            sleep(AUDIT_EVERY).await;
+        }
+    }
+
+    /// Syncs the entries that `decide` makes of the ledger, and only then shows them.
+    async fn amend(&self, decide: impl FnOnce(&Ledger) -> Vec<Entry>) {
+        let mut file = self.file.clone().lock_owned().await;
+        let entries = decide(&self.ledger.borrow());
+        if entries.is_empty() {
+            return;
+        }
+        // The task keeps the lock and finishes the job, even if our caller is cancelled.
+        let ledger = self.ledger.clone();
+        let writing = tokio::task::spawn_blocking(move || {
+            // After a failed sync nobody knows what the disk holds, so the only safe way on is a restart.
+            file.append(&entries).expect("a witness stops when it can't write its ledger");
+            ledger.send_modify(|ledger| entries.into_iter().for_each(|entry| ledger.apply(entry)));
+            if file.is_mostly_trimmed(&ledger.borrow()) {
+                let entries = ledger.borrow().entries();
+                file.rewrite(&entries).expect("a witness stops when it can't write its ledger");
+            }
+        });
+        writing.await.ok();
+    }
+
+    async fn reach(&self, head: TickIndex) {
+        self.ledger.subscribe().wait_for(|ledger| ledger.head() >= head).await.ok();
+    }
+
+    fn head(&self) -> TickIndex {
+        self.ledger.borrow().head()
+    }
+
+    fn peers(&self) -> impl Iterator<Item = usize> {
+        (0..Witnesses::COUNT).filter(|&peer| peer != self.number)
+    }
+}

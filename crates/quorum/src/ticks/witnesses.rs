@@ -1,0 +1,111 @@
+//! Asks the three witnesses, and believes what two of them say.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltaflow_log::TickIndex;
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_wire::{Client, ClusterId};
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
+use tokio::time::{sleep, timeout};
+
+use super::protocol::{Request, Statement, WitnessProtocol};
+use crate::unavailable;
+
+/// Between tries of a witness that is out of touch or has yet to catch up.
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Witnesses(Arc<[Client<WitnessProtocol>; Self::COUNT]>);
+
+impl Witnesses {
+    pub const COUNT: usize = 3;
+
+    pub fn connect(addresses: &[String; Self::COUNT], cluster: ClusterId) -> Self {
+        Self(Arc::new(addresses.each_ref().map(|address| Client::new(address, cluster))))
+    }
+
+    /// Whether two witnesses have yet to hear of any tick, which is so only of a new cluster.
+    pub async fn know_no_ticks(&self) -> Result<bool> {
+        Ok(self.first_two(&Request::Status, |_| true).await?.iter().all(|statement| statement.head == 0))
+    }
+
+    /// Waits for some consecutive ticks that stand.
+    pub(super) async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        loop {
+            // Asking afresh lets a witness that was outvoted give its corrected answer.
+            if let Ok(outcome) = timeout(PATIENCE, self.read_once(from)).await {
+                return outcome;
+            }
+        }
+    }
+
+    /// A tick that stands is held by two witnesses, and so by one of any two that have caught up.
+    pub(super) async fn head(&self) -> Result<TickIndex> {
+        let [one, other] = self.first_two(&Request::Status, |statement| statement.has_caught_up).await?;
+        Ok(one.head.max(other.head))
+    }
+
+    /// Doesn't wait, since reading tells what came of it. A witness that misses an offer learns of it from the others.
+    pub(super) fn offer(&self, index: TickIndex, tick: Bytes) {
+        for client in self.0.iter().cloned() {
+            let request = Request::Offer(index, tick.clone());
+            tokio::spawn(async move { timeout(PATIENCE, client.call(&request)).await });
+        }
+    }
+
+    pub(super) async fn trim(&self, before: TickIndex) -> Result<()> {
+        self.first_two(&Request::Trim(before), |_| true).await.map(drop)
+    }
+
+    pub(crate) async fn clock_of(&self, witness: usize) -> Option<CommitTime> {
+        self.ask(witness, &Request::Status).await?.clock
+    }
+
+    pub(super) async fn ask(&self, witness: usize, request: &Request) -> Option<Statement> {
+        self.0[witness].call(request).await.ok()
+    }
+
+    async fn read_once(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        let request = Request::Read(from);
+        let mut statements = self.ask_all(&request, |_| true);
+        let mut heard: Vec<Vec<Bytes>> = Vec::new();
+        while let Some(Statement { first, ticks, .. }) = statements.next().await {
+            if from < first {
+                return Err(Error::new(Code::HistoryGone, format!("tick {from} is gone: the log begins at {first}")));
+            }
+            match heard.iter().map(|others| common_prefix(others, &ticks)).max() {
+                Some(agreed @ 1..) => return Ok(ticks[..agreed].to_vec()),
+                _ => heard.push(ticks),
+            }
+        }
+        tracing::error!("each witness holds a different tick {from}, so etcd has forgotten it twice");
+        std::future::pending().await
+    }
+
+    async fn first_two(&self, request: &Request, counts: fn(&Statement) -> bool) -> Result<[Statement; 2]> {
+        let statements = timeout(PATIENCE, self.ask_all(request, counts).take(2).collect::<Vec<_>>()).await;
+        let statements = statements.ok().and_then(|statements| statements.try_into().ok());
+        statements.ok_or_else(|| unavailable("cannot reach two of the log's three witnesses"))
+    }
+
+    /// Asks each witness until it gives a statement that `counts`.
+    fn ask_all(&self, request: &Request, counts: fn(&Statement) -> bool) -> impl Stream<Item = Statement> + Unpin {
+        let insist = move |witness| async move {
+            loop {
+                match self.ask(witness, request).await {
+                    Some(statement) if counts(&statement) => return statement,
+                    _ => sleep(RETRY_AFTER).await,
+                }
+            }
+        };
+        (0..Self::COUNT).map(insist).collect::<FuturesUnordered<_>>()
+    }
+}
+
+fn common_prefix(these: &[Bytes], those: &[Bytes]) -> usize {
+    these.iter().zip(those).take_while(|(this, that)| this == that).count()
+}

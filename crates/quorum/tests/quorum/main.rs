@@ -1,0 +1,3 @@
+mod stores;
+mod support;
+mod ticks;

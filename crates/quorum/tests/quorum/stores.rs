@@ -1,0 +1,137 @@
+//! Three real stores on real folders, which are stopped, emptied and damaged.
+
+use std::fs;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltaflow_log::local::Folder;
+use deltaflow_log::{BlobName, BlobStore};
+use deltaflow_model::Code;
+use deltaflow_quorum::{Store, Stores};
+use deltaflow_wire::ClusterId;
+use tempfile::TempDir;
+
+use crate::support::{Running, eventually, reserve_addresses};
+
+struct Rig {
+    folder: TempDir,
+    addresses: [String; 3],
+    running: [Option<(Arc<Store>, Running)>; 3],
+    client: Stores,
+}
+
+impl Rig {
+    async fn new() -> Self {
+        let addresses = reserve_addresses();
+        let client = Stores::connect(&addresses, ClusterId::named("test"));
+        let mut rig = Self { folder: TempDir::new().unwrap(), addresses, running: Default::default(), client };
+        for number in 0..3 {
+            rig.start(number).await;
+        }
+        for number in 0..3 {
+            rig.repair(number).await;
+        }
+        rig
+    }
+
+    async fn start(&mut self, number: usize) {
+        let disk = Arc::new(Folder::open(&self.folder.path().join(number.to_string())).unwrap());
+        let store = Store::open(disk, number, self.client.clone()).await.unwrap();
+        let running = Running::on(&self.addresses[number], |listener, cluster| store.clone().run(listener, cluster));
+        self.running[number] = Some((store, running));
+    }
+
+    fn stop(&mut self, number: usize) {
+        self.running[number] = None;
+    }
+
+    fn wipe(&mut self, number: usize) {
+        self.stop(number);
+        fs::remove_dir_all(self.folder.path().join(number.to_string())).unwrap();
+    }
+
+    async fn repair(&self, number: usize) {
+        eventually(|| self.running[number].as_ref().unwrap().0.repair()).await;
+    }
+
+    async fn put(&self, text: &'static str) -> BlobName {
+        let name = BlobName::new("segments/test", "txt", text.as_bytes());
+        eventually(|| self.client.put(&name, Bytes::from(text))).await;
+        name
+    }
+
+    async fn get(&self, name: &BlobName) -> Option<Bytes> {
+        eventually(|| self.client.get(name)).await
+    }
+
+    fn copy(&self, number: usize, name: &BlobName) -> std::path::PathBuf {
+        self.folder.path().join(number.to_string()).join(name.as_str())
+    }
+}
+
+#[tokio::test]
+async fn a_write_needs_two_stores_and_a_read_needs_one() {
+    let mut rig = Rig::new().await;
+    rig.stop(0);
+    let name = rig.put("scans").await;
+    rig.stop(1);
+    assert_eq!(rig.get(&name).await.unwrap(), "scans");
+    assert_eq!(rig.client.put(&name, "scans".into()).await.unwrap_err().code, Code::Unavailable);
+}
+
+#[tokio::test]
+async fn an_emptied_store_is_not_believed_until_it_has_caught_up() {
+    let mut rig = Rig::new().await;
+    rig.stop(2);
+    let name = rig.put("scans").await;
+    rig.stop(1);
+    rig.wipe(0);
+    rig.start(0).await;
+    rig.start(2).await;
+    assert_eq!(rig.client.get(&name).await.unwrap_err().code, Code::Unavailable);
+
+    rig.start(1).await;
+    for number in 0..3 {
+        rig.repair(number).await;
+        assert_eq!(fs::read(rig.copy(number, &name)).unwrap(), b"scans");
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_copy_is_never_returned_and_is_mended() {
+    let mut rig = Rig::new().await;
+    rig.stop(2);
+    let name = rig.put("scans").await;
+    rig.stop(1);
+    fs::write(rig.copy(0, &name), "scams").unwrap();
+    eventually(async || match rig.client.get(&name).await {
+        Ok(bytes) => panic!("read {bytes:?} from a damaged copy"),
+        Err(error) => error.detail.filter(|detail| detail.contains("is damaged")).ok_or("store 0 did not answer"),
+    })
+    .await;
+
+    rig.start(1).await;
+    rig.start(2).await;
+    rig.repair(0).await;
+    assert_eq!(fs::read(rig.copy(0, &name)).unwrap(), b"scans");
+}
+
+#[tokio::test]
+async fn a_blob_that_comes_back_can_be_found_and_deleted_again() {
+    let mut rig = Rig::new().await;
+    rig.stop(2);
+    let names = [rig.put("scans").await];
+    rig.stop(1);
+    rig.client.delete(&names).await.unwrap();
+    rig.start(1).await;
+    rig.start(2).await;
+    rig.repair(0).await;
+    rig.repair(2).await;
+    assert_eq!(rig.client.list("segments").await.unwrap(), names);
+
+    eventually(async || {
+        rig.client.delete(&names).await.unwrap();
+        rig.get(&names[0]).await.map_or(Ok(()), Err)
+    })
+    .await;
+}

@@ -1,0 +1,199 @@
+//! Three real etcd members and three witnesses, which are stopped and given old and empty disks.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltaflow_log::{Appended, TickIndex, TickStore};
+use deltaflow_model::Code;
+use deltaflow_quorum::etcd::{Etcd, Member, MemberAddress, check_installed};
+use deltaflow_quorum::{Ticks, Witness, Witnesses};
+use deltaflow_wire::ClusterId;
+use futures::future::join_all;
+use tempfile::TempDir;
+use tokio::process::Child;
+
+use crate::support::{Running, eventually, reserve_addresses};
+
+struct Rig {
+    members: Vec<MemberAddress>,
+    processes: [Option<Child>; 3],
+    witness_addresses: [String; 3],
+    running: [Option<(Arc<Witness>, Running)>; 3],
+    etcd: Etcd,
+    witnesses: Witnesses,
+    ticks: Ticks,
+    folder: TempDir,
+}
+
+impl Rig {
+    async fn new() -> Self {
+        check_installed().unwrap();
+        let members = [(); 3].map(|()| reserve_addresses()).map(|[client, peer]| MemberAddress { client, peer });
+        let etcd = Etcd::new(&members.each_ref().map(|member| format!("http://{}", member.client)), "test");
+        let witness_addresses = reserve_addresses();
+        let witnesses = Witnesses::connect(&witness_addresses, ClusterId::named("test"));
+        let ticks = Ticks::new(etcd.clone(), witnesses.clone());
+        let (processes, running, folder) = (Default::default(), Default::default(), TempDir::new().unwrap());
+        let mut rig =
+            Self { members: members.into(), processes, witness_addresses, running, etcd, witnesses, ticks, folder };
+        (0..3).for_each(|number| rig.start_witness(number));
+        rig.start_members(&[0, 1, 2]).await;
+        rig
+    }
+
+    fn path(&self, kind: &str, number: usize) -> PathBuf {
+        self.folder.path().join(format!("{kind}-{number}"))
+    }
+
+    /// Starts them all at once, and waits until they have caught up.
+    async fn start_members(&mut self, numbers: &[usize]) {
+        let prepare = async |&number: &usize| {
+            let (members, folder) = (self.members.clone(), self.path("etcd", number));
+            Member { members, number, folder, cluster_name: "test".into() }.prepare(&self.witnesses, false).await
+        };
+        let commands = join_all(numbers.iter().map(prepare)).await;
+        for (&number, command) in numbers.iter().zip(commands) {
+            let mut command = tokio::process::Command::from(command.unwrap());
+            self.processes[number] = Some(command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap());
+        }
+        for &number in numbers {
+            eventually(|| self.members[number].check()).await;
+        }
+    }
+
+    async fn stop_member(&mut self, number: usize) {
+        self.processes[number].take().unwrap().kill().await.unwrap();
+    }
+
+    fn start_witness(&mut self, number: usize) {
+        let witness = Witness::open(&self.path("witness", number), number, self.witnesses.clone(), self.etcd.clone());
+        let witness = witness.unwrap();
+        let run = |listener, cluster| witness.clone().run(listener, cluster);
+        self.running[number] = Some((witness.clone(), Running::on(&self.witness_addresses[number], run)));
+    }
+
+    async fn append(&self, index: TickIndex, text: &str) -> Appended {
+        eventually(async || match self.ticks.append(index, Bytes::from(text.to_owned())).await.unwrap() {
+            Appended::InDoubt => Err("in doubt"),
+            settled => Ok(settled),
+        })
+        .await
+    }
+
+    async fn append_all(&self, indexes: std::ops::Range<TickIndex>) {
+        for index in indexes {
+            assert_eq!(self.append(index, &format!("tick {index}")).await, Appended::Won);
+        }
+    }
+
+    async fn assert_holds(&self, indexes: std::ops::Range<TickIndex>) {
+        assert_eq!(eventually(|| self.ticks.head()).await, indexes.end);
+        for index in indexes {
+            assert_eq!(self.ticks.read(index).await.unwrap()[0], format!("tick {index}"));
+        }
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+fn replace_folder(folder: &Path, with: &Path) {
+    fs::remove_dir_all(folder).unwrap();
+    fs::rename(with, folder).unwrap();
+}
+
+#[tokio::test]
+async fn one_tick_wins_each_index_even_after_it_is_trimmed() {
+    let rig = Rig::new().await;
+    for index in 0..20 {
+        let rivals = ["ours", "theirs"];
+        let outcomes = join_all(rivals.map(|text| rig.append(index, text))).await;
+        let standing = &rig.ticks.read(index).await.unwrap()[0];
+        assert_eq!(outcomes, rivals.map(|text| if standing == text { Appended::Won } else { Appended::Lost }));
+    }
+    eventually(|| rig.ticks.trim(10)).await;
+    assert_eq!(rig.ticks.read(9).await.unwrap_err().code, Code::HistoryGone);
+    assert_eq!(rig.append(9, "late").await, Appended::Lost);
+    assert_eq!(eventually(|| rig.ticks.head()).await, 20);
+}
+
+#[tokio::test]
+async fn each_member_in_turn_comes_back_empty_and_then_all_restart() {
+    let mut rig = Rig::new().await;
+    for number in 0..3 {
+        rig.stop_member(number).await;
+        fs::remove_dir_all(rig.path("etcd", number)).unwrap();
+        rig.append_all(number as u64 * 10..number as u64 * 10 + 10).await;
+        rig.start_members(&[number]).await;
+    }
+    for number in 0..3 {
+        rig.stop_member(number).await;
+    }
+    rig.start_members(&[0, 1, 2]).await;
+    rig.append_all(30..40).await;
+    rig.assert_holds(0..40).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_and_a_lagging_peer_cannot_shorten_the_log() {
+    let mut rig = Rig::new().await;
+    rig.append_all(0..10).await;
+    for number in 0..3 {
+        rig.stop_member(number).await;
+    }
+    let old_disk = rig.folder.path().join("old-disk");
+    copy_folder(&rig.path("etcd", 0), &old_disk);
+
+    // Member 1 lags behind these ticks. Then member 2 stays down, and member 0 forgets them.
+    rig.start_members(&[0, 2]).await;
+    rig.append_all(10..30).await;
+    rig.stop_member(0).await;
+    rig.stop_member(2).await;
+    replace_folder(&rig.path("etcd", 0), &old_disk);
+    rig.start_members(&[0, 1]).await;
+
+    // A stale sequencer now wins index 10 in etcd, to no avail.
+    assert_eq!(rig.append(10, "rival").await, Appended::Lost);
+    rig.assert_holds(0..30).await;
+    rig.append_all(30..40).await;
+    rig.assert_holds(0..40).await;
+}
+
+#[tokio::test]
+async fn an_emptied_witness_and_a_lagging_one_cannot_shorten_the_log() {
+    let mut rig = Rig::new().await;
+    rig.append_all(0..10).await;
+    rig.running[1] = None;
+    rig.append_all(10..30).await;
+    rig.running = Default::default();
+    fs::remove_dir_all(rig.path("witness", 0)).unwrap();
+    rig.start_witness(0);
+    rig.start_witness(1);
+    rig.assert_holds(0..30).await;
+    rig.append_all(30..40).await;
+}
+
+#[tokio::test]
+async fn a_damaged_ledger_is_mended_from_the_other_witnesses() {
+    let mut rig = Rig::new().await;
+    rig.append_all(0..30).await;
+    eventually(|| rig.running[0].as_ref().unwrap().0.catch_up()).await;
+    rig.running[0] = None;
+    let ledger = rig.path("witness", 0).join("ledger");
+    let mut bytes = fs::read(&ledger).unwrap();
+    bytes[200] ^= 1;
+    fs::write(&ledger, bytes).unwrap();
+
+    for number in 0..3 {
+        rig.stop_member(number).await;
+    }
+    rig.start_witness(0);
+    eventually(|| rig.running[0].as_ref().unwrap().0.catch_up()).await;
+    eventually(|| rig.running[1].as_ref().unwrap().0.catch_up()).await;
+    rig.running[2] = None;
+    rig.assert_holds(0..30).await;
+}
