@@ -1,0 +1,182 @@
+//! A whole cluster on this machine: each node a process of its own, with its own folder and its own sockets.
+//!
+//! ```text
+//! DIR/cluster.toml    the roster, which every node reads
+//! DIR/cluster.json    the processes, for other programs
+//! DIR/worker-0/       a node's data
+//! DIR/worker-0.log    what it printed
+//! ```
+
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use deltaflow_quorum::etcd;
+use futures::future::{join_all, try_join_all};
+use itertools::Itertools;
+use rustix::process::Signal;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::health::{self, CaughtUp};
+use crate::network::Network;
+use crate::{Address, ListedNode, Listing, NodeName, Process, Role, Roster, Shape};
+
+const ROSTER_FILE: &str = "cluster.toml";
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+const STATUS_PATIENCE: Duration = Duration::from_secs(3);
+/// A member that had to start from its disk exits on learning that the disk is out of date. Its next start mends that.
+const ETCD_RESTARTS: usize = 3;
+
+pub struct LocalCluster {
+    folder: PathBuf,
+    roster: Roster,
+    network: Option<Network>,
+}
+
+impl LocalCluster {
+    pub fn open(folder: &Path) -> Result<Self> {
+        let roster_file = folder.join(ROSTER_FILE);
+        ensure!(roster_file.exists(), "{} holds no cluster; `deltaflow cluster up` makes one", folder.display());
+        let roster = Roster::read(&roster_file)?;
+        roster.check()?;
+        Ok(Self { folder: folder.canonicalize()?, network: Network::of(&roster), roster })
+    }
+
+    /// Lays out a new cluster in the folder, unless it holds one.
+    pub fn open_or_create(folder: &Path, shape: &Shape, cores: usize) -> Result<Self> {
+        if !folder.join(ROSTER_FILE).exists() {
+            let name = format!("deltaflow-{:08x}", RandomState::new().hash_one(folder) as u32);
+            let network = shape.isolate.then(|| Network::unused(&name)).transpose()?;
+            let host = |node| network.as_ref().map_or("127.0.0.1".into(), |network| network.host(node));
+            let roster = shape.roster(name, cores, host)?;
+            fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+            fs::write(folder.join(ROSTER_FILE), toml::to_string_pretty(&roster)?)?;
+            File::open(folder.join(ROSTER_FILE))?.sync_all()?;
+        }
+        let cluster = Self::open(folder)?;
+        let (nodes, place) = (cluster.names().len(), folder.display());
+        ensure!(shape.nodes.is_none_or(|asked| asked == nodes), "{place} holds a cluster of {nodes} nodes already");
+        ensure!(!shape.isolate || cluster.network.is_some(), "{place} holds a cluster whose nodes are not isolated");
+        Ok(cluster)
+    }
+
+    pub fn names(&self) -> Vec<NodeName> {
+        self.roster.nodes().map(|(name, _)| name).collect()
+    }
+
+    pub fn listing(&self) -> Result<Listing> {
+        Listing::read(&self.folder)
+    }
+
+    /// Starts those of these nodes that aren't running. A `token` replaces the one that the cluster had.
+    pub fn start(&self, names: &[NodeName], token: Option<&str>) -> Result<()> {
+        if names.iter().any(|name| name.role == Role::Etcd) {
+            etcd::check_installed().map_err(anyhow::Error::msg)?;
+        }
+        let _lock = self.lock()?;
+        let mut listing = self.listing()?;
+        if token.is_some() && token != listing.token.as_deref() {
+            ensure!(!listing.nodes.iter().any(|node| node.process.is_alive()), "stop the cluster to change its token");
+            listing.token = token.map(String::from);
+        }
+        listing.http = self.roster.gateways.iter().map(Address::first).collect();
+        listing.pg = self.roster.gateways.iter().map(Address::second).collect();
+        if let Some(network) = &self.network {
+            network.create(&self.roster)?;
+        }
+        let dead = names.iter().filter(|&&name| !listing.is_alive(name)).collect_vec();
+        let spawned = dead
+            .into_iter()
+            .try_for_each(|&name| self.spawn(name, listing.token.as_deref()).map(|node| listing.record(node)));
+        listing.write(&self.folder).and(spawned)
+    }
+
+    /// Returns once each of these nodes has caught up, and fails if one exits instead.
+    pub async fn wait_for(&self, names: &[NodeName]) -> Result<()> {
+        try_join_all(names.iter().map(|&name| self.wait_for_one(name))).await.map(drop)
+    }
+
+    pub async fn status(&self) -> Result<Vec<(ListedNode, CaughtUp)>> {
+        let check = async |node: ListedNode| {
+            let state = if node.process.is_alive() {
+                let answer = timeout(STATUS_PATIENCE, health::ask(&self.roster, node.name)).await;
+                answer.unwrap_or_else(|_| Err("catching up".into()))
+            } else {
+                Err("not running".into())
+            };
+            (node, state)
+        };
+        Ok(join_all(self.listing()?.nodes.into_iter().map(check)).await)
+    }
+
+    /// Kills every node, which is safe since whatever was acknowledged is on disk, and removes the namespaces.
+    pub async fn stop(&self) -> Result<()> {
+        let _lock = self.lock()?;
+        let processes = self.listing()?.nodes.into_iter().map(|node| node.process).collect_vec();
+        processes.iter().for_each(|process| process.signal(Signal::KILL));
+        while processes.iter().any(|process| process.is_alive()) {
+            sleep(POLL_EVERY).await;
+        }
+        self.network.as_ref().map_or(Ok(()), |network| network.remove(&self.roster))
+    }
+
+    async fn wait_for_one(&self, name: NodeName) -> Result<()> {
+        let mut restarts = if name.role == Role::Etcd { ETCD_RESTARTS } else { 0 };
+        let mut report_at = Instant::now() + REPORT_EVERY;
+        while let Err(why_not) = health::ask(&self.roster, name).await {
+            if !self.listing()?.is_alive(name) {
+                if restarts == 0 {
+                    let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
+                    let last_words = log.lines().tail(5).join("\n");
+                    bail!("{name} has exited. {} ends:\n{last_words}", self.log_file(name).display());
+                }
+                restarts -= 1;
+                self.start(&[name], None)?;
+            }
+            if Instant::now() > report_at {
+                eprintln!("waiting for {name}: {why_not}");
+                report_at = Instant::now() + REPORT_EVERY;
+            }
+            sleep(POLL_EVERY).await;
+        }
+        Ok(())
+    }
+
+    fn spawn(&self, name: NodeName, token: Option<&str>) -> Result<ListedNode> {
+        let address = self.roster.address(name)?.host.clone();
+        let (data, netns) = (self.folder.join(name.to_string()), self.network.as_ref().map(|net| net.namespace(name)));
+        let program = std::env::current_exe()?;
+        let mut command = Command::new(if netns.is_some() { Path::new("ip") } else { &program });
+        if let Some(namespace) = &netns {
+            command.args(["netns", "exec", namespace]).arg(&program);
+        }
+        command
+            .args(["node", &name.to_string(), "--config"])
+            .arg(self.folder.join(ROSTER_FILE))
+            .arg("--data")
+            .arg(&data);
+        command.env_remove("DELTAFLOW_TOKEN").envs(token.map(|token| ("DELTAFLOW_TOKEN", token)));
+
+        // In a group of its own, it is spared when the terminal interrupts the command that started it.
+        let log = File::options().append(true).create(true).open(self.log_file(name))?;
+        command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let pid = command.spawn().with_context(|| format!("cannot start {name}"))?.id();
+        Ok(ListedNode { name, role: name.role, process: Process::with_id(pid), data, address, netns })
+    }
+
+    fn log_file(&self, name: NodeName) -> PathBuf {
+        self.folder.join(format!("{name}.log"))
+    }
+
+    /// Keeps two commands from starting the same node, or from overwriting each other's listing.
+    fn lock(&self) -> Result<File> {
+        let file = File::open(self.folder.join(ROSTER_FILE))?;
+        file.lock()?;
+        Ok(file)
+    }
+}

@@ -1,0 +1,144 @@
+//! A private network for one cluster: a bridge on this machine, and on it a namespace for each node.
+//!
+//! Subnets come from 198.18.0.0/15, which is set aside for testing networks. The bridge is named after its subnet, and
+//! only one of that name can exist, so creating it is what reserves the subnet.
+
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{NodeName, Roster};
+
+const RANGE: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
+const SUBNETS: u32 = 128;
+const PREFIX_LENGTH: u32 = 22;
+const SUBNET_SIZE: u32 = 1 << (32 - PREFIX_LENGTH);
+
+pub(crate) struct Network {
+    cluster_name: String,
+    subnet: u32,
+}
+
+impl Network {
+    /// The search starts at random, so that a cluster that is down is likely to find its subnet still free.
+    pub(crate) fn unused(cluster_name: &str) -> Result<Self> {
+        let start = xxh3_64(cluster_name.as_bytes()) as u32 % SUBNETS;
+        let mut networks =
+            (start..start + SUBNETS).map(|n| Self { cluster_name: cluster_name.into(), subnet: n % SUBNETS });
+        networks.find(|network| network.owner().is_none()).context("too many isolated clusters are running")
+    }
+
+    /// `None` if the cluster's nodes are not isolated.
+    pub(crate) fn of(roster: &Roster) -> Option<Self> {
+        let address: Ipv4Addr = roster.gateways.first()?.host.parse().ok()?;
+        let subnet = address.to_bits().checked_sub(RANGE.to_bits())? / SUBNET_SIZE;
+        (subnet < SUBNETS).then(|| Self { cluster_name: roster.name.clone(), subnet })
+    }
+
+    pub(crate) fn host(&self, node: usize) -> String {
+        self.address(node as u32 + 2).to_string()
+    }
+
+    pub(crate) fn namespace(&self, node: NodeName) -> String {
+        format!("{}-{node}", self.cluster_name)
+    }
+
+    /// Makes whatever is missing.
+    pub(crate) fn create(&self, roster: &Roster) -> Result<()> {
+        ensure!(roster.nodes().count() as u32 + 3 <= SUBNET_SIZE, "too many nodes to isolate on one machine");
+        let (bridge, subnet) = (self.bridge(), self.subnet);
+        match self.owner() {
+            Some(owner) => ensure!(owner == self.cluster_name, "cluster {owner} has taken this one's addresses"),
+            // Left to itself, a bridge changes its hardware address as ports join, and stale ARP entries lose packets.
+            None => ip(
+                &[],
+                format!(
+                    "link add {bridge} address 02:df:00:00:00:{subnet:02x} type bridge
+                 link set {bridge} alias {} up
+                 address add {}/{PREFIX_LENGTH} dev {bridge}",
+                    self.cluster_name,
+                    self.address(1),
+                ),
+            )?,
+        }
+        for (number, (node, address)) in roster.nodes().enumerate() {
+            let (namespace, port) = (self.namespace(node), self.port(number));
+            if !namespace_exists(&namespace) {
+                ip(
+                    &[],
+                    format!(
+                        "netns add {namespace}
+                     link add {port} type veth peer name eth0 netns {namespace}
+                     link set {port} master {bridge} up"
+                    ),
+                )?;
+                ip(
+                    &["-netns", &namespace],
+                    format!(
+                        "address add {}/{PREFIX_LENGTH} dev eth0
+                     link set eth0 up
+                     link set lo up",
+                        address.host,
+                    ),
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes whatever is there.
+    pub(crate) fn remove(&self, roster: &Roster) -> Result<()> {
+        let is_ours = self.owner().is_some_and(|owner| owner == self.cluster_name);
+        let mut script = Vec::new();
+        for (number, (node, _)) in roster.nodes().enumerate() {
+            // A namespace lingers, and its link with it, for as long as any of its sockets does.
+            if is_ours && link_folder(&self.port(number)).exists() {
+                script.push(format!("link delete {}", self.port(number)));
+            }
+            if namespace_exists(&self.namespace(node)) {
+                script.push(format!("netns delete {}", self.namespace(node)));
+            }
+        }
+        script.extend(is_ours.then(|| format!("link delete {}", self.bridge())));
+        ip(&[], script.join("\n"))
+    }
+
+    /// The name of the cluster that has this subnet now.
+    fn owner(&self) -> Option<String> {
+        std::fs::read_to_string(link_folder(&self.bridge()).join("ifalias")).ok().map(|alias| alias.trim().into())
+    }
+
+    fn bridge(&self) -> String {
+        format!("dflow{}", self.subnet)
+    }
+
+    fn port(&self, node: usize) -> String {
+        format!("{}n{node}", self.bridge())
+    }
+
+    fn address(&self, offset: u32) -> Ipv4Addr {
+        Ipv4Addr::from_bits(RANGE.to_bits() + self.subnet * SUBNET_SIZE + offset)
+    }
+}
+
+fn link_folder(link: &str) -> std::path::PathBuf {
+    Path::new("/sys/class/net").join(link)
+}
+
+fn namespace_exists(namespace: &str) -> bool {
+    Path::new("/var/run/netns").join(namespace).exists()
+}
+
+/// Runs a script of `ip` commands, one a line.
+fn ip(options: &[&str], script: String) -> Result<()> {
+    let hint = "isolating nodes needs root, and the `ip` program (`apt-get install iproute2`)";
+    let mut command = Command::new("ip");
+    let mut child = command.args(options).args(["-batch", "-"]).stdin(Stdio::piped()).spawn().context(hint)?;
+    writeln!(child.stdin.take().expect("it is piped"), "{script}").context(hint)?;
+    ensure!(child.wait()?.success(), "cannot change the cluster's network: {hint}");
+    Ok(())
+}
