@@ -1,6 +1,6 @@
 //! How names are spelled, and what the catalog holds under them.
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Result, Table};
 use deltaflow_plan::{Catalog, Item};
 use itertools::Itertools;
 use sqlparser::ast::{Ident, ObjectName};
@@ -63,4 +63,29 @@ pub(crate) fn check_distinct<'a>(columns: impl Iterator<Item = &'a String>) -> R
     columns.duplicates().next().map_or(Ok(()), |name| {
         Err(Error::new(Code::DuplicateColumn, format!("column \"{name}\" specified more than once")))
     })
+}
+
+/// The positions of these columns, none of which may be named twice.
+pub(crate) fn columns_of(table: &Table, names: &[String]) -> Result<Vec<usize>> {
+    check_distinct(names.iter())?;
+    let position = |name: &String| {
+        table.fields.iter().position(|field| field.name == *name).ok_or_else(|| {
+            let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+            suggest(Error::new(Code::UndefinedColumn, message), name, table.fields.iter().map(|field| &*field.name))
+        })
+    };
+    names.iter().map(position).collect()
+}
+
+/// What an item is, in the words of `CREATE` and of errors.
+pub(crate) fn kind_of(item: &Item) -> &'static str {
+    match item {
+        Item::Table(_) => "table",
+        Item::View(view) if view.materialized => "materialized view",
+        Item::View(_) => "view",
+    }
+}
+
+pub(crate) fn wrong_kind(item: &Item, wanted: &str) -> Error {
+    Error::new(Code::WrongObjectType, format!("\"{}\" is a {}, not a {wanted}", item.name(), kind_of(item)))
 }

@@ -1,0 +1,108 @@
+//! Computes a correlated relation for every outer value at once (Neumann and Kemper, "Unnesting Arbitrary Queries").
+//!
+//! The *domain* is the distinct values that the outer rows give to the free variables. Each correlated operator is
+//! rebuilt with the domain's columns in front of its own, reading them in place of the variables and adding them to
+//! whatever it groups or joins by.
+
+use std::collections::HashMap;
+
+use deltaflow_plan::{Aggregate, JoinType, Operator, Relation};
+use deltaflow_scalar::Expr;
+
+use super::{Correlation, Lifted, for_each_key, or_empty};
+use crate::algebra::equality::identical;
+use crate::algebra::{Rows, Variable, project};
+
+struct Domain<'a> {
+    rows: Rows,
+    /// The correlated parts that have been rebuilt so far.
+    rebuilt: HashMap<&'a Relation, Relation>,
+}
+
+impl Correlation<'_> {
+    pub(super) fn over_domain(&self, outer: &Rows, source: &Rows) -> Lifted {
+        let source = if self.variables.iter().all(|&variable| source.has(variable)) { source } else { outer };
+        let variables: Vec<Variable> = self.variables.iter().copied().collect();
+        let relation = source.relation.clone().select(variables.iter().filter_map(|&name| source.position(name)));
+        let mut domain = Domain { rows: Rows { relation: relation.distinct(), variables }, rebuilt: HashMap::new() };
+        for part in &self.parts {
+            domain.rebuilt.insert(part, domain.rebuild(part));
+        }
+        let pairs = domain.rows.variables.iter().zip(domain.rows.relation.columns());
+        let condition = pairs.map(|(variable, column)| identical(variable.read(column.ty()), column)).collect();
+        Lifted::after_keys(domain.prefixed(self.inner), domain.width(), condition)
+    }
+}
+
+impl Domain<'_> {
+    fn width(&self) -> usize {
+        self.rows.variables.len()
+    }
+
+    /// The part with the domain in front. One that is not correlated is the same for every value.
+    fn prefixed(&self, part: &Relation) -> Relation {
+        let for_every_value = || self.rows.relation.clone().join(part.clone(), JoinType::Inner, Expr::and([]));
+        self.rebuilt.get(part).cloned().unwrap_or_else(for_every_value)
+    }
+
+    /// Reads the domain in place of its variables, and `moved(position)` in place of each position.
+    fn restate(&self, expr: Expr, moved: impl Fn(usize) -> usize) -> Expr {
+        let positional = |column| Variable::from_column(column).is_none();
+        self.rows.place(expr.remap(|column| if positional(column) { moved(column) } else { column }))
+    }
+
+    fn rebuild(&self, part: &Relation) -> Relation {
+        let moved = |expr: Expr| self.restate(expr, |column| column + self.width());
+        match part.operator() {
+            Operator::Filter { input, predicate } => self.prefixed(input).filter(moved(predicate.clone())),
+            Operator::Project { input, exprs } => {
+                let columns = self.rows.relation.columns().into_iter().chain(exprs.iter().cloned().map(moved));
+                project(self.prefixed(input), columns.collect())
+            }
+            Operator::Join { left, right, kind, on } => self.rebuild_join(left, right, *kind, on),
+            Operator::Aggregate { input, keys, aggregates } if keys.is_empty() => {
+                self.with_empty_groups(for_each_key(part, self.prefixed(input), self.width(), moved), aggregates)
+            }
+            operator @ (Operator::Union { .. } | Operator::Except { .. } | Operator::Intersect { .. }) => {
+                operator.map_inputs(|input| self.prefixed(input)).into()
+            }
+            operator => for_each_key(part, self.prefixed(operator.inputs()[0]), self.width(), moved),
+        }
+    }
+
+    fn rebuild_join(&self, left: &Relation, right: &Relation, kind: JoinType, on: &Expr) -> Relation {
+        let (width, left_width) = (self.width(), left.width());
+        let left = self.prefixed(left);
+        if kind != JoinType::Full && !self.rebuilt.contains_key(right) {
+            return left.join(right.clone(), kind, self.restate(on.clone(), |column| column + width));
+        }
+        let on = self.restate(on.clone(), |column| column + if column < left_width { width } else { 2 * width });
+        let second = left.width();
+        let joined = left.join(self.prefixed(right), kind, Expr::and(self.agree(second).chain([on])));
+        if matches!(kind, JoinType::Semi | JoinType::Anti) {
+            return joined;
+        }
+        let mut columns = joined.columns();
+        let copies: Vec<Expr> = columns.drain(second..second + width).collect();
+        if kind == JoinType::Full {
+            for (column, copy) in columns.iter_mut().zip(copies) {
+                *column = Expr::Coalesce(vec![column.clone(), copy]);
+            }
+        }
+        joined.project(columns)
+    }
+
+    /// An aggregation without `GROUP BY` has a row for every value, even one that no input row has.
+    fn with_empty_groups(&self, groups: Relation, aggregates: &[Aggregate]) -> Relation {
+        let joined = self.rows.relation.clone().join(groups, JoinType::Left, Expr::and(self.agree(self.width())));
+        let values = joined.columns().split_off(2 * self.width());
+        let values = aggregates.iter().zip(values).map(|(aggregate, value)| or_empty(aggregate, value));
+        joined.project(self.rows.relation.columns().into_iter().chain(values).collect())
+    }
+
+    /// The conditions under which the domain's columns at the front equal their copies from `second` on.
+    fn agree(&self, second: usize) -> impl Iterator<Item = Expr> {
+        let columns = self.rows.relation.columns().into_iter();
+        columns.map(move |column| identical(column.clone(), column.remap(|position| position + second)))
+    }
+}

@@ -1,0 +1,126 @@
+//! Moves correlated conditions up through a relation, until they can be the condition of a join.
+//!
+//! Any condition passes through filters, projections and inner joins. Only an equality passes a grouping operator,
+//! by becoming one more of its keys: `max(x) WHERE k = outer.k` is `max(x) GROUP BY k`, joined on `k`.
+
+use std::collections::HashMap;
+
+use deltaflow_plan::{JoinType, Operator, Relation};
+use deltaflow_scalar::{Comparison, Expr, Function};
+use itertools::Itertools;
+
+use super::{Correlation, Lifted, for_each_key, or_empty, shifted};
+use crate::algebra::cardinality::reads_row;
+use crate::algebra::rows::expressions;
+use crate::algebra::{project, size};
+
+/// Lifting inlines projections into each other, which can double an expression each time.
+const MAX_OUTPUT_SIZE: usize = 200;
+
+impl Correlation<'_> {
+    pub(super) fn lift(&self) -> Option<Lifted> {
+        self.lift_part(self.inner)
+    }
+
+    /// Lifts an aggregation without `GROUP BY`, which has a row even where no row meets the condition. So the result
+    /// must be left-joined, and its outputs are also right for an outer row that finds no match.
+    pub(super) fn lift_total(&self) -> Option<Lifted> {
+        let (total, exprs) = match self.inner.operator() {
+            Operator::Project { input, exprs } => (input, exprs.clone()),
+            _ => (self.inner, self.inner.columns()),
+        };
+        let Operator::Aggregate { input, keys, aggregates } = total.operator() else { return None };
+        if !keys.is_empty() || !self.parts.contains(&input) {
+            return None;
+        }
+        let mut lifted = self.lift_grouping(total, self.lift_part(input)?)?;
+        lifted.outputs = aggregates.iter().zip(lifted.outputs).map(|(call, value)| or_empty(call, value)).collect();
+        Some(Lifted { outputs: exprs.into_iter().map(|expr| lifted.read(expr)).collect(), ..lifted })
+    }
+
+    fn lift_part(&self, root: &Relation) -> Option<Lifted> {
+        let mut done: HashMap<&Relation, Lifted> = HashMap::new();
+        let whole = |relation: &Relation| Lifted::after_keys(relation.clone(), 0, Vec::new());
+        for part in self.parts.iter().take_while_inclusive(|part| **part != root) {
+            let lifted = self.lift_operator(part, |input| done.get(input).cloned().unwrap_or_else(|| whole(input)))?;
+            if lifted.outputs.iter().any(|output| size(output) > MAX_OUTPUT_SIZE) {
+                return None;
+            }
+            done.insert(part, lifted);
+        }
+        Some(done.remove(root).unwrap_or_else(|| whole(root)))
+    }
+
+    fn lift_operator(&self, part: &Relation, lifted: impl Fn(&Relation) -> Lifted) -> Option<Lifted> {
+        match part.operator() {
+            Operator::Filter { input, predicate } => {
+                let mut input = lifted(input);
+                let (correlated, local) = self.split(input.read(predicate.clone()));
+                if !local.is_empty() {
+                    input.relation = input.relation.filter(Expr::and(local));
+                }
+                input.condition.extend(correlated);
+                Some(input)
+            }
+            Operator::Project { input, exprs } => {
+                let input = lifted(input);
+                Some(Lifted { outputs: exprs.iter().map(|expr| input.read(expr.clone())).collect(), ..input })
+            }
+            Operator::Join { right, kind, .. } if *kind != JoinType::Inner && self.parts.contains(&right) => None,
+            Operator::Join { kind: JoinType::Full, .. } => None,
+            Operator::Join { left, right, kind, on } => self.lift_join(lifted(left), lifted(right), *kind, on),
+            Operator::Aggregate { keys, .. } if keys.is_empty() => None,
+            Operator::Aggregate { input, .. } | Operator::Distinct { input } => self.lift_grouping(part, lifted(input)),
+            Operator::Top { input, .. } | Operator::Number { input, .. } => self.lift_grouping(part, lifted(input)),
+            _ => None,
+        }
+    }
+
+    fn lift_join(&self, left: Lifted, right: Lifted, kind: JoinType, on: &Expr) -> Option<Lifted> {
+        let (left_outputs, shift) = (left.outputs.len(), left.relation.width());
+        let mut both = left;
+        both.outputs.extend(right.outputs.into_iter().map(|output| shifted(output, shift)));
+        both.condition.extend(right.condition.into_iter().map(|term| shifted(term, shift)));
+        let (correlated, local) = self.split(both.read(on.clone()));
+        if kind != JoinType::Inner && !correlated.is_empty() {
+            return None;
+        }
+        if matches!(kind, JoinType::Semi | JoinType::Anti) {
+            both.outputs.truncate(left_outputs);
+        }
+        both.condition.extend(correlated);
+        Some(Lifted { relation: both.relation.join(right.relation, kind, Expr::and(local)), ..both })
+    }
+
+    fn lift_grouping(&self, part: &Relation, input: Lifted) -> Option<Lifted> {
+        if expressions(part).into_iter().chain(&input.outputs).any(|expr| self.touches(expr)) {
+            return None;
+        }
+        let (mut keys, mut condition) = (Vec::new(), Vec::new());
+        for term in input.condition {
+            if reads_row(&term) {
+                let (key, outer) = self.equated(term)?;
+                condition.push(Expr::Column(keys.len(), key.ty()).compare(Comparison::Eq, outer));
+                keys.push(key);
+            } else {
+                condition.push(term);
+            }
+        }
+        let count = keys.len();
+        let keyed = project(input.relation, [keys, input.outputs].concat());
+        Some(Lifted::after_keys(for_each_key(part, keyed, count, |expr| shifted(expr, count)), count, condition))
+    }
+
+    /// The inner and the outer side of an equality that keeps them apart.
+    fn equated(&self, term: Expr) -> Option<(Expr, Expr)> {
+        let Expr::Call(Function::Compare(Comparison::Eq), sides, _) = term else { return None };
+        let (left, right) = sides.into_iter().collect_tuple()?;
+        let (inner, outer) = if reads_row(&left) { (left, right) } else { (right, left) };
+        (!self.touches(&inner) && !reads_row(&outer)).then(|| Expr::canonical_pair(inner, outer))
+    }
+
+    /// The conjuncts that are correlated, and those that are not.
+    fn split(&self, predicate: Expr) -> (Vec<Expr>, Vec<Expr>) {
+        predicate.conjuncts().into_iter().partition(|term| self.touches(term))
+    }
+}

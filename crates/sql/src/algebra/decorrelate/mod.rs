@@ -1,0 +1,169 @@
+//! Joins rows to a relation that may read their variables, leaving none of those free.
+//!
+//! Every subquery and every `LATERAL` comes through [`join`], which tries two things in turn:
+//!
+//! 1. [`lift`] moves the correlated conditions up, out of the inner relation and into the join. This is the join that a
+//!    person would have written, and it keeps no extra state.
+//! 2. [`domain`] computes the inner relation once for each distinct outer value. This always works.
+//!
+//! Variables of queries further out stay free, and are removed in the same way when their turn comes.
+//! See `journal/decorrelating-subqueries.md`.
+
+mod domain;
+mod lift;
+
+use std::collections::{BTreeSet, HashSet};
+
+use deltaflow_model::SortKey;
+use deltaflow_plan::{Aggregate, AggregateFunction, JoinType, Operator, Relation, Window};
+use deltaflow_scalar::Expr;
+
+use super::rows::expressions;
+use super::{Rows, Variable, at_most_one_row, exactly_one_row, project};
+
+/// How a relation depends on the rows that it is to be joined to.
+struct Correlation<'a> {
+    inner: &'a Relation,
+    variables: BTreeSet<Variable>,
+    /// The parts of `inner` that read one of `variables`, or have an input that does. Each comes after its inputs.
+    parts: Vec<&'a Relation>,
+}
+
+/// A correlated relation, restated as `SELECT outputs FROM relation WHERE condition`. Only the expressions are
+/// correlated, so they can move into a join.
+#[derive(Clone)]
+struct Lifted {
+    relation: Relation,
+    condition: Vec<Expr>,
+    outputs: Vec<Expr>,
+}
+
+/// Joins each row of `outer` to what `inner` holds for that row. `on` reads the variables of both.
+///
+/// `source` has at least the outer values that `outer` has. Several subqueries that name one source are computed side
+/// by side, where otherwise each would wait for the joins of all before it.
+pub(crate) fn join(outer: &Rows, source: &Rows, inner: &Rows, kind: JoinType, on: Expr) -> Rows {
+    let always_matches = kind == JoinType::Left && on == Expr::boolean(true) && exactly_one_row(&inner.relation);
+    let kind = if always_matches { JoinType::Inner } else { kind };
+    let correlation = Correlation::new(outer, &inner.relation);
+    if kind == JoinType::Inner
+        && let Some(total) = correlation.lift_total()
+    {
+        return total.join_to(outer, &inner.variables, JoinType::Left).filter(on);
+    }
+    let mut lifted = correlation.lift().unwrap_or_else(|| correlation.over_domain(outer, source));
+    lifted.condition.push(lifted.read(inner.place(on)));
+    if kind == JoinType::Left {
+        lifted = lifted.null_unless_matched();
+    }
+    lifted.join_to(outer, &inner.variables, kind)
+}
+
+/// Each row of `outer`, followed by the one row that `inner` holds for it, or by nulls. More than one is an error.
+pub(crate) fn join_single(outer: &Rows, source: &Rows, inner: &Rows) -> Rows {
+    if at_most_one_row(&inner.relation) {
+        return join(outer, source, inner, JoinType::Left, Expr::boolean(true));
+    }
+    // Not lifted, even if it could be: two rows are only an error if some outer row asks for them.
+    let correlation = Correlation::new(outer, &inner.relation);
+    let lifted = correlation.over_domain(outer, outer);
+    let group = (0..correlation.variables.len()).collect();
+    let relation = Operator::AtMostOne { input: lifted.relation, group }.into();
+    Lifted { relation, ..lifted }.join_to(outer, &inner.variables, JoinType::Left)
+}
+
+impl<'a> Correlation<'a> {
+    fn new(outer: &Rows, inner: &'a Relation) -> Self {
+        let (mut variables, mut parts, mut correlated) = (BTreeSet::new(), Vec::new(), HashSet::new());
+        for part in inner.parts() {
+            let free = expressions(part).into_iter().flat_map(Variable::all_in);
+            let read: Vec<Variable> = free.filter(|&variable| outer.has(variable)).collect();
+            if !read.is_empty() || part.operator().inputs().into_iter().any(|input| correlated.contains(input)) {
+                correlated.insert(part);
+                parts.push(part);
+            }
+            variables.extend(read);
+        }
+        Self { inner, variables, parts }
+    }
+
+    fn touches(&self, expr: &Expr) -> bool {
+        expr.any(&|part| Variable::of(part).is_some_and(|variable| self.variables.contains(&variable)))
+    }
+}
+
+impl Lifted {
+    /// All but the first `keys` columns of `relation`.
+    fn after_keys(relation: Relation, keys: usize, condition: Vec<Expr>) -> Self {
+        Self { outputs: relation.columns().split_off(keys), relation, condition }
+    }
+
+    /// Restates an expression over the outputs as one over the relation.
+    fn read(&self, expr: Expr) -> Expr {
+        expr.substitute(|column, ty| self.outputs.get(column).cloned().unwrap_or(Expr::Column(column, ty)))
+    }
+
+    /// A left join makes the relation's columns null, but an output such as `coalesce(x, 0)` would not follow.
+    fn null_unless_matched(self) -> Self {
+        let follows = |output: &Expr| matches!(output, Expr::Column(..)) && Variable::of(output).is_none();
+        if self.outputs.iter().all(follows) {
+            return self;
+        }
+        let relation = self.relation.extend([Expr::boolean(true)]);
+        let matched = relation.column(relation.width() - 1);
+        let guard = |output: Expr| {
+            let null = Box::new(Expr::null(output.ty()));
+            if follows(&output) { output } else { Expr::Case(vec![(matched.clone(), output)], null) }
+        };
+        Self { outputs: self.outputs.into_iter().map(guard).collect(), relation, condition: self.condition }
+    }
+
+    fn join_to(self, outer: &Rows, names: &[Variable], kind: JoinType) -> Rows {
+        let place = |expr: Expr| outer.place(shifted(expr, outer.variables.len()));
+        let on = self.condition.into_iter().filter(|term| *term != Expr::boolean(true)).map(place);
+        let joined = outer.relation.clone().join(self.relation, kind, Expr::and(on));
+        if matches!(kind, JoinType::Semi | JoinType::Anti) {
+            return Rows { relation: joined, variables: outer.variables.clone() };
+        }
+        let columns = outer.relation.columns().into_iter().chain(self.outputs.into_iter().map(place));
+        Rows { relation: project(joined, columns.collect()), variables: [&outer.variables, names].concat() }
+    }
+}
+
+/// Does what the grouping operator of `part` does, but apart for each value of the `keys` columns that `input` has
+/// in front of the operator's own input. The result has them in front too. `moved` restates its expressions.
+fn for_each_key(part: &Relation, input: Relation, keys: usize, moved: impl Fn(Expr) -> Expr) -> Relation {
+    let keyed = |columns: &[usize]| (0..keys).chain(columns.iter().map(|column| column + keys)).collect();
+    let within_keys = |window: &Window| Window {
+        group: keyed(&window.group),
+        order: window.order.iter().map(|key| SortKey { column: key.column + keys, ..*key }).collect(),
+        ranking: window.ranking,
+    };
+    let move_aggregate = |aggregate: &Aggregate| Aggregate {
+        argument: moved(aggregate.argument.clone()),
+        filter: aggregate.filter.clone().map(&moved),
+        ..*aggregate
+    };
+    match part.operator() {
+        Operator::Aggregate { keys: own, aggregates, .. } => {
+            input.aggregate(keyed(own), aggregates.iter().map(move_aggregate).collect())
+        }
+        Operator::Distinct { .. } => input.distinct(),
+        Operator::Top { window, offset, limit, .. } => {
+            Operator::Top { input, window: within_keys(window), offset: *offset, limit: *limit }.into()
+        }
+        Operator::Number { window, .. } => Operator::Number { input, window: within_keys(window) }.into(),
+        Operator::AtMostOne { group, .. } => Operator::AtMostOne { input, group: keyed(group) }.into(),
+        _ => unreachable!("only grouping operators are run for each key"),
+    }
+}
+
+/// An aggregate of no rows at all, from the null that a left join supplies for a missing group.
+fn or_empty(aggregate: &Aggregate, value: Expr) -> Expr {
+    if aggregate.function == AggregateFunction::Count { Expr::Coalesce(vec![value, Expr::bigint(0)]) } else { value }
+}
+
+/// Moves positions along, and leaves variables alone.
+fn shifted(expr: Expr, by: usize) -> Expr {
+    expr.remap(|column| if Variable::from_column(column).is_some() { column } else { column + by })
+}

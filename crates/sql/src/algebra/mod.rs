@@ -1,0 +1,18 @@
+//! Builds relations out of named columns. Nothing here knows SQL's syntax.
+//!
+//! A [`Relation`] numbers its columns by position, which shifts with every operator. While binding we name them by
+//! [`Variable`] instead, and [`Rows`] turns names into positions as each operator is added. A variable that the
+//! operator's input lacks is left as it is, *free*: that is all a correlated subquery is, and [`decorrelate`] removes
+//! it when the subquery meets the rows that have it.
+//!
+//! Invariant: the relation of a whole statement has no free variable.
+
+mod cardinality;
+pub(crate) mod decorrelate;
+pub(crate) mod equality;
+mod rows;
+mod size;
+
+pub(crate) use cardinality::{at_most_one_row, exactly_one_row};
+pub(crate) use rows::{Rows, Variable, free_variables, position_or_push, project};
+pub(crate) use size::{check_size, size};

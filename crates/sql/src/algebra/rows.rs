@@ -1,0 +1,122 @@
+//! A relation whose columns have names.
+
+use std::collections::BTreeSet;
+
+use deltaflow_model::Type;
+use deltaflow_plan::{Operator, Relation};
+use deltaflow_scalar::Expr;
+
+/// Names one column throughout a statement. In an [`Expr`] it is a column number too large to be a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Variable(usize);
+
+#[derive(Clone)]
+pub(crate) struct Rows {
+    pub relation: Relation,
+    /// One for each column.
+    pub variables: Vec<Variable>,
+}
+
+impl Variable {
+    const FIRST: usize = 1 << 30;
+
+    pub(crate) fn nth(index: usize) -> Self {
+        Self(index)
+    }
+
+    pub(crate) fn index(self) -> usize {
+        self.0
+    }
+
+    /// `None` if the column number is a position.
+    pub(crate) fn from_column(column: usize) -> Option<Self> {
+        column.checked_sub(Self::FIRST).map(Self)
+    }
+
+    /// The variable that `expr` is, if it is no more than that.
+    pub(crate) fn of(expr: &Expr) -> Option<Self> {
+        if let Expr::Column(column, _) = expr { Self::from_column(*column) } else { None }
+    }
+
+    pub(crate) fn all_in(expr: &Expr) -> impl Iterator<Item = Self> + use<> {
+        expr.columns().into_iter().filter_map(Self::from_column)
+    }
+
+    pub(crate) fn read(self, ty: Type) -> Expr {
+        Expr::Column(Self::FIRST + self.0, ty)
+    }
+}
+
+impl Rows {
+    /// One row of no columns, which is what a `SELECT` without `FROM` reads.
+    pub(crate) fn unit() -> Self {
+        Self { relation: Operator::Constant { types: Vec::new(), rows: vec![Vec::new()] }.into(), variables: Vec::new() }
+    }
+
+    pub(crate) fn has(&self, variable: Variable) -> bool {
+        self.variables.contains(&variable)
+    }
+
+    pub(crate) fn position(&self, variable: Variable) -> Option<usize> {
+        self.variables.iter().position(|&own| own == variable)
+    }
+
+    /// Puts positions in place of the variables that these rows have.
+    pub(crate) fn place(&self, expr: Expr) -> Expr {
+        expr.remap(|column| Variable::from_column(column).and_then(|named| self.position(named)).unwrap_or(column))
+    }
+
+    pub(crate) fn filter(self, predicate: Expr) -> Self {
+        if predicate == Expr::and([]) || predicate == Expr::boolean(true) {
+            return self;
+        }
+        let predicate = self.place(predicate);
+        Self { relation: self.relation.filter(predicate), ..self }
+    }
+
+    pub(crate) fn project(&self, exprs: impl IntoIterator<Item = Expr>) -> Relation {
+        project(self.relation.clone(), exprs.into_iter().map(|expr| self.place(expr)).collect())
+    }
+
+    /// The relation with whichever of `exprs` it lacks added at the end, and the position of each.
+    pub(crate) fn with(&self, exprs: impl IntoIterator<Item = Expr>) -> (Relation, Vec<usize>) {
+        let mut columns = self.relation.columns();
+        let positions = exprs.into_iter().map(|expr| position_or_push(&mut columns, self.place(expr))).collect();
+        (project(self.relation.clone(), columns), positions)
+    }
+
+    /// Only the first `width` columns.
+    pub(crate) fn truncate(mut self, width: usize) -> Self {
+        self.variables.truncate(width);
+        let columns = self.relation.columns().into_iter().take(width).collect();
+        Self { relation: project(self.relation, columns), ..self }
+    }
+}
+
+/// Adds no operator that would change nothing.
+pub(crate) fn project(relation: Relation, exprs: Vec<Expr>) -> Relation {
+    if exprs == relation.columns() { relation } else { relation.project(exprs) }
+}
+
+pub(crate) fn position_or_push(exprs: &mut Vec<Expr>, wanted: Expr) -> usize {
+    exprs.iter().position(|expr| *expr == wanted).unwrap_or_else(|| {
+        exprs.push(wanted);
+        exprs.len() - 1
+    })
+}
+
+pub(crate) fn free_variables(relation: &Relation) -> BTreeSet<Variable> {
+    relation.parts().into_iter().flat_map(expressions).flat_map(Variable::all_in).collect()
+}
+
+/// The expressions of the relation's own operator.
+pub(super) fn expressions(relation: &Relation) -> Vec<&Expr> {
+    match relation.operator() {
+        Operator::Filter { predicate, .. } | Operator::Join { on: predicate, .. } => vec![predicate],
+        Operator::Project { exprs, .. } => exprs.iter().collect(),
+        Operator::Aggregate { aggregates, .. } => {
+            aggregates.iter().flat_map(|aggregate| aggregate.filter.iter().chain([&aggregate.argument])).collect()
+        }
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,106 @@
+//! Binds calls of functions by name, and sends aggregates and window functions on their way.
+
+use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_scalar::{Coercion, Expr};
+use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::aggregate::aggregate_named;
+use super::window::ranking_named;
+use super::Binder;
+use crate::errors::{refuse_any, unsupported};
+use crate::names;
+
+/// Drivers read PostgreSQL's version out of this, to learn what they may send.
+const VERSION: &str = concat!("PostgreSQL 15.0 (DeltaFlow ", env!("CARGO_PKG_VERSION"), ")");
+
+/// Their results are not a function of the log, so no two nodes would agree on them.
+const VOLATILE: [&str; 6] = ["random", "gen_random_uuid", "clock_timestamp", "timeofday", "nextval", "setseed"];
+
+/// What stands between a call's parentheses.
+#[derive(Default)]
+pub(super) struct Arguments<'s> {
+    pub values: Vec<&'s ast::Expr>,
+    pub star: bool,
+    pub distinct: bool,
+}
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, call: &ast::Function) -> Result<Expr> {
+        let name = names::builtin(&call.name);
+        let arguments = arguments(call)?;
+        if let Some(window) = &call.over {
+            return self.window_function(&name, &arguments, window);
+        }
+        if let Some(function) = aggregate_named(&name) {
+            return self.aggregate(&name, function, &arguments, call.filter.as_deref());
+        }
+        let misused = |message: String| Err(Error::new(Code::WrongObjectType, message));
+        if ranking_named(&name).is_some() {
+            return misused(format!("window function {name} requires an OVER clause"));
+        }
+        if VOLATILE.contains(&&*name) {
+            return Err(volatile(&name));
+        }
+        let expr = match self.about_the_system(&name) {
+            Some(value) if arguments.values.is_empty() => value?,
+            _ => self.call(&name, arguments.values)?,
+        };
+        let modifiers = [(arguments.star, "*"), (arguments.distinct, "DISTINCT"), (call.filter.is_some(), "FILTER")];
+        match modifiers.into_iter().find(|(present, _)| *present) {
+            Some((_, modifier)) => misused(format!("{modifier} specified, but {name} is not an aggregate function")),
+            None => Ok(expr),
+        }
+    }
+
+    /// A column, or one of the functions that need no parentheses and that the parser does not know.
+    pub(super) fn bare_name(&mut self, name: &ast::Ident) -> Result<Expr> {
+        let folded = names::folded(name);
+        let is_keyword = name.quote_style.is_none() && matches!(&*folded, "current_schema" | "current_role");
+        self.about_the_system(&folded).filter(|_| is_keyword).unwrap_or_else(|| self.column(&folded))
+    }
+
+    fn about_the_system(&self, name: &str) -> Option<Result<Expr>> {
+        let text = |text: &str| Ok(Expr::Literal(text.into(), Type::Text));
+        Some(match name {
+            "now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp" => Ok(self.now.clone()),
+            "localtimestamp" => self.now.clone().cast(Type::Timestamp, Coercion::Explicit),
+            "current_date" => self.now.clone().cast(Type::Date, Coercion::Explicit),
+            "version" => text(VERSION),
+            "current_schema" => text(names::SCHEMA),
+            "current_database" | "current_catalog" => text(names::DATABASE),
+            "current_user" | "current_role" | "session_user" | "user" => text(names::DATABASE),
+            _ => return None,
+        })
+    }
+}
+
+fn arguments(call: &ast::Function) -> Result<Arguments<'_>> {
+    refuse_any(&[
+        (!call.within_group.is_empty(), "WITHIN GROUP"),
+        (call.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
+        (call.parameters != FunctionArguments::None, "a second list of arguments"),
+    ])?;
+    let list = match &call.args {
+        FunctionArguments::None => return Ok(Arguments::default()),
+        FunctionArguments::Subquery(_) => return Err(unsupported(format_args!("{}(SELECT ...)", call.name))),
+        FunctionArguments::List(list) => list,
+    };
+    if let Some(clause) = list.clauses.first() {
+        return Err(unsupported(format_args!("{}(... {clause})", call.name)));
+    }
+    let distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+    if let [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] = list.args[..] {
+        return Ok(Arguments { values: Vec::new(), star: true, distinct });
+    }
+    let values = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Ok(value),
+        other => Err(unsupported(format_args!("the argument {other}"))),
+    });
+    Ok(Arguments { values: values.collect::<Result<_>>()?, star: false, distinct })
+}
+
+fn volatile(name: &str) -> Error {
+    Error::new(Code::NotMaintainable, format!("{name}() is not supported"))
+        .with_detail(format!("The query calls {name}(), so a deleted row could not retract the value it produced."))
+        .with_hint("Derive it from the row, such as id % 100, or store it in a column when you insert.")
+}

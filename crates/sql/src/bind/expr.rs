@@ -1,0 +1,193 @@
+//! Binds expressions. Most forms of syntax are other spellings of a function, and `deltaflow_scalar` types those.
+
+use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_scalar::{Coercion, Expr};
+use sqlparser::ast::{self, BinaryOperator, CeilFloorKind, DateTimeField, TrimWhereField, UnaryOperator};
+
+use super::Binder;
+use super::compare::comparison;
+use super::operand::Operand;
+use crate::errors::unsupported;
+use crate::{names, types};
+
+impl Binder<'_> {
+    pub(super) fn expr(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        let operand = self.operand(syntax)?;
+        self.settle(operand)
+    }
+
+    pub(super) fn operand(&mut self, syntax: &ast::Expr) -> Result<Operand> {
+        self.deeper(|binder| match syntax {
+            ast::Expr::Value(value) => binder.literal(&value.value),
+            ast::Expr::Nested(inner) => binder.operand(inner),
+            ast::Expr::Collate { expr, collation } => match &*names::builtin(collation) {
+                "C" | "POSIX" | "default" => binder.operand(expr),
+                _ => Err(unsupported("a collation other than \"C\"")),
+            },
+            _ => binder.typed(syntax).map(Operand::Typed),
+        })
+    }
+
+    pub(super) fn operands<'s>(&mut self, list: impl IntoIterator<Item = &'s ast::Expr>) -> Result<Vec<Operand>> {
+        list.into_iter().map(|syntax| self.operand(syntax)).collect()
+    }
+
+    /// An argument of `construct`, which must be boolean.
+    pub(super) fn condition(&mut self, syntax: &ast::Expr, construct: &str) -> Result<Expr> {
+        let operand = self.operand(syntax)?;
+        if let Some(ty) = operand.ty().filter(|&ty| ty != Type::Bool) {
+            let message = format!("argument of {construct} must be type boolean, not type {ty}");
+            return Err(Error::new(Code::TypeMismatch, message));
+        }
+        self.coerce(operand, Type::Bool, Coercion::Implicit)
+    }
+
+    pub(super) fn call<'s>(&mut self, name: &str, list: impl IntoIterator<Item = &'s ast::Expr>) -> Result<Expr> {
+        let arguments = self.operands(list)?;
+        self.apply(name, arguments)
+    }
+
+    fn typed(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        use ast::Expr::*;
+        match syntax {
+            Identifier(name) => self.bare_name(name),
+            CompoundIdentifier(path) => {
+                let mut path: Vec<String> = path.iter().map(names::folded).collect();
+                let name = path.pop().unwrap_or_default();
+                self.qualified_column(&path, &name)
+            }
+            UnaryOp { op, expr } => self.unary(op, expr),
+            BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.connective(op, syntax),
+            BinaryOp { left, op, right } => self.binary(left, op, right),
+            Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => {
+                let operand = self.operand(expr)?;
+                self.coerce(operand, types::named(data_type)?, Coercion::Explicit)
+            }
+            TypedString(typed) => {
+                let operand = self.literal(&typed.value.value)?;
+                self.coerce(operand, types::named(&typed.data_type)?, Coercion::Explicit)
+            }
+            Interval(interval) => self.interval(interval),
+            Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Function(function) => self.function(function),
+            Subquery(query) => self.scalar_subquery(query),
+            _ => self.special_form(syntax),
+        }
+    }
+
+    /// The functions that SQL spells with keywords.
+    fn special_form(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        use ast::Expr::*;
+        const PLAIN: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
+        match syntax {
+            Extract { field, expr, .. } => {
+                let field = Operand::Quoted(field.to_string().trim_matches(['\'', '"']).to_lowercase());
+                let source = self.operand(expr)?;
+                self.apply("extract", vec![field, source])
+            }
+            AtTimeZone { timestamp, time_zone } => self.call("timezone", [&**time_zone, timestamp]),
+            Ceil { expr, field } if *field == PLAIN => self.call("ceil", [&**expr]),
+            Floor { expr, field } if *field == PLAIN => self.call("floor", [&**expr]),
+            Position { expr, r#in } => self.call("strpos", [&**r#in, expr]),
+            Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
+                let start = Expr::Literal(1.into(), Type::Int4).into();
+                let arguments = vec![self.operand(expr)?, start, self.operand(count)?];
+                self.apply("substring", arguments)
+            }
+            Substring { expr, substring_from: start, substring_for: count, .. } => {
+                self.call("substring", [Some(&**expr), start.as_deref(), count.as_deref()].into_iter().flatten())
+            }
+            Trim { trim_where, trim_what, expr, trim_characters } => {
+                let name = match trim_where {
+                    Some(TrimWhereField::Leading) => "ltrim",
+                    Some(TrimWhereField::Trailing) => "rtrim",
+                    Some(TrimWhereField::Both) | None => "btrim",
+                };
+                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+                self.call(name, std::iter::once(&**expr).chain(characters))
+            }
+            _ => self.predicate(syntax),
+        }
+    }
+
+    fn unary(&mut self, operator: &UnaryOperator, argument: &ast::Expr) -> Result<Expr> {
+        match (operator, argument) {
+            (UnaryOperator::Not, _) => Ok(!self.condition(argument, "NOT")?),
+            // The least integer has no positive twin, so its sign must be read with it.
+            (UnaryOperator::Minus, ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => {
+                Expr::number(&format!("-{digits}"))
+            }
+            // The parser takes `-2 ^ 2` for `-(2 ^ 2)`, where PostgreSQL has `(-2) ^ 2`.
+            (UnaryOperator::Minus, ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right }) => {
+                let arguments = vec![self.deeper(|binder| binder.unary(operator, left))?.into(), self.operand(right)?];
+                self.apply("^", arguments)
+            }
+            (UnaryOperator::PGAbs, _) => self.call("abs", [argument]),
+            (UnaryOperator::PGSquareRoot, _) => self.call("sqrt", [argument]),
+            _ => self.call(&operator.to_string(), [argument]),
+        }
+    }
+
+    fn binary(&mut self, left: &ast::Expr, operator: &BinaryOperator, right: &ast::Expr) -> Result<Expr> {
+        if let Some(comparison) = comparison(operator) {
+            let (left, right) = (self.row(left)?, self.row(right)?);
+            return self.compare_rows(left, comparison, right);
+        }
+        match operator {
+            BinaryOperator::PGLikeMatch => self.call("like", [left, right]),
+            BinaryOperator::PGILikeMatch => self.call("ilike", [left, right]),
+            BinaryOperator::PGNotLikeMatch => Ok(!self.call("like", [left, right])?),
+            BinaryOperator::PGNotILikeMatch => Ok(!self.call("ilike", [left, right])?),
+            BinaryOperator::PGStartsWith => self.call("starts_with", [left, right]),
+            _ => self.call(&operator.to_string(), [left, right]),
+        }
+    }
+
+    /// A chain of `AND` or of `OR`, which programs write too long to recurse along.
+    fn connective(&mut self, operator: &BinaryOperator, mut chain: &ast::Expr) -> Result<Expr> {
+        let mut terms = Vec::new();
+        while let ast::Expr::BinaryOp { left, op, right } = chain
+            && op == operator
+        {
+            terms.push(&**right);
+            chain = left;
+        }
+        terms.push(chain);
+        let name = operator.to_string();
+        let terms: Vec<Expr> = terms.into_iter().rev().map(|term| self.condition(term, &name)).collect::<Result<_>>()?;
+        Ok(if *operator == BinaryOperator::And { Expr::and(terms) } else { Expr::or(terms) })
+    }
+
+    fn case(&mut self, subject: Option<&ast::Expr>, arms: &[ast::CaseWhen], last: Option<&ast::Expr>) -> Result<Expr> {
+        let subject = subject.map(|subject| self.expr(subject)).transpose()?.map(Operand::Typed);
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for arm in arms {
+            conditions.push(match &subject {
+                Some(subject) => {
+                    let sides = vec![self.copy(subject)?, self.operand(&arm.condition)?];
+                    self.apply("=", sides)?
+                }
+                None => self.condition(&arm.condition, "CASE/WHEN")?,
+            });
+            results.push(self.operand(&arm.result)?);
+        }
+        // PostgreSQL weighs the type of `ELSE` first.
+        results.insert(0, last.map_or(Ok(Operand::Null), |last| self.operand(last))?);
+        let mut results = self.unify("CASE", results)?;
+        let otherwise = results.remove(0);
+        Ok(Expr::Case(conditions.into_iter().zip(results).collect(), Box::new(otherwise)))
+    }
+
+    fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
+        let text = match (self.operand(&interval.value)?, &interval.leading_field, &interval.last_field) {
+            (text, None, None) => text,
+            (Operand::Quoted(count), Some(unit), None) if count.trim().parse::<i64>().is_ok() => {
+                Operand::Quoted(format!("{count} {unit}"))
+            }
+            _ => return Err(unsupported(interval).with_hint("Put the units inside the quotes: INTERVAL '1.5 hours'.")),
+        };
+        self.coerce(text, Type::Interval, Coercion::Explicit)
+    }
+}

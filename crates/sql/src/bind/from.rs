@@ -1,0 +1,203 @@
+//! `FROM`: tables, views, subqueries and the joins between them.
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::JoinType;
+use deltaflow_scalar::Expr;
+use itertools::Itertools;
+use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
+
+use super::operand::Operand;
+use super::scope::{Column, Scope, find};
+use super::{Binder, Clause, Query};
+use crate::algebra::decorrelate::join;
+use crate::algebra::{Rows, check_size, free_variables};
+use crate::errors::{syntax, unsupported};
+use crate::names;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Inner,
+    Left,
+    Right,
+    Full,
+}
+
+impl Binder<'_> {
+    pub(super) fn from(&mut self, items: &[ast::TableWithJoins]) -> Result<(Rows, Scope)> {
+        let Some((first, rest)) = items.split_first() else { return Ok((Rows::unit(), Scope::default())) };
+        let (mut rows, mut scope) = self.joined(first, &[])?;
+        for item in rest {
+            let (next, names) = self.joined(item, &[&scope])?;
+            scope.append(names)?;
+            rows = self.join(rows, next, Kind::Inner, Expr::boolean(true))?;
+        }
+        Ok((rows, scope))
+    }
+
+    /// Gives new variables to the columns of `query`, under `alias` or else under its own `name`.
+    pub(super) fn name_columns(
+        &mut self,
+        query: &Query,
+        name: Option<String>,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Rows, Scope)> {
+        let name = alias.map(|alias| names::folded(&alias.name)).or(name);
+        let (mut variables, mut columns) = (Vec::new(), Vec::new());
+        let titles = renamed(query.fields.iter().map(|field| field.name.clone()).collect(), alias)?;
+        for (field, title) in query.fields.iter().zip(titles) {
+            let variable = self.new_variable(name.iter().chain([&title]).join("."), field.nullable);
+            variables.push(variable);
+            columns.push(Column { name: title, expr: variable.read(field.ty) });
+        }
+        Ok((Rows { relation: query.visible(), variables }, Scope::of(name, columns, Vec::new())))
+    }
+
+    /// `before` is what a `LATERAL` subquery in it may refer to.
+    fn joined(&mut self, item: &ast::TableWithJoins, before: &[&Scope]) -> Result<(Rows, Scope)> {
+        let (mut rows, mut scope) = self.factor(&item.relation, before)?;
+        for step in &item.joins {
+            let (kind, constraint) = kind_of(&step.join_operator)?;
+            let (right, names) = self.factor(&step.relation, &[before, &[&scope]].concat())?;
+            let on = self.constraint(&mut scope, names, kind, constraint)?;
+            rows = self.join(rows, right, kind, on)?;
+        }
+        Ok((rows, scope))
+    }
+
+    fn factor(&mut self, factor: &TableFactor, before: &[&Scope]) -> Result<(Rows, Scope)> {
+        match factor {
+            TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } => {
+                let (query, key) = self.named(name)?;
+                let (rows, mut scope) = self.name_columns(&query, Some(names::relation(name)?), alias.as_ref())?;
+                scope.ranges[0].key = key;
+                Ok((rows, scope))
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                let mut visible = Scope::default();
+                for scope in before.iter().filter(|_| *lateral) {
+                    visible.append((*scope).clone())?;
+                }
+                let query = self.in_scope(visible, |binder| binder.query(subquery))?;
+                self.name_columns(&query, None, alias.as_ref())
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let (rows, scope) = self.deeper(|binder| binder.joined(table_with_joins, before))?;
+                let Some(alias) = alias else { return Ok((rows, scope)) };
+                let (titles, exprs): (_, Vec<_>) = scope.columns.into_iter().map(|c| (c.name, c.expr)).unzip();
+                let columns = renamed(titles, Some(alias))?.into_iter().zip(exprs).map(|(name, expr)| Column { name, expr });
+                Ok((rows, Scope::of(Some(names::folded(&alias.name)), columns.collect(), Vec::new())))
+            }
+            other => Err(unsupported(format_args!("FROM {other}"))),
+        }
+    }
+
+    /// The join's condition. Leaves in `scope` what the join offers.
+    fn constraint(&mut self, scope: &mut Scope, right: Scope, kind: Kind, constraint: &JoinConstraint) -> Result<Expr> {
+        let shared: Vec<String> = match constraint {
+            JoinConstraint::On(on) => {
+                scope.append(right)?;
+                let bind = |binder: &mut Self| binder.in_clause(Clause::On, |binder| binder.condition(on, "JOIN/ON"));
+                return self.in_scope(scope.clone(), bind);
+            }
+            JoinConstraint::None => Vec::new(),
+            JoinConstraint::Using(columns) => columns.iter().map(|name| names::parts(name).join(".")).collect(),
+            JoinConstraint::Natural => {
+                let on_the_left = scope.columns.iter().map(|column| column.name.clone());
+                on_the_left.filter(|name| right.columns.iter().any(|column| column.name == *name)).unique().collect()
+            }
+        };
+        names::check_distinct(shared.iter())?;
+        let (mut merged, mut equalities) = (Vec::new(), Vec::new());
+        for name in &shared {
+            let sides = vec![shared_column(scope, name, "left")?, shared_column(&right, name, "right")?];
+            let copies = self.copy_row(&sides)?;
+            let mut values = self.unify("JOIN/USING", copies)?;
+            equalities.push(self.apply("=", sides)?);
+            let expr = match kind {
+                Kind::Inner | Kind::Left => values.remove(0),
+                Kind::Right => values.remove(1),
+                Kind::Full => Expr::Coalesce(values),
+            };
+            merged.push(Column { name: name.clone(), expr });
+        }
+        scope.append(right)?;
+        scope.columns.retain(|column| !shared.contains(&column.name));
+        scope.columns.splice(..0, merged);
+        Ok(Expr::and(equalities))
+    }
+
+    fn join(&mut self, left: Rows, right: Rows, kind: Kind, on: Expr) -> Result<Rows> {
+        let lateral = || free_variables(&right.relation).into_iter().any(|variable| left.has(variable));
+        if matches!(kind, Kind::Right | Kind::Full) && lateral() {
+            return Err(syntax("a LATERAL subquery cannot refer to the other side of a RIGHT or FULL join"));
+        }
+        let rows = match kind {
+            Kind::Inner if self.has_subquery(&on) => {
+                self.filter(join(&left, &left, &right, JoinType::Inner, Expr::boolean(true)), on)?
+            }
+            Kind::Inner => join(&left, &left, &right, JoinType::Inner, on),
+            Kind::Left => self.matching(&left, &right, JoinType::Left, on)?,
+            Kind::Right => self.matching(&right, &left, JoinType::Left, on)?,
+            Kind::Full => self.full_join(&left, &right, on)?,
+        };
+        let padded = [(&left, Kind::Right), (&right, Kind::Left)];
+        for (side, _) in padded.into_iter().filter(|(_, by)| kind == *by || kind == Kind::Full) {
+            side.variables.iter().for_each(|&variable| self.facts(variable).nullable = true);
+        }
+        check_size(&rows.relation)?;
+        Ok(rows)
+    }
+
+    /// A condition with subqueries becomes a filter of the right side, correlated with the left.
+    fn matching(&self, left: &Rows, right: &Rows, kind: JoinType, on: Expr) -> Result<Rows> {
+        Ok(if self.has_subquery(&on) {
+            join(left, left, &self.filter(right.clone(), on)?, kind, Expr::boolean(true))
+        } else {
+            join(left, left, right, kind, on)
+        })
+    }
+
+    fn full_join(&self, left: &Rows, right: &Rows, on: Expr) -> Result<Rows> {
+        if !self.has_subquery(&on) {
+            return Ok(join(left, left, right, JoinType::Full, on));
+        }
+        let matched = self.matching(left, right, JoinType::Left, on.clone())?;
+        let unmatched = self.matching(right, left, JoinType::Anti, on)?.relation;
+        let padded = left.relation.types().iter().map(|&ty| Expr::null(ty)).chain(unmatched.columns()).collect();
+        let inputs = vec![matched.relation, unmatched.project(padded)];
+        Ok(Rows { relation: deltaflow_plan::Operator::Union { inputs }.into(), variables: matched.variables })
+    }
+}
+
+/// The names of some columns, once an alias such as `t (a, b)` has replaced the first few.
+pub(super) fn renamed(mut names: Vec<String>, alias: Option<&ast::TableAlias>) -> Result<Vec<String>> {
+    let Some(ast::TableAlias { name, columns, .. }) = alias else { return Ok(names) };
+    if columns.len() > names.len() {
+        let (available, specified) = (names.len(), columns.len());
+        return Err(syntax(format!("table \"{name}\" has {available} columns available but {specified} columns specified")));
+    }
+    names.splice(..columns.len(), columns.iter().map(|column| names::folded(&column.name)));
+    Ok(names)
+}
+
+fn kind_of(operator: &JoinOperator) -> Result<(Kind, &JoinConstraint)> {
+    let (kind, constraint) = match operator {
+        JoinOperator::CrossJoin(none @ JoinConstraint::None) => return Ok((Kind::Inner, none)),
+        JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (Kind::Inner, constraint),
+        JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (Kind::Left, constraint),
+        JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (Kind::Right, constraint),
+        JoinOperator::FullOuter(constraint) => (Kind::Full, constraint),
+        _ => return Err(unsupported("this kind of join")),
+    };
+    match constraint {
+        JoinConstraint::None => Err(syntax("JOIN needs ON or USING").with_hint("For every pair, write CROSS JOIN.")),
+        _ => Ok((kind, constraint)),
+    }
+}
+
+fn shared_column(scope: &Scope, name: &str, side: &str) -> Result<Operand> {
+    find(&scope.columns, name)?.map(|column| column.expr.clone().into()).ok_or_else(|| {
+        let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
+        Error::new(Code::UndefinedColumn, message)
+    })
+}

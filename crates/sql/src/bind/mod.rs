@@ -1,0 +1,183 @@
+//! Binds a query: resolves its names, settles its types, and builds its relation.
+//!
+//! Expressions are bound as they are met, over [`Variable`]s. An aggregate, a window function or a subquery cannot be
+//! computed from one row, so it is noted and stands in the expression as a new variable. The `SELECT` that owns it
+//! defines that variable when its rows reach the right stage. Start reading at [`select`].
+
+mod aggregate;
+mod call;
+mod compare;
+mod expr;
+mod from;
+mod group;
+mod operand;
+mod order;
+mod outputs;
+mod query;
+mod scope;
+mod select;
+mod sets;
+mod subquery;
+mod values;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use deltaflow_model::{Result, Type, Value};
+use deltaflow_plan::{Aggregate, Catalog};
+use deltaflow_scalar::Expr;
+pub(crate) use query::Query;
+
+use self::scope::Scope;
+use self::subquery::Subquery;
+use self::window::WindowCall;
+use crate::algebra::Variable;
+use crate::errors::too_deep;
+
+/// How deeply the binder may recurse, and so how tall an expression may be.
+const MAX_DEPTH: usize = 200;
+
+/// Binds one statement, and is of no use after an error.
+pub(crate) struct Binder<'a> {
+    pub catalog: &'a Catalog,
+    pub parameters: Parameters<'a>,
+    /// What `now()` means.
+    pub now: Expr,
+    /// The tables and views that have been mentioned.
+    pub dependencies: BTreeSet<String>,
+    /// The queries being bound, outermost first.
+    levels: Vec<Level>,
+    /// The `WITH` queries in scope, outermost first.
+    named_queries: Vec<(String, Query)>,
+    variables: Vec<Facts>,
+    subqueries: BTreeMap<Variable, Subquery>,
+    depth: usize,
+    /// The parts of expressions that were written once and are needed twice, as by `BETWEEN`.
+    parts_copied: usize,
+}
+
+pub(crate) enum Parameters<'a> {
+    /// Their types are being inferred, and they have no values yet.
+    Open(Vec<Option<Type>>),
+    Given(&'a [(Value, Type)]),
+}
+
+/// One query among those that enclose an expression.
+#[derive(Default)]
+struct Level {
+    scope: Scope,
+    clause: Clause,
+    aggregates: Vec<(Variable, Aggregate)>,
+    windows: Vec<(Variable, WindowCall)>,
+    named_windows: Vec<(String, sqlparser::ast::WindowSpec)>,
+}
+
+/// Where in its query an expression stands, which decides what it may contain.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Clause {
+    /// The select list, `ORDER BY` or `DISTINCT ON`.
+    Output,
+    Having,
+    #[default]
+    From,
+    On,
+    Where,
+    GroupBy,
+    Filter,
+    Window,
+    Values,
+    Limit,
+}
+
+/// What is known about a variable.
+struct Facts {
+    nullable: bool,
+    /// The position in `levels` of the query that defines it.
+    level: usize,
+    /// How errors name it.
+    label: String,
+}
+
+impl<'a> Binder<'a> {
+    pub(crate) fn new(catalog: &'a Catalog, parameters: Parameters<'a>) -> Self {
+        Self {
+            catalog,
+            parameters,
+            now: Expr::Now,
+            dependencies: BTreeSet::new(),
+            levels: Vec::new(),
+            named_queries: Vec::new(),
+            variables: Vec::new(),
+            subqueries: BTreeMap::new(),
+            depth: 0,
+            parts_copied: 0,
+        }
+    }
+
+    fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("expressions are bound within a query")
+    }
+
+    fn in_new_level<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.levels.push(Level { clause, ..Level::default() });
+        let bound = bind(self)?;
+        self.levels.pop();
+        Ok(bound)
+    }
+
+    fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let enclosing = std::mem::replace(&mut self.level().clause, clause);
+        let bound = bind(self)?;
+        self.level().clause = enclosing;
+        Ok(bound)
+    }
+
+    fn in_scope<T>(&mut self, scope: Scope, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let enclosing = std::mem::replace(&mut self.level().scope, scope);
+        let bound = bind(self)?;
+        self.level().scope = enclosing;
+        Ok(bound)
+    }
+
+    /// Every recursion over the syntax passes through here.
+    fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(too_deep());
+        }
+        self.depth += 1;
+        let bound = bind(self);
+        self.depth -= 1;
+        bound
+    }
+
+    fn new_variable(&mut self, label: impl Into<String>, nullable: bool) -> Variable {
+        self.variables.push(Facts { nullable, level: self.levels.len() - 1, label: label.into() });
+        Variable::nth(self.variables.len() - 1)
+    }
+
+    fn facts(&mut self, variable: Variable) -> &mut Facts {
+        &mut self.variables[variable.index()]
+    }
+
+    fn nullable(&self, expr: &Expr) -> bool {
+        expr.nullable(&|column| Variable::from_column(column).is_none_or(|named| self.variables[named.index()].nullable))
+    }
+}
+
+impl Clause {
+    /// As PostgreSQL's errors name it.
+    fn name(self) -> &'static str {
+        match self {
+            Self::Output => "the select list",
+            Self::Having => "HAVING",
+            Self::From => "FROM",
+            Self::On => "JOIN conditions",
+            Self::Where => "WHERE",
+            Self::GroupBy => "GROUP BY",
+            Self::Filter => "FILTER",
+            Self::Window => "window definitions",
+            Self::Values => "VALUES",
+            Self::Limit => "LIMIT",
+        }
+    }
+}

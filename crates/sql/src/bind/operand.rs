@@ -1,0 +1,113 @@
+//! Values whose type comes from where they are used: quoted literals, `NULL` and parameters.
+
+use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_scalar::{Coercion, Expr, Signature, common_type};
+use sqlparser::ast;
+
+use super::{Binder, Parameters};
+use crate::algebra::size;
+use crate::errors::{syntax, too_deep, unsupported};
+use crate::types::unconstrained;
+
+/// The Postgres protocol counts parameters in 16 bits.
+const MAX_PARAMETERS: usize = 65_535;
+/// Nested constructs that each use their operand twice would otherwise fill memory.
+const MAX_PARTS_COPIED: usize = 1_000_000;
+
+#[derive(Clone)]
+pub(super) enum Operand {
+    Typed(Expr),
+    Quoted(String),
+    Null,
+    /// Counted from 0.
+    Parameter(usize),
+}
+
+impl Operand {
+    pub(super) fn ty(&self) -> Option<Type> {
+        if let Self::Typed(expr) = self { Some(expr.ty()) } else { None }
+    }
+}
+
+impl From<Expr> for Operand {
+    fn from(expr: Expr) -> Self {
+        Self::Typed(expr)
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Operand> {
+        use ast::Value::*;
+        match value {
+            Number(digits, _) => Expr::number(digits).map(Operand::Typed),
+            Boolean(value) => Ok(Expr::boolean(*value).into()),
+            Null => Ok(Operand::Null),
+            SingleQuotedString(text) | EscapedStringLiteral(text) | UnicodeStringLiteral(text) => {
+                Ok(Operand::Quoted(text.clone()))
+            }
+            DollarQuotedString(quoted) => Ok(Operand::Quoted(quoted.value.clone())),
+            Placeholder(name) => self.parameter(name),
+            other => Err(unsupported(format_args!("the literal {other}"))),
+        }
+    }
+
+    pub(super) fn coerce(&mut self, operand: Operand, ty: Type, coercion: Coercion) -> Result<Expr> {
+        let typed = match operand {
+            Operand::Typed(expr) => expr,
+            Operand::Quoted(text) => Expr::parse(&text, unconstrained(ty))?,
+            Operand::Null => Expr::null(ty),
+            Operand::Parameter(index) => {
+                let Parameters::Open(types) = &mut self.parameters else { unreachable!("given values have types") };
+                Expr::null(*types[index].get_or_insert(unconstrained(ty)))
+            }
+        };
+        typed.cast(ty, coercion)
+    }
+
+    /// Text, unless it has a type already.
+    pub(super) fn settle(&mut self, operand: Operand) -> Result<Expr> {
+        match operand {
+            Operand::Typed(expr) => Ok(expr),
+            untyped => self.coerce(untyped, Type::Text, Coercion::Implicit),
+        }
+    }
+
+    /// Brings the branches of `construct`, such as `CASE`, to one type.
+    pub(super) fn unify(&mut self, construct: &str, branches: Vec<Operand>) -> Result<Vec<Expr>> {
+        let ty = common_type(construct, &branches.iter().map(Operand::ty).collect::<Vec<_>>())?;
+        branches.into_iter().map(|branch| self.coerce(branch, ty, Coercion::Implicit)).collect()
+    }
+
+    /// Calls the form of a function or operator that suits the arguments.
+    pub(super) fn apply(&mut self, name: &str, arguments: Vec<Operand>) -> Result<Expr> {
+        let signature = Signature::resolve(name, &arguments.iter().map(Operand::ty).collect::<Vec<_>>())?;
+        let arguments = arguments.into_iter().zip(&signature.parameters).map(|(argument, &ty)| match argument {
+            Operand::Typed(expr) => Ok(expr),
+            untyped => self.coerce(untyped, unconstrained(ty), Coercion::Implicit),
+        });
+        signature.call(arguments.collect::<Result<_>>()?)
+    }
+
+    pub(super) fn copy(&mut self, operand: &Operand) -> Result<Operand> {
+        if let Operand::Typed(expr) = operand {
+            self.parts_copied += size(expr);
+        }
+        if self.parts_copied > MAX_PARTS_COPIED { Err(too_deep()) } else { Ok(operand.clone()) }
+    }
+
+    fn parameter(&mut self, name: &str) -> Result<Operand> {
+        let number = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
+        let number = number.ok_or_else(|| syntax(format!("syntax error at or near \"{name}\"")))?;
+        let missing = || Error::new(Code::UndefinedObject, format!("there is no parameter {name}"));
+        let index = number.checked_sub(1).filter(|&index| index < MAX_PARAMETERS).ok_or_else(missing)?;
+        match &mut self.parameters {
+            Parameters::Given(values) => {
+                values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty).into()).ok_or_else(missing)
+            }
+            Parameters::Open(types) => {
+                types.resize(types.len().max(number), None);
+                Ok(types[index].map_or(Operand::Parameter(index), |ty| Expr::null(ty).into()))
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! `ORDER BY`, `LIMIT`, `OFFSET` and `FETCH`.
+
+use deltaflow_model::{Code, Error, Result, SortKey, Type, Value};
+use deltaflow_plan::{Operator, Ranking, Relation, Window};
+use deltaflow_scalar::{Coercion, Expr};
+use itertools::Itertools;
+use sqlparser::ast::{self, LimitClause, OrderBySort};
+
+use super::outputs::output_by_position;
+use super::scope::Column;
+use super::{Binder, Clause, Query};
+use crate::errors::{refuse_any, syntax, unsupported};
+use crate::names;
+
+/// One term of an `ORDER BY`, before its expression has a column.
+#[derive(PartialEq)]
+pub(super) struct Ordering {
+    pub expr: Expr,
+    descending: bool,
+    nulls_first: bool,
+}
+
+impl Ordering {
+    pub(super) fn new(expr: Expr, syntax: &ast::OrderByExpr) -> Result<Self> {
+        let descending = match syntax.options.sort {
+            None | Some(OrderBySort::Asc) => false,
+            Some(OrderBySort::Desc) => true,
+            Some(OrderBySort::Using(_)) => return Err(unsupported("ORDER BY ... USING")),
+        };
+        Ok(Self { expr, descending, nulls_first: syntax.options.nulls_first.unwrap_or(descending) })
+    }
+
+    pub(super) fn at(&self, column: usize) -> SortKey {
+        SortKey { column, descending: self.descending, nulls_first: self.nulls_first }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn order_by(&mut self, clause: Option<&ast::OrderBy>, outputs: &[Column]) -> Result<Vec<Ordering>> {
+        let items = match clause.map(|clause| &clause.kind) {
+            None => return Ok(Vec::new()),
+            Some(ast::OrderByKind::Expressions(items)) => items,
+            Some(ast::OrderByKind::All(_)) => return Err(unsupported("ORDER BY ALL")),
+        };
+        items.iter().map(|item| Ordering::new(self.sort_key(&item.expr, outputs, "ORDER BY")?, item)).collect()
+    }
+
+    /// An output's name or position, or else an expression over the input.
+    pub(super) fn sort_key(&mut self, item: &ast::Expr, outputs: &[Column], clause: &str) -> Result<Expr> {
+        let output = match item {
+            ast::Expr::Nested(inner) => return self.sort_key(inner, outputs, clause),
+            ast::Expr::Identifier(name) => {
+                let name = names::folded(name);
+                let named = outputs.iter().filter(|output| output.name == name).unique_by(|output| &output.expr);
+                let ambiguous = |_| Error::new(Code::AmbiguousColumn, format!("{clause} \"{name}\" is ambiguous"));
+                named.at_most_one().map_err(ambiguous)?
+            }
+            _ => output_by_position(item, outputs, clause)?,
+        };
+        output.map_or_else(|| self.expr(item), |output| Ok(output.expr.clone()))
+    }
+
+    pub(super) fn limited(&mut self, query: Query, clauses: &ast::Query) -> Result<Query> {
+        let (limit, offset) = match &clauses.limit_clause {
+            None => (None, None),
+            Some(LimitClause::LimitOffset { limit, offset, .. }) => (limit.as_ref(), offset.as_ref()),
+            Some(LimitClause::OffsetCommaLimit { .. }) => return Err(unsupported("LIMIT #,#")),
+        };
+        let offset = self.count(offset.map(|offset| &offset.value), "OFFSET")?.unwrap_or(0);
+        let (limit, with_ties) = match &clauses.fetch {
+            None => (self.count(limit, "LIMIT")?, false),
+            Some(_) if limit.is_some() => return Err(syntax("multiple LIMIT clauses not allowed")),
+            Some(ast::Fetch { with_ties, percent, quantity }) => {
+                refuse_any(&[(*percent, "FETCH ... PERCENT")])?;
+                (if quantity.is_some() { self.count(quantity.as_ref(), "FETCH")? } else { Some(1) }, *with_ties)
+            }
+        };
+        if with_ties && query.order.is_empty() {
+            return Err(syntax("WITH TIES cannot be specified without ORDER BY clause"));
+        }
+        let top = |input: Relation, ranking, offset, limit: Option<u64>| {
+            let window = Window { group: Vec::new(), order: query.order.clone(), ranking };
+            if offset == 0 && limit.is_none() { input } else { Operator::Top { input, window, offset, limit }.into() }
+        };
+        let relation = match limit {
+            // Ties extend the end, but the offset skips an exact number of rows.
+            Some(limit @ 1..) if with_ties => {
+                top(top(query.relation, Ranking::Rank, 0, Some(offset + limit)), Ranking::RowNumber, offset, None)
+            }
+            _ => top(query.relation, Ranking::RowNumber, offset, limit),
+        };
+        Ok(Query { relation, ..query })
+    }
+
+    /// `None` if it is absent or null.
+    fn count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<u64>> {
+        let Some(count) = count else { return Ok(None) };
+        let operand = self.in_new_level(Clause::Limit, |binder| binder.operand(count))?;
+        let count = self.coerce(operand, Type::Int8, Coercion::Assignment)?;
+        if !count.columns().is_empty() || count.mentions_now() {
+            return Err(unsupported(format_args!("{clause} of anything but a constant"))
+                .with_hint("Compare row_number() with it instead."));
+        }
+        let Value::Word(count) = count.evaluate_constant()? else { return Ok(None) };
+        let negative = |_| Error::new(Code::InvalidArgument, format!("{clause} must not be negative"));
+        count.try_into().map(Some).map_err(negative)
+    }
+}

@@ -1,0 +1,100 @@
+//! The select list: its columns, their names, and references to them.
+
+use deltaflow_model::{Code, Error, Result};
+use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
+
+use super::Binder;
+use super::scope::Column;
+use crate::errors::{syntax, too_complex, unsupported};
+use crate::{names, types};
+
+/// PostgreSQL's limit.
+const MAX_OUTPUTS: usize = 1_664;
+
+impl Binder<'_> {
+    pub(super) fn outputs(&mut self, items: &[SelectItem]) -> Result<Vec<Column>> {
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                SelectItem::UnnamedExpr(value) => {
+                    let expr = self.expr(value)?;
+                    outputs.push(Column { name: title(value).unwrap_or_else(|| weak_title(value)), expr });
+                }
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    outputs.push(Column { name: names::folded(alias), expr: self.expr(expr)? });
+                }
+                SelectItem::Wildcard(_) if self.level().scope.columns.is_empty() => {
+                    return Err(syntax("SELECT * with no tables specified is not valid"));
+                }
+                SelectItem::Wildcard(_) => outputs.extend_from_slice(&self.level().scope.columns),
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
+                    outputs.extend_from_slice(&self.range(&names::parts(name))?.columns);
+                }
+                other => return Err(unsupported(format_args!("SELECT {other}"))),
+            }
+            if outputs.len() > MAX_OUTPUTS {
+                return Err(too_complex(format!("It selects more than {MAX_OUTPUTS} columns.")));
+            }
+        }
+        Ok(outputs)
+    }
+}
+
+/// The output that `item` picks if it is a literal, as in `ORDER BY 2`.
+pub(super) fn output_by_position<'a>(item: &ast::Expr, outputs: &'a [Column], clause: &str) -> Result<Option<&'a Column>> {
+    let ast::Expr::Value(literal) = item else { return Ok(None) };
+    let position = match &literal.value {
+        ast::Value::Placeholder(_) | ast::Value::Boolean(_) => return Ok(None),
+        ast::Value::Number(digits, _) => digits.parse::<usize>().ok(),
+        _ => None,
+    };
+    let position = position.ok_or_else(|| syntax(format!("non-integer constant in {clause}")))?;
+    let missing = || Error::new(Code::UndefinedColumn, format!("{clause} position {position} is not in select list"));
+    position.checked_sub(1).and_then(|index| outputs.get(index)).map(Some).ok_or_else(missing)
+}
+
+/// The name that PostgreSQL takes from a column or function, and keeps through casts.
+fn title(value: &ast::Expr) -> Option<String> {
+    use ast::Expr::*;
+    let name = match value {
+        Identifier(name) => return Some(names::folded(name)),
+        CompoundIdentifier(path) => return path.last().map(names::folded),
+        Function(call) => return names::parts(&call.name).pop(),
+        Nested(inner) | Cast { expr: inner, .. } | Collate { expr: inner, .. } => return title(inner),
+        Case { else_result, .. } => return title(else_result.as_ref()?),
+        Subquery(query) => {
+            return match query.body.as_select()?.projection.first()? {
+                SelectItem::UnnamedExpr(value) => title(value),
+                SelectItem::ExprWithAlias { alias, .. } => Some(names::folded(alias)),
+                _ => None,
+            };
+        }
+        Exists { negated: false, .. } => "exists",
+        Extract { .. } => "extract",
+        AtTimeZone { .. } => "timezone",
+        Ceil { .. } => "ceil",
+        Floor { .. } => "floor",
+        Position { .. } => "position",
+        Substring { shorthand: true, .. } => "substr",
+        Substring { .. } => "substring",
+        Trim { trim_where: Some(ast::TrimWhereField::Leading), .. } => "ltrim",
+        Trim { trim_where: Some(ast::TrimWhereField::Trailing), .. } => "rtrim",
+        Trim { .. } => "btrim",
+        _ => return None,
+    };
+    Some(name.into())
+}
+
+/// The name that it falls back on.
+fn weak_title(value: &ast::Expr) -> String {
+    use ast::Expr::*;
+    match value {
+        Nested(inner) => weak_title(inner),
+        Cast { data_type, .. } | TypedString(ast::TypedString { data_type, .. }) => {
+            types::named(data_type).map_or("?column?", types::short_name).into()
+        }
+        Interval(_) => "interval".into(),
+        Case { .. } => "case".into(),
+        _ => "?column?".into(),
+    }
+}

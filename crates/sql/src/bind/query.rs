@@ -1,0 +1,113 @@
+//! A whole query, with its `WITH` and its limits, and the tables and views that it names.
+
+use deltaflow_model::{Code, Error, Field, Result, SortKey};
+use deltaflow_plan::{Item, Operator, Relation};
+use sqlparser::ast::{self, SetExpr};
+
+use super::Binder;
+use super::from::renamed;
+use crate::algebra::{check_size, project};
+use crate::errors::{refuse_any, unsupported};
+use crate::names;
+
+#[derive(Clone)]
+pub(crate) struct Query {
+    /// Has a column for each of `fields`, and then any that only `order` needs.
+    pub relation: Relation,
+    pub fields: Vec<Field>,
+    pub order: Vec<SortKey>,
+}
+
+impl Query {
+    pub(crate) fn unordered(relation: Relation, fields: Vec<Field>) -> Self {
+        Self { relation, fields, order: Vec::new() }
+    }
+
+    /// The relation without its hidden columns.
+    pub(crate) fn visible(&self) -> Relation {
+        project(self.relation.clone(), self.relation.columns().into_iter().take(self.fields.len()).collect())
+    }
+}
+
+impl Binder<'_> {
+    pub(crate) fn query(&mut self, query: &ast::Query) -> Result<Query> {
+        refuse_any(&[
+            (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE"),
+            (query.for_clause.is_some(), "FOR XML or FOR JSON"),
+        ])?;
+        self.deeper(|binder| {
+            let enclosing = binder.named_queries.len();
+            query.with.iter().try_for_each(|with| binder.with(with))?;
+            let sorted = binder.body(&query.body, query.order_by.as_ref())?;
+            let limited = binder.limited(sorted, query)?;
+            binder.named_queries.truncate(enclosing);
+            check_size(&limited.relation)?;
+            Ok(limited)
+        })
+    }
+
+    pub(super) fn body(&mut self, body: &SetExpr, order_by: Option<&ast::OrderBy>) -> Result<Query> {
+        let query = match body {
+            SetExpr::Select(select) => match whole_of(select) {
+                // A view keeps its order, so that its first rows can be asked for with a bare `LIMIT`.
+                Some(name) if order_by.is_none() => return Ok(self.named(name)?.0),
+                _ => return self.select(select, order_by),
+            },
+            SetExpr::Query(query) => self.query(query)?,
+            SetExpr::SetOperation { .. } => self.deeper(|binder| binder.set_operations(body))?,
+            SetExpr::Values(values) => self.values(values)?,
+            _ => return Err(unsupported("changing a table from within a query")),
+        };
+        self.sorted(query, order_by)
+    }
+
+    /// The `WITH` query, view or table of this name, and the table's primary key.
+    pub(crate) fn named(&mut self, name: &ast::ObjectName) -> Result<(Query, Vec<usize>)> {
+        let path = names::parts(name);
+        if let Some((_, query)) = self.named_queries.iter().rfind(|(known, _)| path == std::slice::from_ref(known)) {
+            return Ok((query.clone(), Vec::new()));
+        }
+        let item = names::look_up(self.catalog, names::unqualified(&path)?)?;
+        self.dependencies.insert(item.name().into());
+        let fields = item.fields().to_vec();
+        Ok(match item {
+            Item::Table(table) => (Query::unordered(Operator::Table(table.clone()).into(), fields), table.key.clone()),
+            Item::View(view) => {
+                let relation = match view.materialized {
+                    true => Operator::View { id: view.id, types: view.relation.types().to_vec() }.into(),
+                    false => view.relation.clone(),
+                };
+                (Query { relation, fields, order: view.order.clone() }, Vec::new())
+            }
+        })
+    }
+
+    fn with(&mut self, with: &ast::With) -> Result<()> {
+        if with.recursive {
+            return Err(Error::new(Code::NotMaintainable, "WITH RECURSIVE is not supported")
+                .with_detail("The query is recursive, and DeltaFlow does not yet iterate.")
+                .with_hint("If the depth is bounded, write one join for each step."));
+        }
+        let enclosing = self.named_queries.len();
+        for ast::Cte { alias, query, .. } in &with.cte_tables {
+            let name = names::folded(&alias.name);
+            if self.named_queries[enclosing..].iter().any(|(known, _)| *known == name) {
+                let message = format!("WITH query name \"{name}\" specified more than once");
+                return Err(Error::new(Code::DuplicateTable, message));
+            }
+            let mut query = self.query(query)?;
+            let titles = renamed(query.fields.iter().map(|field| field.name.clone()).collect(), Some(alias))?;
+            query.fields.iter_mut().zip(titles).for_each(|(field, title)| field.name = title);
+            self.named_queries.push((name, query));
+        }
+        Ok(())
+    }
+}
+
+/// The `name` in `SELECT * FROM name`, if that is all there is to it.
+fn whole_of(select: &ast::Select) -> Option<&ast::ObjectName> {
+    let ([ast::SelectItem::Wildcard(_)], [from]) = (&select.projection[..], &select.from[..]) else { return None };
+    let ast::TableFactor::Table { name, .. } = &from.relation else { return None };
+    let plain = from.joins.is_empty() && select.selection.is_none();
+    (plain && select.to_string() == format!("SELECT * FROM {name}")).then_some(name)
+}

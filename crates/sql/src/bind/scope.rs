@@ -1,0 +1,93 @@
+//! Which columns an expression can see, and by what names.
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_scalar::Expr;
+use itertools::Itertools;
+
+use super::Binder;
+use crate::names;
+
+/// What some part of a `FROM` clause offers.
+#[derive(Clone, Default)]
+pub(super) struct Scope {
+    /// Those that need no qualifying, in the order of `*`. A pair merged by `USING` is one column here.
+    pub columns: Vec<Column>,
+    pub ranges: Vec<Range>,
+}
+
+/// A table, view or subquery in `FROM`, under its name or alias.
+#[derive(Clone)]
+pub(super) struct Range {
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// The positions of its primary key, if it is a table that has one.
+    pub key: Vec<usize>,
+}
+
+#[derive(Clone)]
+pub(super) struct Column {
+    pub name: String,
+    pub expr: Expr,
+}
+
+impl Scope {
+    /// A subquery that has no alias has no `name`.
+    pub(super) fn of(name: Option<String>, columns: Vec<Column>, key: Vec<usize>) -> Self {
+        Self { ranges: name.map(|name| Range { name, columns: columns.clone(), key }).into_iter().collect(), columns }
+    }
+
+    pub(super) fn append(&mut self, other: Self) -> Result<()> {
+        if let Some(Range { name, .. }) = other.ranges.iter().find(|range| self.range(&range.name).is_some()) {
+            return Err(Error::new(Code::DuplicateTable, format!("table name \"{name}\" specified more than once"))
+                .with_hint("Give one of them an alias."));
+        }
+        self.columns.extend(other.columns);
+        self.ranges.extend(other.ranges);
+        Ok(())
+    }
+
+    fn range(&self, name: &str) -> Option<&Range> {
+        self.ranges.iter().find(|range| range.name == name)
+    }
+}
+
+/// The one column with this name, if there is any.
+pub(super) fn find<'a>(columns: &'a [Column], name: &str) -> Result<Option<&'a Column>> {
+    columns.iter().filter(|column| column.name == name).at_most_one().map_err(|_| {
+        Error::new(Code::AmbiguousColumn, format!("column reference \"{name}\" is ambiguous"))
+            .with_hint("Qualify it with the name of its table.")
+    })
+}
+
+impl Binder<'_> {
+    /// Looks in this query first, and then in each that encloses it.
+    pub(super) fn column(&self, name: &str) -> Result<Expr> {
+        for scope in self.scopes() {
+            if let Some(column) = find(&scope.columns, name)? {
+                return Ok(column.expr.clone());
+            }
+        }
+        let error = Error::new(Code::UndefinedColumn, format!("column \"{name}\" does not exist"));
+        Err(names::suggest(error, name, self.scopes().flat_map(|scope| &scope.columns).map(|column| &*column.name)))
+    }
+
+    pub(super) fn qualified_column(&self, qualifier: &[String], name: &str) -> Result<Expr> {
+        let range = self.range(qualifier)?;
+        find(&range.columns, name)?.map(|column| column.expr.clone()).ok_or_else(|| {
+            let error = Error::new(Code::UndefinedColumn, format!("column {}.{name} does not exist", range.name));
+            names::suggest(error, name, range.columns.iter().map(|column| &*column.name))
+        })
+    }
+
+    pub(super) fn range(&self, qualifier: &[String]) -> Result<&Range> {
+        let name = names::unqualified(qualifier)?;
+        self.scopes().find_map(|scope| scope.range(name)).ok_or_else(|| {
+            let error = Error::new(Code::UndefinedTable, format!("missing FROM-clause entry for table \"{name}\""));
+            names::suggest(error, name, self.scopes().flat_map(|scope| &scope.ranges).map(|range| &*range.name))
+        })
+    }
+
+    fn scopes(&self) -> impl Iterator<Item = &Scope> {
+        self.levels.iter().rev().map(|level| &level.scope)
+    }
+}

@@ -1,0 +1,83 @@
+//! `UNION`, `INTERSECT` and `EXCEPT`.
+
+use deltaflow_model::{Field, Result, Type, Value};
+use deltaflow_plan::{Operator, Relation};
+use deltaflow_scalar::{Coercion, Expr, common_type};
+use itertools::{Itertools, izip};
+use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
+
+use super::operand::Operand;
+use super::{Binder, Query};
+use crate::algebra::{check_size, equality, project};
+use crate::errors::{syntax, unsupported};
+
+impl Binder<'_> {
+    /// A chain of them, which programs write too long to recurse along.
+    pub(super) fn set_operations(&mut self, mut chain: &SetExpr) -> Result<Query> {
+        let mut steps = Vec::new();
+        while let SetExpr::SetOperation { left, op, set_quantifier, right } = chain {
+            steps.push((op, set_quantifier, right));
+            chain = left;
+        }
+        let mut query = self.body(chain, None)?;
+        for (operator, quantifier, right) in steps.into_iter().rev() {
+            let all = match quantifier {
+                SetQuantifier::All => true,
+                SetQuantifier::Distinct | SetQuantifier::None => false,
+                other => return Err(unsupported(format_args!("{operator} {other}"))),
+            };
+            let right = self.body(right, None)?;
+            query = self.set_operation(&query, *operator, all, &right)?;
+            check_size(&query.relation)?;
+        }
+        Ok(query)
+    }
+
+    fn set_operation(&mut self, left: &Query, operator: SetOperator, all: bool, right: &Query) -> Result<Query> {
+        if left.fields.len() != right.fields.len() {
+            return Err(syntax(format!("each {operator} query must have the same number of columns")));
+        }
+        let mut fields = Vec::new();
+        for (index, this, that) in izip!(0.., &left.fields, &right.fields) {
+            let types = [left, right].map(|side| operand(side, index).ty());
+            let ty = common_type(&operator.to_string(), &types)?;
+            fields.push(Field { name: this.name.clone(), ty, nullable: this.nullable || that.nullable });
+        }
+        let (left, right) = (self.conformed(left, &fields)?, self.conformed(right, &fields)?);
+        let relation = match operator {
+            SetOperator::Union if all => union(left, right),
+            SetOperator::Union => equality::distinct(union(with_copies(left), with_copies(right))),
+            SetOperator::Intersect => equality::intersect(left, right, all),
+            SetOperator::Except => equality::except(left, right, all),
+            SetOperator::Minus => return Err(unsupported(operator).with_hint("Write EXCEPT.")),
+        };
+        Ok(Query::unordered(relation, fields))
+    }
+
+    fn conformed(&mut self, side: &Query, fields: &[Field]) -> Result<Relation> {
+        let cast = |(index, field): (usize, &Field)| self.coerce(operand(side, index), field.ty, Coercion::Implicit);
+        Ok(project(side.relation.clone(), fields.iter().enumerate().map(cast).try_collect()?))
+    }
+}
+
+/// One column of a query. A quoted literal or `NULL` in its select list is still open to any type.
+pub(super) fn operand(query: &Query, index: usize) -> Operand {
+    let Operator::Project { exprs, .. } = query.relation.operator() else { return query.relation.column(index).into() };
+    match &exprs[index] {
+        Expr::Literal(Value::Bytes(text), Type::Text) => Operand::Quoted(String::from_utf8_lossy(text).into()),
+        Expr::Literal(Value::Null, Type::Text) => Operand::Null,
+        _ => query.relation.column(index).into(),
+    }
+}
+
+/// Flat, so that a long chain is not a tall tree.
+fn union(left: Relation, right: Relation) -> Relation {
+    let mut inputs = if let Operator::Union { inputs } = left.operator() { inputs.clone() } else { vec![left] };
+    inputs.push(right);
+    Operator::Union { inputs }.into()
+}
+
+/// Skips a `DISTINCT` that the one to come makes needless.
+fn with_copies(relation: Relation) -> Relation {
+    if let Operator::Distinct { input } = relation.operator() { input.clone() } else { relation }
+}

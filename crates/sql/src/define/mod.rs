@@ -1,0 +1,36 @@
+//! `CREATE` and `DROP`, as edits that are sure to apply to the catalog that they were bound against.
+
+mod drop;
+mod options;
+mod table;
+mod view;
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::{Catalog, Edit, Item};
+use sqlparser::ast;
+
+pub(crate) use self::drop::drop;
+pub(crate) use self::table::create_table;
+pub(crate) use self::view::create_view;
+use crate::{Statement, names};
+
+/// Creates what `item` makes of the name, unless the name is taken.
+fn create(
+    catalog: &Catalog,
+    tag: &'static str,
+    name: &ast::ObjectName,
+    if_not_exists: bool,
+    item: impl FnOnce(String) -> Result<Item>,
+) -> Result<Statement> {
+    let name = names::relation(name)?;
+    let edits = match catalog.get(&name) {
+        None => vec![Edit::Create(item(name)?)],
+        Some(_) if if_not_exists => Vec::new(),
+        Some(_) => return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists"))),
+    };
+    Ok(Statement::Define { tag, edits })
+}
+
+fn invalid(message: impl Into<String>) -> Error {
+    Error::new(Code::InvalidDefinition, message)
+}

@@ -1,0 +1,101 @@
+//! The options in `CREATE TABLE ... WITH (...)`.
+
+use std::time::Duration;
+
+use deltaflow_model::{Result, Table, Type, Value};
+use deltaflow_scalar::{Expr, Interval};
+use itertools::Itertools;
+use sqlparser::ast::{self, CreateTableOptions, SqlOption};
+
+use super::invalid;
+use crate::errors::unsupported;
+use crate::names;
+
+const OPTIONS: [&str; 7] =
+    ["append_only", "earliness", "event_time", "lateness", "partition_by", "replicated", "retention"];
+
+/// Longer than anyone means, and short enough to add to any time without overflow.
+const LONGEST_SPAN: Duration = Duration::from_secs(1_000 * 365 * 24 * 60 * 60);
+
+pub(super) fn apply(table: &mut Table, options: &CreateTableOptions) -> Result<()> {
+    let options: Vec<(String, String)> = match options {
+        CreateTableOptions::None => Vec::new(),
+        CreateTableOptions::With(options) => options.iter().map(name_and_text).try_collect()?,
+        other => return Err(unsupported(other)),
+    };
+    if let Some(name) = options.iter().map(|(name, _)| name).duplicates().next() {
+        return Err(invalid(format!("option \"{name}\" specified more than once")));
+    }
+    for (name, text) in &options {
+        match &**name {
+            "append_only" => table.append_only = flag(name, text)?,
+            "replicated" => table.replicated = flag(name, text)?,
+            "partition_by" => table.partition_by = columns(table, text)?,
+            "event_time" => set_event_time(table, text)?,
+            "lateness" => table.lateness = Some(span(name, text)?),
+            "earliness" => table.earliness = Some(span(name, text)?),
+            "retention" => table.retention = Some(span(name, text)?),
+            _ => {
+                let hint = format!("The options are {}.", OPTIONS.join(", "));
+                return Err(invalid(format!("unrecognized option \"{name}\"")).with_hint(hint));
+            }
+        }
+    }
+    let spans = [("lateness", table.lateness), ("earliness", table.earliness), ("retention", table.retention)];
+    match spans.into_iter().find(|(_, span)| span.is_some() && table.event_time.is_none()) {
+        Some((name, _)) => Err(invalid(format!("option \"{name}\" needs an event_time"))
+            .with_hint("Name the timestamp column that it is measured by: event_time = 'column'.")),
+        None => Ok(()),
+    }
+}
+
+fn name_and_text(option: &SqlOption) -> Result<(String, String)> {
+    Ok(match option {
+        SqlOption::Ident(name) => (names::folded(name), "true".into()),
+        SqlOption::KeyValue { key, value } => (names::folded(key), text_of(value)),
+        other => return Err(unsupported(format_args!("the option {other}"))),
+    })
+}
+
+fn text_of(value: &ast::Expr) -> String {
+    match value {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) => text.clone(),
+        ast::Expr::Interval(ast::Interval { value, leading_field: None, .. }) => text_of(value),
+        other => other.to_string(),
+    }
+}
+
+fn flag(name: &str, text: &str) -> Result<bool> {
+    match Expr::parse(text, Type::Bool) {
+        Ok(Expr::Literal(Value::Word(word), _)) => Ok(word != 0),
+        _ => Err(invalid(format!("option \"{name}\" must be true or false, not \"{text}\""))),
+    }
+}
+
+/// A list such as `a, "B"`.
+fn columns(table: &Table, text: &str) -> Result<Vec<usize>> {
+    let folded = |name: &str| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(quoted) => quoted.to_owned(),
+        None => name.to_ascii_lowercase(),
+    };
+    names::columns_of(table, &text.split(',').map(str::trim).map(folded).collect_vec())
+}
+
+fn set_event_time(table: &mut Table, text: &str) -> Result<()> {
+    match columns(table, text)?[..] {
+        [column] if matches!(table.fields[column].ty, Type::Timestamp | Type::TimestampTz) => {
+            table.fields[column].nullable = false;
+            table.event_time = Some(column);
+            Ok(())
+        }
+        _ => Err(invalid(format!("event_time must be one column of type timestamptz or timestamp, not \"{text}\""))),
+    }
+}
+
+fn span(name: &str, text: &str) -> Result<Duration> {
+    let micros = text.parse::<Interval>().ok().and_then(|interval| u64::try_from(interval.span()).ok());
+    micros.map(Duration::from_micros).filter(|span| *span <= LONGEST_SPAN).ok_or_else(|| {
+        invalid(format!("option \"{name}\" must be an interval from zero to 1000 years, not \"{text}\""))
+            .with_hint(format!("For example: {name} = '6 hours'."))
+    })
+}

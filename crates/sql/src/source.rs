@@ -1,0 +1,47 @@
+//! Finds the cheapest way to get a query's rows.
+
+use deltaflow_model::{Chunk, Result};
+use deltaflow_plan::{Catalog, Operator, Relation};
+use deltaflow_scalar::{Expr, Map};
+use itertools::Itertools;
+
+use crate::Source;
+use crate::bind::Query;
+
+impl Source {
+    pub(crate) fn of(query: &Query, catalog: &Catalog, now: &Expr) -> Result<Self> {
+        if let Operator::View { id, .. } = query.relation.operator()
+            && catalog.view(*id).is_some_and(|view| view.order == query.order && view.fields.len() == query.fields.len())
+        {
+            return Ok(Self::View(*id));
+        }
+        Ok(match evaluate(&query.relation, now)? {
+            Some(rows) if query.order.is_empty() => Self::Rows(rows),
+            Some(rows) => Self::Rows(rows.sort(&query.order).project(0..query.fields.len())),
+            None => Self::Query { relation: query.relation.clone(), order: query.order.clone() },
+        })
+    }
+}
+
+/// The rows of a relation that only filters and projects constants, in the order that they were written.
+fn evaluate(relation: &Relation, now: &Expr) -> Result<Option<Chunk>> {
+    let (input, mut map) = match relation.operator() {
+        Operator::Constant { types, rows } => {
+            let layouts = types.iter().map(|ty| ty.layout()).collect_vec();
+            return Ok(Some(Chunk::from_rows(&layouts, rows.iter().map(|row| (row, 1)))));
+        }
+        Operator::Filter { input, predicate } => (input, Map { filter: vec![predicate.clone()], project: input.columns() }),
+        Operator::Project { input, exprs } => (input, Map { filter: Vec::new(), project: exprs.clone() }),
+        _ => return Ok(None),
+    };
+    let Some(rows) = evaluate(input, now)? else { return Ok(None) };
+    for expr in map.filter.iter_mut().chain(&mut map.project) {
+        expr.rewrite(&mut |part| {
+            if *part == Expr::Now {
+                part.clone_from(now);
+            }
+        });
+    }
+    let mapped = map.apply(&rows);
+    mapped.failures.into_iter().next().map_or(Ok(Some(mapped.rows)), |(_, error)| Err(error))
+}
