@@ -36,7 +36,8 @@ impl Parsed {
     pub fn bind(&self, catalog: &Catalog, parameters: &[(Value, Type)], now: CommitTime) -> Result<Statement> {
         let mut binder = Binder::new(catalog, Parameters::Given(parameters));
         let now = Expr::Literal(now.as_event_time().0.into(), Type::TimestampTz);
-        let select = |query: Query| Ok(Statement::Select { source: Source::of(&query, catalog, &now)?, fields: query.fields });
+        let select =
+            |query: Query| Ok(Statement::Select { source: Source::of(&query, catalog, &now)?, fields: query.fields });
         match &self.syntax {
             Syntax::Standard(statement) => match &**statement {
                 ast::Statement::Query(query) => select(binder.query(query)?),
@@ -66,7 +67,8 @@ fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement
             define::drop(catalog, *object_type, names, *if_exists, *cascade)
         }
         ast::Statement::CreateIndex(_) => {
-            Err(unsupported("CREATE INDEX").with_hint("Leave it out: views build and share the indexes that they need."))
+            Err(unsupported("CREATE INDEX")
+                .with_hint("Leave it out: views build and share the indexes that they need."))
         }
         ast::Statement::Update(_) => {
             Err(unsupported("UPDATE").with_hint("INSERT the new row: it replaces the one with the same primary key."))

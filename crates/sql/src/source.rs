@@ -11,7 +11,9 @@ use crate::bind::Query;
 impl Source {
     pub(crate) fn of(query: &Query, catalog: &Catalog, now: &Expr) -> Result<Self> {
         if let Operator::View { id, .. } = query.relation.operator()
-            && catalog.view(*id).is_some_and(|view| view.order == query.order && view.fields.len() == query.fields.len())
+            && catalog
+                .view(*id)
+                .is_some_and(|view| view.order == query.order && view.fields.len() == query.fields.len())
         {
             return Ok(Self::View(*id));
         }
@@ -30,7 +32,9 @@ fn evaluate(relation: &Relation, now: &Expr) -> Result<Option<Chunk>> {
             let layouts = types.iter().map(|ty| ty.layout()).collect_vec();
             return Ok(Some(Chunk::from_rows(&layouts, rows.iter().map(|row| (row, 1)))));
         }
-        Operator::Filter { input, predicate } => (input, Map { filter: vec![predicate.clone()], project: input.columns() }),
+        Operator::Filter { input, predicate } => {
+            (input, Map { filter: vec![predicate.clone()], project: input.columns() })
+        }
         Operator::Project { input, exprs } => (input, Map { filter: Vec::new(), project: exprs.clone() }),
         _ => return Ok(None),
     };

@@ -96,6 +96,5 @@ fn invalid(message: String) -> Error {
 
 fn unknown(name: &DataType) -> Error {
     let message = format!("type \"{}\" does not exist", name.to_string().to_lowercase());
-    Error::new(Code::UndefinedObject, message)
-        .with_hint(format!("The types are {}.", ALL.map(short_name).join(", ")))
+    Error::new(Code::UndefinedObject, message).with_hint(format!("The types are {}.", ALL.map(short_name).join(", ")))
 }

@@ -50,7 +50,10 @@ impl Variable {
 impl Rows {
     /// One row of no columns, which is what a `SELECT` without `FROM` reads.
     pub(crate) fn unit() -> Self {
-        Self { relation: Operator::Constant { types: Vec::new(), rows: vec![Vec::new()] }.into(), variables: Vec::new() }
+        Self {
+            relation: Operator::Constant { types: Vec::new(), rows: vec![Vec::new()] }.into(),
+            variables: Vec::new(),
+        }
     }
 
     pub(crate) fn has(&self, variable: Variable) -> bool {

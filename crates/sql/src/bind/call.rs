@@ -4,9 +4,9 @@ use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Coercion, Expr};
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
+use super::Binder;
 use super::aggregate::aggregate_named;
 use super::window::ranking_named;
-use super::Binder;
 use crate::errors::{refuse_any, unsupported};
 use crate::names;
 

@@ -116,9 +116,10 @@ impl Binder<'_> {
         match (operator, argument) {
             (UnaryOperator::Not, _) => Ok(!self.condition(argument, "NOT")?),
             // The least integer has no positive twin, so its sign must be read with it.
-            (UnaryOperator::Minus, ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => {
-                Expr::number(&format!("-{digits}"))
-            }
+            (
+                UnaryOperator::Minus,
+                ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
+            ) => Expr::number(&format!("-{digits}")),
             // The parser takes `-2 ^ 2` for `-(2 ^ 2)`, where PostgreSQL has `(-2) ^ 2`.
             (UnaryOperator::Minus, ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right }) => {
                 let arguments = vec![self.deeper(|binder| binder.unary(operator, left))?.into(), self.operand(right)?];
@@ -156,7 +157,8 @@ impl Binder<'_> {
         }
         terms.push(chain);
         let name = operator.to_string();
-        let terms: Vec<Expr> = terms.into_iter().rev().map(|term| self.condition(term, &name)).collect::<Result<_>>()?;
+        let terms: Vec<Expr> =
+            terms.into_iter().rev().map(|term| self.condition(term, &name)).collect::<Result<_>>()?;
         Ok(if *operator == BinaryOperator::And { Expr::and(terms) } else { Expr::or(terms) })
     }
 

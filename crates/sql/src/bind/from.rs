@@ -1,7 +1,7 @@
 //! `FROM`: tables, views, subqueries and the joins between them.
 
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::JoinType;
+use deltaflow_plan::{JoinType, Operator};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
@@ -84,7 +84,8 @@ impl Binder<'_> {
                 let (rows, scope) = self.deeper(|binder| binder.joined(table_with_joins, before))?;
                 let Some(alias) = alias else { return Ok((rows, scope)) };
                 let (titles, exprs): (_, Vec<_>) = scope.columns.into_iter().map(|c| (c.name, c.expr)).unzip();
-                let columns = renamed(titles, Some(alias))?.into_iter().zip(exprs).map(|(name, expr)| Column { name, expr });
+                let columns =
+                    renamed(titles, Some(alias))?.into_iter().zip(exprs).map(|(name, expr)| Column { name, expr });
                 Ok((rows, Scope::of(Some(names::folded(&alias.name)), columns.collect(), Vec::new())))
             }
             other => Err(unsupported(format_args!("FROM {other}"))),
@@ -165,7 +166,7 @@ impl Binder<'_> {
         let unmatched = self.matching(right, left, JoinType::Anti, on)?.relation;
         let padded = left.relation.types().iter().map(|&ty| Expr::null(ty)).chain(unmatched.columns()).collect();
         let inputs = vec![matched.relation, unmatched.project(padded)];
-        Ok(Rows { relation: deltaflow_plan::Operator::Union { inputs }.into(), variables: matched.variables })
+        Ok(Rows { relation: Operator::Union { inputs }.into(), variables: matched.variables })
     }
 }
 
@@ -174,7 +175,9 @@ pub(super) fn renamed(mut names: Vec<String>, alias: Option<&ast::TableAlias>) -
     let Some(ast::TableAlias { name, columns, .. }) = alias else { return Ok(names) };
     if columns.len() > names.len() {
         let (available, specified) = (names.len(), columns.len());
-        return Err(syntax(format!("table \"{name}\" has {available} columns available but {specified} columns specified")));
+        return Err(syntax(format!(
+            "table \"{name}\" has {available} columns available but {specified} columns specified"
+        )));
     }
     names.splice(..columns.len(), columns.iter().map(|column| names::folded(&column.name)));
     Ok(names)

@@ -46,7 +46,7 @@ impl Binder<'_> {
         };
         let mut keys: Keys = keys.into_iter().map(&mut name).collect();
         for expr in later {
-            read_keys(expr, &keys);
+            self.read_keys(expr, &keys);
             for variable in self.variables_behind(expr) {
                 if input.has(variable) && keys.iter().all(|(_, key)| *key != variable) {
                     keys.push((self.determined_by(&keys, variable)?, variable));
@@ -88,11 +88,13 @@ impl Binder<'_> {
     fn determined_by(&mut self, keys: &Keys, variable: Variable) -> Result<Expr> {
         let is_key = |column: &Column| keys.iter().any(|(key, _)| *key == column.expr);
         let ranges = self.level().scope.ranges.iter();
-        let pinned = ranges.filter(|range| !range.key.is_empty() && range.key.iter().all(|&i| is_key(&range.columns[i])));
+        let pinned =
+            ranges.filter(|range| !range.key.is_empty() && range.key.iter().all(|&i| is_key(&range.columns[i])));
         let found = pinned.flat_map(|range| &range.columns).find(|column| Variable::of(&column.expr) == Some(variable));
         found.map(|column| column.expr.clone()).ok_or_else(|| {
             let label = &self.facts(variable).label;
-            let message = format!("column \"{label}\" must appear in the GROUP BY clause or be used in an aggregate function");
+            let message =
+                format!("column \"{label}\" must appear in the GROUP BY clause or be used in an aggregate function");
             Error::new(Code::Grouping, message)
         })
     }
@@ -119,12 +121,17 @@ impl Binder<'_> {
         });
         Ok(Rows { relation: relation.aggregate(positions, placed.collect()), variables })
     }
-}
 
-/// Replaces the largest parts of `expr` that are keys.
-fn read_keys(expr: &mut Expr, keys: &Keys) {
-    match keys.iter().find(|(key, _)| key == expr) {
-        Some((key, variable)) => *expr = variable.read(key.ty()),
-        None => expr.children_mut().for_each(|child| read_keys(child, keys)),
+    /// Replaces the largest parts of `expr` that are keys.
+    fn read_keys(&mut self, expr: &mut Expr, keys: &Keys) {
+        if let Some((key, variable)) = keys.iter().find(|(key, _)| key == expr) {
+            *expr = variable.read(key.ty());
+        } else if let Some((candidates, mut test)) = self.as_search(expr) {
+            // The left side of an `IN` is ours to restate, though it now lives inside the subquery.
+            self.read_keys(&mut test, keys);
+            *expr = self.any_exist(candidates.filter(test));
+        } else {
+            expr.children_mut().for_each(|child| self.read_keys(child, keys));
+        }
     }
 }

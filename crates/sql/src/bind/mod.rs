@@ -160,7 +160,9 @@ impl<'a> Binder<'a> {
     }
 
     fn nullable(&self, expr: &Expr) -> bool {
-        expr.nullable(&|column| Variable::from_column(column).is_none_or(|named| self.variables[named.index()].nullable))
+        expr.nullable(&|column| {
+            Variable::from_column(column).is_none_or(|named| self.variables[named.index()].nullable)
+        })
     }
 }
 

@@ -41,7 +41,11 @@ impl Binder<'_> {
 }
 
 /// The output that `item` picks if it is a literal, as in `ORDER BY 2`.
-pub(super) fn output_by_position<'a>(item: &ast::Expr, outputs: &'a [Column], clause: &str) -> Result<Option<&'a Column>> {
+pub(super) fn output_by_position<'a>(
+    item: &ast::Expr,
+    outputs: &'a [Column],
+    clause: &str,
+) -> Result<Option<&'a Column>> {
     let ast::Expr::Value(literal) = item else { return Ok(None) };
     let position = match &literal.value {
         ast::Value::Placeholder(_) | ast::Value::Boolean(_) => return Ok(None),

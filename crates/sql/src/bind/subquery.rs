@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use deltaflow_model::{Result, Type, Value};
-use deltaflow_plan::{JoinType, Relation};
+use deltaflow_plan::{JoinType, Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use sqlparser::ast;
 
@@ -38,7 +38,18 @@ impl Binder<'_> {
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
         let relation = self.query(query)?.relation;
-        Ok(self.note_subquery(Kind::Exists, relation).read(Type::Bool))
+        Ok(self.any_exist(relation))
+    }
+
+    pub(super) fn any_exist(&mut self, relation: Relation) -> Expr {
+        self.note_subquery(Kind::Exists, relation).read(Type::Bool)
+    }
+
+    /// The rows and the test, if `expr` asks whether any of some rows pass a test.
+    pub(super) fn as_search(&self, expr: &Expr) -> Option<(Relation, Expr)> {
+        let subquery = self.subqueries.get(&Variable::of(expr)?).filter(|subquery| subquery.kind == Kind::Exists)?;
+        let Operator::Filter { input, predicate } = subquery.relation.operator() else { return None };
+        Some((input.clone(), predicate.clone()))
     }
 
     /// True if the comparison is true of some row, or else null if it is null for some row, or else false.
@@ -54,9 +65,7 @@ impl Binder<'_> {
         // Testing the two sides apart spares us a join of every row with every other.
         let sides = if let Expr::Call(Function::Compare(_), sides, _) = &test { sides } else { &vec![test.clone()] };
         let doubts: Vec<Expr> = sides.iter().filter(|side| self.nullable(side)).cloned().map(Expr::test_null).collect();
-        let mut exists = |condition: Expr| {
-            self.note_subquery(Kind::Exists, candidates.clone().filter(condition).relation).read(Type::Bool)
-        };
+        let mut exists = |condition: Expr| self.any_exist(candidates.clone().filter(condition).relation);
         let found = exists(test.clone());
         let unknown = doubts.into_iter().map(|doubt| Expr::and([exists(doubt), Expr::null(Type::Bool)]));
         Ok(Expr::or(std::iter::once(found).chain(unknown)))

@@ -33,7 +33,12 @@ impl Binder<'_> {
     }
 
     /// Rows for `table`, of which `source` gives the `targets` columns, or else the first few.
-    pub(crate) fn inserted(&mut self, table: &Table, targets: Option<&[usize]>, source: &ast::Query) -> Result<Relation> {
+    pub(crate) fn inserted(
+        &mut self,
+        table: &Table,
+        targets: Option<&[usize]>,
+        source: &ast::Query,
+    ) -> Result<Relation> {
         let ast::Query { body, with, order_by, limit_clause, fetch, .. } = source;
         let is_bare = with.is_none() && order_by.is_none() && limit_clause.is_none() && fetch.is_none();
         if let ast::SetExpr::Values(values) = &**body
@@ -91,7 +96,8 @@ impl Binder<'_> {
         let (varying, constant): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| row.iter().any(varies));
         let mut inputs: Vec<Relation> = Vec::new();
         if !constant.is_empty() {
-            let rows = constant.iter().map(|row| row.iter().map(Expr::evaluate_constant).try_collect()).try_collect()?;
+            let rows =
+                constant.iter().map(|row| row.iter().map(Expr::evaluate_constant).try_collect()).try_collect()?;
             inputs.push(Operator::Constant { types, rows }.into());
         }
         for row in varying {

@@ -64,7 +64,8 @@ impl Binder<'_> {
         };
         let call = self.in_clause(Clause::Window, |binder| {
             let partition = window.partition_by.iter().map(|key| binder.expr(key)).try_collect()?;
-            let order = window.order_by.iter().map(|item| Ordering::new(binder.expr(&item.expr)?, item)).try_collect()?;
+            let order =
+                window.order_by.iter().map(|item| Ordering::new(binder.expr(&item.expr)?, item)).try_collect()?;
             Ok(WindowCall { ranking, partition, order })
         })?;
         if let Some((variable, _)) = self.level().windows.iter().find(|(_, other)| *other == call) {
@@ -83,7 +84,8 @@ impl Binder<'_> {
         let sorted_by = group.split_off(call.partition.len());
         let order = call.order.iter().zip(sorted_by).map(|(ordering, column)| ordering.at(column)).collect();
         let place = input.width();
-        let numbered: Relation = Operator::Number { input, window: Window { group, order, ranking: call.ranking } }.into();
+        let numbered: Relation =
+            Operator::Number { input, window: Window { group, order, ranking: call.ranking } }.into();
         let columns = rows.relation.columns().into_iter().chain([numbered.column(place)]).collect();
         Ok(Rows { relation: project(numbered, columns), variables: [rows.variables, vec![variable]].concat() })
     }

@@ -7,7 +7,6 @@
 //! 2. [`domain`] computes the inner relation once for each distinct outer value. This always works.
 //!
 //! Variables of queries further out stay free, and are removed in the same way when their turn comes.
-//! See `journal/decorrelating-subqueries.md`.
 
 mod domain;
 mod lift;
