@@ -5,7 +5,7 @@
 
 use deltaflow_model::Type;
 use deltaflow_plan::{JoinType, Operator, Ranking, Relation, Window};
-use deltaflow_scalar::{Coercion, Expr, Function};
+use deltaflow_scalar::{Expr, Function};
 
 use super::{position_or_push, project};
 
@@ -38,11 +38,7 @@ pub(crate) fn intersect(left: Relation, right: Relation, all: bool) -> Relation 
 
 /// True if the two cannot be told apart: null is null, but `1.0` is not `1.00`.
 pub(super) fn identical(left: Expr, right: Expr) -> Expr {
-    let exact = |side: Expr| match is_canonical(side.ty()) {
-        true => side,
-        false => side.cast(Type::Text, Coercion::Explicit).expect("every type can be printed"),
-    };
-    same(exact(left), exact(right))
+    Expr::Call(Function::Same, vec![left, right], Type::Bool)
 }
 
 /// Joins each row to its equal on the right. With `all`, the nth copy of a row is only equal to the nth.
@@ -56,7 +52,7 @@ fn pair(left: Relation, right: Relation, all: bool, kind: JoinType) -> Relation 
     let (left, right) = if all { (numbered(left), numbered(right)) } else { (distinct(left), right) };
     let shift = left.width();
     let on = std::iter::zip(left.columns(), right.columns())
-        .map(|(this, that)| same(this.canonical(), that.remap(|column| column + shift).canonical()));
+        .map(|(this, that)| identical(this.canonical(), that.remap(|column| column + shift).canonical()));
     left.join(right, kind, Expr::and(on)).select(0..width)
 }
 
@@ -70,8 +66,4 @@ fn among_equals(relation: Relation) -> (Relation, Window) {
 
 fn is_plain(relation: &Relation) -> bool {
     relation.types().iter().copied().all(is_canonical)
-}
-
-fn same(left: Expr, right: Expr) -> Expr {
-    Expr::Call(Function::Same, vec![left, right], Type::Bool)
 }

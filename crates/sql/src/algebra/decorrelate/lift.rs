@@ -116,7 +116,7 @@ impl Correlation<'_> {
         let Expr::Call(Function::Compare(Comparison::Eq), sides, _) = term else { return None };
         let (left, right) = sides.into_iter().collect_tuple()?;
         let (inner, outer) = if reads_row(&left) { (left, right) } else { (right, left) };
-        (!self.touches(&inner) && !reads_row(&outer)).then(|| Expr::canonical_pair(inner, outer))
+        (!self.touches(&inner) && !reads_row(&outer)).then_some((inner, outer))
     }
 
     /// The conjuncts that are correlated, and those that are not.
