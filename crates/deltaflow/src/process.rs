@@ -8,6 +8,8 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::{panic, thread};
 
+use deltaflow_model::Error;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -19,6 +21,7 @@ const RUNTIME_THREAD_NAME: &str = "runtime";
 pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     start_logging();
     exit_on_panic();
+    allow_many_connections();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS))
         .thread_name(RUNTIME_THREAD_NAME)
@@ -46,6 +49,11 @@ pub async fn interrupted() -> anyhow::Result<()> {
     }
 }
 
+/// One of our errors in full, for an operator to read.
+pub fn explain(Error { message, detail, hint, .. }: Error) -> anyhow::Error {
+    anyhow::anyhow!([Some(message), detail, hint].into_iter().flatten().collect::<Vec<_>>().join("\n"))
+}
+
 /// How many cores this process may use.
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZeroUsize::get)
@@ -55,6 +63,14 @@ fn start_logging() {
     let filter = EnvFilter::try_from_env("DELTAFLOW_LOG").unwrap_or_else(|_| EnvFilter::new("warn,deltaflow=info"));
     let colours = std::io::stderr().is_terminal();
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colours).init();
+}
+
+/// Every producer holds a connection, and the usual limit on open files is about a thousand.
+fn allow_many_connections() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
 }
 
 /// Spares the dataflow's own threads: timely panics when it loses a peer, and their cell hears of that and rebuilds.

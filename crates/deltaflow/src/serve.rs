@@ -1,12 +1,23 @@
 //! `deltaflow serve`: the log, its sequencer, one cell and a gateway in one process, durable in one folder.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::builder::NonEmptyStringValueParser;
+use deltaflow_cluster::Cells;
+use deltaflow_gateway::{Gateway, Listener};
+use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::process;
 
 /// Beyond this, workers spend more on telling each other of their progress than they gain.
 const MOST_DEFAULT_WORKERS: usize = 8;
+const READY_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -20,16 +31,78 @@ pub struct Options {
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7432")]
     pub pg: SocketAddr,
     /// The secret that clients must present. Without one, whoever can connect may do anything.
-    #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true)]
+    #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
     pub token: Option<String>,
     /// How many threads maintain the views.
     #[arg(long, value_name = "N", default_value_t = default_workers())]
     pub workers: usize,
 }
 
+/// A running engine. Dropping it stops every part, with no more ceremony than a crash.
+pub struct Server {
+    pub http: SocketAddr,
+    pub pg: SocketAddr,
+    _serving: AbortOnDropHandle<Infallible>,
+    gateway: Gateway,
+    cells: Cells,
+    sequencer: Sequencer,
+}
+
 /// Serves until the operator interrupts, or a part fails.
-pub async fn run(_options: Options) -> anyhow::Result<()> {
-    todo!()
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let serve = async {
+        let server = Server::start(&options, Arc::new(SystemClock))?;
+        server.ready().await?;
+        tracing::info!(http = %server.http, pg = %server.pg, workers = options.workers, "ready");
+        Err(server.failed().await)
+    };
+    tokio::select! {
+        outcome = serve => outcome,
+        outcome = process::interrupted() => outcome,
+    }
+}
+
+impl Server {
+    /// Returns once clients can connect, which may be well before it has recovered. Needs a tokio runtime.
+    pub fn start(options: &Options, clock: Arc<dyn Clock>) -> anyhow::Result<Self> {
+        anyhow::ensure!(options.workers > 0, "there must be at least one worker");
+        let log = Log::open(&options.data).map_err(process::explain)?;
+        let listen = |address| Listener::bind(address).with_context(|| format!("cannot listen on {address}"));
+        let (http, pg) = (listen(options.http)?, listen(options.pg)?);
+
+        let sequencer = Sequencer::start(log.clone(), clock, 0);
+        let cells = Cells::local(log.clone(), sequencer.link(), options.data.join("checkpoints"), options.workers);
+        let gateway = Gateway::new(Writer::start(log, sequencer.link()), cells.clone(), options.token.as_deref());
+        Ok(Self {
+            http: http.address()?,
+            pg: pg.address()?,
+            _serving: AbortOnDropHandle::new(tokio::spawn(gateway.clone().serve(http, pg))),
+            gateway,
+            cells,
+            sequencer,
+        })
+    }
+
+    /// Waits until it can take input and answer, or has failed.
+    pub async fn ready(&self) -> anyhow::Result<()> {
+        let ready = async {
+            while self.gateway.ready().await.is_err() {
+                tokio::time::sleep(READY_POLL).await;
+            }
+        };
+        tokio::select! {
+            () = ready => Ok(()),
+            failure = self.failed() => Err(failure),
+        }
+    }
+
+    /// Resolves if a part has stopped for good.
+    pub async fn failed(&self) -> anyhow::Error {
+        tokio::select! {
+            error = self.sequencer.failed() => process::explain(error).context("the log has failed"),
+            error = self.cells.failed() => process::explain(error).context("the workers have failed"),
+        }
+    }
 }
 
 /// Half the cores, which leaves the rest to the gateway and the log.

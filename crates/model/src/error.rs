@@ -81,6 +81,7 @@ codes! {
     StringTooLong "string_too_long" "22001",
     MoreThanOneRow "more_than_one_row" "21000",
     BadRow "bad_row" "22000",
+    NotNull "not_null_violation" "23502",
     TooLate "too_late" "23514",
     TooEarly "too_early" "23514",
 
@@ -92,6 +93,7 @@ codes! {
     AlreadyApplied "already_applied" "23505",
     HistoryGone "history_gone" "72000",
     Cancelled "cancelled" "57014",
+    TransactionFailed "transaction_failed" "25P02",
 
     // Resend it.
     Overloaded "overloaded" "53000",

@@ -82,7 +82,8 @@ impl Update {
         self.checksum
     }
 
-    pub(super) fn rows(&self) -> usize {
+    /// How many rows and errors change.
+    pub fn rows(&self) -> usize {
         self.rows
     }
 

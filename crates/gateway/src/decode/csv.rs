@@ -1,0 +1,90 @@
+//! Reads CSV with a header. As in PostgreSQL's `COPY`, an empty field is null, and `""` is the empty string.
+
+use csv_core::ReadFieldResult;
+use deltaflow_model::{Code, Error, Result, Type, ValueRef};
+use deltaflow_scalar::text;
+
+use super::Sheet;
+
+pub(super) fn read(body: &[u8], sheet: &mut Sheet<'_>) -> Result<()> {
+    let mut fields = Fields { reader: csv_core::Reader::new(), input: body, output: vec![0; body.len() + 1] };
+    let columns = read_header(&mut fields, sheet)?;
+    let (mut position, mut scratch) = (0, Vec::new());
+    while let Some(field) = fields.next() {
+        if position == 0 {
+            sheet.open_rows(1)?;
+        }
+        if let Some(&Some(column)) = columns.get(position) {
+            sheet.push(column, field.value(sheet.ty(column), &mut scratch))?;
+        }
+        position += 1;
+        if field.ends_record {
+            if position != columns.len() {
+                sheet.spoil_row(format_args!("the header has {} fields, but this row has {position}", columns.len()));
+            }
+            position = 0;
+        }
+    }
+    Ok(())
+}
+
+fn read_header(fields: &mut Fields<'_>, sheet: &Sheet<'_>) -> Result<Vec<Option<usize>>> {
+    let mut ended = false;
+    sheet.match_names(std::iter::from_fn(|| {
+        let field = if ended { None } else { fields.next() }?;
+        ended = field.ends_record;
+        Some(String::from_utf8_lossy(field.content).into_owned())
+    }))
+}
+
+struct Fields<'a> {
+    reader: csv_core::Reader,
+    input: &'a [u8],
+    /// Longer than the input, so that any field fits.
+    output: Vec<u8>,
+}
+
+struct Field<'a> {
+    /// As it was sent, with its quotes and the separators around it.
+    raw: &'a [u8],
+    content: &'a [u8],
+    ends_record: bool,
+}
+
+impl Fields<'_> {
+    fn next(&mut self) -> Option<Field<'_>> {
+        let (start, mut len) = (self.input, 0);
+        loop {
+            let (result, read, written) = self.reader.read_field(self.input, &mut self.output[len..]);
+            self.input = &self.input[read..];
+            len += written;
+            match result {
+                // Reading on from an empty input tells the reader that this is the end.
+                ReadFieldResult::InputEmpty => {}
+                ReadFieldResult::OutputFull => unreachable!("a field is no longer than the body"),
+                ReadFieldResult::End => return None,
+                ReadFieldResult::Field { record_end } => {
+                    let raw = &start[..start.len() - self.input.len()];
+                    return Some(Field { raw, content: &self.output[..len], ends_record: record_end });
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Field<'a> {
+    fn value<'b>(&self, ty: Type, scratch: &'b mut Vec<u8>) -> Result<ValueRef<'b>>
+    where
+        'a: 'b,
+    {
+        let invalid = |message| Error::new(Code::InvalidText, message);
+        let quoted = self.raw.iter().find(|byte| !matches!(byte, b'\r' | b'\n')) == Some(&b'"');
+        if quoted && self.raw.iter().filter(|&&byte| byte == b'"').count() % 2 == 1 {
+            return Err(invalid("a quote is never closed"));
+        }
+        if self.content.is_empty() && !quoted {
+            return Ok(ValueRef::Null);
+        }
+        text::parse(str::from_utf8(self.content).map_err(|_| invalid("not valid UTF-8"))?, ty, scratch)
+    }
+}

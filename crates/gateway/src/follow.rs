@@ -1,0 +1,236 @@
+//! Turns a subscription into bytes, for either protocol.
+//!
+//! Invariant: nothing is queued for a subscriber. Its connection asks for the next piece when it has sent the last, so
+//! a slow one costs a position and one piece, and holds up nobody. Each change is encoded by the first subscriber to
+//! reach it, and copied by the others. See `journal/subscribers-pull.md`.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use deltaflow_cluster::{Changes, Content, Subscription, Update};
+use deltaflow_log::Position;
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_plan::View;
+
+use crate::Gateway;
+use crate::offload::{QUICK_ROWS, offload_if};
+use crate::read::declared;
+
+/// A piece ends with the line that takes it past this.
+const PIECE_BYTES: usize = 256 << 10;
+/// With no view to wait for, `complete` follows the log at this pace.
+const IDLE_PACE: Duration = Duration::from_millis(50);
+
+/// One way to write a subscription.
+pub(crate) trait Encoding: Send + Sync + 'static {
+    /// Subscribers with the same key are sent the same bytes for a change. With none, nothing is shared.
+    fn key(&self) -> Option<SharedAs>;
+    fn changes(&self, view: &View, time: CommitTime, changes: &Changes, out: &mut Vec<u8>);
+    /// `sealed` is in Unix milliseconds.
+    fn complete(&self, time: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>);
+}
+
+/// The encodings that subscribers share.
+#[derive(Clone, Copy)]
+pub(crate) enum SharedAs {
+    Lines,
+    LinesWithStrings,
+    Events,
+    EventsWithStrings,
+    TextRows,
+    BinaryRows,
+    CopyRows,
+}
+
+pub(crate) struct Follower {
+    gateway: Gateway,
+    encoding: Arc<dyn Encoding>,
+    views: Vec<Arc<View>>,
+    feeds: Vec<Arc<deltaflow_cluster::View>>,
+    /// None if there are no views.
+    subscription: Option<Subscription>,
+    lateness: Option<Duration>,
+    /// What is yet to be sent of the present step. It is a few seconds' worth at most, and shared with the feed.
+    due: VecDeque<Line>,
+    position: CommitTime,
+    pace: Pace,
+}
+
+/// Views are given by their position in the subscription.
+enum Line {
+    Content(usize),
+    Update(usize, Arc<Update>),
+    Complete,
+}
+
+impl Follower {
+    /// Begins with the views' content at `head` or later, or else with their changes later than `after`.
+    pub(crate) async fn open(
+        gateway: &Gateway,
+        head: &Position,
+        views: Vec<Arc<View>>,
+        after: Option<CommitTime>,
+        encoding: Arc<dyn Encoding>,
+    ) -> Result<Self> {
+        let after = after.map(|time| declared(time, head)).transpose()?;
+        let mut feeds = Vec::new();
+        let subscription = gateway.while_cells_live(async {
+            for view in &views {
+                feeds.push(gateway.cells.feed().view(view.id, head.time).await?);
+            }
+            match after {
+                _ if feeds.is_empty() => Ok(None),
+                Some(after) => Subscription::resume(feeds.clone(), after).await.map(Some),
+                None => Subscription::open(feeds.clone(), head.time).await.map(Some),
+            }
+        });
+        let subscription = subscription.await?;
+        let opening = (0..views.len()).map(Line::Content).chain([Line::Complete]);
+        gateway.counters.subscribers.fetch_add(1, Relaxed);
+        Ok(Self {
+            gateway: gateway.clone(),
+            encoding,
+            lateness: views.iter().filter_map(|view| head.catalog.lateness(view)).max(),
+            due: if after.is_none() { opening.collect() } else { VecDeque::new() },
+            position: subscription.as_ref().map_or(head.time, Subscription::position),
+            views,
+            feeds,
+            subscription,
+            pace: Pace::default(),
+        })
+    }
+
+    /// Waits for more to send. An error ends the subscription, and so must cancelling this.
+    pub(crate) async fn next(&mut self) -> Result<Bytes> {
+        if self.due.is_empty() {
+            self.step().await?;
+        }
+        let mut piece = Vec::new();
+        while piece.len() < PIECE_BYTES
+            && let Some(line) = self.due.pop_front()
+        {
+            match line {
+                Line::Content(view) => piece.extend_from_slice(&self.content(view).await?),
+                Line::Update(view, update) => piece.extend_from_slice(&self.update(view, update).await),
+                Line::Complete => self.encoding.complete(self.position, self.sealed(), &mut piece),
+            }
+        }
+        self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
+        Ok(piece.into())
+    }
+
+    async fn step(&mut self) -> Result<()> {
+        let available = self.feeds.iter().filter_map(|feed| feed.complete()).min().unwrap_or_default();
+        if !self.pace.keeps_up(available.since(self.position), Instant::now()) {
+            self.gateway.counters.subscribers_dropped.fetch_add(1, Relaxed);
+            return Err(too_slow(self.position));
+        }
+        if let Some(subscription) = &mut self.subscription {
+            let advance = subscription.next().await?;
+            self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));
+            self.position = advance.complete;
+        } else {
+            tokio::time::sleep(IDLE_PACE).await;
+            self.position = self.position.max(self.gateway.writer.latest().time);
+        }
+        self.due.push_back(Line::Complete);
+        Ok(())
+    }
+
+    /// Even an empty view gets its opening line.
+    async fn content(&self, view: usize) -> Result<Vec<u8>> {
+        let Content { time, rows, errors } = self.feeds[view].read_as_of(self.position).await?;
+        let (view, encoding) = (self.views[view].clone(), self.encoding.clone());
+        Ok(offload_if(rows.len() > QUICK_ROWS, move || {
+            let mut out = Vec::new();
+            encoding.changes(&view, time, &visible(&view, &Changes { rows, errors }), &mut out);
+            out
+        })
+        .await)
+    }
+
+    async fn update(&self, view: usize, update: Arc<Update>) -> Bytes {
+        let (view, encoding) = (self.views[view].clone(), self.encoding.clone());
+        offload_if(update.rows() > QUICK_ROWS, move || {
+            let encode = |changes: &Changes| {
+                let (changes, mut out) = (visible(&view, changes), Vec::new());
+                if !changes.rows.is_empty() || !changes.errors.is_empty() {
+                    encoding.changes(&view, update.time(), &changes, &mut out);
+                }
+                Bytes::from(out)
+            };
+            match encoding.key() {
+                Some(key) => update.encoded(key as u8, encode),
+                None => encode(&update.changes()),
+            }
+        })
+        .await
+    }
+
+    fn sealed(&self) -> Option<i64> {
+        self.lateness.map(|lateness| deltaflow_log::sealed(self.position, lateness).0.div_euclid(1000))
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.gateway.counters.subscribers.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Without the columns that only order the view, some changes may cancel out.
+fn visible(view: &View, Changes { rows, errors }: &Changes) -> Changes {
+    let width = view.fields.len();
+    let rows = if rows.width() == width { rows.clone() } else { rows.project(0..width).consolidate() };
+    Changes { rows, errors: errors.clone() }
+}
+
+fn too_slow(position: CommitTime) -> Error {
+    Error::new(Code::Overloaded, "the subscriber is falling further and further behind")
+        .with_hint(format!("Resume after {position} within half a minute, perhaps with fewer views."))
+}
+
+/// Tells a subscriber that is catching up from one that never will, while there is still history for it to resume from.
+#[derive(Default)]
+struct Pace {
+    /// Its least lag since it fell behind, and when that was.
+    best: Option<(Duration, Instant)>,
+}
+
+impl Pace {
+    const HARMLESS_LAG: Duration = Duration::from_secs(5);
+    const GRACE: Duration = Duration::from_secs(20);
+
+    fn keeps_up(&mut self, lag: Duration, now: Instant) -> bool {
+        match self.best {
+            _ if lag <= Self::HARMLESS_LAG => self.best = None,
+            Some((least, since)) if lag >= least => return now - since < Self::GRACE,
+            _ => self.best = Some((lag, now)),
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second at which a subscriber is dropped, given its lag in each.
+    fn dropped_at(lags: impl Iterator<Item = u64>) -> Option<u64> {
+        let (mut pace, start, seconds) = (Pace::default(), Instant::now(), Duration::from_secs);
+        (0..).zip(lags).find(|&(second, lag)| !pace.keeps_up(seconds(lag), start + seconds(second))).map(|(at, _)| at)
+    }
+
+    #[test]
+    fn a_subscriber_that_loses_ground_is_dropped_in_time_to_resume() {
+        assert_eq!(dropped_at(0..60), Some(26));
+    }
+
+    #[test]
+    fn a_subscriber_that_gains_ground_is_kept_however_far_behind() {
+        assert_eq!(dropped_at((0..600).rev().map(|left| left / 10)), None);
+    }
+}

@@ -1,0 +1,70 @@
+//! What every connection shares.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use deltaflow_cluster::Cells;
+use deltaflow_log::Writer;
+use deltaflow_model::{Code, Error, Result};
+
+use crate::budget::Budget;
+use crate::{Listener, http, postgres};
+
+/// For bodies that are arriving, and rows that await their stamp or their `COMMIT`.
+const IN_FLIGHT_BYTES: usize = 512 << 20;
+/// A node that takes longer than this to learn the head of the log is of no use to a client.
+const READY_WITHIN: Duration = Duration::from_secs(1);
+
+/// Serves clients. It can't tell whether its log and its cells are in this process or on other machines.
+#[derive(Clone)]
+pub struct Gateway {
+    pub(crate) writer: Writer,
+    pub(crate) cells: Cells,
+    pub(crate) token: Option<Arc<str>>,
+    pub(crate) budget: Budget,
+    pub(crate) counters: Arc<Counters>,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub rows_accepted: AtomicU64,
+    pub rows_refused: AtomicU64,
+    pub batches_deferred: AtomicU64,
+    pub subscribers: AtomicU64,
+    pub subscribers_dropped: AtomicU64,
+    pub subscription_bytes: AtomicU64,
+}
+
+impl Gateway {
+    /// With a `token`, clients must present it.
+    pub fn new(writer: Writer, cells: Cells, token: Option<&str>) -> Self {
+        Self {
+            writer,
+            cells,
+            token: token.map(Arc::from),
+            budget: Budget::new(IN_FLIGHT_BYTES),
+            counters: Arc::default(),
+        }
+    }
+
+    /// Serves both protocols until it is dropped, which also closes every connection.
+    pub async fn serve(self, http: Listener, postgres: Listener) -> Infallible {
+        tokio::join!(http::serve(self.clone(), http), postgres::serve(self, postgres)).0
+    }
+
+    /// Whether it could take input and answer now, and if not, why.
+    pub async fn ready(&self) -> Result<()> {
+        if !self.cells.is_ready() {
+            return Err(no_cell());
+        }
+        let head = tokio::time::timeout(READY_WITHIN, self.writer.head()).await;
+        head.unwrap_or_else(|_| Err(Error::new(Code::Unavailable, "this node cannot reach the log"))).map(|_| ())
+    }
+}
+
+pub(crate) fn no_cell() -> Error {
+    Error::new(Code::Unavailable, "this node hears from no workers that have caught up with the log")
+        .with_hint("Try again shortly, or try another node.")
+}

@@ -1,0 +1,66 @@
+//! Reads request bodies, within the gateway's budget.
+//!
+//! A body that we refuse is still read, and thrown away. Most clients write all of it before they look for an answer,
+//! and would otherwise see only a broken connection, which tells them to resend.
+
+use std::time::Duration;
+
+use axum::body::{BodyDataStream, HttpBody};
+use axum::extract::Request;
+use axum::http::header;
+use bytes::Bytes;
+use deltaflow_model::{Code, Error, Result};
+use futures::StreamExt;
+
+use crate::budget::Share;
+
+/// A client that stalls in the middle of a body holds its share of the budget this long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+const MOST_DISCARDED_BYTES: usize = 256 << 20;
+
+/// Charges `share` for bytes as they arrive, so that merely announcing a large body reserves nothing.
+pub(super) async fn read(request: Request, limit_bytes: usize, share: &mut Share) -> Result<Bytes> {
+    if request.body().size_hint().lower() > limit_bytes as u64 {
+        discard(request).await;
+        return Err(too_large(limit_bytes));
+    }
+    let (mut stream, mut frames) = (request.into_body().into_data_stream(), Vec::new());
+    while let Some(frame) = next_frame(&mut stream).await? {
+        let fits = share.bytes() + frame.len() <= limit_bytes;
+        if let Err(refusal) = if fits { share.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {
+            drain(stream).await;
+            return Err(refusal);
+        }
+        frames.push(frame);
+    }
+    Ok(if let [only] = &frames[..] { only.clone() } else { frames.concat().into() })
+}
+
+pub(super) async fn discard(request: Request) {
+    // Such a client has not sent its body yet, and reading would ask it to.
+    if !request.headers().contains_key(header::EXPECT) {
+        drain(request.into_body().into_data_stream()).await;
+    }
+}
+
+async fn drain(mut stream: BodyDataStream) {
+    let mut discarded_bytes = 0;
+    while discarded_bytes < MOST_DISCARDED_BYTES
+        && let Ok(Some(frame)) = next_frame(&mut stream).await
+    {
+        discarded_bytes += frame.len();
+    }
+}
+
+async fn next_frame(stream: &mut BodyDataStream) -> Result<Option<Bytes>> {
+    match tokio::time::timeout(LONGEST_SILENCE, stream.next()).await {
+        Ok(None) => Ok(None),
+        Ok(Some(Ok(frame))) => Ok(Some(frame)),
+        Ok(Some(Err(_))) | Err(_) => Err(Error::new(Code::Unavailable, "the body stopped arriving before its end")),
+    }
+}
+
+fn too_large(limit_bytes: usize) -> Error {
+    Error::new(Code::TooLarge, format!("the body is larger than {} MiB", limit_bytes >> 20))
+        .with_hint("Send it in several parts.")
+}

@@ -1,0 +1,124 @@
+//! Errors as HTTP clients see them. The status says whether to fix the request, resend it, or call an operator.
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use deltaflow_log::Refusal;
+use deltaflow_model::{Code, Error};
+use serde::Serialize;
+
+#[derive(Debug)]
+pub(super) struct Failure {
+    status: StatusCode,
+    pub error: Error,
+    /// For a batch of which nothing was applied, the rows that were at fault.
+    rows: Vec<Refusal>,
+}
+
+impl Failure {
+    pub(super) fn new(status: StatusCode, error: Error) -> Self {
+        Self { status, error, rows: Vec::new() }
+    }
+
+    pub(super) fn of_rows(error: Error, rows: Vec<Refusal>) -> Self {
+        Self { status: StatusCode::UNPROCESSABLE_ENTITY, error, rows }
+    }
+
+    /// An unknown name in SQL is a bad statement, and not a bad path.
+    pub(super) fn of_statement(error: Error) -> Self {
+        match error.code {
+            Code::UndefinedTable => Self::new(StatusCode::BAD_REQUEST, error),
+            _ => error.into(),
+        }
+    }
+
+    /// When a row breaks a view, there is nothing wrong with the request that reads it.
+    pub(super) fn of_view(error: Error) -> Self {
+        match Self::from(error) {
+            Self { status: StatusCode::BAD_REQUEST, error, .. } if error.code != Code::BadRequest => {
+                Self::new(StatusCode::CONFLICT, error)
+            }
+            failure => failure,
+        }
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let status = match error.code {
+            Code::Unauthorized => StatusCode::UNAUTHORIZED,
+            Code::UndefinedTable => StatusCode::NOT_FOUND,
+            Code::SequenceConflict | Code::AlreadyApplied | Code::ViewSuspended => StatusCode::CONFLICT,
+            Code::HistoryGone => StatusCode::GONE,
+            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Code::Unavailable | Code::DiskFull => StatusCode::SERVICE_UNAVAILABLE,
+            Code::Damaged | Code::UnknownVersion => StatusCode::INTERNAL_SERVER_ERROR,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        Self::new(status, error)
+    }
+}
+
+impl From<QueryRejection> for Failure {
+    fn from(rejection: QueryRejection) -> Self {
+        Error::new(Code::BadRequest, rejection.body_text()).into()
+    }
+}
+
+impl From<PathRejection> for Failure {
+    fn from(rejection: PathRejection) -> Self {
+        Error::new(Code::BadRequest, rejection.body_text()).into()
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let error = ErrorJson { rows: self.rows.iter().map(RefusalJson::from).collect(), ..(&self.error).into() };
+        let mut response = (self.status, Json(Envelope { error })).into_response();
+        let (name, value) = match self.status {
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct Envelope<'a> {
+    pub error: ErrorJson<'a>,
+}
+
+#[derive(Serialize)]
+pub(super) struct ErrorJson<'a> {
+    code: &'static str,
+    message: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    detail: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hint: Option<&'a str>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    rows: Vec<RefusalJson<'a>>,
+}
+
+#[derive(Serialize)]
+pub(super) struct RefusalJson<'a> {
+    row: usize,
+    code: &'static str,
+    message: &'a str,
+}
+
+impl<'a> From<&'a Error> for ErrorJson<'a> {
+    fn from(Error { code, message, detail, hint }: &'a Error) -> Self {
+        Self { code: code.name(), message, detail: detail.as_deref(), hint: hint.as_deref(), rows: Vec::new() }
+    }
+}
+
+impl<'a> From<&'a Refusal> for RefusalJson<'a> {
+    fn from(Refusal { row, error }: &'a Refusal) -> Self {
+        Self { row: *row, code: error.code.name(), message: &error.message }
+    }
+}

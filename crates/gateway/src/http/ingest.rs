@@ -1,0 +1,210 @@
+//! `POST /v1/tables/NAME/rows`: one batch, from its body to its receipt.
+//!
+//! A batch is decoded against the catalog that this gateway last heard of, which costs no trip to the log. Only if it
+//! is then refused do we learn the head, lest the refusal be due to a table that was made or remade elsewhere.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::Json;
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use deltaflow_log::{Batch, Origin, Receipt, Refusal};
+use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
+use deltaflow_plan::{Catalog, Item};
+use serde::{Deserialize, Serialize};
+
+use super::failure::{ErrorJson, RefusalJson};
+use super::{Failure, Name, Options, body};
+use crate::Gateway;
+use crate::budget::Share;
+use crate::decode::{Decoded, Format, MOST_BYTES};
+use crate::offload::offload_if;
+
+const PRODUCER: &str = "Deltaflow-Producer";
+const SEQUENCE: &str = "Deltaflow-Sequence";
+/// A producer's name is remembered for a week.
+const LONGEST_PRODUCER_BYTES: usize = 256;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct IngestOptions {
+    #[serde(default)]
+    op: Operation,
+    #[serde(default)]
+    on_error: OnError,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Operation {
+    #[default]
+    #[serde(alias = "insert")]
+    Upsert,
+    Delete,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum OnError {
+    #[default]
+    Fail,
+    Skip,
+}
+
+/// A batch as it was sent.
+struct Upload {
+    format: Format,
+    op: Op,
+    on_error: OnError,
+    /// The producer and the sequence.
+    identity: Option<(String, i64)>,
+    body: Bytes,
+    share: Share,
+}
+
+pub(super) async fn accept(
+    State(gateway): State<Gateway>,
+    name: Name,
+    options: Options<IngestOptions>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let outcome = async {
+        let upload = Upload::receive(&gateway, options, request).await?;
+        let Path(name) = name?;
+        upload.deliver(&gateway, &name).await
+    };
+    let receipt = outcome.await.inspect_err(|failure| {
+        gateway.counters.batches_deferred.fetch_add((failure.error.code == Code::Overloaded).into(), Relaxed);
+    })?;
+    Ok(acknowledge(&receipt))
+}
+
+impl Upload {
+    async fn receive(gateway: &Gateway, options: Options<IngestOptions>, request: Request) -> Result<Self, Failure> {
+        let (format, identity) = (format(request.headers()), identity(request.headers()));
+        let mut share = gateway.budget.empty_share();
+        let body = body::read(request, MOST_BYTES, &mut share).await?;
+        let Query(IngestOptions { op, on_error }) = options?;
+        let op = match op {
+            Operation::Upsert => Op::Upsert,
+            Operation::Delete => Op::Delete,
+        };
+        Ok(Self { format: format?, op, on_error, identity: identity?, body, share })
+    }
+
+    async fn deliver(mut self, gateway: &Gateway, name: &str) -> Result<Receipt, Failure> {
+        let known = gateway.writer.latest().catalog;
+        let failure = match self.submit(gateway, &known, name).await {
+            Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
+            outcome => return outcome,
+        };
+        let current = gateway.writer.head().await?.catalog;
+        let id = |catalog| table(catalog, name).ok().map(|table| table.id);
+        if id(&current) == id(&known) { Err(failure) } else { self.submit(gateway, &current, name).await }
+    }
+
+    async fn submit(&mut self, gateway: &Gateway, catalog: &Catalog, name: &str) -> Result<Receipt, Failure> {
+        let table = table(catalog, name)?;
+        if table.append_only && self.op == Op::Delete {
+            let message = format!("table \"{name}\" is append-only, so rows can't be deleted from it");
+            return Err(Error::new(Code::WrongObjectType, message).into());
+        }
+        let batch = self.decode(table.clone()).await?;
+        if self.on_error == OnError::Fail && !batch.malformed.is_empty() {
+            let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
+            return Err(Failure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
+        }
+        self.share.grow(batch.rows.heap_bytes())?;
+        let receipt = gateway.writer.submit(batch).await?;
+        if !receipt.duplicate {
+            gateway.counters.rows_accepted.fetch_add(receipt.accepted as u64, Relaxed);
+            gateway.counters.rows_refused.fetch_add(receipt.refused.len() as u64, Relaxed);
+        }
+        if receipt.accepted == 0 && !receipt.refused.is_empty() {
+            return Err(Failure::of_rows(summary(&receipt.refused, "refused"), receipt.refused));
+        }
+        Ok(receipt)
+    }
+
+    async fn decode(&self, table: Arc<Table>) -> Result<Batch> {
+        let (format, op, identity, body) = (self.format, self.op, self.identity.clone(), self.body.clone());
+        offload_if(body.len() > format.quick_bytes(), move || {
+            let origin = identity.map(|(producer, sequence)| Origin {
+                producer,
+                sequence,
+                digest: xxhash_rust::xxh3::xxh3_64(&body),
+            });
+            let Decoded { rows, malformed } = format.decode(body, &table, op)?;
+            let refusal = |(row, message)| Refusal { row: row as usize, error: Error::new(Code::BadRow, message) };
+            Ok(Batch { table: table.id, op, rows, malformed: malformed.into_iter().map(refusal).collect(), origin })
+        })
+        .await
+    }
+}
+
+fn acknowledge(&Receipt { time, order, accepted, ref refused, duplicate }: &Receipt) -> Response {
+    #[derive(Serialize)]
+    struct Acknowledgement<'a> {
+        time: CommitTime,
+        order: u32,
+        accepted: usize,
+        refused: Vec<RefusalJson<'a>>,
+        duplicate: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        error: Option<ErrorJson<'a>>,
+    }
+    let error = (!refused.is_empty()).then(|| summary(refused, "refused"));
+    let status = if error.is_some() { StatusCode::MULTI_STATUS } else { StatusCode::OK };
+    let (refused, error) = (refused.iter().map(Into::into).collect(), error.as_ref().map(Into::into));
+    (status, Json(Acknowledgement { time, order, accepted, refused, duplicate, error })).into_response()
+}
+
+/// Speaks for some refusals by way of the first.
+fn summary(refusals: &[Refusal], fate: &str) -> Error {
+    let Refusal { row, error } = &refusals[0];
+    let message = match refusals.len() {
+        1 => format!("row {row} was {fate}: {error}"),
+        count => format!("{count} rows were {fate}, of which the first is row {row}: {error}"),
+    };
+    Error { message, ..error.clone() }
+}
+
+fn table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Arc<Table>> {
+    match catalog.get(name) {
+        Some(Item::Table(table)) => Ok(table),
+        Some(Item::View(_)) => Err(Error::new(Code::WrongObjectType, format!("\"{name}\" is a view, not a table"))),
+        None => Err(Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"))),
+    }
+}
+
+fn format(headers: &HeaderMap) -> Result<Format> {
+    let content_type = text(headers, header::CONTENT_TYPE.as_str())?.unwrap_or_default();
+    match content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
+        "application/x-ndjson" => Ok(Format::Ndjson),
+        "text/csv" => Ok(Format::Csv),
+        "application/vnd.apache.arrow.stream" => Ok(Format::Arrow),
+        other => Err(Error::new(Code::BadRequest, format!("rows can't be read from content of type \"{other}\""))
+            .with_hint("Set Content-Type to application/x-ndjson, text/csv or application/vnd.apache.arrow.stream.")),
+    }
+}
+
+fn identity(headers: &HeaderMap) -> Result<Option<(String, i64)>> {
+    let fault = match (text(headers, PRODUCER)?, text(headers, SEQUENCE)?.map(str::parse)) {
+        (None, None) => return Ok(None),
+        (Some(producer), _) if !(1..=LONGEST_PRODUCER_BYTES).contains(&producer.len()) => {
+            format!("{PRODUCER} must have 1 to {LONGEST_PRODUCER_BYTES} bytes")
+        }
+        (Some(producer), Some(Ok(sequence))) => return Ok(Some((producer.into(), sequence))),
+        (_, Some(Err(_))) => format!("{SEQUENCE} must be an integer of at most 64 bits"),
+        _ => format!("{PRODUCER} and {SEQUENCE} must be sent together"),
+    };
+    Err(Error::new(Code::BadRequest, fault))
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>> {
+    let text = headers.get(name).map(|value| str::from_utf8(value.as_bytes())).transpose();
+    text.map_err(|_| Error::new(Code::BadRequest, format!("header {name} is not UTF-8")))
+}

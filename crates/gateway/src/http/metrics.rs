@@ -1,0 +1,105 @@
+//! `GET /metrics`, in Prometheus's text format.
+
+use std::fmt::{Display, Write};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
+use deltaflow_plan::Catalog;
+
+use crate::Gateway;
+
+pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse {
+    let (mut page, processes) = (Page::default(), gateway.cells.stats());
+    workers(&mut page, &processes);
+    operators(&mut page, &processes);
+    cells(&mut page, &processes, &gateway.writer.latest().catalog);
+    clients(&mut page, &gateway);
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0)
+}
+
+fn workers(page: &mut Page, processes: &[ProcessStats]) {
+    let mut family = |name, help, value: fn(&WorkerStats) -> f64| {
+        let samples = processes.iter().flat_map(|process| {
+            let labels = |worker: &WorkerStats| labels([("node", &process.node), ("worker", &worker.worker)]);
+            process.workers.iter().map(move |worker| (labels(worker), value(worker)))
+        });
+        page.family(name, help, samples);
+    };
+    family("worker_busy_seconds_total", "Time that a worker has spent working.", |it| it.busy.as_secs_f64());
+    family("updates_processed_total", "Updates that a worker's operators have taken in.", |it| it.updates as f64);
+    family("arrangement_rows", "Rows that a worker holds.", |it| it.nodes.iter().map(|n| n.rows).sum::<usize>() as f64);
+    family("arrangement_bytes", "Memory for those rows.", |it| it.nodes.iter().map(|n| n.bytes).sum::<usize>() as f64);
+    family("compaction_lag_seconds", "The most history that any of a worker's arrangements keeps.", |it| {
+        it.nodes.iter().map(|node| node.compaction_lag).max().unwrap_or_default().as_secs_f64()
+    });
+}
+
+/// Summed over a process's workers, since there may be thousands of operators.
+fn operators(page: &mut Page, processes: &[ProcessStats]) {
+    let mut family = |name, help, value: fn(&NodeStats) -> f64| {
+        let samples = processes.iter().flat_map(|process| {
+            let mut sums = std::collections::BTreeMap::new();
+            for operator in process.workers.iter().flat_map(|worker| &worker.nodes) {
+                *sums.entry(operator.node).or_default() += value(operator);
+            }
+            sums.into_iter().map(|(id, sum)| (labels([("node", &process.node), ("operator", &id)]), sum))
+        });
+        page.family(name, help, samples.filter(|&(_, sum)| sum > 0.0));
+    };
+    family("operator_busy_seconds_total", "Time spent in an operator.", |it| it.busy.as_secs_f64());
+    family("operator_updates_total", "Updates that an operator has taken in.", |it| it.updates as f64);
+    family("operator_rows", "Rows in an operator's arrangements.", |it| it.rows as f64);
+    family("operator_bytes", "Memory for those rows.", |it| it.bytes as f64);
+}
+
+fn cells(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
+    let mut family = |name, help, span: fn(&ProcessStats) -> Option<Duration>| {
+        let sample = |process: &ProcessStats| Some((labels([("node", &process.node)]), span(process)?.as_secs_f64()));
+        page.family(name, help, processes.iter().filter_map(sample));
+    };
+    family("checkpoint_age_seconds", "How much commit time a restart would replay.", |process| process.checkpoint_age);
+    family("cell_lag_seconds", "How far a cell trails the log.", |process| process.lag);
+    let catching_up = processes.iter().flat_map(|process| {
+        process.catching_up.iter().filter_map(|&(view, rows)| {
+            Some((labels([("node", &process.node), ("view", &catalog.view(view)?.name)]), rows as f64))
+        })
+    });
+    page.family("view_catching_up_rows", "Rows that a new view has absorbed, until it has caught up.", catching_up);
+}
+
+fn clients(page: &mut Page, gateway: &Gateway) {
+    let counters = &gateway.counters;
+    let mut single = |name, help, value: u64| page.family(name, help, [(String::new(), value as f64)]);
+    single("rows_accepted_total", "Rows of batches that were applied.", counters.rows_accepted.load(Relaxed));
+    single("rows_refused_total", "Rows refused one by one.", counters.rows_refused.load(Relaxed));
+    single("batches_deferred_total", "Batches answered with 429.", counters.batches_deferred.load(Relaxed));
+    single("in_flight_bytes", "Input that this gateway holds.", gateway.budget.spent_bytes() as u64);
+    single("subscribers", "Open subscriptions.", counters.subscribers.load(Relaxed));
+    single("subscribers_dropped_total", "Subscribers that fell behind.", counters.subscribers_dropped.load(Relaxed));
+    single("subscription_bytes_total", "Bytes sent to subscribers.", counters.subscription_bytes.load(Relaxed));
+    single("commit_time_milliseconds", "The latest time heard from the log.", gateway.writer.latest().time.0);
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    /// By Prometheus's convention, the name says whether it is a counter.
+    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, f64)>) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        _ = writeln!(self.0, "# HELP deltaflow_{name} {help}\n# TYPE deltaflow_{name} {kind}");
+        for (labels, value) in samples {
+            _ = writeln!(self.0, "deltaflow_{name}{labels} {value}");
+        }
+    }
+}
+
+fn labels<const N: usize>(pairs: [(&str, &dyn Display); N]) -> String {
+    let escape = |value: String| value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+    let pairs = pairs.map(|(name, value)| format!("{name}=\"{}\"", escape(value.to_string())));
+    format!("{{{}}}", pairs.join(","))
+}

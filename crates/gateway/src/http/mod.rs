@@ -1,0 +1,110 @@
+//! The HTTP API, as `docs/http.md` describes it.
+
+mod answer;
+mod body;
+mod failure;
+mod ingest;
+mod metrics;
+mod sql;
+mod subscribe;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{Method, StatusCode, Uri, header};
+use axum::middleware::{self, Next};
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::{get, post};
+use deltaflow_model::{Code, CommitTime, Error};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use serde::Deserialize;
+use subtle::ConstantTimeEq;
+
+use self::failure::Failure;
+use crate::json::Bigints;
+use crate::read::materialized_view;
+use crate::{Gateway, Listener};
+
+/// Extractors are taken as results, so that their rejections get our shape of error.
+type Name = Result<Path<String>, PathRejection>;
+type Options<T> = Result<Query<T>, QueryRejection>;
+
+pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
+    let service = TowerToHyperService::new(router(gateway));
+    let converse = |stream| {
+        let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service.clone());
+        async { connection.await.unwrap_or_else(|error| tracing::debug!(%error, "an HTTP connection broke")) }
+    };
+    listener.serve(converse).await
+}
+
+fn router(gateway: Gateway) -> Router {
+    Router::new()
+        .route("/v1/sql", post(sql::run))
+        .route("/v1/tables/{name}/rows", post(ingest::accept))
+        .route("/v1/views/{name}", get(read_view))
+        .route("/v1/subscribe", get(subscribe::open))
+        .route("/metrics", get(metrics::report))
+        .route("/", get(Html(include_str!("index.html"))))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(ready))
+        .method_not_allowed_fallback(wrong_method)
+        .fallback(unknown_path)
+        .layer(middleware::from_fn_with_state(gateway.token.clone(), authorize))
+        .with_state(gateway)
+}
+
+/// The front page is open too, since it holds no data and a browser can't send it a token.
+async fn authorize(State(token): State<Option<Arc<str>>>, request: Request, next: Next) -> Response {
+    let is_open = matches!(request.uri().path(), "/" | "/healthz" | "/readyz");
+    if is_open || token.is_none_or(|token| bearer(&request).ct_eq(token.as_bytes()).into()) {
+        return next.run(request).await;
+    }
+    body::discard(request).await;
+    let error = Error::new(Code::Unauthorized, "the token is missing or wrong");
+    Failure::from(error.with_hint("Send the header \"Authorization: Bearer TOKEN\".")).into_response()
+}
+
+fn bearer(request: &Request) -> &[u8] {
+    let credentials = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
+    match credentials.and_then(|credentials| credentials.split_at_checked("Bearer ".len())) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => token.trim_ascii(),
+        _ => &[],
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ReadOptions {
+    as_of: Option<CommitTime>,
+    #[serde(default)]
+    bigint: Bigints,
+}
+
+async fn read_view(gateway: State<Gateway>, name: Name, options: Options<ReadOptions>) -> Result<Response, Failure> {
+    let (Path(name), Query(options)) = (name?, options?);
+    let head = gateway.writer.head().await?;
+    let view = materialized_view(&head.catalog, &name)?;
+    let answer = gateway.read_view(&head, view, options.as_of).await.map_err(Failure::of_view)?;
+    Ok(answer::respond(answer, options.bigint))
+}
+
+async fn ready(gateway: State<Gateway>) -> Result<&'static str, Failure> {
+    gateway.ready().await.map(|()| "ready\n").map_err(|error| Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))
+}
+
+async fn wrong_method(method: Method, uri: Uri) -> Failure {
+    let error = Error::new(Code::BadRequest, format!("{} does not take {method}", uri.path()));
+    Failure::new(StatusCode::METHOD_NOT_ALLOWED, error.with_hint("The Allow header lists what it takes."))
+}
+
+async fn unknown_path(request: Request) -> Failure {
+    let error = Error::new(Code::UndefinedObject, format!("there is nothing at {}", request.uri().path()));
+    body::discard(request).await;
+    Failure::new(StatusCode::NOT_FOUND, error.with_hint("The page at / lists the API."))
+}

@@ -1,0 +1,56 @@
+//! `POST /v1/sql`: runs a script in a session of its own, and answers for its last statement.
+
+use axum::extract::{Query, Request, State};
+use axum::response::Response;
+use deltaflow_model::{Chunk, Code, Error, Result};
+use serde::Deserialize;
+
+use super::{Failure, Options, answer, body};
+use crate::Gateway;
+use crate::json::Bigints;
+use crate::read::Answer;
+use crate::session::{self, Block, Outcome, Session};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SqlOptions {
+    #[serde(default)]
+    bigint: Bigints,
+}
+
+pub(super) async fn run(
+    State(gateway): State<Gateway>,
+    options: Options<SqlOptions>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let mut share = gateway.budget.empty_share();
+    let script = body::read(request, session::MOST_SCRIPT_BYTES, &mut share).await?;
+    let Query(options) = options?;
+    let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
+    let answer = run_script(script, Session::new(gateway)).await.map_err(Failure::of_statement)?;
+    Ok(answer::respond(answer, options.bigint))
+}
+
+async fn run_script(script: String, mut session: Session) -> Result<Answer> {
+    let calls = session::parse(script).await?;
+    if calls.is_empty() {
+        return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));
+    }
+    let mut last = None;
+    for call in &calls {
+        last = match session.execute(call).await? {
+            Outcome::Rows(answer) => Some(answer),
+            Outcome::Done(_) | Outcome::Deallocate { .. } => None,
+            Outcome::Subscribe(_) => {
+                let error = Error::new(Code::NotSupported, "SUBSCRIBE never ends, so it can't be answered here");
+                return Err(error.with_hint("Use GET /v1/subscribe?views=..., or the PostgreSQL protocol."));
+            }
+        };
+    }
+    if session.block() != Block::Outside {
+        let error = Error::new(Code::BadRequest, "the script ends inside a transaction, which has been rolled back");
+        return Err(error.with_hint("End it with COMMIT: a transaction can't span requests."));
+    }
+    session.finish().await?;
+    Ok(last.unwrap_or_else(|| Answer { time: session.time(), fields: Vec::new(), rows: Chunk::empty(&[]) }))
+}

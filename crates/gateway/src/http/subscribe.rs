@@ -1,0 +1,137 @@
+//! `GET /v1/subscribe`: changes and completed times without end, as lines of JSON or as server-sent events.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io::Write;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, HeaderName, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use deltaflow_cluster::Changes;
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_plan::{Catalog, View};
+use serde::{Deserialize, Serialize};
+
+use super::failure::Envelope;
+use super::{Failure, Options};
+use crate::Gateway;
+use crate::follow::{Encoding, Follower, SharedAs};
+use crate::json::{self, Bigints, RowWriter};
+use crate::read::materialized_view;
+
+const EVENT_STREAM: &str = "text/event-stream";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SubscribeOptions {
+    views: String,
+    after: Option<CommitTime>,
+    #[serde(default)]
+    bigint: Bigints,
+}
+
+pub(super) async fn open(
+    gateway: State<Gateway>,
+    options: Options<SubscribeOptions>,
+    headers: HeaderMap,
+) -> Result<Response, Failure> {
+    let Query(options) = options?;
+    let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    let events = header("Accept").is_some_and(|accept| accept.contains(EVENT_STREAM));
+    // A browser that reconnects by itself sends the id of the last `complete` event, and the same address as before.
+    let after = header("Last-Event-ID").and_then(|id| id.parse().ok()).map(CommitTime).or(options.after);
+    let lines = Lines { events, bigints: options.bigint };
+
+    let head = gateway.writer.head().await?;
+    let views = select(&head.catalog, &options.views)?;
+    let follower = Follower::open(&gateway, &head, views, after, Arc::new(lines)).await?;
+    let pieces = futures::stream::unfold(Some(follower), move |follower| async move {
+        let mut follower = follower?;
+        Some(match follower.next().await {
+            Ok(piece) => (Ok::<_, Infallible>(piece), Some(follower)),
+            Err(error) => (Ok(lines.error(&error)), None),
+        })
+    });
+    let headers = [
+        (header::CONTENT_TYPE, if events { EVENT_STREAM } else { "application/x-ndjson" }),
+        (header::CACHE_CONTROL, "no-store"),
+        // Or a proxy might hold lines back until it has a buffer's worth.
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
+    Ok((headers, Body::from_stream(pieces)).into_response())
+}
+
+fn select(catalog: &Catalog, names: &str) -> Result<Vec<Arc<View>>> {
+    match names {
+        "" => Err(Error::new(Code::BadRequest, "no views are named").with_hint("Use views=a,b or views=*.")),
+        "*" => Ok(catalog.materialized_views().filter(|view| catalog.suspension(view.id).is_none()).cloned().collect()),
+        _ => {
+            let mut seen = BTreeSet::new();
+            let names = names.split(',').filter(|&name| seen.insert(name));
+            names.map(|name| materialized_view(catalog, name).cloned()).collect()
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Lines {
+    events: bool,
+    bigints: Bigints,
+}
+
+impl Lines {
+    fn line(self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+        let (before, after) = if self.events { ("data: ", "\n\n") } else { ("", "\n") };
+        out.extend_from_slice(before.as_bytes());
+        write(out);
+        out.extend_from_slice(after.as_bytes());
+    }
+
+    fn error(self, error: &Error) -> Bytes {
+        let mut out = Vec::new();
+        self.line(&mut out, |out| json::any(&Envelope { error: error.into() }, out));
+        out.into()
+    }
+}
+
+impl Encoding for Lines {
+    fn key(&self) -> Option<SharedAs> {
+        Some(match (self.events, self.bigints) {
+            (false, Bigints::Number) => SharedAs::Lines,
+            (false, Bigints::String) => SharedAs::LinesWithStrings,
+            (true, Bigints::Number) => SharedAs::Events,
+            (true, Bigints::String) => SharedAs::EventsWithStrings,
+        })
+    }
+
+    fn changes(&self, view: &View, time: CommitTime, Changes { rows, errors }: &Changes, out: &mut Vec<u8>) {
+        self.line(out, |out| {
+            out.extend_from_slice(br#"{"view":"#);
+            json::any(&view.name, out);
+            out.extend_from_slice(br#","time":"#);
+            json::any(&time, out);
+            out.extend_from_slice(br#","changes":"#);
+            RowWriter { fields: &view.fields, bigints: self.bigints }.changes(rows, out);
+            if !errors.is_empty() {
+                out.extend_from_slice(br#","errors":"#);
+                json::any(&errors.iter().map(|(diff, error)| (diff, &error.message)).collect::<Vec<_>>(), out);
+            }
+            out.push(b'}');
+        });
+    }
+
+    fn complete(&self, complete: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>) {
+        #[derive(Serialize)]
+        struct Complete {
+            complete: CommitTime,
+            sealed: Option<i64>,
+        }
+        if self.events {
+            writeln!(out, "id: {complete}").expect("a vector takes any bytes");
+        }
+        self.line(out, |out| json::any(&Complete { complete, sealed }, out));
+    }
+}

@@ -1,0 +1,26 @@
+//! The front door: HTTP and the PostgreSQL protocol, over a log to write to and cells to read from.
+//!
+//! ```text
+//!  http ─────┬─ decode ───────────────▶ log
+//!            ├─ session ─┬─ commit ───▶ log
+//!  postgres ─┤           └─ read ◀───── cells
+//!            └─ follow ◀─────────────── cells
+//! ```
+//!
+//! Invariant: a gateway keeps nothing that matters. Any gateway serves any client, and one that can't reach the log
+//! refuses rather than answer from what it last heard.
+
+mod budget;
+mod decode;
+mod follow;
+mod gateway;
+mod http;
+mod json;
+mod listener;
+mod offload;
+mod postgres;
+mod read;
+mod session;
+
+pub use gateway::Gateway;
+pub use listener::Listener;

@@ -1,0 +1,25 @@
+//! Keeps long computations off the async threads, where each would delay every acknowledgement and every `complete`.
+
+use tokio::sync::Semaphore;
+
+/// Sorting or encoding this many rows takes about a millisecond.
+pub(crate) const QUICK_ROWS: usize = 4096;
+
+/// Bounds the cores and the scratch memory that clients' requests can take from the workers.
+static TURNS: Semaphore = Semaphore::const_new(8);
+
+/// Does `work` on a thread that may block.
+pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let turn = TURNS.acquire().await.expect("the semaphore is never closed");
+    match tokio::task::spawn_blocking(move || (work(), turn).0).await {
+        Ok(done) => done,
+        Err(failure) if failure.is_panic() => std::panic::resume_unwind(failure.into_panic()),
+        // The runtime is shutting down, and this task is next.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Waking another thread costs more than a small job does.
+pub(crate) async fn offload_if<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if is_long { offload(work).await } else { work() }
+}

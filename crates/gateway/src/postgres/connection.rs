@@ -1,0 +1,139 @@
+//! One client's conversation, from its first query to its last.
+
+use std::collections::HashMap;
+
+use deltaflow_model::{Code, Error};
+use futures::{SinkExt, StreamExt};
+use pgwire::error::PgWireResult;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
+
+use super::extended::{Portal, Prepared};
+use super::rows::{Cursor, Formats};
+use super::{Socket, Stop, error_info};
+use crate::Gateway;
+use crate::session::{self, Block, Outcome, Session};
+
+pub(super) struct Connection {
+    pub socket: Socket,
+    pub gateway: Gateway,
+    pub session: Session,
+    /// The unnamed statement and the unnamed portal go by the empty name.
+    pub statements: HashMap<String, Prepared>,
+    pub portals: HashMap<String, Portal>,
+}
+
+impl Connection {
+    pub(super) fn new(socket: Socket, gateway: Gateway, session: Session) -> Self {
+        Self { socket, gateway, session, statements: HashMap::new(), portals: HashMap::new() }
+    }
+
+    /// Whatever is not committed when the client leaves is rolled back.
+    pub(super) async fn run(mut self) -> PgWireResult<()> {
+        let mut skipping_to_sync = false;
+        while let Some(message) = self.socket.next().await.transpose()? {
+            let ends_request = match message {
+                Frontend::Terminate(_) => break,
+                Frontend::Sync(_) => true,
+                _ if skipping_to_sync => continue,
+                Frontend::Query(_) => true,
+                _ => false,
+            };
+            let outcome = self.handle(message).await;
+            skipping_to_sync = outcome.is_err() && !ends_request;
+            match outcome {
+                Ok(()) => {}
+                Err(Stop::Refused(error)) => self.refuse(error).await?,
+                Err(Stop::Broken(error)) => return Err(error),
+            }
+            if ends_request {
+                self.ready_for_query().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn handle(&mut self, message: Frontend) -> Result<(), Stop> {
+        // A cancellation that came while we were idle was meant for an earlier statement.
+        self.session.cancelled.send_replace(false);
+        match message {
+            Frontend::Query(query) => self.simple_query(query.query).await,
+            Frontend::Parse(parse) => self.prepare(parse).await,
+            Frontend::Bind(bind) => self.bind(bind).await,
+            Frontend::Describe(describe) => self.describe(describe).await,
+            Frontend::Execute(execute) => self.execute(execute).await,
+            Frontend::Close(close) => self.close(close).await,
+            Frontend::Sync(_) => Ok(self.session.finish().await?),
+            Frontend::Flush(_) => Ok(self.socket.flush().await?),
+            Frontend::CopyData(_) | Frontend::CopyDone(_) | Frontend::CopyFail(_) => Ok(()),
+            _ => Err(Error::new(Code::BadRequest, "that message has no place in a conversation under way").into()),
+        }
+    }
+
+    async fn simple_query(&mut self, script: String) -> Result<(), Stop> {
+        let calls = session::parse(script).await?;
+        if calls.is_empty() {
+            return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+        }
+        for (position, call) in calls.iter().enumerate() {
+            let outcome = self.session.execute(call).await?;
+            // So that a client is not told "INSERT 0 1" and then that it failed.
+            if position + 1 == calls.len() {
+                self.session.finish().await?;
+            }
+            if let Some(fields) = super::rows::columns(&outcome) {
+                self.queue(Formats::default().describe(&fields)).await?;
+            }
+            if let Some(mut cursor) = self.begin_answer(outcome, Formats::default()).await? {
+                self.send_rows(&mut cursor, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers in full, unless there are rows, which the client may want a few at a time.
+    pub(super) async fn begin_answer(&mut self, outcome: Outcome, formats: Formats) -> Result<Option<Cursor>, Stop> {
+        match outcome {
+            Outcome::Rows(answer) => return Ok(Some(Cursor::new(answer, formats))),
+            Outcome::Done(tag) => self.complete(tag).await?,
+            Outcome::Subscribe(subscribe) => match self.subscribe(subscribe, formats).await? {},
+            Outcome::Deallocate { name, tag } => {
+                self.statements.retain(|held, _| name.as_ref().is_some_and(|name| name != held));
+                self.complete(tag.into()).await?;
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn complete(&mut self, tag: String) -> Result<(), Stop> {
+        self.queue(Backend::CommandComplete(CommandComplete::new(tag))).await
+    }
+
+    /// It is sent with the next flush, or sooner if much is waiting.
+    pub(super) async fn queue(&mut self, message: Backend) -> Result<(), Stop> {
+        Ok(self.socket.feed(message).await?)
+    }
+
+    /// Sends messages that are encoded already.
+    pub(super) async fn send_encoded(&mut self, messages: &[u8]) -> Result<(), Stop> {
+        self.socket.write_buffer_mut().extend_from_slice(messages);
+        Ok(self.socket.flush().await?)
+    }
+
+    async fn refuse(&mut self, error: Error) -> PgWireResult<()> {
+        self.session.fail();
+        Ok(self.socket.send(Backend::ErrorResponse(error_info("ERROR", error).into())).await?)
+    }
+
+    async fn ready_for_query(&mut self) -> PgWireResult<()> {
+        let status = match self.session.block() {
+            Block::Outside => TransactionStatus::Idle,
+            Block::Open => TransactionStatus::Transaction,
+            Block::Failed => TransactionStatus::Error,
+        };
+        if self.session.block() != Block::Open {
+            self.portals.clear();
+        }
+        Ok(self.socket.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?)
+    }
+}

@@ -1,0 +1,155 @@
+//! The extended protocol: statements that are prepared once, and portals that give them parameters.
+//!
+//! A prepared statement keeps its text's syntax tree and is bound anew for each run, so it follows the catalog.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Field, Result, Type};
+use deltaflow_sql::Parsed;
+use pgwire::messages::PgWireBackendMessage as Backend;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
+};
+use pgwire::messages::response::EmptyQueryResponse;
+
+use super::connection::Connection;
+use super::rows::{self, Cursor, Formats};
+use super::{Stop, subscribe, types};
+use crate::session::{self, Call};
+
+/// Of statements, and of portals, on one connection.
+const MOST_NAMES: usize = 10_000;
+
+pub(super) struct Prepared {
+    /// None for a text with no statement in it.
+    parsed: Option<Arc<Parsed>>,
+    parameters: Vec<Type>,
+    columns: Option<Arc<[Field]>>,
+}
+
+pub(super) struct Portal {
+    columns: Option<Arc<[Field]>>,
+    formats: Formats,
+    stage: Stage,
+}
+
+enum Stage {
+    Empty,
+    Bound(Call),
+    Listing(Cursor),
+    Done,
+}
+
+impl Connection {
+    pub(super) async fn prepare(&mut self, message: Parse) -> Result<(), Stop> {
+        let declared: Vec<_> = message.type_oids.iter().map(|&oid| types::from_oid(oid)).collect::<Result<_>>()?;
+        let prepared = match &session::parse(message.query).await?[..] {
+            [] => Prepared { parsed: None, parameters: Vec::new(), columns: None },
+            [Call { parsed, .. }] => {
+                let (description, subscribe) = self.session.describe(parsed, &declared).await?;
+                let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
+                Prepared {
+                    parsed: Some(parsed.clone()),
+                    parameters: description.parameters,
+                    columns: columns.map(Arc::from),
+                }
+            }
+            _ => {
+                return Err(
+                    Error::new(Code::Syntax, "cannot insert multiple commands into a prepared statement").into()
+                );
+            }
+        };
+        keep(&mut self.statements, message.name, prepared)?;
+        self.queue(Backend::ParseComplete(ParseComplete::new())).await
+    }
+
+    pub(super) async fn bind(&mut self, message: Bind) -> Result<(), Stop> {
+        let statement = find(&mut self.statements, "prepared statement", message.statement_name.as_deref())?;
+        let (given, wanted) = (message.parameters.len(), statement.parameters.len());
+        if given != wanted {
+            let message = format!("bind message supplies {given} parameters, but the statement requires {wanted}");
+            return Err(Error::new(Code::BadRequest, message).into());
+        }
+        let formats = Formats::new(&message.parameter_format_codes, given)?;
+        let parameters =
+            message.parameters.iter().zip(&statement.parameters).enumerate().map(|(position, (bytes, &ty))| {
+                Ok((types::parse(bytes.as_deref(), ty, formats.is_binary(position))?, ty))
+            });
+        let parameters = parameters.collect::<Result<_>>()?;
+        let stage = statement.parsed.clone().map_or(Stage::Empty, |parsed| Stage::Bound(Call { parsed, parameters }));
+        let columns = statement.columns.clone();
+        let formats = Formats::new(&message.result_column_format_codes, columns.as_deref().map_or(0, <[_]>::len))?;
+        keep(&mut self.portals, message.portal_name, Portal { columns, formats, stage })?;
+        self.queue(Backend::BindComplete(BindComplete::new())).await
+    }
+
+    pub(super) async fn describe(&mut self, message: Describe) -> Result<(), Stop> {
+        let (columns, formats) = if message.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            let statement = find(&mut self.statements, "prepared statement", message.name.as_deref())?;
+            let oids = statement.parameters.iter().map(|&ty| types::oid(ty)).collect();
+            let columns = statement.columns.clone();
+            self.queue(Backend::ParameterDescription(ParameterDescription::new(oids))).await?;
+            (columns, Formats::default())
+        } else {
+            let portal = find(&mut self.portals, "portal", message.name.as_deref())?;
+            (portal.columns.clone(), portal.formats.clone())
+        };
+        self.queue(columns.map_or(Backend::NoData(NoData::new()), |columns| formats.describe(&columns))).await
+    }
+
+    pub(super) async fn execute(&mut self, message: Execute) -> Result<(), Stop> {
+        let portal = find(&mut self.portals, "portal", message.name.as_deref())?;
+        let (columns, formats) = (portal.columns.clone(), portal.formats.clone());
+        let cursor = match std::mem::replace(&mut portal.stage, Stage::Done) {
+            Stage::Empty => return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await,
+            Stage::Done => return Err(Error::new(Code::BadRequest, "the portal has been run already").into()),
+            Stage::Listing(cursor) => Some(cursor),
+            Stage::Bound(call) => {
+                let outcome = self.session.execute(&call).await?;
+                check_unchanged(columns.as_deref(), rows::columns(&outcome).as_deref())?;
+                self.begin_answer(outcome, formats).await?
+            }
+        };
+        if let Some(mut cursor) = cursor {
+            self.send_rows(&mut cursor, usize::try_from(message.max_rows).ok().filter(|&most| most > 0)).await?;
+            find(&mut self.portals, "portal", message.name.as_deref())?.stage = Stage::Listing(cursor);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn close(&mut self, message: Close) -> Result<(), Stop> {
+        let name = message.name.unwrap_or_default();
+        if message.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            self.statements.remove(&name);
+        } else {
+            self.portals.remove(&name);
+        }
+        self.queue(Backend::CloseComplete(CloseComplete::new())).await
+    }
+}
+
+/// The client decodes rows by the description that it was given, which a table made anew could have falsified.
+fn check_unchanged(described: Option<&[Field]>, actual: Option<&[Field]>) -> Result<()> {
+    let oids = |fields: &[Field]| fields.iter().map(|field| types::oid(field.ty)).collect::<Vec<_>>();
+    if described.map(oids) == actual.map(oids) {
+        return Ok(());
+    }
+    Err(Error::new(Code::NotSupported, "cached plan must not change result type").with_hint("Prepare it again."))
+}
+
+fn keep<T>(named: &mut HashMap<String, T>, name: Option<String>, item: T) -> Result<()> {
+    if named.len() >= MOST_NAMES && name.is_some() {
+        let message = format!("a connection may hold at most {MOST_NAMES} prepared statements, and as many portals");
+        return Err(Error::new(Code::TooLarge, message).with_hint("Close or DEALLOCATE those that you are done with."));
+    }
+    named.insert(name.unwrap_or_default(), item);
+    Ok(())
+}
+
+fn find<'a, T>(named: &'a mut HashMap<String, T>, kind: &str, name: Option<&str>) -> Result<&'a mut T> {
+    let name = name.unwrap_or_default();
+    named.get_mut(name).ok_or_else(|| Error::new(Code::UndefinedObject, format!("{kind} \"{name}\" does not exist")))
+}

@@ -1,0 +1,64 @@
+//! The PostgreSQL protocol, simple and extended, as `docs/postgres.md` describes it.
+//!
+//! `pgwire` supplies the messages and SCRAM. The conversation is our own loop, because a subscription must flush as it
+//! goes, and because the end of a request is where a transaction commits.
+
+mod connection;
+mod extended;
+mod rows;
+mod startup;
+mod subscribe;
+mod types;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use deltaflow_model::Error;
+use pgwire::error::{ErrorInfo, PgWireError};
+use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec};
+use tokio_util::codec::Framed;
+
+use self::startup::Door;
+use crate::{Gateway, Listener};
+
+type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
+
+/// Why a client's message was not carried out.
+enum Stop {
+    /// The client is told, and may go on.
+    Refused(Error),
+    /// The connection is of no more use.
+    Broken(PgWireError),
+}
+
+pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
+    let door = Arc::new(Door::new(gateway));
+    let converse = |stream| {
+        let door = door.clone();
+        async move {
+            if let Err(error) = door.converse(stream).await {
+                tracing::debug!(%error, "a PostgreSQL connection broke");
+            }
+        }
+    };
+    listener.serve(converse).await
+}
+
+fn error_info(severity: &str, Error { code, message, detail, hint }: Error) -> ErrorInfo {
+    let mut info = ErrorInfo::new(severity.into(), code.sqlstate().into(), message);
+    (info.detail, info.hint) = (detail, hint);
+    info
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        Self::Broken(error.into())
+    }
+}

@@ -1,0 +1,131 @@
+//! Writes rows as the protocol's messages.
+
+use deltaflow_model::{Code, Error, Field, Result, Type, ValueRef};
+use deltaflow_scalar::{binary, text};
+use futures::FutureExt;
+use pgwire::messages::PgWireBackendMessage as Backend;
+use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
+use pgwire::messages::extendedquery::PortalSuspended;
+
+use super::connection::Connection;
+use super::{Stop, subscribe, types};
+use crate::read::Answer;
+use crate::session::Outcome;
+
+const PIECE_BYTES: usize = 128 << 10;
+
+/// Which values are sent in binary. By default, none is.
+#[derive(Clone)]
+pub(super) enum Formats {
+    All { is_binary: bool },
+    Each(Vec<bool>),
+}
+
+/// An answer, of which some rows may have been sent.
+pub(super) struct Cursor {
+    answer: Answer,
+    listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
+    formats: Formats,
+}
+
+/// The columns that a statement answers with, unless it has none.
+pub(super) fn columns(outcome: &Outcome) -> Option<Vec<Field>> {
+    match outcome {
+        Outcome::Rows(answer) => Some(answer.fields.clone()),
+        Outcome::Subscribe(subscribe) => subscribe::columns(subscribe),
+        Outcome::Done(_) | Outcome::Deallocate { .. } => None,
+    }
+}
+
+impl Connection {
+    /// Sends the rest of the answer, or at `most` so many rows of it.
+    pub(super) async fn send_rows(&mut self, cursor: &mut Cursor, most: Option<usize>) -> Result<(), Stop> {
+        let Cursor { answer: Answer { rows, fields, .. }, listing, formats } = cursor;
+        let (mut piece, mut count) = (Vec::new(), 0);
+        for row in listing.take(most.unwrap_or(usize::MAX)) {
+            formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &mut piece);
+            count += 1;
+            if piece.len() >= PIECE_BYTES {
+                self.send_encoded(&std::mem::take(&mut piece)).await?;
+                self.session.interruptible(tokio::task::yield_now().map(Ok)).await?;
+            }
+        }
+        self.socket.write_buffer_mut().extend_from_slice(&piece);
+        if Some(count) == most {
+            self.queue(Backend::PortalSuspended(PortalSuspended::new())).await
+        } else {
+            self.complete(format!("SELECT {count}")).await
+        }
+    }
+}
+
+impl Cursor {
+    pub(super) fn new(answer: Answer, formats: Formats) -> Self {
+        Self { listing: Box::new(answer.listing()), answer, formats }
+    }
+}
+
+impl Default for Formats {
+    fn default() -> Self {
+        Self::All { is_binary: false }
+    }
+}
+
+impl Formats {
+    /// From the codes that a client gives for `count` values.
+    pub(super) fn new(codes: &[i16], count: usize) -> Result<Self> {
+        let refuse = |message| Err(Error::new(Code::BadRequest, message));
+        match codes {
+            _ if codes.iter().any(|code| !(0..=1).contains(code)) => refuse("a format code is not 0 or 1".into()),
+            [] => Ok(Self::default()),
+            [code, rest @ ..] if rest.iter().all(|other| other == code) => Ok(Self::All { is_binary: *code == 1 }),
+            _ if codes.len() == count => Ok(Self::Each(codes.iter().map(|&code| code == 1).collect())),
+            _ => refuse(format!("there are {} format codes for {count} values", codes.len())),
+        }
+    }
+
+    pub(super) fn is_binary(&self, position: usize) -> bool {
+        match self {
+            Self::All { is_binary } => *is_binary,
+            Self::Each(each) => each[position],
+        }
+    }
+
+    pub(super) fn describe(&self, fields: &[Field]) -> Backend {
+        let describe = |(position, &Field { ref name, ty, .. }): (usize, &Field)| {
+            let (oid, size, modifier) = (types::oid(ty), types::size(ty), types::modifier(ty));
+            FieldDescription::new(name.clone(), 0, 0, oid, size, modifier, self.is_binary(position).into())
+        };
+        Backend::RowDescription(RowDescription::new(fields.iter().enumerate().map(describe).collect()))
+    }
+
+    pub(super) fn data_row<'a>(&self, values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Vec<u8>) {
+        message(MESSAGE_TYPE_BYTE_DATA_ROW, out, |out| {
+            let (count_at, mut count) = (out.len(), 0);
+            out.extend_from_slice(&[0; 2]);
+            for (value, ty) in values {
+                match value {
+                    ValueRef::Null => out.extend_from_slice(&(-1_i32).to_be_bytes()),
+                    _ if self.is_binary(count) => with_length(0, out, |out| binary::print(value, ty, out)),
+                    _ => with_length(0, out, |out| text::print(value, ty, out)),
+                }
+                count += 1;
+            }
+            out[count_at..][..2].copy_from_slice(&(count as u16).to_be_bytes());
+        });
+    }
+}
+
+/// Writes a message straight into `out`, so that a subscription's bytes can be shared as they stand.
+pub(super) fn message(kind: u8, out: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
+    out.push(kind);
+    with_length(size_of::<u32>(), out, body);
+}
+
+fn with_length(extra: usize, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len() + size_of::<u32>();
+    out.resize(start, 0);
+    write(out);
+    let length = (out.len() - start + extra) as u32;
+    out[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
+}

@@ -1,0 +1,143 @@
+//! `SUBSCRIBE`, and `COPY (SUBSCRIBE ...) TO STDOUT`: a row for each change, each error and each completed time.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use deltaflow_cluster::Changes;
+use deltaflow_model::{CommitTime, Field, Type, ValueRef};
+use deltaflow_plan::View;
+use deltaflow_scalar::text;
+use pgwire::messages::PgWireBackendMessage as Backend;
+use pgwire::messages::copy::{CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA};
+
+use super::Stop;
+use super::connection::Connection;
+use super::rows::{Formats, message};
+use crate::follow::{Encoding, Follower, SharedAs};
+use crate::json::{Bigints, RowWriter};
+use crate::session::Subscribe;
+
+/// These come first. One view's own columns follow them; or for several views, whose columns differ, [`MIXED`].
+const LEADING: [(&str, Type); 5] = [
+    ("time", Type::Int8),
+    ("complete", Type::Bool),
+    ("sealed", Type::Int8),
+    ("diff", Type::Int8),
+    ("error", Type::Text),
+];
+/// The row is a JSON array, as over HTTP.
+const MIXED: [(&str, Type); 2] = [("view", Type::Text), ("row", Type::Text)];
+
+/// A `COPY` has no description of its columns.
+pub(super) fn columns(subscribe: &Subscribe) -> Option<Vec<Field>> {
+    (!subscribe.copy).then(|| fields(&subscribe.views))
+}
+
+fn fields(views: &[Arc<View>]) -> Vec<Field> {
+    let field = |(name, ty): (&str, Type)| Field { name: name.into(), ty, nullable: true };
+    let own = if let [view] = views { view.fields.clone() } else { MIXED.map(field).into() };
+    LEADING.map(field).into_iter().chain(own).collect()
+}
+
+impl Connection {
+    /// Goes on until it is cancelled, the client leaves, or a view ends.
+    pub(super) async fn subscribe(&mut self, subscribe: Subscribe, formats: Formats) -> Result<Infallible, Stop> {
+        let Subscribe { head, views, after, copy } = subscribe;
+        let types: Vec<Type> = fields(&views).iter().map(|field| field.ty).collect();
+        let copy_header = CopyOutResponse::new(0, types.len() as i16, vec![0; types.len()]);
+        let rows = Rows { types, is_mixed: views.len() != 1, formats: (!copy).then_some(formats) };
+        let opening = Follower::open(&self.gateway, &head, views, after, Arc::new(rows));
+        let mut follower = self.session.interruptible(opening).await?;
+        if copy {
+            self.queue(Backend::CopyOutResponse(copy_header)).await?;
+        }
+        // One wait for the whole subscription, but never in the middle of a piece, which would tear a message.
+        let mut interrupted = std::pin::pin!(self.session.interruptible(std::future::pending()));
+        loop {
+            let piece = tokio::select! {
+                biased;
+                stop = &mut interrupted => stop,
+                piece = follower.next() => piece,
+            };
+            self.send_encoded(&piece?).await?;
+        }
+    }
+}
+
+struct Rows {
+    types: Vec<Type>,
+    is_mixed: bool,
+    /// None for `COPY`.
+    formats: Option<Formats>,
+}
+
+impl Rows {
+    /// Columns beyond `values` are null.
+    fn write<'a>(&self, values: impl IntoIterator<Item = ValueRef<'a>>, out: &mut Vec<u8>) {
+        let values = values.into_iter().chain(std::iter::repeat(ValueRef::Null)).zip(self.types.iter().copied());
+        match &self.formats {
+            Some(formats) => formats.data_row(values, out),
+            None => copy_row(values, out),
+        }
+    }
+}
+
+impl Encoding for Rows {
+    fn key(&self) -> Option<SharedAs> {
+        match self.formats {
+            _ if self.is_mixed => None,
+            None => Some(SharedAs::CopyRows),
+            Some(Formats::All { is_binary: false }) => Some(SharedAs::TextRows),
+            Some(Formats::All { is_binary: true }) => Some(SharedAs::BinaryRows),
+            Some(Formats::Each(_)) => None,
+        }
+    }
+
+    fn changes(&self, view: &View, time: CommitTime, Changes { rows, errors }: &Changes, out: &mut Vec<u8>) {
+        use ValueRef::{Bytes, Null, Word};
+        let leading = |diff, error| [Word(time.0.cast_signed()), Word(0), Null, Word(diff), error];
+        let name = self.is_mixed.then_some(Bytes(view.name.as_bytes()));
+        for (row, &diff) in rows.diffs().iter().enumerate() {
+            if let Some(name) = name {
+                let mut json = Vec::new();
+                RowWriter { fields: &view.fields, bigints: Bigints::Number }.row(rows, row, &mut json);
+                self.write(leading(diff, Null).into_iter().chain([name, Bytes(&json)]), out);
+            } else {
+                self.write(leading(diff, Null).into_iter().chain(rows.row(row)), out);
+            }
+        }
+        for (diff, error) in errors {
+            self.write(leading(*diff, Bytes(error.message.as_bytes())).into_iter().chain(name), out);
+        }
+    }
+
+    fn complete(&self, time: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>) {
+        use ValueRef::{Null, Word};
+        self.write([Word(time.0.cast_signed()), Word(1), sealed.map_or(Null, Word)], out);
+    }
+}
+
+/// `COPY`'s text format: tabs between values, and backslashes before whatever would be mistaken for a separator.
+fn copy_row<'a>(values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Vec<u8>) {
+    message(MESSAGE_TYPE_BYTE_COPY_DATA, out, |out| {
+        for (value, ty) in values {
+            match (value, ty) {
+                (ValueRef::Null, _) => out.extend_from_slice(br"\N"),
+                (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_)) => escape(bytes, out),
+                _ => text::print(value, ty, out),
+            }
+            out.push(b'\t');
+        }
+        out.pop();
+        out.push(b'\n');
+    });
+}
+
+fn escape(text: &[u8], out: &mut Vec<u8>) {
+    for &byte in text {
+        match byte {
+            b'\\' | b'\t' | b'\n' | b'\r' => out.extend(byte.escape_ascii()),
+            _ => out.push(byte),
+        }
+    }
+}

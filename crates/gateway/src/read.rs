@@ -1,0 +1,103 @@
+//! Reads views and runs one-off queries.
+//!
+//! Invariant: every read is given a `head` that was learnt from the log after its request came. It resolves names in
+//! that catalog and answers at that time or later, so no gateway is ever behind what another has said.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_cluster::Content;
+use deltaflow_log::Position;
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Layout, Result, SortKey, Type, Value};
+use deltaflow_plan::{Catalog, Item, Relation, View};
+
+use crate::gateway::{Gateway, no_cell};
+use crate::offload::{QUICK_ROWS, offload_if};
+
+/// Long enough to sit out a twin's taking over, or a short restart.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Rows in their order, as of one complete time. A row's diff is how many times it is listed.
+pub(crate) struct Answer {
+    pub time: CommitTime,
+    pub fields: Vec<Field>,
+    pub rows: Chunk,
+}
+
+impl Gateway {
+    pub(crate) async fn read_view(&self, head: &Position, view: &View, as_of: Option<CommitTime>) -> Result<Answer> {
+        let content = self.while_cells_live(async {
+            let feed = self.cells.feed().view(view.id, head.time).await?;
+            match as_of {
+                Some(time) => feed.read_as_of(declared(time, head)?).await,
+                None => feed.read(head.time).await,
+            }
+        });
+        let content = unbroken(content.await?).map_err(|error| {
+            let detail = format!("A row breaks view \"{}\", so it has no answer at this time.", view.name);
+            error.with_detail(detail).with_hint("Delete or replace the row, and the view will recover.")
+        })?;
+        Ok(Answer::sorted(content, view.fields.clone(), view.order.clone()).await)
+    }
+
+    pub(crate) async fn query(&self, head: &Position, relation: Relation) -> Result<Content> {
+        unbroken(self.while_cells_live(self.cells.query(relation, head.time)).await?)
+    }
+
+    /// A view may take long to catch up, and a query to run. So a wait is given up only when nobody is working on it.
+    pub(crate) async fn while_cells_live<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            match tokio::time::timeout(PATIENCE, &mut wait).await {
+                Ok(outcome) => return outcome,
+                Err(_) if self.cells.is_ready() => {}
+                Err(_) => return Err(no_cell()),
+            }
+        }
+    }
+}
+
+impl Answer {
+    /// Drops the columns beyond `fields`, which only `order` needed.
+    pub(crate) async fn sorted(Content { time, rows, .. }: Content, fields: Vec<Field>, order: Vec<SortKey>) -> Self {
+        let rows = offload_if(rows.len() > QUICK_ROWS, move || rows.sort(&order)).await;
+        Self { time, rows: rows.project(0..fields.len()), fields }
+    }
+
+    /// One column of text, with a row for each line.
+    pub(crate) fn text(time: CommitTime, name: &str, text: &str) -> Self {
+        let rows = Chunk::from_rows(&[Layout::Bytes], text.split('\n').map(|line| ([Value::from(line)], 1)));
+        Self { time, fields: vec![Field { name: name.into(), ty: Type::Text, nullable: false }], rows }
+    }
+
+    /// The position in `rows` of each row to list. It is lazy, since a small chunk may stand for very many rows.
+    pub(crate) fn listing(&self) -> impl Iterator<Item = usize> + use<> {
+        let rows = self.rows.clone();
+        (0..rows.len()).flat_map(move |row| std::iter::repeat_n(row, rows.diffs()[row] as usize))
+    }
+}
+
+pub(crate) fn materialized_view<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Arc<View>> {
+    match catalog.get(name) {
+        Some(Item::View(view)) if view.materialized => Ok(view),
+        Some(_) => Err(Error::new(Code::WrongObjectType, format!("\"{name}\" is not a materialized view"))
+            .with_hint("Read it with a SELECT, or make a materialized view of it.")),
+        None => Err(Error::new(Code::UndefinedTable, format!("view \"{name}\" does not exist"))),
+    }
+}
+
+/// A time beyond the head is a mistake, such as microseconds for milliseconds, and waiting for it would hide that.
+pub(crate) fn declared(time: CommitTime, head: &Position) -> Result<CommitTime> {
+    if time <= head.time {
+        return Ok(time);
+    }
+    Err(Error::new(Code::BadRequest, format!("time {time} has not come yet: the log is at {}", head.time))
+        .with_hint("Give a time that was declared complete, in milliseconds since the Unix epoch."))
+}
+
+fn unbroken(content: Content) -> Result<Content> {
+    match content.errors.iter().find(|(copies, _)| *copies > 0) {
+        Some((_, error)) => Err(error.clone()),
+        None => Ok(content),
+    }
+}

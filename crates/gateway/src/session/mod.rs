@@ -1,0 +1,273 @@
+//! Carries out one client's statements, for either protocol.
+//!
+//! Invariant: what a transaction defines and inserts is held here, unseen by others, until it commits. Outside `BEGIN`
+//! and `COMMIT`, a run of such statements is a transaction too, which commits at the next read or at [`Session::finish`].
+//! Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED` does.
+//! See `journal/transactions-held-in-the-gateway.md`.
+
+mod overlay;
+mod settings;
+mod transaction;
+
+use std::sync::Arc;
+
+use deltaflow_log::Position;
+use deltaflow_model::{Code, CommitTime, Error, Field, Result, TableId, Type, Value, ViewId};
+use deltaflow_plan::{Planner, View};
+use deltaflow_sql::{Description, Parsed, Session as Control, Source, Statement};
+use tokio::sync::watch;
+
+pub(crate) use self::settings::Settings;
+use self::transaction::Transaction;
+use crate::Gateway;
+use crate::offload::offload;
+use crate::read::Answer;
+
+/// Parsing takes many times a script's size in memory.
+pub(crate) const MOST_SCRIPT_BYTES: usize = 16 << 20;
+
+pub(crate) struct Session {
+    gateway: Gateway,
+    transaction: Transaction,
+    block: Block,
+    pub settings: Settings,
+    /// What a rollback restores.
+    settings_at_begin: Settings,
+    /// Set to cancel the statement that is running.
+    pub cancelled: watch::Sender<bool>,
+}
+
+/// Where a session stands with `BEGIN`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Block {
+    Outside,
+    Open,
+    /// A statement failed, and only the block's end is of any use.
+    Failed,
+}
+
+/// A statement, with the values of its parameters.
+#[derive(Clone)]
+pub(crate) struct Call {
+    pub parsed: Arc<Parsed>,
+    pub parameters: Vec<(Value, Type)>,
+}
+
+pub(crate) enum Outcome {
+    /// The command's tag, as PostgreSQL words it.
+    Done(String),
+    Rows(Answer),
+    Subscribe(Subscribe),
+    /// Forget the prepared statement of this name, or all of them.
+    Deallocate {
+        name: Option<String>,
+        tag: &'static str,
+    },
+}
+
+pub(crate) struct Subscribe {
+    pub head: Position,
+    pub views: Vec<Arc<View>>,
+    pub after: Option<CommitTime>,
+    pub copy: bool,
+}
+
+/// Splits a script into its statements, none of which may have parameters.
+pub(crate) async fn parse(script: String) -> Result<Vec<Call>> {
+    let statements = offload(move || deltaflow_sql::parse(&script)).await?;
+    Ok(statements.into_iter().map(|parsed| Call { parsed: Arc::new(parsed), parameters: Vec::new() }).collect())
+}
+
+impl Session {
+    pub(crate) fn new(gateway: Gateway) -> Self {
+        Self {
+            transaction: Transaction::new(&gateway),
+            gateway,
+            block: Block::Outside,
+            settings: Settings::default(),
+            settings_at_begin: Settings::default(),
+            cancelled: watch::Sender::new(false),
+        }
+    }
+
+    pub(crate) fn block(&self) -> Block {
+        self.block
+    }
+
+    /// The time of the last commit, or of the last head that was seen.
+    pub(crate) fn time(&self) -> CommitTime {
+        self.transaction.head().time
+    }
+
+    /// After an error from here, or from anywhere else in the client's request, call [`Self::fail`].
+    pub(crate) async fn execute(&mut self, call: &Call) -> Result<Outcome> {
+        match self.bind(call).await? {
+            Statement::Session(control) => self.control(control).await,
+            Statement::Define { tag, edits } => {
+                self.transaction.define(call.clone(), edits)?;
+                Ok(Outcome::Done(tag.into()))
+            }
+            Statement::Insert { table, source } => self.insert(table, source).await,
+            Statement::Select { fields, source } => self.read(fields, source).await.map(Outcome::Rows),
+            Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy),
+            Statement::Explain(relation) => {
+                let catalog = self.transaction.catalog().clone();
+                let plan = offload(move || {
+                    let mut planner = Planner::default();
+                    planner.follow(&catalog);
+                    planner.explain(&relation)
+                });
+                Ok(Outcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.await.trim_end())))
+            }
+        }
+    }
+
+    /// What `parsed` takes and gives. For a subscription, whose columns depend on the protocol, also what it follows.
+    pub(crate) async fn describe(
+        &mut self,
+        parsed: &Arc<Parsed>,
+        declared: &[Option<Type>],
+    ) -> Result<(Description, Option<Subscribe>)> {
+        if self.block != Block::Failed {
+            self.transaction.refresh().await?;
+        }
+        let (catalog, statement, declared) = (self.transaction.catalog().clone(), parsed.clone(), declared.to_vec());
+        let description = offload(move || statement.describe(&catalog, &declared)).await?;
+        if description.fields.is_none()
+            && description.parameters.is_empty()
+            && let Ok(Statement::Subscribe { views, after, copy }) =
+                self.transaction.bind(&Call { parsed: parsed.clone(), parameters: Vec::new() }).await
+            && let Outcome::Subscribe(subscribe) = self.subscribe(&views, after, copy)?
+        {
+            return Ok((description, Some(subscribe)));
+        }
+        Ok((description, None))
+    }
+
+    /// Ends a client's request: commits what it holds, unless that is for a `COMMIT` to do.
+    pub(crate) async fn finish(&mut self) -> Result<()> {
+        if self.block == Block::Outside { self.transaction.commit().await } else { Ok(()) }
+    }
+
+    pub(crate) fn fail(&mut self) {
+        self.transaction.discard();
+        if self.block == Block::Open {
+            self.block = Block::Failed;
+        }
+    }
+
+    /// Only reads go through here. A commit that was given up might yet happen, and so can't be called cancelled.
+    pub(crate) fn interruptible<T, F>(&self, read: F) -> impl Future<Output = Result<T>> + use<T, F>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (mut cancelled, timeout) = (self.cancelled.subscribe(), self.settings.statement_timeout());
+        let cancel = |why| Err(Error::new(Code::Cancelled, format!("canceling statement due to {why}")));
+        async move {
+            tokio::select! {
+                biased;
+                Ok(_) = cancelled.wait_for(|&cancelled| cancelled) => cancel("user request"),
+                outcome = read => outcome,
+                () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => cancel("statement timeout"),
+            }
+        }
+    }
+
+    /// Binds against the head of the log, unless the statement only adds to a transaction that has a catalog already:
+    /// its commit will find out if that was stale, and a long run of inserts needn't ask the log for each.
+    async fn bind(&mut self, call: &Call) -> Result<Statement> {
+        if self.block != Block::Outside || !self.transaction.is_empty() {
+            match self.transaction.bind(call).await {
+                ending @ Ok(Statement::Session(Control::Commit | Control::Rollback)) => return ending,
+                _ if self.block == Block::Failed => return Err(aborted()),
+                held @ Ok(Statement::Session(_) | Statement::Define { .. }) => return held,
+                held @ Ok(Statement::Insert { source: Source::Rows(_), .. }) => return held,
+                Ok(Statement::Select { .. } | Statement::Subscribe { .. }) => self.finish().await?,
+                _ => {}
+            }
+        }
+        self.transaction.refresh().await?;
+        self.transaction.bind(call).await
+    }
+
+    async fn control(&mut self, control: Control) -> Result<Outcome> {
+        let tag = match control {
+            Control::Set { name, value } => self.settings.set(&name, value.as_deref()).map(|()| "SET")?,
+            Control::Show(name) => {
+                return Ok(Outcome::Rows(Answer::text(self.time(), &name, self.settings.get(&name)?)));
+            }
+            Control::Deallocate(name) => {
+                let tag = if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" };
+                return Ok(Outcome::Deallocate { name, tag });
+            }
+            Control::Discard => {
+                self.settings = Settings::default();
+                return Ok(Outcome::Deallocate { name: None, tag: "DISCARD ALL" });
+            }
+            Control::Begin => self.begin(),
+            Control::Commit if self.block != Block::Failed => {
+                self.block = Block::Outside;
+                self.transaction.commit().await.map(|()| "COMMIT")?
+            }
+            Control::Commit | Control::Rollback => self.roll_back(),
+        };
+        Ok(Outcome::Done(tag.into()))
+    }
+
+    fn begin(&mut self) -> &'static str {
+        if std::mem::replace(&mut self.block, Block::Open) == Block::Outside {
+            self.settings_at_begin = self.settings.clone();
+        }
+        "BEGIN"
+    }
+
+    fn roll_back(&mut self) -> &'static str {
+        if std::mem::replace(&mut self.block, Block::Outside) != Block::Outside {
+            self.settings = std::mem::take(&mut self.settings_at_begin);
+        }
+        self.transaction.discard();
+        "ROLLBACK"
+    }
+
+    async fn insert(&mut self, table: TableId, source: Source) -> Result<Outcome> {
+        let table = self.transaction.catalog().table(table).expect("it was just bound").clone();
+        let rows = self.read(table.fields.clone(), source).await?;
+        self.transaction.insert(table, &rows).map(|count| Outcome::Done(format!("INSERT 0 {count}")))
+    }
+
+    async fn read(&self, fields: Vec<Field>, source: Source) -> Result<Answer> {
+        let (gateway, transaction, head) = (&self.gateway, &self.transaction, self.transaction.head());
+        let (relation, order) = match source {
+            Source::Rows(rows) => return Ok(Answer { time: head.time, fields, rows }),
+            Source::Query { relation, order } => (relation, order),
+            Source::View(id) => {
+                let view = self.view(id);
+                if transaction.is_empty() {
+                    let answer = self.interruptible(gateway.read_view(head, &view, None)).await?;
+                    return Ok(Answer { fields, ..answer });
+                }
+                (view.relation.clone(), view.order.clone())
+            }
+        };
+        let content = self.interruptible(gateway.query(head, overlay::apply(&relation, transaction))).await?;
+        Ok(Answer::sorted(content, fields, order).await)
+    }
+
+    fn subscribe(&self, views: &[ViewId], after: Option<CommitTime>, copy: bool) -> Result<Outcome> {
+        if self.block != Block::Outside && !self.transaction.is_empty() {
+            return Err(Error::new(Code::NotSupported, "cannot subscribe in a transaction that has made changes")
+                .with_hint("COMMIT first: a subscription shows only what is committed."));
+        }
+        let (head, views) = (self.transaction.head().clone(), views.iter().map(|&id| self.view(id)).collect());
+        Ok(Outcome::Subscribe(Subscribe { head, views, after, copy }))
+    }
+
+    fn view(&self, id: ViewId) -> Arc<View> {
+        self.transaction.catalog().view(id).expect("it was just bound").clone()
+    }
+}
+
+fn aborted() -> Error {
+    let message = "current transaction is aborted, commands ignored until end of transaction block";
+    Error::new(Code::TransactionFailed, message).with_hint("Send ROLLBACK.")
+}

@@ -1,0 +1,117 @@
+//! What `SET` and `SHOW` work on. Each session has its own.
+//!
+//! Invariant: a setting that is accepted is honoured. One that would change how values are read or printed can only be
+//! set to what it already is, which is what drivers do when they connect.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_scalar::Interval;
+
+/// Enough for any driver, and a bound on what one connection can make us keep.
+const MOST_SETTINGS: usize = 256;
+const STATEMENT_TIMEOUT: &str = "statement_timeout";
+
+#[derive(Clone, Default)]
+pub(crate) struct Settings {
+    /// By lower-case name.
+    changed: BTreeMap<String, String>,
+}
+
+struct Setting {
+    name: &'static str,
+    default: &'static str,
+    /// The other spellings of the default, if no other value can be honoured.
+    only: Option<&'static [&'static str]>,
+    /// Told to a client when it connects.
+    reported: bool,
+}
+
+const SETTINGS: &[Setting] = &[
+    free("application_name", ""),
+    fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]).reported(),
+    free("client_min_messages", "notice"),
+    fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy"]).reported(),
+    fixed("default_transaction_isolation", "read committed", &[]),
+    fixed("default_transaction_read_only", "off", &["false"]).reported(),
+    fixed("extra_float_digits", "1", &["2", "3"]),
+    fixed("in_hot_standby", "off", &[]).reported(),
+    fixed("integer_datetimes", "on", &[]).reported(),
+    fixed("IntervalStyle", "postgres", &[]).reported(),
+    fixed("max_identifier_length", "63", &[]),
+    fixed("search_path", "public", &["\"$user\", public", "$user, public"]),
+    fixed("server_encoding", "UTF8", &[]).reported(),
+    fixed("server_version", concat!("15.0 (DeltaFlow ", env!("CARGO_PKG_VERSION"), ")"), &[]).reported(),
+    fixed("server_version_num", "150000", &[]),
+    fixed("standard_conforming_strings", "on", &["true"]).reported(),
+    free(STATEMENT_TIMEOUT, "0"),
+    fixed("TimeZone", "UTC", &["etc/utc", "gmt", "z", "0", "+00:00"]).reported(),
+    fixed("transaction_isolation", "read committed", &[]),
+    fixed("transaction_read_only", "off", &["false"]),
+];
+
+impl Settings {
+    /// The names and values that a client is told when it connects.
+    pub(crate) fn reported() -> impl Iterator<Item = (&'static str, &'static str)> {
+        SETTINGS.iter().filter(|setting| setting.reported).map(|setting| (setting.name, setting.default))
+    }
+
+    pub(crate) fn get(&self, name: &str) -> Result<&str> {
+        let changed = self.changed.get(name).map(String::as_str);
+        changed.or_else(|| find(name).map(|setting| setting.default)).ok_or_else(|| unrecognized(name))
+    }
+
+    /// As in PostgreSQL, a name with a dot is the application's own. No `value` restores the default.
+    pub(crate) fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        match (find(name), value) {
+            (None, None) if name == "all" => self.changed.clear(),
+            (None, _) if !name.contains('.') => return Err(unrecognized(name)),
+            (_, None) => _ = self.changed.remove(name),
+            (Some(&Setting { name, default, only: Some(spellings), .. }), Some(value)) => {
+                if !spellings.iter().chain([&default]).any(|spelling| spelling.eq_ignore_ascii_case(value)) {
+                    let message = format!("parameter \"{name}\" cannot be \"{value}\": it is always \"{default}\"");
+                    return Err(Error::new(Code::NotSupported, message));
+                }
+            }
+            (_, Some(value)) if name == STATEMENT_TIMEOUT && timeout(value).is_none() => {
+                let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
+                return Err(Error::new(Code::InvalidArgument, message).with_hint("Give milliseconds, or such as '5s'."));
+            }
+            _ if self.changed.len() >= MOST_SETTINGS => return Err(Error::new(Code::TooLarge, "too many settings")),
+            (_, Some(value)) => _ = self.changed.insert(name.into(), value.into()),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn statement_timeout(&self) -> Option<Duration> {
+        timeout(self.changed.get(STATEMENT_TIMEOUT)?).filter(|limit| !limit.is_zero())
+    }
+}
+
+fn timeout(text: &str) -> Option<Duration> {
+    let interval = || Some(Duration::from_micros(text.parse::<Interval>().ok()?.span().try_into().ok()?));
+    text.parse::<u32>().ok().map(|millis| Duration::from_millis(millis.into())).or_else(interval)
+}
+
+fn find(name: &str) -> Option<&'static Setting> {
+    SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name))
+}
+
+fn unrecognized(name: &str) -> Error {
+    Error::new(Code::UndefinedObject, format!("unrecognized configuration parameter \"{name}\""))
+}
+
+const fn free(name: &'static str, default: &'static str) -> Setting {
+    Setting { name, default, only: None, reported: false }
+}
+
+const fn fixed(name: &'static str, default: &'static str, spellings: &'static [&'static str]) -> Setting {
+    Setting { name, default, only: Some(spellings), reported: false }
+}
+
+impl Setting {
+    const fn reported(self) -> Self {
+        Self { reported: true, ..self }
+    }
+}

@@ -1,0 +1,208 @@
+//! What a session has defined and inserted, but not yet committed.
+//!
+//! Invariant: `catalog` is the catalog at `head` with `edits` made, and `edits` are what `definitions` mean there. A
+//! commit is one catalog change for all the definitions, and then one stamp for all the rows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltaflow_log::{Position, Writer};
+use deltaflow_model::{Chunk, Code, Error, Op, Result, Table, ValueRef};
+use deltaflow_plan::{Catalog, CatalogChange, Edit, Item};
+use deltaflow_sql::Statement;
+
+use super::Call;
+use crate::Gateway;
+use crate::budget::{Budget, Share};
+use crate::decode::{MOST_BYTES, MOST_ROWS};
+use crate::offload::offload;
+use crate::read::Answer;
+
+/// Each lost race is another's change made, so this many means a storm of them.
+const MOST_RACES: usize = 100;
+
+pub(super) struct Transaction {
+    writer: Writer,
+    budget: Budget,
+    head: Position,
+    catalog: Catalog,
+    definitions: Vec<Call>,
+    edits: Vec<Edit>,
+    /// By name, since a table that is not yet committed may still be given another id.
+    inserts: BTreeMap<String, Inserts>,
+    row_count: usize,
+    share: Share,
+}
+
+struct Inserts {
+    table: Arc<Table>,
+    /// In the order of their statements, with each copy of a row listed.
+    chunks: Vec<Chunk>,
+}
+
+impl Transaction {
+    pub(super) fn new(gateway: &Gateway) -> Self {
+        Self::empty(gateway.writer.clone(), gateway.budget.clone(), gateway.writer.latest())
+    }
+
+    fn empty(writer: Writer, budget: Budget, head: Position) -> Self {
+        let (catalog, share) = (Catalog::clone(&head.catalog), budget.empty_share());
+        let (definitions, edits, inserts) = Default::default();
+        Self { writer, budget, head, catalog, definitions, edits, inserts, row_count: 0, share }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.definitions.is_empty() && self.inserts.is_empty()
+    }
+
+    pub(super) fn head(&self) -> &Position {
+        &self.head
+    }
+
+    pub(super) fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// The rows that it has inserted into `table`, oldest first.
+    pub(super) fn inserted(&self, table: &Table) -> Option<Chunk> {
+        self.inserts.get(&table.name).map(|inserts| Chunk::concat(&inserts.chunks))
+    }
+
+    pub(super) async fn bind(&self, call: &Call) -> Result<Statement> {
+        let (call, catalog, now) = (call.clone(), self.catalog.clone(), self.head.time);
+        offload(move || call.parsed.bind(&catalog, &call.parameters, now)).await
+    }
+
+    /// Moves to the head of the log. If others have changed the catalog, the definitions are bound again.
+    pub(super) async fn refresh(&mut self) -> Result<()> {
+        self.head = self.writer.head().await?;
+        if self.head.catalog.version() == self.catalog.version() {
+            return Ok(());
+        }
+        (self.catalog, self.edits) = (Catalog::clone(&self.head.catalog), Vec::new());
+        for definition in self.definitions.clone() {
+            let Statement::Define { edits, .. } = self.bind(&definition).await? else {
+                unreachable!("a definition means a definition in any catalog");
+            };
+            self.edit(edits)?;
+        }
+        self.inserts.values_mut().try_for_each(|inserts| inserts.follow(&self.catalog))
+    }
+
+    pub(super) fn define(&mut self, definition: Call, edits: Vec<Edit>) -> Result<()> {
+        for edit in &edits {
+            if let Edit::Drop(name) = edit {
+                self.inserts.remove(name);
+            }
+        }
+        self.definitions.push(definition);
+        self.edit(edits)
+    }
+
+    /// Returns the number of rows.
+    pub(super) fn insert(&mut self, table: Arc<Table>, rows: &Answer) -> Result<usize> {
+        let listing: Vec<u32> = rows.listing().take(MOST_ROWS + 1).map(|row| row as u32).collect();
+        let copied_bytes = |&row: &u32| rows.rows.row(row as usize).map(stored_bytes).sum::<usize>();
+        let bytes = listing.iter().map(copied_bytes).sum();
+        self.row_count += listing.len();
+        if self.row_count > MOST_ROWS || self.share.bytes() + bytes > MOST_BYTES {
+            return Err(too_large());
+        }
+        self.share.grow(bytes)?;
+        let chunk = Chunk::new(rows.rows.gather_columns(&listing), vec![1; listing.len()]);
+        refuse_nulls(&table, &chunk)?;
+        if !chunk.is_empty() {
+            self.inserts.entry(table.name.clone()).or_insert(Inserts { table, chunks: Vec::new() }).chunks.push(chunk);
+        }
+        Ok(listing.len())
+    }
+
+    /// Leaves the transaction empty, whatever comes of it.
+    pub(super) async fn commit(&mut self) -> Result<()> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        let outcome = async {
+            self.commit_definitions().await?;
+            self.commit_rows().await
+        };
+        let outcome = outcome.await;
+        self.discard();
+        outcome
+    }
+
+    pub(super) fn discard(&mut self) {
+        *self = Self::empty(self.writer.clone(), self.budget.clone(), self.head.clone());
+    }
+
+    fn edit(&mut self, edits: Vec<Edit>) -> Result<()> {
+        edits.iter().try_for_each(|edit| self.catalog.edit(edit))?;
+        self.edits.extend(edits);
+        Ok(())
+    }
+
+    async fn commit_definitions(&mut self) -> Result<()> {
+        if self.definitions.is_empty() {
+            return Ok(());
+        }
+        for _ in 0..MOST_RACES {
+            self.refresh().await?;
+            if self.edits.is_empty() {
+                return Ok(());
+            }
+            let change = CatalogChange { version: self.catalog.version(), edits: self.edits.clone() };
+            if let Some(after) = self.writer.change_catalog(change).await? {
+                self.head = after;
+                return Ok(());
+            }
+        }
+        Err(Error::new(Code::Overloaded, "others keep changing the tables and views").with_hint("Send it again."))
+    }
+
+    async fn commit_rows(&mut self) -> Result<()> {
+        if self.inserts.is_empty() {
+            return Ok(());
+        }
+        let write = |inserts: &Inserts| (inserts.table.id, Op::Upsert, Chunk::concat(&inserts.chunks));
+        match self.writer.transact(self.inserts.values().map(write).collect()).await {
+            Ok(stamp) => self.head.time = stamp,
+            Err(error) if self.edits.is_empty() => return Err(error),
+            Err(error) => return Err(error.with_detail("The CREATE and DROP statements beside these rows did commit.")),
+        }
+        Ok(())
+    }
+}
+
+impl Inserts {
+    fn follow(&mut self, catalog: &Catalog) -> Result<()> {
+        let is_same = |table: &&Arc<Table>| ***table == Table { id: table.id, ..Table::clone(&self.table) };
+        let Some(table) = catalog.get(&self.table.name).and_then(Item::as_table).filter(is_same) else {
+            let message = format!("table \"{}\" was dropped during this transaction", self.table.name);
+            return Err(Error::new(Code::UndefinedTable, message));
+        };
+        self.table = table.clone();
+        Ok(())
+    }
+}
+
+fn stored_bytes(value: ValueRef<'_>) -> usize {
+    match value {
+        ValueRef::Bytes(bytes) => size_of::<i64>() + bytes.len(),
+        _ => size_of::<i64>(),
+    }
+}
+
+fn refuse_nulls(table: &Table, rows: &Chunk) -> Result<()> {
+    let mut columns = table.fields.iter().zip(rows.columns());
+    let Some((field, _)) = columns.find(|(field, column)| !field.nullable && column.nulls().is_some()) else {
+        return Ok(());
+    };
+    let (column, table) = (&field.name, &table.name);
+    let message = format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
+    Err(Error::new(Code::NotNull, message))
+}
+
+fn too_large() -> Error {
+    let message = format!("a transaction may insert at most {MOST_ROWS} rows and {} MiB", MOST_BYTES >> 20);
+    Error::new(Code::TooLarge, message).with_hint("Commit more often.")
+}
