@@ -67,4 +67,14 @@ need_test_servers() {
     local oracle=(postgresql)
     local clients=(postgresql-client python3-psycopg)
     need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"
+    need_s3_server
+}
+
+# Debian has none, and this one takes nothing to build but the Rust that we have.
+need_s3_server() {
+    local tools=${XDG_CACHE_HOME:-$HOME/.cache}/deltaflow/tools
+    PATH=$tools/bin:$PATH
+    [ ! -x "$tools/bin/s3s-fs" ] || return 0
+    say "building an S3 server in $tools"
+    cargo install --quiet --locked --debug --features binary --root "$tools" s3s-fs@0.14.1
 }
