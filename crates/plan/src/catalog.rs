@@ -187,7 +187,8 @@ impl Catalog {
     }
 
     fn inherited_suspension(&self, view: &View) -> Option<String> {
-        let is_suspended = |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
+        let is_suspended =
+            |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
         view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
     }
 }

@@ -108,7 +108,7 @@ pub struct ViewPlan {
 }
 
 /// The rows of `node` that begin with `member`, without those columns. The views of a family differ only in `member`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Selection {
     pub node: NodeId,
     pub member: Vec<Value>,
@@ -153,6 +153,16 @@ impl Node {
 impl ViewPlan {
     pub fn selections(&self) -> impl Iterator<Item = &Selection> {
         std::iter::once(&self.rows).chain(&self.errors)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.selections().map(|selection| selection.node)
+    }
+}
+
+impl Selection {
+    pub(crate) fn of<'a>(node: NodeId, member: impl IntoIterator<Item = &'a Value>) -> Self {
+        Self { node, member: member.into_iter().cloned().collect() }
     }
 }
 
@@ -204,6 +214,13 @@ impl Graph {
             }
         }
         order
+    }
+
+    /// Adds `roots` and all that they read, from `other`.
+    pub fn import(&mut self, other: &Self, roots: impl IntoIterator<Item = NodeId>) {
+        for id in other.reachable(roots) {
+            self.nodes.entry(id).or_insert_with(|| other.nodes[&id].clone());
+        }
     }
 
     /// Forgets the nodes that `roots` do not need.

@@ -5,7 +5,7 @@
 //!
 //! Grouping, `DISTINCT` and the set operations compare values by representation, and to them null equals null.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -169,9 +169,24 @@ impl Relation {
         Operator::Distinct { input: self }.into()
     }
 
+    /// Equal for equal relations, and in practice for no others.
+    pub(crate) fn digest(&self) -> u128 {
+        self.0.digest
+    }
+
+    /// Replaces each part, inputs first. `rewriter` is given the part, and its operator over the rewritten inputs.
+    pub(crate) fn rewrite(&self, mut rewriter: impl FnMut(&Self, Operator) -> Self) -> Self {
+        let mut rewritten: HashMap<&Self, Self> = HashMap::new();
+        for part in self.parts() {
+            let operator = part.operator().map_inputs(|input| rewritten[input].clone());
+            rewritten.insert(part, rewriter(part, operator));
+        }
+        rewritten[self].clone()
+    }
+
     /// This relation and all that it reads, each once, and each after its inputs.
     pub fn parts(&self) -> Vec<&Self> {
-        let (mut order, mut seen) = (Vec::new(), std::collections::HashSet::new());
+        let (mut order, mut seen) = (Vec::new(), HashSet::new());
         let mut stack = vec![(self, false)];
         while let Some((part, inputs_done)) = stack.pop() {
             if inputs_done {
@@ -226,6 +241,18 @@ impl<R> Operator<R> {
 }
 
 impl Operator {
+    pub(crate) fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Self::Filter { predicate, .. } | Self::Join { on: predicate, .. } => vec![predicate],
+            Self::Project { exprs, .. } => exprs.iter_mut().collect(),
+            Self::Aggregate { aggregates, .. } => aggregates
+                .iter_mut()
+                .flat_map(|call| std::iter::once(&mut call.argument).chain(&mut call.filter))
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
     fn types(&self) -> Vec<Type> {
         match self {
             Self::Table(table) => table.fields.iter().map(|field| field.ty).collect(),

@@ -1,0 +1,159 @@
+//! Draws a plan for people: each node above its inputs, and beside it the other views that use it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use deltaflow_model::{SortKey, Value};
+use deltaflow_scalar::Map;
+use itertools::Itertools;
+
+use crate::{Graph, JoinKind, Node, NodeId, Ranking, Route, Selection, ViewPlan};
+
+/// More views than this are counted rather than named.
+const MOST_NAMES: usize = 3;
+
+struct Drawing<'a> {
+    graph: &'a Graph,
+    /// The other views that read each node.
+    users: BTreeMap<NodeId, Vec<&'a str>>,
+    /// How many times this plan mentions each node. One that is mentioned again is drawn once, with a label.
+    mentions: BTreeMap<NodeId, usize>,
+    labels: Vec<NodeId>,
+    text: String,
+}
+
+pub(crate) fn explain<'a>(
+    graph: &'a Graph,
+    plan: &ViewPlan,
+    others: impl Iterator<Item = (&'a str, &'a ViewPlan)>,
+) -> String {
+    let mut drawing =
+        Drawing { graph, users: BTreeMap::new(), mentions: BTreeMap::new(), labels: Vec::new(), text: String::new() };
+    for (name, other) in others {
+        graph.reachable(other.nodes()).into_iter().for_each(|node| drawing.users.entry(node).or_default().push(name));
+    }
+    let inputs = graph.reachable(plan.nodes()).into_iter().flat_map(|node| graph.node(node).inputs());
+    inputs.chain(plan.nodes()).for_each(|node| *drawing.mentions.entry(node).or_default() += 1);
+
+    drawing.selection("Rows", &plan.rows);
+    plan.errors.iter().for_each(|errors| drawing.selection("Errors", errors));
+    drawing.text
+}
+
+impl Drawing<'_> {
+    fn selection(&mut self, title: &str, selection: &Selection) {
+        self.text += title;
+        if !selection.member.is_empty() {
+            self.text += &format!(" that begin with ({})", selection.member.iter().map(value).join(", "));
+        }
+        self.text.push('\n');
+        self.node(selection.node, 1, 0);
+    }
+
+    /// Users only grow on the way down, so they are listed where there are more than `users_above`.
+    fn node(&mut self, id: NodeId, depth: usize, users_above: usize) {
+        let node = self.graph.node(id);
+        self.text += &"  ".repeat(depth);
+        if let Some(label) = self.labels.iter().position(|&drawn| drawn == id) {
+            self.text += &format!("[{}]\n", label + 1);
+            return;
+        }
+        if self.mentions[&id] > 1 && !node.inputs().is_empty() {
+            self.labels.push(id);
+            self.text += &format!("[{}] ", self.labels.len());
+        }
+        self.text += &node.to_string();
+        let users = self.users.get(&id).map_or(&[][..], Vec::as_slice);
+        if users.len() > users_above && !matches!(node, Node::Table(_)) {
+            self.text += &format!("  -- shared with {}", names(users));
+        }
+        self.text.push('\n');
+        let users = users.len();
+        node.inputs().into_iter().for_each(|input| self.node(input, depth + 1, users));
+    }
+}
+
+/// One line, without its inputs.
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Table(table) => write!(f, "Table {}", table.name),
+            Self::Constant { rows, .. } if rows.len() == 1 => {
+                write!(f, "Constant ({})", rows[0].iter().map(value).join(", "))
+            }
+            Self::Constant { rows, .. } => write!(f, "Constant, {} rows", rows.len()),
+            Self::Map { map, .. } => write!(f, "Map {}", mapping(map)),
+            Self::Failures { map, blame, .. } if blame.is_empty() => write!(f, "Failures of {}", mapping(map)),
+            Self::Failures { map, blame, .. } => write!(f, "Failures by {} of {}", columns(blame), mapping(map)),
+            Self::Repeat { .. } => f.write_str("Repeat"),
+            Self::Union(_) => f.write_str("Union"),
+            Self::Temporal { .. } => f.write_str("Temporal"),
+            Self::Arrange { input, key } => write!(f, "Arrange by {}{}", columns(key), route(&input.route)),
+            Self::Join { kind: JoinKind::Inner, .. } => f.write_str("Join"),
+            Self::Join { kind, .. } => write!(f, "{kind:?} join"),
+            Self::Distinct { input } => write!(f, "Distinct{}", route(&input.route)),
+            Self::Sum { input, keys } => {
+                write!(f, "Sum by {}{}", columns(&(0..*keys).collect_vec()), route(&input.route))
+            }
+            Self::Top { input, top } => {
+                write!(f, "Top {} {}{}", top.limit, window(&top.group, &top.order, top.ranking), route(&input.route))?;
+                f.write_str(if top.keeps_losers { "" } else { ", forgetting losers" })
+            }
+            Self::Number { input, group, order, ranking } => {
+                write!(f, "Number {}{}", window(group, order, *ranking), route(&input.route))
+            }
+        }
+    }
+}
+
+fn mapping(map: &Map) -> String {
+    let mut text = format!("({})", map.project.iter().join(", "));
+    if !map.filter.is_empty() {
+        text += &format!(" where {}", map.filter.iter().join(" and "));
+    }
+    text
+}
+
+fn window(group: &[usize], order: &[SortKey], ranking: Ranking) -> String {
+    let term = |key: &SortKey| match (key.descending, key.nulls_first) {
+        (false, false) => format!("#{}", key.column),
+        (false, true) => format!("#{} nulls first", key.column),
+        (true, true) => format!("#{} desc", key.column),
+        (true, false) => format!("#{} desc nulls last", key.column),
+    };
+    let ties = match ranking {
+        Ranking::RowNumber => "",
+        Ranking::Rank => " by rank",
+        Ranking::DenseRank => " by dense rank",
+    };
+    format!("per {} in order ({}){ties}", columns(group), order.iter().map(term).join(", "))
+}
+
+fn route(route: &Route) -> String {
+    match route {
+        Route::Stay => String::new(),
+        Route::Hash(by) if by.is_empty() => ", sent to one worker".to_owned(),
+        Route::Hash(by) => format!(", sent by {}", columns(by)),
+        Route::All => ", sent to all workers".to_owned(),
+    }
+}
+
+fn columns(columns: &[usize]) -> String {
+    format!("({})", columns.iter().map(|column| format!("#{column}")).join(", "))
+}
+
+/// A node's values have no type, so they are shown as they are stored.
+fn value(value: &Value) -> String {
+    match value {
+        Value::Word(word) => word.to_string(),
+        Value::Bytes(bytes) => format!("'{}'", String::from_utf8_lossy(bytes).escape_debug()),
+        Value::Null => "null".to_owned(),
+    }
+}
+
+fn names(names: &[&str]) -> String {
+    match names.len().saturating_sub(MOST_NAMES) {
+        0 => names.join(", "),
+        more => format!("{} and {more} more", names[..MOST_NAMES].join(", ")),
+    }
+}

@@ -1,0 +1,130 @@
+//! What the planner asks of expressions: their normal form, and a few guesses about them.
+
+use std::collections::BTreeSet;
+
+use deltaflow_model::{Layout, Type, Value};
+use deltaflow_scalar::{Comparison, Expr, Function, Map};
+
+/// The terms of an `AND` of `predicates`, in a form and an order that do not depend on how they were written.
+pub(crate) fn conjuncts(predicates: impl IntoIterator<Item = Expr>) -> Vec<Expr> {
+    let terms = predicates.into_iter().flat_map(|predicate| normal(predicate).conjuncts()).flat_map(factor);
+    let terms: BTreeSet<Expr> = terms.filter(|term| *term != Expr::boolean(true)).collect();
+    terms.into_iter().collect()
+}
+
+fn normal(mut predicate: Expr) -> Expr {
+    predicate.rewrite(&mut |part| match part {
+        Expr::And(terms) | Expr::Or(terms) => terms.sort(),
+        Expr::Call(Function::Compare(comparison), sides, _) if sides[0] > sides[1] => {
+            sides.swap(0, 1);
+            *comparison = comparison.flipped();
+        }
+        _ => {}
+    });
+    predicate
+}
+
+/// `(a AND b) OR (a AND c)` is `a AND (b OR c)`, and `a` may be the key of a join.
+fn factor(term: Expr) -> Vec<Expr> {
+    let Expr::Or(choices) = &term else { return vec![term] };
+    let choices: Vec<Vec<Expr>> = choices.iter().map(|choice| choice.clone().conjuncts()).collect();
+    let is_common = |part: &&Expr| choices.iter().all(|choice| choice.contains(part));
+    let mut common: Vec<Expr> = choices.iter().take(1).flatten().filter(is_common).cloned().collect();
+    if common.is_empty() {
+        return vec![term];
+    }
+    let rests = choices.into_iter().map(|choice| Expr::and(choice.into_iter().filter(|part| !common.contains(part))));
+    common.push(Expr::or(rests).fold());
+    common
+}
+
+/// Folds `expr`, knowing which columns may be null.
+pub(crate) fn simplify(mut expr: Expr, nullable: &impl Fn(usize) -> bool) -> Expr {
+    expr.rewrite(&mut |part| match part {
+        Expr::Call(Function::IsNull, operands, _) if !operands[0].nullable(nullable) => *part = Expr::boolean(false),
+        Expr::Coalesce(choices) if !choices[0].nullable(nullable) => *part = choices.swap_remove(0),
+        _ => {}
+    });
+    expr.fold()
+}
+
+/// `expr` with each column replaced by its definition.
+pub(crate) fn inline(expr: &Expr, definitions: &[Expr]) -> Expr {
+    expr.clone().substitute(|index, _| definitions[index].clone())
+}
+
+/// `map` as applied to the input of a projection, rather than to its output.
+pub(crate) fn inline_map(map: &Map, definitions: &[Expr]) -> Map {
+    let inline_all = |exprs: &[Expr]| exprs.iter().map(|expr| inline(expr, definitions).fold()).collect::<Vec<_>>();
+    Map { filter: conjuncts(inline_all(&map.filter)), project: inline_all(&map.project) }
+}
+
+pub(crate) fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<usize> {
+    exprs.into_iter().flat_map(Expr::columns).collect()
+}
+
+pub(crate) fn as_column(expr: &Expr) -> Option<usize> {
+    if let Expr::Column(index, _) = expr { Some(*index) } else { None }
+}
+
+/// Columns to pass along unread, for which a layout says enough.
+pub(crate) fn opaque_columns(layouts: &[Layout]) -> Vec<Expr> {
+    let ty = |layout: &Layout| if *layout == Layout::Word { Type::Int8 } else { Type::Text };
+    layouts.iter().enumerate().map(|(index, layout)| Expr::Column(index, ty(layout))).collect()
+}
+
+/// The two sides of `=` or of `IS NOT DISTINCT FROM`, and whether null matches null.
+pub(crate) fn as_equality(predicate: &Expr) -> Option<(&Expr, &Expr, bool)> {
+    match predicate {
+        Expr::Call(Function::Compare(Comparison::Eq), sides, _) => Some((&sides[0], &sides[1], false)),
+        Expr::Call(Function::Same, sides, _) => Some((&sides[0], &sides[1], true)),
+        _ => None,
+    }
+}
+
+/// Equality by representation, under which null matches null.
+pub(crate) fn same(left: Expr, right: Expr) -> Expr {
+    Expr::Call(Function::Same, vec![left, right], Type::Bool)
+}
+
+pub(crate) fn case(condition: Expr, then: Expr, otherwise: Expr) -> Expr {
+    Expr::Case(vec![(condition, then)], Box::new(otherwise))
+}
+
+/// Calls a function that is known to take these arguments.
+pub(crate) fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
+    Expr::call(name, arguments.into()).expect("the planner's own calls are well typed")
+}
+
+/// Whether no row can pass this term of a filter.
+pub(crate) fn is_never_true(term: &Expr) -> bool {
+    matches!(term, Expr::Literal(Value::Null | Value::Word(0), _))
+}
+
+/// The position of `item` in `list`, to which it is added if need be.
+pub(crate) fn intern<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter().position(|known| *known == item).unwrap_or_else(|| {
+        list.push(item);
+        list.len() - 1
+    })
+}
+
+/// A guess at the share of rows that pass all of `filter`. Views are planned before their data arrives, and must be
+/// planned alike everywhere, so there are no statistics to ask.
+pub(crate) fn selectivity(filter: &[Expr]) -> f64 {
+    filter.iter().map(term_selectivity).product()
+}
+
+fn term_selectivity(term: &Expr) -> f64 {
+    const EQUAL: f64 = 0.1;
+    match term {
+        Expr::And(terms) => selectivity(terms),
+        Expr::Or(terms) => 1.0 - terms.iter().map(|term| 1.0 - term_selectivity(term)).product::<f64>(),
+        Expr::Call(Function::Not, operands, _) => 1.0 - term_selectivity(&operands[0]),
+        Expr::Call(Function::IsNull, ..) => 0.0,
+        Expr::Call(Function::Compare(Comparison::Eq) | Function::Same, ..) => EQUAL,
+        Expr::Call(Function::Compare(Comparison::Ne), ..) => 1.0 - EQUAL,
+        Expr::Call(Function::In, operands, _) => (EQUAL * (operands.len() - 1) as f64).min(0.5),
+        _ => 1.0 / 3.0,
+    }
+}

@@ -1,0 +1,223 @@
+//! What is known of a node's rows, worked out from its operator and its inputs.
+//!
+//! Facts describe nodes rather than queries, so a view that reads another's nodes knows all that the other knew.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use deltaflow_model::{Table, Value};
+use deltaflow_scalar::{Expr, Map};
+
+use crate::exprs::{as_column, selectivity};
+use crate::{Graph, Input, JoinKind, Node, NodeId, Ranking, Route, Top};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Facts {
+    pub(crate) placement: Placement,
+    /// Sets of columns on which no two rows agree.
+    pub(crate) keys: Vec<BTreeSet<usize>>,
+    pub(crate) nullable: Vec<bool>,
+    pub(crate) expiry: Option<Expiry>,
+    /// Whether rows leave by `expiry` alone, and so never if there is none.
+    pub(crate) only_expires: bool,
+    /// Whether every worker can afford a copy.
+    pub(crate) small: bool,
+    /// A guess at how fast the rows change, only good for comparing with another.
+    pub(crate) rate: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Placement {
+    /// As [`Route::Hash`] of these columns would place them.
+    Hashed(Vec<usize>),
+    Anywhere,
+    Everywhere,
+}
+
+/// No row is left once `now()` reaches its `column` plus `retention`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Expiry {
+    pub(crate) column: usize,
+    pub(crate) retention: Duration,
+}
+
+/// The most rows of a `LIMIT` that count as small.
+const SMALL_ROWS: u64 = 10_000;
+
+impl Facts {
+    pub(crate) fn of<'a>(id: NodeId, graph: &Graph, facts: impl Fn(NodeId) -> &'a Self) -> Self {
+        let width = graph.layouts(id).len();
+        let routed = |input: &Input| facts(input.node).routed(&input.route);
+        match graph.node(id) {
+            Node::Table(table) => Self::of_table(table),
+            Node::Constant { rows, .. } => Self::of_constant(rows, width),
+            Node::Map { input, map } => facts(*input).mapped(map),
+            Node::Failures { .. } => Self::unknown(width),
+            Node::Repeat { input } => Self { keys: Vec::new(), ..facts(*input).prefix(width) },
+            Node::Temporal { input } => Self { only_expires: false, ..facts(*input).prefix(width) },
+            Node::Union(inputs) => Self::of_union(&inputs.iter().map(|&input| facts(input)).collect::<Vec<_>>()),
+            Node::Arrange { input, .. } => routed(input),
+            Node::Join { left, right, kind: JoinKind::Inner } => {
+                let key = |side| graph.arranged_by(side).expect("a join's inputs are arranged");
+                facts(*left).joined(&key(*left), facts(*right), &key(*right))
+            }
+            Node::Join { left, .. } => Self { only_expires: false, ..facts(*left).clone() },
+            Node::Distinct { input } => routed(input).grouped(width, width),
+            Node::Sum { input, keys } => Self { only_expires: false, ..routed(input).grouped(*keys, width) },
+            Node::Top { input, top } => routed(input).cut(top),
+            Node::Number { input, .. } => {
+                let mut facts = Self { only_expires: false, ..routed(input) };
+                facts.nullable.push(false);
+                facts
+            }
+        }
+    }
+
+    pub(crate) fn is_unique_on(&self, columns: &[usize]) -> bool {
+        self.keys.iter().any(|key| key.iter().all(|column| columns.contains(column)))
+    }
+
+    /// Whether rows that agree on `columns` are on one worker.
+    pub(crate) fn is_placed_within(&self, columns: &[usize]) -> bool {
+        matches!(&self.placement, Placement::Hashed(by) if by.iter().all(|column| columns.contains(column)))
+    }
+
+    /// The cheapest way to bring together the rows that agree on `group`.
+    pub(crate) fn route_to(&self, group: &[usize]) -> Route {
+        if self.is_placed_within(group) { Route::Stay } else { Route::Hash(group.to_vec()) }
+    }
+
+    fn unknown(width: usize) -> Self {
+        Self {
+            placement: Placement::Anywhere,
+            keys: Vec::new(),
+            nullable: vec![true; width],
+            expiry: None,
+            only_expires: false,
+            small: false,
+            rate: 0.0,
+        }
+    }
+
+    fn of_table(table: &Table) -> Self {
+        Self {
+            placement: Placement::Hashed(table.placement()),
+            keys: if table.key.is_empty() { Vec::new() } else { vec![table.key.iter().copied().collect()] },
+            nullable: table.fields.iter().map(|field| field.nullable).collect(),
+            expiry: table.event_time.zip(table.retention).map(|(column, retention)| Expiry { column, retention }),
+            only_expires: table.only_grows(),
+            small: table.replicated,
+            // Events outnumber the things that they happen to, which outnumber reference data.
+            rate: match (table.replicated, table.key.is_empty() || table.append_only) {
+                (true, _) => 1.0,
+                (false, false) => 100.0,
+                (false, true) => 1000.0,
+            },
+        }
+    }
+
+    fn of_constant(rows: &[Vec<Value>], width: usize) -> Self {
+        Self {
+            keys: if rows.len() <= 1 { vec![BTreeSet::new()] } else { Vec::new() },
+            nullable: (0..width).map(|column| rows.iter().any(|row| row[column] == Value::Null)).collect(),
+            only_expires: true,
+            small: true,
+            ..Self::unknown(width)
+        }
+    }
+
+    fn of_union(inputs: &[&Self]) -> Self {
+        let first = inputs[0];
+        let placed_alike = inputs.iter().all(|input| input.placement == first.placement);
+        Self {
+            placement: if placed_alike { first.placement.clone() } else { Placement::Anywhere },
+            keys: Vec::new(),
+            nullable: (0..first.nullable.len()).map(|c| inputs.iter().any(|input| input.nullable[c])).collect(),
+            expiry: None,
+            only_expires: inputs.iter().all(|input| input.only_expires && input.expiry.is_none()),
+            small: inputs.iter().all(|input| input.small),
+            rate: inputs.iter().map(|input| input.rate).sum(),
+        }
+    }
+
+    fn routed(&self, route: &Route) -> Self {
+        let placement = match route {
+            Route::Stay => self.placement.clone(),
+            Route::Hash(columns) => Placement::Hashed(columns.clone()),
+            Route::All => Placement::Everywhere,
+        };
+        Self { placement, ..self.clone() }
+    }
+
+    /// Whether `column` may be null in a row that has passed `filter`.
+    pub(crate) fn is_nullable_after(&self, filter: &[Expr], column: usize) -> bool {
+        self.nullable[column] && !filter.iter().any(|term| term.rejects_null(&|other| other == column))
+    }
+
+    fn mapped(&self, map: &Map) -> Self {
+        let nullable = |column| self.is_nullable_after(&map.filter, column);
+        Self {
+            nullable: map.project.iter().map(|expr| expr.nullable(&nullable)).collect(),
+            rate: self.rate * selectivity(&map.filter),
+            ..self.moved(|column| map.project.iter().position(|expr| as_column(expr) == Some(column)))
+        }
+    }
+
+    /// A column of the right key is equal to one of the left key, which stands for both.
+    fn joined(&self, key: &[usize], right: &Self, right_key: &[usize]) -> Self {
+        let position = |column| right_key.iter().position(|&part| part == column);
+        let moved = right.moved(|column| Some(position(column).map_or(self.nullable.len() + column, |at| key[at])));
+        let left_keys = self.keys.iter().filter(|_| right.is_unique_on(right_key));
+        let right_keys = moved.keys.iter().filter(|_| self.is_unique_on(key));
+        let keys: BTreeSet<_> = left_keys.chain(right_keys).cloned().collect();
+        Self {
+            placement: if self.placement == Placement::Everywhere { moved.placement } else { self.placement.clone() },
+            keys: keys.into_iter().collect(),
+            nullable: [&self.nullable[..], &right.nullable].concat(),
+            expiry: self.expiry.or(moved.expiry),
+            only_expires: self.only_expires && right.only_expires && right.expiry.is_none(),
+            small: self.small && right.small,
+            rate: self.rate + right.rate,
+        }
+    }
+
+    /// One row for each value of the first `keys` columns, followed by columns that are never null.
+    fn grouped(&self, keys: usize, width: usize) -> Self {
+        let mut facts = self.prefix(keys);
+        facts.nullable.resize(width, false);
+        facts.keys.push((0..keys).collect());
+        Self { small: self.small || keys == 0, rate: self.rate / 4.0, ..facts }
+    }
+
+    fn cut(mut self, top: &Top) -> Self {
+        if top.limit == 1 && top.ranking == Ranking::RowNumber && self.is_placed_within(&top.group) {
+            self.keys.push(top.group.iter().copied().collect());
+        }
+        let is_few = top.group.is_empty() && top.ranking == Ranking::RowNumber && top.limit <= SMALL_ROWS;
+        Self { only_expires: false, small: self.small || is_few, ..self }
+    }
+
+    fn prefix(&self, width: usize) -> Self {
+        Self { nullable: self.nullable[..width].to_vec(), ..self.moved(|column| (column < width).then_some(column)) }
+    }
+
+    /// Renumbers the columns that facts name, and forgets what names a column that is gone.
+    fn moved(&self, to: impl Fn(usize) -> Option<usize>) -> Self {
+        let placement = match &self.placement {
+            Placement::Hashed(by) => by
+                .iter()
+                .map(|&column| to(column))
+                .collect::<Option<_>>()
+                .map_or(Placement::Anywhere, Placement::Hashed),
+            other => other.clone(),
+        };
+        let expiry = self.expiry.and_then(|expiry| Some(Expiry { column: to(expiry.column)?, ..expiry }));
+        Self {
+            placement,
+            keys: self.keys.iter().filter_map(|key| key.iter().map(|&column| to(column)).collect()).collect(),
+            only_expires: self.only_expires && expiry.is_some() == self.expiry.is_some(),
+            expiry,
+            ..self.clone()
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Aggregates below a join, where that saves storing a stream under another key.
+//!
+//! To count events by the region of their hub, a join would have to store every event by its hub. Counting by hub
+//! first leaves it one row a hub to store. Sums of sums and extremes of extremes then give the same answer.
+
+use deltaflow_scalar::{Expr, Map};
+
+use super::Measure;
+use crate::Relation;
+use crate::exprs::intern;
+use crate::lower::join::{Block, Part, Step};
+use crate::lower::{Lowering, Needed, Stream};
+
+impl Lowering<'_> {
+    /// Lowers `wanted`, which ends with the argument of each measure. Its rows may each stand for many.
+    pub(super) fn lower_for_grouping(&mut self, input: &Relation, wanted: Map, measures: &[Measure]) -> Stream {
+        if !self.starts_block(input) || measures.iter().any(|measure| measure.distinct.is_some()) {
+            return self.lower(input, wanted);
+        }
+        let mut block = self.block(input, &wanted);
+        let mut is_reduced = false;
+        while let Some(step) = self.next_step(&block) {
+            if !is_reduced && self.reduce_early(&mut block, &step, measures) {
+                is_reduced = true;
+            } else {
+                self.take_step(&mut block, step);
+            }
+        }
+        self.finish(block)
+    }
+
+    /// Groups the step's left side by all that is still to be read of it, if that is allowed and seems to pay.
+    fn reduce_early(&mut self, block: &mut Block, step: &Step, measures: &[Measure]) -> bool {
+        let part = &block.parts[step.left];
+        let mut pending = block.pending.clone();
+        let arguments = pending.project.split_off(pending.project.len() - measures.len());
+        let pays = self.leaves_home(block, step) && !self.facts(&part.rows).small;
+        if !pays || !arguments.iter().all(|argument| can_compute(part, argument)) {
+            return false;
+        }
+        let mut keys = Vec::new();
+        for expr in pending.filter.iter_mut().chain(&mut pending.project) {
+            extract_keys(expr, part, &mut keys, block.width);
+        }
+        let local = |exprs: &[Expr]| exprs.iter().map(|expr| part.columns.relocate(expr)).collect::<Vec<_>>();
+        if keys.is_empty() || self.is_unique_on(&part.rows, &local(&keys)) {
+            return false;
+        }
+        let rows = self.project(part.rows.clone(), [local(&keys), local(&arguments)].concat());
+        let rows = self.reduce(&rows, measures);
+        let columns = Needed((block.width..block.width + rows.width()).collect());
+        pending.project.extend((keys.len()..rows.width()).map(|at| rows.column(at).remap(|at| block.width + at)));
+        block.width += rows.width();
+        block.pending = pending;
+        block.parts[step.left] = Part { rows, columns };
+        true
+    }
+}
+
+/// The join may yet remove a row, so nothing that could fail on it is computed.
+fn can_compute(part: &Part, expr: &Expr) -> bool {
+    part.has_all(expr) && !expr.can_fail() && !expr.mentions_now()
+}
+
+/// Replaces each largest piece of `expr` that reads only `part` with a key, numbered from `first`.
+fn extract_keys(expr: &mut Expr, part: &Part, keys: &mut Vec<Expr>, first: usize) {
+    if can_compute(part, expr) && !expr.columns().is_empty() {
+        *expr = Expr::Column(first + intern(keys, expr.clone()), expr.ty());
+    } else {
+        expr.children_mut().for_each(|child| extract_keys(child, part, keys, first));
+    }
+}

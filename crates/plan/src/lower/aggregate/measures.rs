@@ -1,0 +1,147 @@
+//! Reduces every aggregate function to sums and extremes, and an expression that finishes it.
+//!
+//! Invariant: each measure is exact, so a result depends on the rows that are there, and not on their order or on
+//! rows that have come and gone.
+
+use deltaflow_model::{Type, float_to_word};
+use deltaflow_scalar::{Coercion, Comparison, Expr};
+
+use crate::exprs::{call, case, intern};
+use crate::{Aggregate, AggregateFunction};
+
+/// Something that nodes can keep for each group.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Measure {
+    pub(super) kind: Kind,
+    pub(super) of: Expr,
+    /// Counts each value of this once, and not each row. Then `of` reads it as its only column.
+    pub(super) distinct: Option<Expr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// Of integers or of numerics, with null as zero.
+    Sum,
+    Least,
+    Greatest,
+}
+
+/// Returns the measures, and each call as an expression over `keys` columns followed by one for each measure. In a
+/// group with no rows, which only a keyless aggregate has, every measure is null.
+pub(super) fn decompose(calls: &[Aggregate], keys: usize) -> (Vec<Measure>, Vec<Expr>) {
+    let mut measures = Vec::new();
+    let results =
+        calls.iter().map(|call| Builder { measures: &mut measures, keys, distinct: None }.call(call)).collect();
+    (measures, results)
+}
+
+impl Measure {
+    pub(super) fn ty(&self) -> Type {
+        match (self.kind, self.of.ty()) {
+            (Kind::Sum, Type::Numeric(_)) => Type::Numeric(None),
+            (Kind::Sum, _) => Type::Int8,
+            (_, ty) => ty,
+        }
+    }
+}
+
+struct Builder<'a> {
+    measures: &'a mut Vec<Measure>,
+    keys: usize,
+    distinct: Option<Expr>,
+}
+
+impl Builder<'_> {
+    fn call(mut self, call: &Aggregate) -> Expr {
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min, Sum};
+        let mut value = match &call.filter {
+            Some(filter) => case(filter.clone(), call.argument.clone(), Expr::null(call.argument.ty())),
+            None => call.argument.clone(),
+        };
+        if call.distinct && matches!(call.function, Count | Sum | Avg) {
+            let distinct = self.distinct.insert(value.canonical());
+            value = Expr::Column(0, distinct.ty());
+        }
+        let is_present = match (&call.filter, &self.distinct) {
+            (Some(filter), None) => Expr::and([filter.clone(), !call.argument.clone().test_null()]),
+            _ => !value.clone().test_null(),
+        };
+        let result = match call.function {
+            Count => return self.count(is_present),
+            Min => return self.measure(Kind::Least, value),
+            Max => return self.measure(Kind::Greatest, value),
+            BoolAnd => !self.any(!value),
+            BoolOr => self.any(value),
+            Sum => self.total(value, call.ty()),
+            Avg if matches!(value.ty(), Type::Float4 | Type::Float8) => {
+                self.total(value, Type::Float8).mean(self.count(is_present.clone()))
+            }
+            Avg => self.total(value, call.ty()).mean(self.count(is_present.clone())),
+        };
+        let nothing = Expr::null(result.ty());
+        case(self.any(is_present), result, nothing)
+    }
+
+    /// The sum of `value`, as a `ty`.
+    fn total(&mut self, value: Expr, ty: Type) -> Expr {
+        match value.ty() {
+            Type::Int8 => self.wide_sum(value),
+            Type::Numeric(fixed) => {
+                let scale = match fixed {
+                    Some((_, scale)) => Expr::Literal(i64::from(scale).into(), Type::Int4),
+                    None => self.measure(Kind::Greatest, call("scale", [value.clone()])),
+                };
+                self.measure(Kind::Sum, value).with_scale(scale)
+            }
+            Type::Float4 | Type::Float8 => self.float_sum(value, ty),
+            Type::Interval => {
+                let [months, days, micros] = value.split_interval();
+                Expr::join_interval(
+                    self.measure(Kind::Sum, months),
+                    self.measure(Kind::Sum, days),
+                    self.wide_sum(micros),
+                )
+            }
+            _ => cast(self.measure(Kind::Sum, value), ty),
+        }
+    }
+
+    fn wide_sum(&mut self, value: Expr) -> Expr {
+        let [high, low] = value.split_limbs();
+        Expr::join_limbs(self.measure(Kind::Sum, high), self.measure(Kind::Sum, low))
+    }
+
+    /// Finite values are summed as numerics. NaN counts as both infinities, since that is what they add up to.
+    fn float_sum(&mut self, value: Expr, ty: Type) -> Expr {
+        let float = |float: f64| Expr::Literal(float_to_word(float).into(), ty);
+        let equals = |special| value.clone().compare(Comparison::Eq, float(special));
+        let [rises, falls] =
+            [f64::INFINITY, f64::NEG_INFINITY].map(|end| self.any(Expr::or([equals(end), equals(f64::NAN)])));
+        let finite = cast(self.measure(Kind::Sum, value.exact_numeric()), ty);
+        let specials = vec![
+            (Expr::and([rises.clone(), falls.clone()]), float(f64::NAN)),
+            (rises, float(f64::INFINITY)),
+            (falls, float(f64::NEG_INFINITY)),
+        ];
+        Expr::Case(specials, Box::new(finite))
+    }
+
+    fn any(&mut self, condition: Expr) -> Expr {
+        self.count(condition).compare(Comparison::Gt, Expr::bigint(0))
+    }
+
+    fn count(&mut self, condition: Expr) -> Expr {
+        let count = self.measure(Kind::Sum, case(condition, Expr::bigint(1), Expr::bigint(0)).fold());
+        Expr::Coalesce(vec![count, Expr::bigint(0)])
+    }
+
+    fn measure(&mut self, kind: Kind, of: Expr) -> Expr {
+        let measure = Measure { kind, of, distinct: self.distinct.clone() };
+        let ty = measure.ty();
+        Expr::Column(self.keys + intern(self.measures, measure), ty)
+    }
+}
+
+fn cast(value: Expr, to: Type) -> Expr {
+    value.cast(to, Coercion::Explicit).expect("a number can be cast to any kind of number")
+}

@@ -1,0 +1,149 @@
+//! `GROUP BY`: one `Sum` for all the sums, one more for each `DISTINCT` argument, and a `Top` for each extreme,
+//! joined on the keys. Every one of them has a row for every group.
+
+mod early;
+mod measures;
+
+use deltaflow_model::{Type, Value};
+use deltaflow_scalar::{Expr, Map};
+
+use self::measures::{Kind, Measure, decompose};
+use super::join::Key;
+use super::{Lowering, Needed, Stream, columns_read, take_filters};
+use crate::exprs::{conjuncts, inline, inline_map, intern};
+use crate::{Aggregate, Input, JoinKind, Node, Ranking, Relation, Window};
+
+/// Some of the measures, by position, and a stream of the keys followed by their values.
+type Piece = (Vec<usize>, Stream);
+
+impl Lowering<'_> {
+    pub(super) fn lower_aggregate(
+        &mut self,
+        input: &Relation,
+        keys: &[usize],
+        calls: &[Aggregate],
+        mut request: Map,
+    ) -> Stream {
+        let key_exprs: Vec<Expr> = keys.iter().map(|&key| input.column(key)).collect();
+        // With no keys there is a row even for no input, so not even `false` may sink.
+        let on_keys =
+            if keys.is_empty() { Vec::new() } else { take_filters(&mut request, |column| column < keys.len()) };
+        let filter = conjuncts(on_keys.iter().map(|term| inline(term, &key_exprs)));
+
+        let needed = Needed::new(columns_read(&request).into_iter().chain(0..keys.len()).collect());
+        let calls: Vec<Aggregate> =
+            needed.0[keys.len()..].iter().map(|column| calls[column - keys.len()].clone()).collect();
+        let (measures, results) = decompose(&calls, keys.len());
+        let arguments = measures.iter().map(|measure| measure.distinct.as_ref().unwrap_or(&measure.of).clone());
+        let wanted = Map { filter, project: key_exprs.into_iter().chain(arguments).collect() };
+
+        let rows = self.lower_for_grouping(input, wanted, &measures);
+        let mut groups = self.reduce(&rows, &measures);
+        if keys.is_empty() {
+            groups = self.or_nulls(groups);
+        }
+        let columns: Vec<Expr> = (0..keys.len()).map(|key| groups.column(key)).chain(results).collect();
+        self.apply(groups, inline_map(&needed.relocate_map(&request), &columns))
+    }
+
+    /// `rows` has the keys, and then the argument of each measure. So has the result, with each measure's value.
+    fn reduce(&mut self, rows: &Stream, measures: &[Measure]) -> Stream {
+        let width = rows.width() - measures.len();
+        // The same grouping is the same node, whatever the order of its keys.
+        let mut keys = rows.map.project[..width].to_vec();
+        keys.sort();
+        keys.dedup();
+        let arguments = &rows.map.project[width..];
+        let keyed = |extra: Vec<Expr>| rows.with_project([keys.clone(), extra].concat());
+
+        let mut pieces: Vec<Piece> = Vec::new();
+        for members in partition(measures, arguments) {
+            let (first, argument) = (&measures[members[0]], arguments[members[0]].clone());
+            let values = match (first.kind, &first.distinct) {
+                (Kind::Sum, None) => {
+                    self.sum(&keyed(members.iter().map(|&at| arguments[at].clone()).collect()), keys.len())
+                }
+                (_, Some(_)) => {
+                    let shared: Vec<_> =
+                        members.iter().map(|&at| Measure { distinct: None, ..measures[at].clone() }).collect();
+                    self.reduce_distinct(keyed(vec![argument]), &shared)
+                }
+                (kind, None) => {
+                    let window = Window::extreme((0..keys.len()).collect(), keys.len(), kind == Kind::Greatest);
+                    let best = self.top(&keyed(vec![argument]), &window, 1);
+                    best.select((0..keys.len()).chain(members.iter().map(|_| keys.len())))
+                }
+            };
+            pieces.push((members, values));
+        }
+        let (order, joined) = match pieces.into_iter().reduce(|a, b| self.join_pieces(a, b, keys.len())) {
+            Some(all) => all,
+            None => (Vec::new(), self.distinct(keyed(Vec::new()))),
+        };
+        let key_columns = rows.map.project[..width].iter().map(|key| keys.partition_point(|other| other < key));
+        let order = Needed(order);
+        joined.select(key_columns.chain((0..measures.len()).map(|at| keys.len() + order.position(at))))
+    }
+
+    /// The last column of `rows` is the value that is counted once, and that `measures` read.
+    fn reduce_distinct(&mut self, rows: Stream, measures: &[Measure]) -> Stream {
+        let values = self.distinct(rows);
+        let mut project = values.columns();
+        let value = project.split_off(project.len() - 1);
+        project.extend(measures.iter().map(|measure| inline(&measure.of, &value)));
+        let arguments = self.project(values, project);
+        self.reduce(&arguments, measures)
+    }
+
+    fn join_pieces(&mut self, (left_order, left): Piece, (right_order, right): Piece, keys: usize) -> Piece {
+        let (split, on) = (left.width(), Key::leading(&left, keys));
+        let joined = self.join(left, right, on, JoinKind::Inner);
+        ([left_order, right_order].concat(), joined.select((0..split).chain(split + keys..joined.width())))
+    }
+
+    /// The first `keys` columns, followed by the sum of each other one.
+    fn sum(&mut self, rows: &Stream, keys: usize) -> Stream {
+        let (mut stored, mut summed) = (Vec::new(), rows.map.project[keys..].to_vec());
+        let mut project: Vec<Expr> = rows.map.project[..keys]
+            .iter()
+            .map(|key| Expr::Column(intern(&mut stored, key.clone()), key.ty()))
+            .collect();
+        let count = stored.len();
+        summed.retain(|value| *value != Expr::bigint(1));
+        summed.sort();
+        summed.dedup();
+        project.extend(rows.map.project[keys..].iter().map(|value| {
+            let ty = if matches!(value.ty(), Type::Numeric(_)) { Type::Numeric(None) } else { Type::Int8 };
+            Expr::Column(summed.binary_search(value).map_or(count, |at| count + 1 + at), ty)
+        }));
+        let node = self.materialize(&rows.with_project([stored, summed].concat()));
+        let route = self.facts[&node].route_to(&(0..count).collect::<Vec<_>>());
+        Stream {
+            node: self.add(Node::Sum { input: Input { node, route }, keys: count }),
+            map: Map { filter: Vec::new(), project },
+        }
+    }
+
+    /// The one row of `row`, or else a row of nulls, which sorts after any other.
+    fn or_nulls(&mut self, row: Stream) -> Stream {
+        let nulls = self.constant(&row.types(), vec![vec![Value::Null; row.width()]]);
+        let both = self.union(vec![row, nulls]);
+        self.top(&both, &Window { group: Vec::new(), order: Vec::new(), ranking: Ranking::RowNumber }, 1)
+    }
+}
+
+/// Gathers the measures that one node can keep: all plain sums, or all those of one `DISTINCT` argument.
+fn partition(measures: &[Measure], arguments: &[Expr]) -> Vec<Vec<usize>> {
+    let (mut homes, mut members) = (Vec::new(), Vec::new());
+    for (at, measure) in measures.iter().enumerate() {
+        let home = match (measure.kind, &measure.distinct) {
+            (_, Some(_)) => (None, Some(&arguments[at])),
+            (Kind::Sum, None) => (Some(Kind::Sum), None),
+            (kind, None) => (Some(kind), Some(&arguments[at])),
+        };
+        let home = intern(&mut homes, home);
+        members.resize(homes.len(), Vec::new());
+        members[home].push(at);
+    }
+    members
+}

@@ -1,0 +1,69 @@
+//! Finds the parts of a relation that no request may pass.
+//!
+//! Passing requests down copies things: a part is lowered once for each of its readers, and a projected expression
+//! is inlined once for each mention. Nested a few dozen deep, either would never finish. A barrier is lowered once,
+//! with all its rows and columns, so planning takes time in proportion to the query's text.
+
+use std::collections::{HashMap, HashSet};
+
+use deltaflow_scalar::Expr;
+
+use crate::{Operator, Relation};
+
+/// The most operators that are lowered again for each reader.
+const MOST_OPERATORS: usize = 64;
+/// The most terms that inlining may put into one expression.
+const MOST_TERMS: usize = 500;
+
+/// What a part amounts to with everything down to the barriers inlined.
+struct Bulk {
+    operators: usize,
+    /// By column.
+    terms: Vec<usize>,
+}
+
+pub(super) fn find(root: &Relation) -> HashSet<Relation> {
+    let parts = root.parts();
+    let mut readers: HashMap<&Relation, usize> = HashMap::new();
+    for input in parts.iter().flat_map(|part| part.operator().inputs()) {
+        *readers.entry(input).or_default() += 1;
+    }
+    let (mut barriers, mut bulks) = (HashSet::new(), HashMap::new());
+    for part in parts {
+        let mut bulk = Bulk::of(part, &bulks);
+        let is_copied = readers.get(part).is_some_and(|&count| count > 1) && bulk.operators > MOST_OPERATORS;
+        if is_copied || bulk.terms.iter().any(|&terms| terms > MOST_TERMS) || projects_now(part) {
+            barriers.insert(part.clone());
+            bulk = Bulk { operators: 1, terms: vec![1; part.width()] };
+        }
+        bulks.insert(part, bulk);
+    }
+    barriers
+}
+
+/// Inlined, it might put `now()` on both sides of a comparison, which could then not be solved for it.
+fn projects_now(part: &Relation) -> bool {
+    matches!(part.operator(), Operator::Project { exprs, .. } if exprs.iter().any(Expr::mentions_now))
+}
+
+impl Bulk {
+    fn of(part: &Relation, known: &HashMap<&Relation, Self>) -> Self {
+        let inputs: Vec<&Self> = part.operator().inputs().into_iter().map(|input| &known[input]).collect();
+        let terms = match part.operator() {
+            Operator::Project { exprs, .. } => exprs.iter().map(|expr| inputs[0].terms_of(expr)).collect(),
+            Operator::Filter { .. } | Operator::Join { .. } => {
+                inputs.iter().flat_map(|input| input.terms.iter().copied()).take(part.width()).collect()
+            }
+            // The rest may pass a filter on any column down to any other.
+            _ => vec![inputs.iter().flat_map(|input| &input.terms).copied().max().unwrap_or(1); part.width()],
+        };
+        Self { operators: 1 + inputs.iter().map(|input| input.operators).sum::<usize>(), terms }
+    }
+
+    fn terms_of(&self, expr: &Expr) -> usize {
+        match expr {
+            Expr::Column(index, _) => self.terms[*index],
+            _ => 1 + expr.children().map(|child| self.terms_of(child)).sum::<usize>(),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A run of inner joins, filters and projections, taken as one, so that how it was written does not matter.
+//!
+//! The block numbers the columns of all its inputs in one row. Its parts are joined two at a time until one is left.
+
+use std::collections::BTreeSet;
+
+use deltaflow_scalar::{Expr, Map};
+
+use super::{Key, Step};
+use crate::exprs::{conjuncts, inline, inline_map};
+use crate::lower::{Lowering, Needed, Stream, columns_read, take_filters};
+use crate::{JoinKind, JoinType, Operator, Relation};
+
+pub(in crate::lower) struct Block {
+    pub(in crate::lower) parts: Vec<Part>,
+    /// The filters that have yet to be applied, and what the block yields.
+    pub(in crate::lower) pending: Map,
+    /// How many columns have been numbered.
+    pub(in crate::lower) width: usize,
+}
+
+#[derive(Clone)]
+pub(in crate::lower) struct Part {
+    pub(in crate::lower) rows: Stream,
+    /// The block's number for each column of `rows`.
+    pub(in crate::lower) columns: Needed,
+}
+
+#[derive(Default)]
+struct Flattened {
+    /// Each with the number of its first column.
+    inputs: Vec<(Relation, usize)>,
+    filter: Vec<Expr>,
+    width: usize,
+}
+
+impl Lowering<'_> {
+    pub(in crate::lower) fn lower_inner_joins(&mut self, relation: &Relation, request: Map) -> Stream {
+        let mut block = self.block(relation, &request);
+        while let Some(step) = self.next_step(&block) {
+            self.take_step(&mut block, step);
+        }
+        self.finish(block)
+    }
+
+    /// Whether `relation` is the top of a block with a join in it.
+    pub(in crate::lower) fn starts_block(&self, relation: &Relation) -> bool {
+        !self.barriers.contains(relation)
+            && match relation.operator() {
+                Operator::Filter { input, .. } | Operator::Project { input, .. } => self.starts_block(input),
+                operator => matches!(operator, Operator::Join { kind: JoinType::Inner, .. }),
+            }
+    }
+
+    /// Lowers the inputs, each with its own filters and with only the columns that are read.
+    pub(in crate::lower) fn block(&mut self, relation: &Relation, request: &Map) -> Block {
+        let mut flat = Flattened::default();
+        let mut pending = inline_map(request, &self.flatten(relation, &mut flat));
+        pending.filter = conjuncts(pending.filter.into_iter().chain(flat.filter));
+        let mut parts = Vec::new();
+        for (input, first) in flat.inputs {
+            let own = first..first + input.width();
+            let filter = take_filters(&mut pending, |column| own.contains(&column));
+            let filter = filter.into_iter().map(|term| term.remap(|column| column - first)).collect();
+            let columns = Needed::new(columns_read(&pending).range(own).copied().collect());
+            let request = Needed(columns.0.iter().map(|column| column - first).collect()).request(&input, filter);
+            parts.push(Part { rows: self.lower(&input, request), columns });
+        }
+        Block { parts, pending, width: flat.width }
+    }
+
+    pub(in crate::lower) fn take_step(&mut self, block: &mut Block, step: Step) {
+        let (left, right) = (block.parts[step.left].clone(), block.parts[step.right].clone());
+        block.pending.filter.retain(|term| Key::find(term, |c| left.has(c), |c| right.has(c)).is_none());
+        let columns = Needed([left.columns.0, right.columns.0].concat());
+        let rows = self.join(left.rows, right.rows, step.keys, JoinKind::Inner);
+
+        let filter = take_filters(&mut block.pending, |column| columns.0.contains(&column));
+        let kept: BTreeSet<usize> =
+            columns_read(&block.pending).into_iter().filter(|c| columns.0.contains(c)).collect();
+        let project = kept.iter().map(|&column| rows.column(columns.position(column))).collect();
+        let rows =
+            self.apply(rows, Map { filter: filter.iter().map(|term| columns.relocate(term)).collect(), project });
+        block.parts[step.left] = Part { rows, columns: Needed::new(kept) };
+        block.parts.remove(step.right);
+    }
+
+    pub(in crate::lower) fn finish(&mut self, mut block: Block) -> Stream {
+        let Part { rows, columns } = block.parts.remove(0);
+        self.apply(rows, columns.relocate_map(&block.pending))
+    }
+
+    /// Returns the relation's columns, as expressions over the block's.
+    fn flatten(&self, relation: &Relation, flat: &mut Flattened) -> Vec<Expr> {
+        let mut descend = |input: &Relation| {
+            if self.starts_block(input) { self.flatten(input, flat) } else { flat.add_input(input) }
+        };
+        let (columns, filter) = match relation.operator() {
+            Operator::Filter { input, predicate } => (descend(input), predicate),
+            Operator::Join { left, right, on, .. } => ([descend(left), descend(right)].concat(), on),
+            Operator::Project { input, exprs } => {
+                let columns = descend(input);
+                return exprs.iter().map(|expr| inline(expr, &columns)).collect();
+            }
+            _ => unreachable!("a block has only filters, projections and inner joins"),
+        };
+        flat.filter.push(inline(filter, &columns).fold());
+        columns
+    }
+}
+
+impl Flattened {
+    fn add_input(&mut self, input: &Relation) -> Vec<Expr> {
+        let first = self.width;
+        self.inputs.push((input.clone(), first));
+        self.width += input.width();
+        input.types().iter().zip(first..).map(|(&ty, column)| Expr::Column(column, ty)).collect()
+    }
+}
+
+impl Part {
+    pub(in crate::lower) fn has(&self, column: usize) -> bool {
+        self.columns.0.contains(&column)
+    }
+
+    pub(in crate::lower) fn has_all(&self, expr: &Expr) -> bool {
+        expr.columns().into_iter().all(|column| self.has(column))
+    }
+}

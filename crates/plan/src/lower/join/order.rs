@@ -1,0 +1,127 @@
+//! Chooses which two parts of a block to join next.
+//!
+//! Most joins look up one row by its key, and together they form a snowflake around a stream of events. We build it
+//! from the tips inwards: `events JOIN (things JOIN kinds)`. The fast stream then meets everything in one probe, and
+//! is never stored under another key. The choice looks at nodes and not at filters, so queries over the same tables
+//! come to the same joins, and can share them.
+
+use std::collections::{BTreeSet, HashMap};
+
+use deltaflow_scalar::Expr;
+
+use super::{Block, Key, Part};
+use crate::NodeId;
+use crate::exprs::selectivity;
+use crate::lower::Lowering;
+
+/// Two parts, by position, and the keys between them. The left one changes faster, or looks up the right one.
+pub(in crate::lower) struct Step {
+    pub(in crate::lower) left: usize,
+    pub(in crate::lower) right: usize,
+    pub(in crate::lower) keys: Vec<Key>,
+}
+
+/// Best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
+enum Kind {
+    /// A lookup of a part that has none of its own left to make.
+    Tip,
+    Lookup,
+    ManyToMany,
+    /// There is a condition, but no key.
+    Keyless,
+    Product,
+}
+
+/// The step with the least is taken.
+#[derive(PartialEq, PartialOrd)]
+struct Rank {
+    kind: Kind,
+    leaves_home: bool,
+    rate: f64,
+    /// For a choice that does not depend on the order in which the tables were named.
+    nodes: [NodeId; 2],
+    left_key: Vec<usize>,
+}
+
+impl Lowering<'_> {
+    pub(in crate::lower) fn next_step(&self, block: &Block) -> Option<Step> {
+        let mut steps: Vec<(Step, Kind)> = connections(block).into_iter().map(|pair| self.step(block, pair)).collect();
+        if steps.is_empty() {
+            let mut slowest: Vec<usize> = (0..block.parts.len()).collect();
+            slowest
+                .sort_by(|&a, &b| self.filtered_rate(&block.parts[a]).total_cmp(&self.filtered_rate(&block.parts[b])));
+            steps.push((self.step(block, (*slowest.get(1)?, slowest[0])).0, Kind::Product));
+        }
+        let looking: BTreeSet<usize> =
+            steps.iter().filter(|(_, kind)| *kind == Kind::Lookup).map(|(step, _)| step.left).collect();
+        let ranked = steps.into_iter().map(|(step, kind)| {
+            let is_tip = kind == Kind::Lookup && !looking.contains(&step.right);
+            (self.rank(block, &step, if is_tip { Kind::Tip } else { kind }), step)
+        });
+        ranked.reduce(|best, next| if next.0 < best.0 { next } else { best }).map(|(_, step)| step)
+    }
+
+    /// Whether the left side of the step must be stored under a key that says nothing of where its rows are.
+    pub(in crate::lower) fn leaves_home(&self, block: &Block, step: &Step) -> bool {
+        let rows = &block.parts[step.left].rows;
+        !self.facts(rows).is_placed_within(&rows.node_columns(&step.left_key()))
+    }
+
+    /// Decides which of the two goes on the left.
+    fn step(&self, block: &Block, (a, b): (usize, usize)) -> (Step, Kind) {
+        let [forth, back] = [(a, b), (b, a)].map(|(left, right)| {
+            let step = Step { left, right, keys: keys(block, &block.parts[left], &block.parts[right]) };
+            let right_key: Vec<Expr> = step.keys.iter().map(|key| key.right.clone()).collect();
+            let is_lookup = self.is_unique_on(&block.parts[right].rows, &right_key);
+            let rows = &block.parts[left].rows;
+            ((is_lookup, self.facts(rows).rate, rows.node), step)
+        });
+        let ((is_lookup, ..), step) = if back.0 > forth.0 { back } else { forth };
+        let kind = match (is_lookup, step.keys.is_empty()) {
+            (true, _) => Kind::Lookup,
+            (false, false) => Kind::ManyToMany,
+            (false, true) => Kind::Keyless,
+        };
+        (step, kind)
+    }
+
+    fn rank(&self, block: &Block, step: &Step, kind: Kind) -> Rank {
+        let (left, right) = (&block.parts[step.left], &block.parts[step.right]);
+        let rate = match kind {
+            Kind::Tip | Kind::Lookup => self.facts(&left.rows).rate + self.facts(&right.rows).rate,
+            _ => self.filtered_rate(left) * self.filtered_rate(right),
+        };
+        let (nodes, left_key) = ([left.rows.node, right.rows.node], left.rows.node_columns(&step.left_key()));
+        Rank { kind, leaves_home: self.leaves_home(block, step), rate, nodes, left_key }
+    }
+
+    fn filtered_rate(&self, part: &Part) -> f64 {
+        self.facts(&part.rows).rate * selectivity(&part.rows.map.filter)
+    }
+}
+
+impl Step {
+    pub(in crate::lower) fn left_key(&self) -> Vec<Expr> {
+        self.keys.iter().map(|key| key.left.clone()).collect()
+    }
+}
+
+/// The pairs of parts that some filter reads together. One that reads three or more ties each to the next.
+fn connections(block: &Block) -> BTreeSet<(usize, usize)> {
+    let owners: HashMap<usize, usize> =
+        block.parts.iter().enumerate().flat_map(|(at, part)| part.columns.0.iter().map(move |&c| (c, at))).collect();
+    let mut pairs = BTreeSet::new();
+    for term in &block.pending.filter {
+        let read: BTreeSet<usize> = term.columns().iter().map(|column| owners[column]).collect();
+        pairs.extend(read.iter().copied().zip(read.iter().copied().skip(1)));
+    }
+    pairs
+}
+
+fn keys(block: &Block, left: &Part, right: &Part) -> Vec<Key> {
+    let found = block.pending.filter.iter().filter_map(|term| Key::find(term, |c| left.has(c), |c| right.has(c)));
+    found
+        .map(|key| Key { left: left.columns.relocate(&key.left), right: right.columns.relocate(&key.right), ..key })
+        .collect()
+}

@@ -1,0 +1,174 @@
+//! Joins two streams on their keys: decides where the rows meet, and which copy of each side is stored.
+
+use deltaflow_scalar::{Comparison, Expr, Map};
+
+use super::Key;
+use crate::exprs::{as_column, conjuncts, inline, same, selectivity};
+use crate::facts::Placement;
+use crate::lower::{Lowering, Stream};
+use crate::{Input, JoinKind, Node, NodeId, Route};
+
+/// A filter that passes fewer rows than this saves more in probes than a copy of those rows costs.
+const SELECTIVE: f64 = 0.5;
+
+struct Side {
+    rows: Stream,
+    /// Over the columns of the stream's node.
+    key: Vec<Expr>,
+    /// Whether its filter may wait until after the join.
+    can_defer: bool,
+}
+
+/// A side whose node is arranged as it is, with all its rows and columns.
+struct Whole {
+    arranged: NodeId,
+    /// What a narrow copy would cost beside it.
+    fraction: f64,
+    is_preferred: bool,
+}
+
+impl Lowering<'_> {
+    /// For a semi or an anti join, `right` is unique on its keys.
+    pub(in crate::lower) fn join(&mut self, left: Stream, right: Stream, mut keys: Vec<Key>, kind: JoinKind) -> Stream {
+        if self.is_empty(&left) || self.is_empty(&right) {
+            return match kind {
+                JoinKind::Inner => self.constant(&[left.types(), right.types()].concat(), Vec::new()),
+                JoinKind::Semi => self.constant(&left.types(), Vec::new()),
+                JoinKind::Anti => left,
+            };
+        }
+        let (right, has_nulls_removed) = self.without_null_keys(&left, right, &keys);
+        let surplus = self.fit_to_arrangements(&left, &right, &mut keys, kind);
+        let side = |rows: Stream, key: fn(&Key) -> &Expr, can_defer| Side {
+            key: keys.iter().map(|pair| inline(key(pair), &rows.map.project)).collect(),
+            rows,
+            can_defer,
+        };
+        let can_defer = right.map.filter.is_empty() || kind == JoinKind::Inner && !has_nulls_removed;
+        let sides = [side(left, |key| &key.left, true), side(right, |key| &key.right, can_defer)];
+        let [left, right] = self.arrange_both(sides, kind);
+        let node = self.add(Node::Join { left: left.node, right: right.node, kind });
+        if kind != JoinKind::Inner {
+            return left.on(node);
+        }
+        let pairs = Stream { node, map: self.side_by_side(&left, &right) };
+        self.filter(pairs, surplus)
+    }
+
+    /// Nodes match null with null and `=` does not, but it is enough that one side has none.
+    fn without_null_keys(&mut self, left: &Stream, right: Stream, keys: &[Key]) -> (Stream, bool) {
+        let could_meet =
+            |key: &&Key| !key.nulls_match && self.is_nullable(left, &key.left) && self.is_nullable(&right, &key.right);
+        let guards: Vec<Expr> = keys.iter().filter(could_meet).map(|key| !key.right.clone().test_null()).collect();
+        let has_guards = !guards.is_empty();
+        (self.filter(right, guards), has_guards)
+    }
+
+    /// Puts the keys in the order that one side is arranged by already. If some of them are enough to find one row
+    /// on the right, returns the others as a filter on the pairs.
+    fn fit_to_arrangements(&self, left: &Stream, right: &Stream, keys: &mut Vec<Key>, kind: JoinKind) -> Vec<Expr> {
+        keys.sort();
+        keys.dedup();
+        let fitted = |rows: &Stream, key: fn(&Key) -> &Expr| -> Option<Vec<Key>> {
+            let is_on = |pair: &&Key, column| rows.node_columns(std::slice::from_ref(key(pair))) == [column];
+            let arranged_by = self.graph.arranged_by(rows.node)?;
+            arranged_by.into_iter().map(|column| keys.iter().find(|pair| is_on(pair, column)).cloned()).collect()
+        };
+        let is_all = |fitted: &Vec<Key>| keys.iter().all(|key| fitted.contains(key));
+        let is_enough = |fitted: &Vec<Key>| {
+            let columns: Vec<Expr> = fitted.iter().map(|key| key.right.clone()).collect();
+            is_all(fitted) || kind == JoinKind::Inner && self.is_unique_on(right, &columns)
+        };
+        let for_right = fitted(right, |key| &key.right).filter(is_enough);
+        let Some(fitted) = for_right.or_else(|| fitted(left, |key| &key.left).filter(is_all)) else {
+            return Vec::new();
+        };
+        let as_filter = |key: Key| {
+            let other = key.right.remap(|column| left.width() + column);
+            if key.nulls_match { same(key.left, other) } else { key.left.compare(Comparison::Eq, other) }
+        };
+        std::mem::replace(keys, fitted).into_iter().filter(|key| !keys.contains(key)).map(as_filter).collect()
+    }
+
+    /// Each side again, on a node that is arranged by its key.
+    fn arrange_both(&mut self, sides: [Side; 2], kind: JoinKind) -> [Stream; 2] {
+        let routes = self.routes(&sides, kind);
+        let wholes = [0, 1].map(|at| self.whole(&sides[at], &routes[at], at == 1));
+        let join_is_shared = match &wholes {
+            [Some(left), Some(right)] => {
+                let join = self.add(Node::Join { left: left.arranged, right: right.arranged, kind });
+                self.shares(join, left.fraction.min(right.fraction))
+            }
+            _ => false,
+        };
+        [0, 1].map(|at| match &wholes[at] {
+            Some(whole) if join_is_shared || whole.is_preferred => sides[at].rows.on(whole.arranged),
+            _ => self.narrow(&sides[at], &routes[at]),
+        })
+    }
+
+    /// Moves as few rows as it can. `Hash` names positions in the key.
+    fn routes(&self, [left, right]: &[Side; 2], kind: JoinKind) -> [Route; 2] {
+        let placed = |side: &Side| -> Option<Vec<usize>> {
+            let Placement::Hashed(by) = &self.facts(&side.rows).placement else { return None };
+            by.iter().map(|&column| side.key.iter().position(|part| as_column(part) == Some(column))).collect()
+        };
+        let whole_key: Vec<usize> = (0..left.key.len()).collect();
+        match (placed(left), placed(right)) {
+            (Some(this), Some(that)) if this == that => [Route::Stay, Route::Stay],
+            _ if self.facts(&right.rows).small => [Route::Stay, Route::All],
+            _ if self.facts(&left.rows).small && kind == JoinKind::Inner => [Route::All, Route::Stay],
+            _ if whole_key.is_empty() => [Route::Stay, Route::All],
+            (Some(by), _) if !by.is_empty() => [Route::Stay, Route::Hash(by)],
+            (_, Some(by)) if !by.is_empty() => [Route::Hash(by), Route::Stay],
+            _ => [Route::Hash(whole_key.clone()), Route::Hash(whole_key)],
+        }
+    }
+
+    fn whole(&mut self, side: &Side, route: &Route, is_right: bool) -> Option<Whole> {
+        let key: Vec<usize> = side.key.iter().map(as_column).collect::<Option<_>>().filter(|_| side.can_defer)?;
+        let (rows, facts) = (&side.rows, self.facts(&side.rows));
+        let is_lookup = is_right && facts.is_unique_on(&key);
+        let is_table_at_home = matches!(self.graph.node(rows.node), Node::Table(_)) && facts.is_placed_within(&key);
+        let arranged = self.arrange(rows.node, key, route);
+        let passing = selectivity(&rows.map.filter);
+        // The columns of such a side come free, or are sure to be wanted by someone.
+        let fraction = match arranged == rows.node || is_table_at_home {
+            true if is_lookup => 1.0,
+            true => passing,
+            false => self.fraction(rows),
+        };
+        let is_there = arranged == rows.node || self.shares(arranged, fraction);
+        Some(Whole { arranged, fraction, is_preferred: is_there && (is_lookup || passing >= SELECTIVE) })
+    }
+
+    fn narrow(&mut self, side: &Side, route: &Route) -> Stream {
+        let mut rows = self.settle(&side.rows.with_project([&side.key[..], &side.rows.map.project].concat()));
+        let key = rows.map.project.drain(..side.key.len()).filter_map(|part| as_column(&part)).collect();
+        rows.on(self.arrange(rows.node, key, route))
+    }
+
+    fn arrange(&mut self, node: NodeId, key: Vec<usize>, route: &Route) -> NodeId {
+        let route = match route {
+            Route::Stay if self.graph.arranged_by(node).as_ref() == Some(&key) => return node,
+            Route::Hash(positions) => Route::Hash(positions.iter().map(|&at| key[at]).collect()),
+            other => other.clone(),
+        };
+        self.add(Node::Arrange { input: Input { node, route }, key })
+    }
+
+    /// What both sides have put off, over the columns of their join. The left key stands for the right one too.
+    fn side_by_side(&self, left: &Stream, right: &Stream) -> Map {
+        let [left_key, right_key] = [left, right].map(|side| self.graph.arranged_by(side.node).unwrap_or_default());
+        let split = self.graph.layouts(left.node).len();
+        let moved =
+            |column| right_key.iter().position(|&part| part == column).map_or(split + column, |at| left_key[at]);
+        let both = |this: &[Expr], that: &[Expr]| -> Vec<Expr> {
+            this.iter().cloned().chain(that.iter().map(|expr| expr.clone().remap(moved))).collect()
+        };
+        Map {
+            filter: conjuncts(both(&left.map.filter, &right.map.filter)),
+            project: both(&left.map.project, &right.map.project),
+        }
+    }
+}

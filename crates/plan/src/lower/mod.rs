@@ -1,0 +1,190 @@
+//! Turns a relation into nodes, in one pass from the top.
+//!
+//! Each operator is handed a *request*: the filter and the projection that its reader would apply to it. It asks its
+//! own inputs for as little as will do, which is how filters sink and unread columns vanish. It answers with a
+//! [`Stream`], a node with a filter and a projection still to apply, so whoever keeps state can choose between a
+//! narrow copy of its own and a whole one that others share (`sharing.rs`).
+//!
+//! Invariant: an expression that can fail is never moved below an operator that might have removed the failing row,
+//! unless it is the key of a join.
+
+mod aggregate;
+mod barriers;
+mod join;
+mod sets;
+mod sharing;
+mod stream;
+mod time;
+mod top;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use deltaflow_model::{Type, Value, ViewId};
+use deltaflow_scalar::{Comparison, Expr, Map};
+
+pub(crate) use self::sharing::{Demand, Sharing, Wishes};
+use self::stream::Stream;
+use crate::exprs::{columns_of, conjuncts, inline_map, is_never_true, opaque_columns};
+use crate::facts::Facts;
+use crate::{Graph, JoinType, Node, NodeId, Operator, Relation, ViewPlan};
+
+/// What a query is planned beside.
+#[derive(Clone, Copy)]
+pub(crate) struct Surroundings<'a> {
+    pub(crate) graph: &'a Graph,
+    pub(crate) views: &'a BTreeMap<ViewId, ViewPlan>,
+    pub(crate) sharing: Sharing<'a>,
+}
+
+pub(crate) struct Lowered {
+    /// Has `root` and what it reads, among nodes that were only considered.
+    pub(crate) graph: Graph,
+    pub(crate) root: NodeId,
+    pub(crate) wishes: Wishes,
+}
+
+/// Plans a relation that has been [prepared](crate::prepare).
+pub(crate) fn lower(relation: &Relation, surroundings: Surroundings<'_>) -> Lowered {
+    let mut lowering = Lowering {
+        surroundings,
+        graph: Graph::default(),
+        facts: HashMap::new(),
+        barriers: barriers::find(relation),
+        lowered_barriers: HashMap::new(),
+        wishes: Wishes::new(),
+    };
+    let stream = lowering.lower(relation, everything(relation));
+    let root = lowering.materialize(&stream);
+    Lowered { graph: lowering.graph, root, wishes: lowering.wishes }
+}
+
+struct Lowering<'a> {
+    surroundings: Surroundings<'a>,
+    graph: Graph,
+    facts: HashMap<NodeId, Facts>,
+    barriers: HashSet<Relation>,
+    lowered_barriers: HashMap<Relation, Stream>,
+    wishes: Wishes,
+}
+
+impl Lowering<'_> {
+    /// The rows of `relation` with `request` applied.
+    fn lower(&mut self, relation: &Relation, request: Map) -> Stream {
+        if request.filter.iter().any(is_never_true) {
+            return self.constant(&request.project.iter().map(Expr::ty).collect::<Vec<_>>(), Vec::new());
+        }
+        if !self.barriers.contains(relation) {
+            return self.lower_operator(relation, request);
+        }
+        if !self.lowered_barriers.contains_key(relation) {
+            let stream = self.lower_operator(relation, everything(relation));
+            let stream = self.settle(&stream);
+            self.lowered_barriers.insert(relation.clone(), stream);
+        }
+        self.apply(self.lowered_barriers[relation].clone(), request)
+    }
+
+    fn lower_operator(&mut self, relation: &Relation, request: Map) -> Stream {
+        match relation.operator() {
+            Operator::Table(table) => {
+                let node = self.add(Node::Table((**table).clone()));
+                self.apply(Stream::of(node, relation.types()), request)
+            }
+            Operator::View { id, types } => {
+                let rows = self.view(*id, types);
+                self.apply(rows, request)
+            }
+            Operator::Constant { types, rows } => {
+                let rows = self.constant(types, rows.clone());
+                self.apply(rows, request)
+            }
+            Operator::Filter { input, predicate } => {
+                let filter = conjuncts(request.filter.into_iter().chain([predicate.clone()]));
+                self.lower(input, Map { filter, ..request })
+            }
+            Operator::Project { input, exprs } => self.lower(input, inline_map(&request, exprs)),
+            Operator::Join { kind: JoinType::Inner, .. } => self.lower_inner_joins(relation, request),
+            Operator::Join { left, right, kind, on } => self.lower_partial_join(left, right, *kind, on, request),
+            Operator::Aggregate { input, keys, aggregates } => self.lower_aggregate(input, keys, aggregates, request),
+            Operator::Distinct { input } => self.lower_distinct(input, request),
+            Operator::Top { input, window, offset, limit } => self.lower_top(input, window, *offset, *limit, request),
+            Operator::Number { input, window } => self.lower_number(input, window, request),
+            Operator::Union { inputs } => {
+                let branches = inputs.iter().map(|input| self.lower(input, request.clone())).collect();
+                self.union(branches)
+            }
+            Operator::Except { left, right, all } => self.lower_set(sets::Keep::Except, left, right, *all, request),
+            Operator::Intersect { left, right, all } => {
+                self.lower_set(sets::Keep::Intersect, left, right, *all, request)
+            }
+            Operator::AtMostOne { .. } => unreachable!("it is rewritten before lowering"),
+        }
+    }
+
+    /// A materialized view is read from the nodes that it has, and not planned again.
+    fn view(&mut self, id: ViewId, types: &[Type]) -> Stream {
+        let Surroundings { graph, views, .. } = self.surroundings;
+        let rows = &views[&id].rows;
+        for node in graph.reachable([rows.node]) {
+            self.add(graph.node(node).clone());
+        }
+        let member = opaque_columns(graph.layouts(rows.node)).into_iter().zip(&rows.member);
+        let is_ours =
+            |(key, value): (Expr, &Value)| Expr::Literal(value.clone(), key.ty()).compare(Comparison::Eq, key);
+        let project = types.iter().zip(rows.member.len()..).map(|(&ty, column)| Expr::Column(column, ty)).collect();
+        Stream { node: rows.node, map: Map { filter: conjuncts(member.map(is_ours)), project } }
+    }
+
+    fn constant(&mut self, types: &[Type], rows: Vec<Vec<Value>>) -> Stream {
+        Stream::of(self.add(Node::Constant { layouts: types.iter().map(|ty| ty.layout()).collect(), rows }), types)
+    }
+
+    fn add(&mut self, node: Node) -> NodeId {
+        let id = self.graph.add(node);
+        if !self.facts.contains_key(&id) {
+            let facts = Facts::of(id, &self.graph, |input| &self.facts[&input]);
+            self.facts.insert(id, facts);
+        }
+        id
+    }
+}
+
+fn everything(relation: &Relation) -> Map {
+    Map { filter: Vec::new(), project: relation.columns() }
+}
+
+/// The columns that a reader needs of a relation, which it gets side by side, in their order.
+#[derive(Clone, Debug)]
+struct Needed(Vec<usize>);
+
+impl Needed {
+    fn new(columns: BTreeSet<usize>) -> Self {
+        Self(columns.into_iter().collect())
+    }
+
+    fn request(&self, relation: &Relation, filter: Vec<Expr>) -> Map {
+        Map { filter: conjuncts(filter), project: self.0.iter().map(|&column| relation.column(column)).collect() }
+    }
+
+    fn position(&self, column: usize) -> usize {
+        self.0.iter().position(|&needed| needed == column).expect("every column that is read was asked for")
+    }
+
+    fn relocate(&self, expr: &Expr) -> Expr {
+        expr.clone().remap(|column| self.position(column))
+    }
+
+    fn relocate_map(&self, map: &Map) -> Map {
+        let relocate_all = |exprs: &[Expr]| exprs.iter().map(|expr| self.relocate(expr)).collect();
+        Map { filter: relocate_all(&map.filter), project: relocate_all(&map.project) }
+    }
+}
+
+/// Takes from `request` the terms that cannot fail and read only columns that pass `may_read`.
+fn take_filters(request: &mut Map, may_read: impl Fn(usize) -> bool) -> Vec<Expr> {
+    request.filter.extract_if(.., |term| !term.can_fail() && term.columns().into_iter().all(&may_read)).collect()
+}
+
+fn columns_read(map: &Map) -> BTreeSet<usize> {
+    columns_of(map.filter.iter().chain(&map.project))
+}

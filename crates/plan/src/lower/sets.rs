@@ -1,0 +1,78 @@
+//! `DISTINCT`, `EXCEPT` and `INTERSECT`.
+
+use deltaflow_model::Type;
+use deltaflow_scalar::{Comparison, Expr, Map};
+
+use super::{Lowering, Stream, take_filters};
+use crate::exprs::{call, case};
+use crate::{Input, Node, Relation};
+
+#[derive(Clone, Copy)]
+pub(super) enum Keep {
+    Except,
+    Intersect,
+}
+
+impl Lowering<'_> {
+    pub(super) fn lower_distinct(&mut self, input: &Relation, mut request: Map) -> Stream {
+        let filter = take_filters(&mut request, |_| true);
+        let rows = self.lower(input, Map { filter, project: input.columns() });
+        let rows = self.distinct(rows);
+        self.apply(rows, request)
+    }
+
+    pub(super) fn lower_set(
+        &mut self,
+        keep: Keep,
+        left: &Relation,
+        right: &Relation,
+        all: bool,
+        mut request: Map,
+    ) -> Stream {
+        let filter = take_filters(&mut request, |_| true);
+        let [left, right] =
+            [left, right].map(|side| self.lower(side, Map { filter: filter.clone(), project: side.columns() }));
+        let rows = self.compare_copies(keep, left, right, all);
+        self.apply(rows, request)
+    }
+
+    pub(super) fn distinct(&mut self, rows: Stream) -> Stream {
+        if self.is_unique_on(&rows, &rows.columns()) {
+            return rows;
+        }
+        let rows = self.settle(&rows);
+        let all: Vec<usize> = (0..self.graph.layouts(rows.node).len()).collect();
+        let input = Input { node: rows.node, route: self.facts(&rows).route_to(&all) };
+        rows.on(self.add(Node::Distinct { input }))
+    }
+
+    /// Counts the copies of each row on either side, in one `Sum`, and keeps as many as the two counts call for.
+    pub(super) fn compare_copies(&mut self, keep: Keep, left: Stream, right: Stream, all: bool) -> Stream {
+        let (types, columns) = (left.types(), left.columns());
+        let tagged = [(left, [1, 0]), (right, [0, 1])].map(|(side, tags)| {
+            side.with_project(side.map.project.iter().cloned().chain(tags.map(Expr::bigint)).collect())
+        });
+        let tagged = self.union(tagged.into());
+        let node = self.materialize(&tagged);
+        let route = self.facts[&node].route_to(&(0..types.len()).collect::<Vec<_>>());
+        let counted = self.add(Node::Sum { input: Input { node, route }, keys: types.len() });
+
+        let [on_left, on_right] = [1, 2].map(|at| Expr::Column(types.len() + at, Type::Int8));
+        let left_has_more = on_left.clone().compare(Comparison::Gt, on_right.clone());
+        let (filter, copies) = match keep {
+            Keep::Except if all => (vec![left_has_more], call("-", [on_left, on_right])),
+            Keep::Except => (vec![on_right.compare(Comparison::Eq, Expr::bigint(0))], on_left),
+            Keep::Intersect => {
+                let is_there = |count: &Expr| count.clone().compare(Comparison::Gt, Expr::bigint(0));
+                (vec![is_there(&on_left), is_there(&on_right)], case(left_has_more, on_right, on_left))
+            }
+        };
+        let project = columns.into_iter().chain(all.then_some(copies)).collect();
+        let kept = Stream { node: counted, map: Map { filter, project } };
+        if !all {
+            return kept;
+        }
+        let input = self.materialize(&kept);
+        Stream::of(self.add(Node::Repeat { input }), &types)
+    }
+}

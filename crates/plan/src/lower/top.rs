@@ -1,0 +1,145 @@
+//! The first rows of each group, and their places.
+//!
+//! Ties are broken by the other columns, so which columns reach a `Top` is part of the answer. That choice therefore
+//! depends on the query alone, and never on what happens to be shared.
+
+use deltaflow_model::{SortKey, Type};
+use deltaflow_scalar::{Comparison, Expr, Function, Map};
+
+use super::sets::Keep;
+use super::{Lowering, Needed, Stream, columns_read, take_filters};
+use crate::exprs::{as_column, intern};
+use crate::facts::Facts;
+use crate::prepare::upper_bound;
+use crate::{Input, Node, Operator, Ranking, Relation, Route, Top, Window};
+
+impl Lowering<'_> {
+    pub(super) fn lower_top(
+        &mut self,
+        input: &Relation,
+        window: &Window,
+        offset: u64,
+        limit: Option<u64>,
+        request: Map,
+    ) -> Stream {
+        let (rows, window, request) = self.lower_ranked(input, window, request);
+        let kept = match limit {
+            None if offset == 0 => rows,
+            None => {
+                let skipped = self.top(&rows, &window, offset);
+                self.compare_copies(Keep::Except, rows, skipped, true)
+            }
+            Some(limit) if offset == 0 => self.top(&rows, &window, limit),
+            Some(limit) => {
+                let first = self.top(&rows, &window, offset.saturating_add(limit));
+                let numbered = self.number(&first, &window);
+                let skipped = Expr::bigint(offset.try_into().unwrap_or(i64::MAX));
+                let is_kept = numbered.column(first.width()).compare(Comparison::Gt, skipped);
+                self.filter(numbered, vec![is_kept])
+            }
+        };
+        self.apply(kept, request)
+    }
+
+    pub(super) fn lower_number(&mut self, input: &Relation, window: &Window, mut request: Map) -> Stream {
+        if let Operator::Top { window: cut, offset: 0, limit: Some(limit), .. } = input.operator()
+            && cut == window
+        {
+            request.filter.retain(|term| !holds_up_to(term, input.width(), *limit));
+        }
+        if !columns_read(&request).contains(&input.width()) {
+            return self.lower(input, request);
+        }
+        let (rows, window, request) = self.lower_ranked(input, window, request);
+        let numbered = self.number(&rows, &window);
+        self.apply(numbered, request)
+    }
+
+    /// Lowers the rows to be ranked, and restates the window and what is left of the request for them.
+    fn lower_ranked(&mut self, input: &Relation, window: &Window, mut request: Map) -> (Stream, Window, Map) {
+        let mut columns = columns_read(&request);
+        columns.extend(window.group.iter().copied().chain(window.order.iter().map(|key| key.column)));
+        let mut filter = Vec::new();
+        // "The latest row of each thing" is as good as a table, and is kept whole for all who read it.
+        if is_table(input) && !window.group.is_empty() {
+            columns.extend(0..input.width());
+        } else {
+            filter = take_filters(&mut request, |column| window.group.contains(&column));
+        }
+        columns.remove(&input.width());
+        let mut needed = Needed::new(columns);
+        let rows = self.lower(input, needed.request(input, filter));
+        needed.0.push(input.width());
+        (rows, moved(window, |column| needed.position(column)), needed.relocate_map(&request))
+    }
+
+    /// Unless the rows are placed by group, each worker first cuts its own, so that few rows are ever sent.
+    pub(super) fn top(&mut self, rows: &Stream, window: &Window, limit: u64) -> Stream {
+        if limit == 0 || self.is_empty(rows) {
+            return self.constant(&rows.types(), Vec::new());
+        }
+        if self.is_unique_on(rows, &window.group.iter().map(|&column| rows.column(column)).collect::<Vec<_>>()) {
+            return rows.clone();
+        }
+        let (rows, Window { group, order, ranking }) = self.settle_ranked(rows, window);
+        let route = self.facts(&rows).route_to(&group);
+        let keeps_losers = losers_may_win(self.facts(&rows), &order);
+        let top = Top { group, order, limit, ranking, keeps_losers };
+        let mut node = self.add(Node::Top { input: Input { node: rows.node, route: Route::Stay }, top: top.clone() });
+        if route != Route::Stay {
+            node = self.add(Node::Top { input: Input { node, route }, top });
+        }
+        rows.on(node)
+    }
+
+    fn number(&mut self, rows: &Stream, window: &Window) -> Stream {
+        let (mut rows, Window { group, order, ranking }) = self.settle_ranked(rows, window);
+        let input = Input { node: rows.node, route: self.facts(&rows).route_to(&group) };
+        rows.map.project.push(Expr::Column(self.graph.layouts(rows.node).len(), Type::Int8));
+        rows.on(self.add(Node::Number { input, group, order, ranking }))
+    }
+
+    /// The settled rows, and the window in terms of their node's columns.
+    fn settle_ranked(&mut self, rows: &Stream, window: &Window) -> (Stream, Window) {
+        let rows = self.settle(rows);
+        let window = moved(window, |column| as_column(&rows.map.project[column]).expect("the stream is settled"));
+        (rows, window)
+    }
+}
+
+/// They cannot if rows never leave, or leave in the order in which they are ranked, worst first.
+fn losers_may_win(facts: &Facts, order: &[SortKey]) -> bool {
+    let is_newest_first = |column| order.first().is_some_and(|key| key.column == column && key.descending);
+    !(facts.only_expires && facts.expiry.is_none_or(|expiry| is_newest_first(expiry.column)))
+}
+
+/// Renumbers the window's columns, and drops those that can no longer tell rows apart.
+fn moved(window: &Window, to: impl Fn(usize) -> usize) -> Window {
+    let mut group = Vec::new();
+    for &column in &window.group {
+        intern(&mut group, to(column));
+    }
+    let order = window.order.iter().map(|key| SortKey { column: to(key.column), ..*key });
+    Window { order: order.filter(|key| !group.contains(&key.column)).collect(), group, ranking: window.ranking }
+}
+
+fn is_table(relation: &Relation) -> bool {
+    match relation.operator() {
+        Operator::Project { input, exprs } => exprs.iter().all(|expr| as_column(expr).is_some()) && is_table(input),
+        operator => matches!(operator, Operator::Table(_)),
+    }
+}
+
+/// Whether `term` is true of every place in `column` from 1 to `limit`.
+fn holds_up_to(term: &Expr, column: usize, limit: u64) -> bool {
+    let is_equality = matches!(term, Expr::Call(Function::Compare(Comparison::Eq), ..));
+    let is_bound = matches!(term, Expr::Call(Function::Compare(Comparison::Le | Comparison::Lt), ..));
+    (is_bound || is_equality && limit == 1) && upper_bound(term).is_some_and(|bound| bound == (column, limit))
+}
+
+impl Window {
+    /// Puts first the row of each group with the least or the greatest value of `column` that is not null.
+    pub(super) fn extreme(group: Vec<usize>, column: usize, descending: bool) -> Self {
+        Self { group, order: vec![SortKey { column, descending, nulls_first: false }], ranking: Ranking::RowNumber }
+    }
+}

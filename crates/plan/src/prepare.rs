@@ -1,0 +1,117 @@
+//! Rewrites a bound query into the form that the rest of the planner expects, and refuses what cannot be maintained.
+//!
+//! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
+//! it, there is no [`Operator::AtMostOne`], and a [`Operator::Number`] whose places are only wanted up to some bound
+//! reads a [`Operator::Top`].
+
+use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value};
+use deltaflow_scalar::{Comparison, Expr, Function};
+
+use crate::clock::{solve_for_now, turning_points};
+use crate::exprs::{as_column, case, conjuncts, same};
+use crate::{Aggregate, JoinType, Operator, Relation};
+
+/// With a time, `now()` stands still at it.
+pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
+    relation.rewrite(|_, mut operator| {
+        for expr in operator.exprs_mut() {
+            *expr = solve_for_now(stop_clock(expr.clone(), now).fold());
+        }
+        match operator {
+            Operator::Filter { input, predicate } => filter(input, predicate),
+            Operator::Join { left, right, kind: JoinType::Inner, on } => {
+                filter(left.join(right, JoinType::Inner, Expr::boolean(true)), on)
+            }
+            Operator::Join { left, right, kind, on } if kind != JoinType::Full => {
+                let terms = conjuncts([on]);
+                let right = cap_all(right, left.width(), &terms);
+                left.join(right, kind, Expr::and(terms))
+            }
+            Operator::AtMostOne { input, group } => at_most_one(input, group),
+            other => other.into(),
+        }
+    })
+}
+
+/// Refuses a query that cannot be maintained incrementally, with the reason. Planning any other cannot fail.
+pub fn check_maintainable(relation: &Relation) -> Result<()> {
+    let refusal = Error::new(Code::NotMaintainable, "cannot maintain this query incrementally");
+    for part in prepare(relation, None).parts() {
+        if part.operator().clone().exprs_mut().into_iter().any(|expr| turning_points(expr).is_none()) {
+            return Err(refusal
+                .with_detail("It uses now() in a way that could change its rows at every instant.")
+                .with_hint("Compare now() with a column, as in created_at + interval '1 hour' > now()."));
+        }
+        if let Operator::Number { input, .. } = part.operator()
+            && !matches!(input.operator(), Operator::Top { limit: Some(_), .. })
+        {
+            return Err(refusal
+                .with_detail("It ranks rows with no limit, so one new row could renumber all the others.")
+                .with_hint("Keep the first few places, as in SELECT * FROM (...) ranked WHERE place <= 10."));
+        }
+    }
+    Ok(())
+}
+
+fn filter(input: Relation, predicate: Expr) -> Relation {
+    let terms = conjuncts([predicate]);
+    if terms.is_empty() { input } else { cap_all(input, 0, &terms).filter(Expr::and(terms)) }
+}
+
+fn stop_clock(mut expr: Expr, now: Option<CommitTime>) -> Expr {
+    expr.rewrite(&mut |part| {
+        if let (Expr::Now, Some(now)) = (&part, now) {
+            *part = Expr::Literal(now.as_event_time().0.into(), Type::TimestampTz);
+        }
+    });
+    expr
+}
+
+/// A column, and the greatest value of it that passes `term`.
+pub(crate) fn upper_bound(term: &Expr) -> Option<(usize, u64)> {
+    let Expr::Call(function, operands, _) = term else { return None };
+    let word = |expr: &Expr| if let Expr::Literal(Value::Word(word), _) = expr { Some(*word) } else { None };
+    let greatest = operands[1..].iter().map(word).collect::<Option<Vec<_>>>()?.into_iter().max()?;
+    let most = match function {
+        Function::Compare(Comparison::Le | Comparison::Eq) | Function::In => greatest,
+        Function::Compare(Comparison::Lt) => greatest.saturating_sub(1),
+        _ => return None,
+    };
+    Some((as_column(&operands[0])?, u64::try_from(most).unwrap_or(0)))
+}
+
+/// Applies the bounds among `terms`, which know the relation's first column as `first`.
+fn cap_all(relation: Relation, first: usize, terms: &[Expr]) -> Relation {
+    let own = first..first + relation.width();
+    let bounds = terms.iter().filter_map(upper_bound).filter(|(column, _)| own.contains(column));
+    bounds.fold(relation, |relation, (column, most)| cap(&relation, column - first, most).unwrap_or(relation))
+}
+
+/// If `column` is a place given by a `Number`, cuts that operator's input to the first `most` places.
+fn cap(relation: &Relation, column: usize, most: u64) -> Option<Relation> {
+    Some(match relation.operator() {
+        Operator::Number { input, window } if column == input.width() => {
+            let top = Operator::Top { input: input.clone(), window: window.clone(), offset: 0, limit: Some(most) };
+            Operator::Number { input: top.into(), window: window.clone() }.into()
+        }
+        Operator::Filter { input, predicate } => cap(input, column, most)?.filter(predicate.clone()),
+        Operator::Project { input, exprs } => cap(input, as_column(&exprs[column])?, most)?.project(exprs.clone()),
+        Operator::Join { left, right, kind, on } if column < left.width() && *kind != JoinType::Full => {
+            cap(left, column, most)?.join(right.clone(), *kind, on.clone())
+        }
+        Operator::Join { left, right, kind: JoinType::Inner, on } => {
+            left.clone().join(cap(right, column - left.width(), most)?, JoinType::Inner, on.clone())
+        }
+        _ => return None,
+    })
+}
+
+/// The rows of the groups that pass a test, which fails on a group of more than one row.
+fn at_most_one(input: Relation, group: Vec<usize>) -> Relation {
+    let counts = input.clone().aggregate(group.clone(), vec![Aggregate::count_rows()]);
+    let is_crowded = counts.column(group.len()).compare(Comparison::Gt, Expr::bigint(1));
+    let passed = counts.filter(case(is_crowded, Expr::more_than_one_row(), Expr::boolean(true)));
+    let matches = |(at, &key)| same(input.column(key), Expr::Column(input.width() + at, input.types()[key]));
+    let on = Expr::and(group.iter().enumerate().map(matches));
+    input.join(passed, JoinType::Semi, on)
+}
