@@ -11,13 +11,15 @@ use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, CommitTime};
 use deltaflow_plan::Route;
-use timely::dataflow::channels::pact::{DistributorPact, ParallelizationContract, Pipeline};
+use timely::dataflow::Stream;
+use timely::dataflow::channels::pact::{Exchange, ParallelizationContract, Pipeline};
 use timely::dataflow::channels::pushers::Output;
 use timely::dataflow::operators::Capability;
 use timely::dataflow::operators::generic::builder_rc::OperatorBuilder;
 use timely::scheduling::Activator;
 
-use super::{Outlet, Router, Rows, Scope, Subscription};
+use super::router::{self, Share};
+use super::{Outlet, Rows, Scope, Subscription};
 use crate::PIECE_ROWS;
 use crate::operators::{Operator, Pace, Pieces};
 
@@ -69,7 +71,7 @@ struct Waiting {
 }
 
 /// Hands each message that has arrived to a function, with the right to emit at its time.
-type Receiver = Box<dyn FnMut(&mut dyn FnMut(Capability<u64>, &mut Vec<Chunk>))>;
+type Receiver = Box<dyn FnMut(&mut dyn FnMut(Capability<u64>, Vec<Chunk>))>;
 
 /// Adds `operator` to the dataflow as of `opening`, and returns its changes after that time.
 pub(crate) fn launch<'scope>(
@@ -82,16 +84,19 @@ pub(crate) fn launch<'scope>(
     let mut builder = OperatorBuilder::new(String::new(), scope);
     let (mut receivers, mut subscriptions) = (Vec::new(), Vec::new());
     for Inlet { port, rows, route, subscription } in inlets {
-        let router = route.map(|route| Router {
-            route,
-            prepare: operator.preparation(),
-            worker: scope.index(),
-            meter: Rc::downgrade(&meter),
-        });
-        receivers.push(match router {
-            Some(router) => (port, receiver(&mut builder, rows, DistributorPact(|_| router))),
-            None => (port, receiver(&mut builder, rows, Pipeline)),
-        });
+        let receiver = match route {
+            None => receiver(&mut builder, rows, Pipeline, |rows| rows),
+            Some(route) => {
+                let stays = route == Route::Stay;
+                let shares = router::address(rows, route, operator.preparation(), Rc::downgrade(&meter));
+                if stays {
+                    receiver(&mut builder, shares, Pipeline, |(_, rows)| rows)
+                } else {
+                    receiver(&mut builder, shares, Exchange::new(|(worker, _): &Share| *worker), |(_, rows)| rows)
+                }
+            }
+        };
+        receivers.push((port, receiver));
         subscriptions.extend(subscription);
     }
     let (mut output, rows) = builder.new_output();
@@ -110,7 +115,7 @@ pub(crate) fn launch<'scope>(
     builder.build(move |_| {
         move |frontiers| {
             let Some(harness) = alive.upgrade() else {
-                return receivers.iter_mut().for_each(|(_, receive)| receive(&mut |_, chunks| chunks.clear()));
+                return receivers.iter_mut().for_each(|(_, receive)| receive(&mut |_, _| {}));
             };
             let harness = &mut *harness.borrow_mut();
             for (port, receive) in &mut receivers {
@@ -126,23 +131,26 @@ pub(crate) fn launch<'scope>(
     (rows, Running { outlet, meter, _harness: harness, _subscriptions: subscriptions, activator })
 }
 
-fn receiver<'scope>(
+fn receiver<'scope, Item: 'static>(
     builder: &mut OperatorBuilder<'scope, u64>,
-    rows: Rows<'scope>,
-    pact: impl ParallelizationContract<u64, Vec<Chunk>>,
+    stream: Stream<'scope, u64, Vec<Item>>,
+    pact: impl ParallelizationContract<u64, Vec<Item>>,
+    unwrap: fn(Item) -> Chunk,
 ) -> Receiver {
-    let mut input = builder.new_input(rows, pact);
+    let mut input = builder.new_input(stream, pact);
     Box::new(move |accept| {
-        input.for_each(|stamp, chunks| accept(stamp.retain_least(0).expect("a message has a time"), chunks));
+        input.for_each(|stamp, items| {
+            accept(stamp.retain_least(0).expect("a message has a time"), items.drain(..).map(unwrap).collect());
+        });
     })
 }
 
 impl Harness {
-    fn accept(&mut self, port: usize, capability: Capability<u64>, chunks: &mut Vec<Chunk>) {
+    fn accept(&mut self, port: usize, capability: Capability<u64>, chunks: Vec<Chunk>) {
         let waiting = self.waiting.entry(CommitTime(*capability.time()));
         let waiting = waiting.or_insert_with(|| Waiting { capability, changes: vec![vec![]; self.ports], rows: 0 });
         waiting.rows += chunks.iter().map(Chunk::len).sum::<usize>();
-        waiting.changes[port].append(chunks);
+        waiting.changes[port].extend(chunks);
     }
 
     /// Works on the times before `frontier` for one slice, and says whether it had to leave some.

@@ -8,7 +8,7 @@ use deltaflow_model::Chunk;
 
 pub(crate) use self::harness::{Inlet, Meter, Running, launch};
 pub(crate) use self::outlet::{Outlet, Subscription};
-pub(crate) use self::router::{Router, partition};
+pub(crate) use self::router::partition;
 
 /// A dataflow whose times are commit times.
 pub(crate) type Scope<'scope> = timely::dataflow::Scope<'scope, u64>;

@@ -5,49 +5,44 @@ use std::time::Instant;
 
 use deltaflow_model::Chunk;
 use deltaflow_plan::Route;
-use timely::communication::Push;
-use timely::dataflow::channels::Message;
-use timely::dataflow::channels::pushers::exchange::Distributor;
-use timely::progress::Stamp;
+use timely::container::NoopBuilder;
+use timely::dataflow::Stream;
+use timely::dataflow::channels::pact::Pipeline;
+use timely::dataflow::operators::Operator;
 
-use super::Meter;
+use super::{Meter, Rows};
 use crate::operators::Preparation;
 
-/// The sending side of an exchange. It runs as the operator upstream emits.
-pub(crate) struct Router {
-    pub(super) route: Route,
-    pub(super) prepare: Preparation,
-    pub(super) worker: usize,
-    /// That of the receiving node, which pays for this work, and is gone once it has been dropped.
-    pub(super) meter: Weak<Meter>,
-}
+/// Some rows, and the worker that they are for.
+pub(super) type Share = (u64, Chunk);
 
-impl Distributor<Vec<Chunk>> for Router {
-    fn partition<T: Clone, P: Push<Message<T, Vec<Chunk>>>>(
-        &mut self,
-        chunks: &mut Vec<Chunk>,
-        stamp: &Stamp<T>,
-        workers: &mut [P],
-    ) {
-        let (chunks, began) = (std::mem::take(chunks), Instant::now());
-        let Some(meter) = self.meter.upgrade() else { return };
-        let count = workers.len();
-        let mut send = |worker: usize, share: Chunk| {
-            if !share.is_empty() {
-                Message::push_at(&mut vec![share], stamp.clone(), &mut workers[worker]);
-            }
-        };
-        for chunk in chunks.into_iter().map(&self.prepare) {
-            match &self.route {
-                Route::Stay => send(self.worker, chunk),
-                Route::All => (0..count).for_each(|worker| send(worker, chunk.clone())),
-                Route::Hash(columns) => partition(&chunk, columns, count).for_each(|(worker, rows)| send(worker, rows)),
-            }
+/// Prepares `rows` for an operator, whose `meter` is charged, and divides them among the workers.
+pub(super) fn address<'scope>(
+    rows: Rows<'scope>,
+    route: Route,
+    prepare: Preparation,
+    meter: Weak<Meter>,
+) -> Stream<'scope, u64, Vec<Share>> {
+    let (this_worker, workers) = (rows.scope().index(), rows.scope().peers());
+    rows.unary::<NoopBuilder<_>, _, _, _>(Pipeline, "Address", move |_, _| {
+        move |input, output| {
+            input.for_each(|stamp, chunks| {
+                // Without a meter the operator has been dropped.
+                let (Some(meter), began) = (meter.upgrade(), Instant::now()) else { return chunks.clear() };
+                let mut shares = Vec::new();
+                for rows in chunks.drain(..).map(&prepare).filter(|rows| !rows.is_empty()) {
+                    match &route {
+                        Route::Stay => shares.push((this_worker, rows)),
+                        Route::All => shares.extend((0..workers).map(|worker| (worker, rows.clone()))),
+                        Route::Hash(columns) => shares.extend(partition(&rows, columns, workers)),
+                    }
+                }
+                meter.charge(began, 0);
+                let mut shares = shares.into_iter().map(|(worker, rows)| (worker as u64, rows)).collect();
+                output.session_with_builder(&stamp).give_container(&mut shares);
+            });
         }
-        meter.charge(began, 0);
-    }
-
-    fn flush<T: Clone, P: Push<Message<T, Vec<Chunk>>>>(&mut self, _: &Stamp<T>, _: &mut [P]) {}
+    })
 }
 
 /// Each worker's share of `rows`, by a hash of `columns`, in their order. With no columns, the first gets them all.

@@ -37,7 +37,8 @@ impl Mailbox {
         let mut orders = (0..).zip(inbox.try_recv().ok()?);
         let own = orders.next().map(|(_, order)| order);
         orders.for_each(|addressed| self.outgoing.send(addressed));
-        self.outgoing.flush();
+        // The exchange holds on to what it has until its time is over.
+        self.outgoing.advance_to(self.outgoing.time() + 1);
         own
     }
 }

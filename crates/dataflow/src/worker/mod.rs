@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
 use deltaflow_plan::{Graph, NodeId, ViewPlan};
@@ -76,7 +76,7 @@ struct Installed {
 }
 
 pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &Shared) {
-    let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, None);
+    let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, Some(Instant::now()));
     let (inbox, events) = leader.map(|leader| (leader.inbox, leader.events)).unzip();
     let mut mailbox = Mailbox::new(&mut timely, inbox);
     let mut worker = Worker::new(timely, state, events);

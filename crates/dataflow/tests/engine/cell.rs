@@ -1,0 +1,77 @@
+//! Several engines in this process, joined by real sockets as the processes of a cell are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+
+use deltaflow_dataflow::{Command, Engine, Report, Shape, WorkerState};
+use deltaflow_model::{CommitTime, ValueRef, ViewId};
+
+use crate::recompute::Rows;
+
+pub(crate) struct Cell {
+    engines: Vec<Engine>,
+    workers: usize,
+    reports: mpsc::Receiver<Report>,
+}
+
+impl Cell {
+    pub(crate) fn start(processes: usize, threads: usize, restored: Vec<WorkerState>) -> Self {
+        let mut peers: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        for (caller, callee) in (0..processes).flat_map(|caller| (0..caller).map(move |callee| (caller, callee))) {
+            peers[caller][callee] = Some(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+            peers[callee][caller] = Some(listener.accept().unwrap().0);
+        }
+        let ((sender, reports), mut restored) = (mpsc::channel(), restored.into_iter());
+        let start = |(process, peers)| {
+            let (sender, states) = (sender.clone(), restored.by_ref().take(threads).collect());
+            Engine::start(Shape { threads, process, peers }, states, move |report| drop(sender.send(report)))
+        };
+        Self { engines: peers.into_iter().enumerate().map(start).collect(), workers: processes * threads, reports }
+    }
+
+    pub(crate) fn send(&mut self, command: Command) {
+        self.engines[0].send(command);
+    }
+
+    pub(crate) fn next_report(&self) -> Report {
+        self.reports.recv().unwrap()
+    }
+
+    pub(crate) fn lose_last_process(&mut self) {
+        self.engines.pop();
+    }
+
+    /// Adds each view's changes at `now` to its content.
+    pub(crate) fn await_views(&self, now: CommitTime, contents: &mut BTreeMap<ViewId, Rows>) {
+        let mut awaited: BTreeSet<_> = contents.keys().copied().collect();
+        while !awaited.is_empty() {
+            let (time, views) = match self.next_report() {
+                Report::Completed { time, views } => (time, views),
+                Report::Failed(why) => panic!("{why}"),
+                _ => continue,
+            };
+            for (view, changes) in views {
+                assert!(time == now && awaited.remove(&view), "{view:?} was reported at {time}, out of turn");
+                assert_eq!(changes.rows.consolidate().len(), changes.rows.len());
+                let content = contents.get_mut(&view).unwrap();
+                for (row, diff) in changes.rows.diffs().iter().enumerate() {
+                    *content.entry(changes.rows.row(row).map(ValueRef::to_value).collect()).or_default() += diff;
+                }
+                content.retain(|_, copies| *copies != 0);
+            }
+        }
+    }
+
+    pub(crate) fn checkpoint(mut self, views: Vec<ViewId>) -> Vec<WorkerState> {
+        self.send(Command::Checkpoint { views });
+        let mut states = BTreeMap::new();
+        while states.len() < self.workers {
+            if let Report::Checkpoint { worker, state, .. } = self.next_report() {
+                states.insert(worker, state);
+            }
+        }
+        states.into_values().collect()
+    }
+}

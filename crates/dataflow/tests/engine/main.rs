@@ -1,0 +1,173 @@
+//! Runs every stateful operator under random changes, and compares each view at each time with a plain recomputation.
+//!
+//! The oracle test does the same from SQL. This one has no planner in between, so it can aim at what the operators
+//! find hard: hot keys that span pages, ties, and cells of several processes.
+
+mod cell;
+mod recompute;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deltaflow_dataflow::{Command, Opening, Report};
+use deltaflow_model::{Chunk, CommitTime, Field, Op, SortKey, Table, TableId, Type, Value, ViewId};
+use deltaflow_plan::{Graph, Input, JoinKind, Node, NodeId, Ranking, Route, Selection, Top, ViewPlan};
+use rand::prelude::*;
+
+use self::cell::Cell;
+use self::recompute::{Rows, Tables, recompute};
+
+/// Each table has a group, a small number, an event time and a later time.
+const EVENT_TIME: usize = 2;
+
+fn table(id: u64, key: &[usize], append_only: bool) -> Table {
+    let field = |ty| Field { name: String::new(), ty, nullable: true };
+    Table {
+        id: TableId(id),
+        name: String::new(),
+        fields: [Type::Text, Type::Int8, Type::TimestampTz, Type::TimestampTz].map(field).into(),
+        key: key.into(),
+        append_only,
+        event_time: Some(EVENT_TIME),
+        lateness: None,
+        earliness: None,
+        retention: Some(Duration::from_millis(900)),
+        partition_by: Vec::new(),
+        replicated: false,
+    }
+}
+
+/// Returns the graph, its tables, and the nodes to watch.
+fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
+    let mut graph = Graph::default();
+    let [events, keyed, multiset] = tables.clone().map(|table| graph.add(Node::Table(table)));
+    let by = |node, columns: &[usize]| Input { node, route: Route::Hash(columns.into()) };
+    let mut views = vec![events, keyed, multiset];
+
+    let timely = graph.add(Node::Temporal { input: multiset });
+    let arranged = graph.add(Node::Arrange { input: by(events, &[0]), key: vec![0] });
+    let sums = graph.add(Node::Sum { input: by(timely, &[0]), keys: 1 });
+    views.extend([timely, sums, graph.add(Node::Distinct { input: by(timely, &[0, 1]) })]);
+    for kind in [JoinKind::Inner, JoinKind::Semi, JoinKind::Anti] {
+        views.extend([keyed, sums].map(|right| graph.add(Node::Join { left: arranged, right, kind })));
+    }
+    for (input, column, keeps_losers) in [(multiset, 1, true), (events, 1, true), (events, EVENT_TIME, false)] {
+        for (ranking, limit) in
+            [(Ranking::RowNumber, 1), (Ranking::RowNumber, 4), (Ranking::Rank, 3), (Ranking::DenseRank, 2)]
+        {
+            let (group, order) = (vec![0], vec![SortKey { column, descending: true, nulls_first: true }]);
+            let top = Top { group: group.clone(), order: order.clone(), limit, ranking, keeps_losers };
+            let local = graph.add(Node::Top { input: Input { node: input, route: Route::Stay }, top: top.clone() });
+            let global = graph.add(Node::Top { input: by(local, &[0]), top });
+            let input = Input { node: global, route: Route::Stay };
+            views.push(graph.add(Node::Number { input, group, order, ranking }));
+        }
+    }
+    (graph, vec![events, keyed, multiset], views)
+}
+
+fn random_batch(random: &mut impl Rng, table: &Table, held: &Rows, now: CommitTime) -> (Op, Vec<Vec<Value>>) {
+    let count = *[0, 3, 40, 700].choose(random).unwrap();
+    if !table.append_only && random.random_ratio(1, 3) {
+        let doomed = held.keys().choose_multiple(random, count);
+        return (Op::Delete, doomed.iter().chain(doomed.iter().take(5)).map(|&row| row.clone()).collect());
+    }
+    let mut row = || {
+        let group = if random.random() { 0 } else { random.random_range(0..200) };
+        let number = if random.random_ratio(1, 500) { Value::Null } else { random.random_range(0..60).into() };
+        let event_time = (now.0 as i64 / 20 + random.random_range(-50..10)) * 20_000;
+        let later = event_time + random.random_range(-1..4) * 200_500;
+        vec![
+            format!("group {group:0width$}", width = group % 20).as_str().into(),
+            number,
+            event_time.into(),
+            later.into(),
+        ]
+    };
+    (Op::Upsert, (0..count).map(|_| row()).collect())
+}
+
+/// Views are added halfway, and the cell is twice replaced by one restored from a checkpoint.
+fn check(seed: u64, processes: usize, threads: usize) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let definitions = [table(0, &[], true), table(1, &[0], false), table(2, &[], false)];
+    let (graph, tables, nodes) = plan(&definitions);
+    let install = |views: &[ViewId], opening| {
+        let plan = |view: ViewId| ViewPlan {
+            rows: Selection { node: nodes[view.0 as usize], member: vec![] },
+            errors: vec![],
+        };
+        let views = views.iter().map(|&view| (view, plan(view), opening)).collect();
+        Command::Install { graph: graph.clone(), tables: tables.clone(), views }
+    };
+
+    let (mut now, mut held, mut contents) = (CommitTime(1_000_000), Tables::default(), BTreeMap::<ViewId, Rows>::new());
+    let mut cell = Cell::start(processes, threads, Vec::new());
+    for tick in 0..40 {
+        now = CommitTime(now.0 + random.random_range(1..100));
+        let mut batches = Vec::new();
+        for table in definitions.iter().cycle().take(if tick == 0 { 0 } else { 6 }) {
+            let (op, rows) = random_batch(&mut random, table, held.rows(table.id), now);
+            held.apply(table, op, &rows, now);
+            batches.push((table.id, op, Chunk::from_rows(&table.layouts(), rows.iter().map(|row| (row, 1)))));
+        }
+        cell.send(Command::Tick { time: now, batches });
+        if tick % 10 == 0 {
+            let all = (0..nodes.len() as u64).map(ViewId);
+            let (new, dropped): (Vec<_>, Vec<_>) =
+                all.filter(|_| random.random_ratio(2, 3)).partition(|view| !contents.contains_key(view));
+            cell.await_views(now, &mut contents);
+            contents.retain(|view, _| !dropped[..dropped.len() / 2].contains(view));
+            cell.send(Command::Drop { tables: vec![], views: dropped[..dropped.len() / 2].into() });
+            cell.send(install(&new, Opening::Content));
+            let mut opened = new.into_iter().map(|view| (view, Rows::new())).collect();
+            cell.await_views(now, &mut opened);
+            contents.extend(opened);
+        } else {
+            cell.await_views(now, &mut contents);
+        }
+        for (view, rows) in &contents {
+            let node = nodes[view.0 as usize];
+            let expected = recompute(&graph, node, &held, now);
+            assert!(*rows == expected, "seed {seed}, tick {tick}: {:?} is wrong", graph.node(node));
+        }
+        if tick % 15 == 14 {
+            let views: Vec<_> = contents.keys().copied().collect();
+            cell = Cell::start(processes, threads, cell.checkpoint(views.clone()));
+            cell.send(Command::Tick { time: now, batches: Vec::new() });
+            cell.send(install(&views, Opening::Changes));
+        }
+    }
+}
+
+#[test]
+fn one_worker_is_right_at_every_time() {
+    check(1, 1, 1);
+}
+
+#[test]
+fn several_workers_are_right_at_every_time() {
+    check(2, 1, 4);
+}
+
+#[test]
+fn several_processes_are_right_at_every_time() {
+    check(3, 3, 2);
+}
+
+#[test]
+fn a_cell_that_loses_a_process_fails_rather_than_completing() {
+    let mut cell = Cell::start(2, 1, Vec::new());
+    let (graph, tables, _) = plan(&[table(0, &[], true), table(1, &[0], false), table(2, &[], false)]);
+    cell.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
+    cell.send(Command::Install { graph, tables, views: Vec::new() });
+    cell.lose_last_process();
+    cell.send(Command::Tick { time: CommitTime(2), batches: Vec::new() });
+    loop {
+        match cell.next_report() {
+            Report::Failed(_) => break,
+            Report::Applied(time) => assert_eq!(time, CommitTime(1)),
+            _ => panic!("nothing else was asked for"),
+        }
+    }
+}
