@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use deltaflow::{process, serve};
+use deltaflow::{demo, process, serve};
 use deltaflow_marrow::bench;
 
 #[global_allocator]
@@ -15,15 +15,20 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Runs the whole engine in one process.
     Serve(serve::Options),
+    /// Shows the engine at work on a parcel carrier's 600 views.
+    Demo(demo::Options),
     /// Measures freshness and cost under Marrow's load, and checks the answers.
     Bench(Box<bench::Options>),
 }
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    process::run(async {
+    // The demo draws on the terminal, where routine news would get in its way.
+    let logging = if matches!(command, Command::Demo(_)) { "error" } else { "warn,deltaflow=info" };
+    process::run(logging, async {
         match command {
             Command::Serve(options) => serve::run(options).await,
+            Command::Demo(options) => demo::run(options).await,
             Command::Bench(options) => tokio::select! {
                 outcome = bench::run(*options) => outcome,
                 _ = process::interrupted() => anyhow::bail!("interrupted"),

@@ -17,9 +17,9 @@ use tracing_subscriber::EnvFilter;
 const MOST_ASYNC_THREADS: usize = 4;
 const RUNTIME_THREAD_NAME: &str = "runtime";
 
-/// Runs a command to its end, and reports its failure.
-pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
-    start_logging();
+/// Runs a command to its end, and reports its failure. `DELTAFLOW_LOG` overrides the filter in `logging`.
+pub fn run(logging: &str, command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+    start_logging(logging);
     exit_on_panic();
     allow_many_connections();
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -59,8 +59,8 @@ pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-fn start_logging() {
-    let filter = EnvFilter::try_from_env("DELTAFLOW_LOG").unwrap_or_else(|_| EnvFilter::new("warn,deltaflow=info"));
+fn start_logging(default: &str) {
+    let filter = EnvFilter::try_from_env("DELTAFLOW_LOG").unwrap_or_else(|_| EnvFilter::new(default));
     let colours = std::io::stderr().is_terminal();
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colours).init();
 }

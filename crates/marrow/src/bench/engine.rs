@@ -96,7 +96,7 @@ impl Engine {
     fn client(&mut self) -> Result<Option<Client>> {
         let exited = self.has_exited()?;
         let (gateways, token) = match self.launcher.target.nodes {
-            None => (vec![self.launcher.address(0)], self.launcher.target.token.clone()),
+            None => (vec![self.launcher.address()], self.launcher.target.token.clone()),
             Some(_) if exited => self.launcher.roster().map(|roster| (roster.http, roster.token))?,
             Some(_) => return Ok(None),
         };
@@ -137,7 +137,7 @@ impl Launcher {
     fn launch(&self) -> Result<Child> {
         let mut command = self.command()?;
         match self.target.nodes {
-            None => command.args(["serve", "--http", &self.address(0), "--pg", &self.address(1), "--data"]),
+            None => command.args(["serve", "--http", &self.address(), "--pg", "127.0.0.1:0", "--data"]),
             Some(nodes) => command
                 .args(["cluster", "up", "--nodes", &nodes.to_string()])
                 .args(["--base-port", &self.target.base_port.to_string()]),
@@ -167,8 +167,8 @@ impl Launcher {
         fs::read_to_string(self.log()).unwrap_or_default().lines().tail(LOG_LINES_SHOWN).join("\n")
     }
 
-    fn address(&self, offset: u16) -> String {
-        format!("127.0.0.1:{}", self.target.base_port + offset)
+    fn address(&self) -> String {
+        format!("127.0.0.1:{}", self.target.base_port)
     }
 
     fn folder(&self) -> PathBuf {

@@ -89,7 +89,7 @@ pub(super) struct Target {
     #[arg(long, value_name = "N")]
     pub nodes: Option<usize>,
     /// The first of the ports that the engine listens on.
-    #[arg(long, value_name = "PORT", default_value_t = 17_000, value_parser = value_parser!(u16).range(1..65_000))]
+    #[arg(long, value_name = "PORT", default_value_t = 17_000, value_parser = value_parser!(u16).range(1..))]
     pub base_port: u16,
     /// Where to make the engine's temporary folder.
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
