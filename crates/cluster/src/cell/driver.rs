@@ -147,7 +147,7 @@ impl Driver {
             }
             Request::Query { relation, answer, abandoned } => {
                 let (planner, now) = (self.planner.clone(), self.position.time);
-                match blocking(move || Ok(planner.query(&relation, now))).await {
+                match blocking(move || planner.query(&relation, now)).await {
                     Ok((graph, plan)) => self.begin_query(graph, plan, answer, abandoned),
                     Err(error) => drop(answer.send(Err(error))),
                 }
