@@ -22,3 +22,6 @@ pub use stats::ProcessStats;
 
 /// From the end of one checkpoint to the start of the next. A restart replays about this much of the log.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+
+#[cfg(test)]
+mod tests;

@@ -26,3 +26,19 @@ pub(super) fn hog(bytes: &HashMap<NodeId, usize>, footprints: &[(ViewId, Vec<Nod
     let shares = footprints.iter().map(|(view, nodes)| (*view, nodes.iter().map(share).sum::<usize>()));
     shares.max_by_key(|&(_, held)| held).filter(|&(_, held)| 2 * held > bytes.values().sum())
 }
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_plan::Node;
+
+    use super::*;
+
+    #[test]
+    fn only_a_view_that_holds_most_of_the_memory_by_itself_is_a_hog() {
+        let [shared, own] =
+            [1, 2].map(|rows| Node::Constant { layouts: Vec::new(), rows: vec![Vec::new(); rows] }.id());
+        let footprints = [(ViewId(1), vec![shared]), (ViewId(2), vec![shared]), (ViewId(3), vec![shared, own])];
+        assert_eq!(hog(&[(shared, 300), (own, 900)].into(), &footprints), Some((ViewId(3), 1000)));
+        assert_eq!(hog(&[(shared, 1200), (own, 30)].into(), &footprints), None);
+    }
+}

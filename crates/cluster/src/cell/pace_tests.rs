@@ -1,1 +1,50 @@
+//! A tick each second, of a thousand rows, whose time is the second's number.
 
+use super::*;
+
+/// Runs for `seconds`, with each view complete at a function of the time. Returns the last pace, and the runaways.
+fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> (Pace, Vec<ViewId>) {
+    let (mut pacer, mut runaways, mut pace) = (Pacer::new(CommitTime(0), 0), Vec::new(), None);
+    for second in 1..=seconds {
+        let (now, applied) = (Duration::from_secs(second), CommitTime(tables(second)));
+        pacer.note_sent(now, CommitTime(second), second, 1000);
+        let mut times: Vec<_> = views.iter().map(|view| CommitTime(view(second))).collect();
+        runaways.extend(pacer.runaways(now, applied, &(0..).map(ViewId).zip(times.clone()).collect::<Vec<_>>()));
+        pace = Some(pacer.review(now, applied, &mut times));
+    }
+    runaways.dedup();
+    (pace.unwrap(), runaways)
+}
+
+const PROMPT: fn(u64) -> u64 = |now| now;
+const STUCK: fn(u64) -> u64 = |now| now.min(5);
+
+#[test]
+fn input_waits_for_a_view_that_is_a_little_behind() {
+    let (pace, runaways) = run(300, PROMPT, &[PROMPT, PROMPT, |now| now.saturating_sub(8)]);
+    assert_eq!((pace.done, runaways), (CommitTime(292), vec![]));
+}
+
+#[test]
+fn a_stuck_view_soon_holds_back_nothing_and_is_later_suspended() {
+    let (pace, runaways) = run(20, PROMPT, &[PROMPT, STUCK]);
+    assert_eq!((pace, runaways), (Pace { has_room: true, done: CommitTime(20), done_before: 20 }, vec![]));
+    assert_eq!(run(120, PROMPT, &[PROMPT, STUCK]).1, [ViewId(1)]);
+}
+
+#[test]
+fn when_most_views_are_stuck_input_waits_but_ticks_do_not() {
+    let (pace, _) = run(2000, PROMPT, &[PROMPT, STUCK, STUCK]);
+    assert_eq!((pace.has_room, pace.done), (true, CommitTime(5)));
+}
+
+#[test]
+fn a_view_that_is_gaining_is_never_suspended_however_far_behind() {
+    assert_eq!(run(600, PROMPT, &[PROMPT, |now| if now < 80 { 0 } else { (now - 80) * 11 / 10 }]).1, []);
+}
+
+#[test]
+fn a_cell_that_is_stuck_as_a_whole_stops_taking_ticks_and_blames_no_view() {
+    let (pace, runaways) = run(300, STUCK, &[STUCK, STUCK]);
+    assert_eq!((pace.has_room, runaways), (false, vec![]));
+}

@@ -26,6 +26,8 @@ const PARALLEL_READS: usize = 4;
 /// A part's manifest, and then each piece that it points to, all still in their envelopes.
 pub(crate) type Pieces = BoxStream<'static, io::Result<Bytes>>;
 
+type OpenExtent = (Arc<File>, Extent);
+
 pub(crate) struct Folder {
     path: PathBuf,
     pub(super) cluster: ClusterId,
@@ -56,7 +58,7 @@ impl Folder {
     pub(crate) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<Pieces> {
         let folder = self.clone();
         let (manifest, extents) = blocking(move || folder.open(part)).await?;
-        let read = |(file, extent): (Arc<File>, Extent)| {
+        let read = |(file, extent): OpenExtent| {
             blocking(move || {
                 let mut bytes = vec![0; extent.bytes];
                 file.read_exact_at(&mut bytes, extent.offset).map(|()| bytes.into())
@@ -65,7 +67,7 @@ impl Folder {
         Ok(stream::iter([Ok(manifest)]).chain(stream::iter(extents).map(read).buffered(PARALLEL_READS)).boxed())
     }
 
-    fn open(&self, part: PartId) -> io::Result<(Bytes, Vec<(Arc<File>, Extent)>)> {
+    fn open(&self, part: PartId) -> io::Result<(Bytes, Vec<OpenExtent>)> {
         let sealed = fs::read(self.path.join(part.name()))?;
         let manifest: Manifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
         let ids: HashSet<FileId> = manifest.extents().map(|extent| extent.file).collect();

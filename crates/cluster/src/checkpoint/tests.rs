@@ -1,1 +1,138 @@
+//! Parts that hold one view of a hand-written feed. Workers' state is saved and restored by the crate's own tests.
 
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use deltaflow_wire::ClusterId;
+use tempfile::TempDir;
+
+use super::*;
+use crate::feed::tests::{count, counters};
+use crate::feed::{Feed, View};
+
+const CELL: Incarnation = Incarnation { nonce: 1, processes: 1, threads: 1 };
+
+struct Bench {
+    directory: TempDir,
+    folder: Arc<Folder>,
+    ledger: Ledger,
+    view: Arc<View>,
+    _feed: Feed,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let (directory, (feed, mut views)) = (TempDir::new().unwrap(), counters(1));
+        let folder = Folder::new(directory.path().join("checkpoints"), ClusterId::named("test"));
+        Self { directory, folder, ledger: Ledger::default(), view: views.remove(0), _feed: feed }
+    }
+
+    fn run_and_save(&mut self) -> io::Result<PartId> {
+        count(&self.view, 10);
+        let id = part(self.view.complete().unwrap().0, CELL, 0);
+        let views = vec![(self.view.id(), self.view.history().unwrap())];
+        let head = Head { position: Position::default(), planner: Arc::default(), views };
+        self.ledger.save(&self.folder, id, Part { workers: Vec::new(), head: Some(head) }).map(|()| id)
+    }
+
+    async fn load(&self, id: PartId) -> io::Result<History> {
+        let loading = Loading::begin(self.folder.read(id).await?, id, &self.folder).await?;
+        Ok(loading.finish().await?.0.head.unwrap().views.remove(0).1)
+    }
+
+    fn path(&self) -> PathBuf {
+        self.directory.path().join("checkpoints")
+    }
+
+    fn files(&self) -> HashSet<PathBuf> {
+        fs::read_dir(self.path()).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+fn part(time: u64, by: Incarnation, process: usize) -> PartId {
+    PartId { checkpoint: CheckpointId { time: CommitTime(time), by }, process }
+}
+
+fn bytes(files: impl IntoIterator<Item: AsRef<Path>>) -> u64 {
+    files.into_iter().map(|file| fs::metadata(file).unwrap().len()).sum()
+}
+
+fn times(history: &History) -> Vec<CommitTime> {
+    history.updates.iter().map(|update| update.time()).collect()
+}
+
+#[tokio::test]
+async fn each_checkpoint_writes_only_what_is_new_and_the_folder_levels_off() {
+    let mut bench = Bench::new();
+    bench.run_and_save().unwrap();
+    let first_bytes = bytes(bench.files());
+    for _ in 0..30 {
+        let before = bench.files();
+        let id = bench.run_and_save().unwrap();
+        assert_eq!(times(&bench.load(id).await.unwrap()), times(&bench.view.history().unwrap()));
+        assert!(bytes(bench.files().difference(&before)) < 2 * first_bytes);
+        assert!(bytes(bench.files()) < 10 * first_bytes);
+        assert_eq!(bench.folder.parts().await.len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_altered_cut_short_or_missing_is_noticed() {
+    let mut bench = Bench::new();
+    let id = bench.run_and_save().unwrap();
+    for file in bench.files() {
+        let whole = fs::read(&file).unwrap();
+        let mut altered = whole.clone();
+        altered[whole.len() / 2] ^= 1;
+        for damaged in [&altered[..], &whole[..whole.len() - 1], &[]] {
+            fs::write(&file, damaged).unwrap();
+            assert!(bench.load(id).await.is_err());
+        }
+        fs::remove_file(&file).unwrap();
+        assert!(bench.load(id).await.is_err());
+        fs::write(&file, whole).unwrap();
+    }
+    assert!(bench.load(id).await.is_ok());
+}
+
+#[tokio::test]
+async fn another_clusters_checkpoint_is_refused() {
+    let mut bench = Bench::new();
+    let id = bench.run_and_save().unwrap();
+    bench.folder = Folder::new(bench.path(), ClusterId::named("another"));
+    assert!(bench.load(id).await.is_err());
+}
+
+#[tokio::test]
+async fn a_save_that_fails_costs_only_itself() {
+    let mut bench = Bench::new();
+    bench.run_and_save().unwrap();
+    fs::remove_dir_all(bench.path()).unwrap();
+    fs::write(bench.path(), "in the way").unwrap();
+    assert!(bench.run_and_save().is_err());
+
+    fs::remove_file(bench.path()).unwrap();
+    let id = bench.run_and_save().unwrap();
+    assert_eq!(times(&bench.load(id).await.unwrap()), times(&bench.view.history().unwrap()));
+}
+
+#[test]
+fn the_choice_is_whole_of_one_incarnation_of_the_right_shape_and_by_preference_at_hand() {
+    let [ours, twin, next] = [1, 2, 3].map(|nonce| Incarnation { nonce, processes: 2, threads: 1 });
+    let held = [
+        (0, part(10_000, ours, 0)),
+        (1, part(10_000, ours, 1)),
+        (0, part(20_000, ours, 0)),
+        (2, part(20_000, twin, 0)),
+        (3, part(20_000, twin, 1)),
+        (0, part(90_000, CELL, 0)),
+    ];
+    let sources = |passed_over: &[PartId]| {
+        let passed_over = passed_over.iter().map(|part| part.checkpoint).collect();
+        choose(next, &[0, 1], &held, &passed_over).map(|choice| choice.sources)
+    };
+    assert_eq!(sources(&[]), Some(vec![0, 1]));
+    assert_eq!(sources(&[held[0].1]), Some(vec![2, 3]));
+    assert_eq!(sources(&[held[0].1, held[3].1]), None);
+}

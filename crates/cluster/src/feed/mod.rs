@@ -115,3 +115,6 @@ fn keep_tidy(listing: &Weak<watch::Sender<Listing>>) {
 fn dropped() -> Error {
     Error::new(Code::UndefinedTable, "the view has been dropped")
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

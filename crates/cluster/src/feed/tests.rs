@@ -1,0 +1,198 @@
+//! Feeds written by hand. Each view is a counter: one row, which holds the last time at which it changed.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use deltaflow_dataflow::Changes;
+use deltaflow_model::{Chunk, Layout, Value};
+use futures::FutureExt;
+
+use super::*;
+
+const START: u64 = 1_000_000;
+const TICK_MS: usize = 50;
+
+/// A feed whose views all begin at [`START`].
+pub(crate) fn counters(views: u64) -> (Feed, Vec<Arc<View>>) {
+    let feed = Feed::new();
+    feed.list(CommitTime(START), Some((0..views).map(|id| (ViewId(id), None)).collect()));
+    let views: Vec<_> = feed.listing().views.values().cloned().collect();
+    views.iter().for_each(|view| view.begin(CommitTime(START), &rows(&[(START, 1)])));
+    (feed, views)
+}
+
+/// Ticks on for so many seconds, changing each time.
+pub(crate) fn count(view: &View, seconds: u64) {
+    let from = view.complete().unwrap().0;
+    for time in (from..=from + seconds * 1000).step_by(TICK_MS).skip(1) {
+        step(view, time);
+    }
+    view.tidy();
+}
+
+fn step(view: &View, time: u64) {
+    view.advance(CommitTime(time), &rows(&[(view.complete().unwrap().0, -1), (time, 1)]));
+}
+
+fn rows(rows: &[(u64, i64)]) -> Changes {
+    let rows = rows.iter().map(|&(word, diff)| ([Value::Word(word as i64)], diff));
+    Changes { rows: Chunk::from_rows(&[Layout::Word], rows), errors: Vec::new() }
+}
+
+async fn counter_at(view: &View, time: u64) -> Result<u64, Code> {
+    let content = view.read_as_of(CommitTime(time)).await.map_err(|error| error.code)?;
+    assert_eq!(content.rows.diffs(), [1]);
+    Ok(content.rows.column(0).words()[0] as u64)
+}
+
+/// Passes on all that `from` has, by way of the wire's encoding.
+fn relay(from: &Feed, follower: &mut Follower, to: &Feed) {
+    from.pulse();
+    while let Some(bulletin) = tokio::task::unconstrained(follower.next()).now_or_never() {
+        to.hear(postcard::from_bytes(&postcard::to_stdvec(&bulletin.unwrap()).unwrap()).unwrap());
+    }
+}
+
+fn mirror_of(feed: &Feed) -> (Feed, Follower, Arc<View>) {
+    let (mirror, mut follower) = (Feed::new(), Follower::new(feed, Positions::new()));
+    relay(feed, &mut follower, &mirror);
+    let view = mirror.listing().views[&ViewId(0)].clone();
+    (mirror, follower, view)
+}
+
+#[tokio::test]
+async fn a_view_is_readable_throughout_its_last_minute_and_not_much_before() {
+    let (_feed, views) = counters(1);
+    (0..20).for_each(|_| count(&views[0], 10));
+    for time in (START + 140_000..=START + 200_000).step_by(100 * TICK_MS) {
+        assert_eq!(counter_at(&views[0], time).await, Ok(time));
+    }
+    assert_eq!(counter_at(&views[0], START + 120_000).await, Err(Code::HistoryGone));
+}
+
+#[tokio::test]
+async fn downtime_uses_up_no_history() {
+    let (_feed, views) = counters(1);
+    count(&views[0], 30);
+    step(&views[0], START + 86_400_000);
+    count(&views[0], 30);
+    assert_eq!(counter_at(&views[0], START).await, Ok(START));
+}
+
+#[tokio::test]
+async fn errors_come_and_go_like_rows() {
+    let (_feed, views) = counters(1);
+    let error = Error::new(Code::DivisionByZero, "division by zero");
+    for (time, diff) in [(START + 1, 2), (START + 2, -2)] {
+        views[0].advance(CommitTime(time), &Changes { errors: vec![(diff, error.clone())], ..rows(&[]) });
+    }
+    views[0].tidy();
+    assert_eq!(views[0].read_as_of(CommitTime(START + 1)).await.unwrap().errors, [(2, error)]);
+    assert_eq!(views[0].read(CommitTime(START)).await.unwrap().errors, []);
+}
+
+#[tokio::test]
+async fn a_slow_view_holds_back_only_the_subscriptions_that_name_it() {
+    let (_feed, views) = counters(2);
+    let mut both = Subscription::open(views.clone(), CommitTime(START)).await.unwrap();
+    let mut first = Subscription::open(views[..1].to_vec(), CommitTime(START)).await.unwrap();
+    step(&views[0], START + 50);
+    step(&views[0], START + 100);
+    assert_eq!(first.next().await.unwrap().complete, CommitTime(START + 100));
+    assert!(both.next().now_or_never().is_none());
+
+    step(&views[1], START + 50);
+    let Advance { complete, updates } = both.next().await.unwrap();
+    assert_eq!((complete, updates.len()), (CommitTime(START + 50), 2));
+}
+
+#[tokio::test]
+async fn a_resumed_subscription_gets_each_change_once_in_small_steps_or_is_refused() {
+    let (_feed, views) = counters(1);
+    count(&views[0], 100);
+    let refusal = Subscription::resume(views.clone(), CommitTime(START)).await.err().unwrap();
+    assert_eq!(refusal.code, Code::HistoryGone);
+
+    let mut subscription = Subscription::resume(views, CommitTime(START + 50_000)).await.unwrap();
+    let mut times = Vec::new();
+    while subscription.position() < CommitTime(START + 100_000) {
+        let updates = subscription.next().await.unwrap().updates;
+        assert!(updates.len() <= 40);
+        times.extend(updates.iter().map(|(_, update)| update.time().0));
+    }
+    assert!(times.into_iter().eq((START + 50_050..=START + 100_000).step_by(TICK_MS)));
+}
+
+#[tokio::test]
+async fn dropping_or_suspending_a_view_ends_its_subscriptions_here_and_in_mirrors() {
+    let (feed, _) = counters(2);
+    let (mirror, mut follower, _) = mirror_of(&feed);
+    let views = mirror.listing().views;
+    feed.list(CommitTime(START + 1), Some([(ViewId(1), Some(Error::new(Code::ViewSuspended, "too slow")))].into()));
+    relay(&feed, &mut follower, &mirror);
+    for (view, code) in views.values().zip([Code::UndefinedTable, Code::ViewSuspended]) {
+        assert_eq!(view.reach(CommitTime(START)).await.unwrap_err().code, code);
+    }
+    assert!(mirror.view(ViewId(0), CommitTime(START)).await.is_err());
+}
+
+#[tokio::test]
+async fn a_change_is_encoded_once_while_it_is_recent_and_not_kept_after() {
+    let (_feed, views) = counters(1);
+    let mut subscription = Subscription::open(views.clone(), CommitTime(START)).await.unwrap();
+    step(&views[0], START + 50);
+    let (_, update) = subscription.next().await.unwrap().updates.remove(0);
+    let encodings = Cell::new(0);
+    let encode = || {
+        update.encoded(0, |_| {
+            encodings.set(encodings.get() + 1);
+            Bytes::new()
+        });
+        encodings.get()
+    };
+    assert_eq!([encode(), encode()], [1, 1]);
+    count(&views[0], 2);
+    assert_eq!([encode(), encode()], [2, 3]);
+}
+
+#[tokio::test]
+async fn a_mirror_takes_each_time_from_whichever_twin_is_first() {
+    let twins = [counters(1), counters(1)];
+    let (mirror, first, view) = mirror_of(&twins[0].0);
+    let mut followers = [first, Follower::new(&twins[1].0, mirror.positions())];
+    for (twin, seconds, expected) in [(0, 3, 3), (1, 2, 3), (1, 5, 7), (0, 1, 7), (0, 9, 13)] {
+        count(&twins[twin].1[0], seconds);
+        relay(&twins[twin].0, &mut followers[twin], &mirror);
+        assert_eq!(view.complete(), Some(CommitTime(START + expected * 1000)));
+    }
+    assert_eq!(view.history().unwrap().updates.len(), 13_000 / TICK_MS);
+    assert_eq!(counter_at(&view, START + 6_000).await, Ok(START + 6_000));
+}
+
+#[tokio::test]
+async fn twins_that_disagree_stop_that_view_whichever_is_ahead() {
+    for right_twin_s in [1, 5] {
+        let ((right, right_views), (wrong, wrong_views)) = (counters(2), counters(2));
+        let (mirror, mut follower, view) = mirror_of(&right);
+        let mut wrong_follower = Follower::new(&wrong, mirror.positions());
+        wrong_views[0].advance(CommitTime(START + 50), &rows(&[(START, -1), (START + 50, 1), (7, 1)]));
+        step(&wrong_views[1], START + 50);
+        wrong_views.iter().for_each(|view| count(view, 3));
+        right_views.iter().for_each(|view| count(view, right_twin_s));
+        relay(&right, &mut follower, &mirror);
+        relay(&wrong, &mut wrong_follower, &mirror);
+        assert_eq!(view.ending().map(|error| error.code), Some(Code::Damaged));
+        assert!(mirror.listing().views[&ViewId(1)].ending().is_none());
+    }
+}
+
+#[tokio::test]
+async fn a_mirror_that_fell_out_of_the_history_starts_afresh_and_leaves_no_gap_to_resume_over() {
+    let (feed, views) = counters(1);
+    let (mirror, mut follower, view) = mirror_of(&feed);
+    let mut subscription = Subscription::open(vec![view.clone()], CommitTime(START)).await.unwrap();
+    count(&views[0], 200);
+    relay(&feed, &mut follower, &mirror);
+    assert_eq!(subscription.next().await.err().unwrap().code, Code::HistoryGone);
+    assert_eq!(counter_at(&view, START + 140_000).await, Ok(START + 140_000));
+}

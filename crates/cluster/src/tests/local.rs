@@ -1,0 +1,135 @@
+//! One cell in one process, as `deltaflow serve` runs it.
+
+use std::fs;
+
+use deltaflow_model::Code;
+use deltaflow_plan::Edit;
+
+use super::*;
+
+fn start(world: &World, folder: &str, threads: usize) -> Cells {
+    Cells::local_on(world.host(folder), threads)
+}
+
+/// How many updates the cell's operators have taken in, once its figures are sure to cover all that it did so far.
+async fn work_done(cells: &Cells) -> u64 {
+    let updates = || cells.stats()[0].workers.iter().map(|worker| worker.updates).sum::<u64>();
+    until(async || cells.is_ready() && !cells.stats()[0].workers.is_empty()).await;
+    updates()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn views_come_and_go_while_rows_flow() {
+    let mut world = World::new().await;
+    let cells = start(&world, "cell", 2);
+    let mut auditor = Auditor::open(&world, &cells).await;
+    auditor.audit(&mut world).await;
+
+    let created = world.define("CREATE MATERIALIZED VIEW again AS SELECT hub, count(id) FROM parcels GROUP BY 1").await;
+    let stamp = auditor.audit(&mut world).await;
+    let again = world.view(&cells, "again").await.unwrap();
+    for time in [created, stamp] {
+        assert_eq!(add(Rows::new(), &patiently(again.read_as_of(time)).await.unwrap().rows), world.loads_at(time));
+    }
+    let too_early = again.read_as_of(CommitTime(created.0 - 1)).await.unwrap_err();
+    assert_eq!(too_early.code, Code::HistoryGone);
+
+    let dropped = world.define("DROP MATERIALIZED VIEW again").await;
+    assert_eq!(patiently(again.reach(dropped.next())).await.unwrap_err().code, Code::UndefinedTable);
+    auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
+    let mut world = World::new().await;
+    let cells = start(&world, "cell", 2);
+    let stamp = world.churn().await;
+    let nodes = || cells.stats()[0].workers.iter().map(|worker| worker.nodes.len()).sum::<usize>();
+    patiently(world.view(&cells, "loads").await.unwrap().reach(stamp)).await.unwrap();
+    until(async || cells.stats()[0].workers.iter().filter(|worker| worker.nodes.len() > 1).count() == 2).await;
+    let nodes_before = nodes();
+
+    let relation = world.bind("SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub");
+    let answer = patiently(cells.query(relation, stamp)).await.unwrap();
+    assert_eq!(add(Rows::new(), &answer.rows), world.loads_at(stamp));
+
+    let endless = world.bind("SELECT max(a.id + b.id * c.id + d.id) FROM parcels a, parcels b, parcels c, parcels d");
+    tokio::select! {
+        answer = cells.query(endless, stamp) => panic!("it has finished: {answer:?}"),
+        () = until(async || nodes() > nodes_before) => {}
+    }
+    until(async || nodes() == nodes_before).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
+    let mut world = World::new().await;
+    let cells = start(&world, "cell", 2);
+    let mut auditor = Auditor::open(&world, &cells).await;
+    auditor.audit(&mut world).await;
+    let stamp = world.churn().await;
+    world.checkpointed("cell", stamp).await;
+    drop(cells);
+
+    let cells = start(&world, "cell", 2);
+    assert_eq!(work_done(&cells).await, 0);
+    auditor.resume(&world, &cells).await;
+    auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_checkpoints() {
+    let mut world = World::new().await;
+    let original = start(&world, "original", 2);
+    let mut auditor = Auditor::open(&world, &original).await;
+    let stamp = auditor.audit(&mut world).await;
+    world.checkpointed("original", stamp).await;
+
+    for round in 0..8 {
+        let name = format!("copy-{round}");
+        let copy = world.directory.path().join(&name);
+        copy_folder(&world.directory.path().join("original"), &copy);
+        if let Some(victim) = fs::read_dir(&copy).unwrap().nth(round) {
+            fs::write(victim.unwrap().path(), "rot").unwrap();
+        }
+        let cells = start(&world, &name, if round % 4 == 3 { 3 } else { 2 });
+        auditor.resume(&world, &cells).await;
+        auditor.audit(&mut world).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_from_another_log_is_passed_over() {
+    let mut other = World::new().await;
+    let cells = start(&other, "cell", 1);
+    let stamp = other.churn().await;
+    other.checkpointed("cell", stamp).await;
+    drop(cells);
+
+    let mut world = World::new().await;
+    copy_folder(&other.directory.path().join("cell"), &world.directory.path().join("cell"));
+    let parts = world.host("cell").folder.parts().await;
+    assert!(!parts.is_empty());
+    until(async || world.writer.latest().next > other.writer.latest().next.min(40)).await;
+    let cells = start(&world, "cell", 1);
+    Auditor::open(&world, &cells).await.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
+    let mut world = World::new().await;
+    world.define("CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM parcels a JOIN parcels b USING (hub)").await;
+    let cells = start(&world, "cell", 2);
+    let pairs = world.view(&cells, "pairs").await.unwrap();
+    let edits = vec![Edit::Suspend { view: pairs.id(), reason: "it is too slow".into() }];
+    let change = CatalogChange { version: world.writer.latest().catalog.version(), edits };
+    let suspended = world.writer.change_catalog(change).await.unwrap().unwrap().time;
+    assert_eq!(patiently(pairs.reach(suspended.next())).await.unwrap_err().code, Code::ViewSuspended);
+    world.checkpointed("cell", suspended).await;
+    drop(cells);
+
+    let cells = start(&world, "cell", 2);
+    let refusal = world.view(&cells, "pairs").await.unwrap().read(suspended).await.unwrap_err();
+    assert_eq!(refusal.message, "materialized view \"pairs\" is suspended: it is too slow");
+    Auditor::open(&world, &cells).await.audit(&mut world).await;
+}

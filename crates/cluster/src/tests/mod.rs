@@ -1,0 +1,180 @@
+//! Real cells on a real log, and what their tests share: a table of parcels that move between hubs, a view that counts
+//! them, and an auditor who subscribes to it and knows what it must hold at every time.
+
+mod local;
+mod twins;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_log::{Log, Sequencer, SystemClock, Writer};
+use deltaflow_model::{Chunk, CommitTime, Layout, Op, Result, Value};
+use deltaflow_plan::{CatalogChange, Relation};
+use deltaflow_sql::{Source, Statement};
+use deltaflow_wire::ClusterId;
+use tempfile::TempDir;
+
+use crate::cell::Host;
+use crate::checkpoint::Folder;
+use crate::{Cells, Subscription, View};
+
+const SCHEMA: &str = "
+    CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
+    CREATE MATERIALIZED VIEW loads AS SELECT hub, count(*) FROM parcels GROUP BY hub;";
+/// Only so that a test that would hang fails instead.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Each distinct row, and its copies.
+type Rows = BTreeMap<Vec<i64>, i64>;
+
+struct World {
+    directory: TempDir,
+    log: Log,
+    sequencer: Sequencer,
+    writer: Writer,
+    /// Each parcel's hub, as of each stamp.
+    truth: BTreeMap<CommitTime, BTreeMap<i64, i64>>,
+}
+
+/// Follows `loads`.
+struct Auditor {
+    subscription: Subscription,
+    rows: Rows,
+}
+
+impl World {
+    async fn new() -> Self {
+        let directory = TempDir::new().unwrap();
+        let log = Log::open(&directory.path().join("log")).unwrap();
+        let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
+        let writer = Writer::start(log.clone(), sequencer.link());
+        let world = Self { directory, log, sequencer, writer, truth: [Default::default()].into() };
+        world.define(SCHEMA).await;
+        world
+    }
+
+    fn host(&self, name: &str) -> Host {
+        let folder = Folder::new(self.directory.path().join(name), ClusterId::named("test"));
+        Host {
+            log: self.log.clone(),
+            link: self.sequencer.link(),
+            folder,
+            checkpoint_every: Duration::from_millis(100),
+        }
+    }
+
+    async fn define(&self, script: &str) -> CommitTime {
+        let mut time = CommitTime::default();
+        for parsed in deltaflow_sql::parse(script).unwrap() {
+            let catalog = self.writer.head().await.unwrap().catalog;
+            let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], time).unwrap() else { panic!() };
+            let change = CatalogChange { version: catalog.version(), edits };
+            time = self.writer.change_catalog(change).await.unwrap().unwrap().time;
+        }
+        time
+    }
+
+    fn bind(&self, query: &str) -> Relation {
+        let position = self.writer.latest();
+        match deltaflow_sql::parse(query).unwrap()[0].bind(&position.catalog, &[], position.time).unwrap() {
+            Statement::Select { source: Source::Query { relation, .. }, .. } => relation,
+            other => panic!("{other:?} needs no dataflow"),
+        }
+    }
+
+    /// Moves some parcels, old and new, and returns the stamp.
+    async fn churn(&mut self) -> CommitTime {
+        let round = self.truth.len() as i64;
+        let moves: BTreeMap<i64, i64> = (0..300).map(|n| ((n * 7 + round * 131) % 5000, (n * round) % 11)).collect();
+        let rows = moves.iter().map(|(&id, &hub)| ([Value::Word(id), Value::Word(hub)], 1));
+        let table = self.writer.latest().catalog.get("parcels").unwrap().as_table().unwrap().id;
+        let write = (table, Op::Upsert, Chunk::from_rows(&[Layout::Word; 2], rows));
+        // Upserts may be repeated, but the first might then apply unbeknown to the auditor, so only a refusal is.
+        let stamp = loop {
+            match self.writer.transact(vec![write.clone()]).await {
+                Err(error) if error.code == deltaflow_model::Code::Overloaded => {}
+                outcome => break outcome.unwrap(),
+            }
+        };
+        let mut hubs = self.truth.values().next_back().unwrap().clone();
+        hubs.extend(moves);
+        self.truth.insert(stamp, hubs);
+        stamp
+    }
+
+    fn loads_at(&self, time: CommitTime) -> Rows {
+        let mut loads = BTreeMap::<i64, i64>::new();
+        self.truth.range(..=time).next_back().unwrap().1.values().for_each(|&hub| *loads.entry(hub).or_default() += 1);
+        loads.into_iter().map(|(hub, count)| (vec![hub, count], 1)).collect()
+    }
+
+    async fn view(&self, cells: &Cells, name: &str) -> Result<Arc<View>> {
+        let head = self.writer.head().await.unwrap();
+        patiently(cells.feed().view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
+    }
+
+    /// Waits until `name`'s folder has a checkpoint at `time` or later, and one before that to fall back on.
+    async fn checkpointed(&self, name: &str, time: CommitTime) {
+        let folder = self.host(name).folder;
+        until(async || folder.parts().await.iter().filter(|part| part.checkpoint.time >= time).count() >= 2).await;
+    }
+}
+
+impl Auditor {
+    async fn open(world: &World, cells: &Cells) -> Self {
+        let view = world.view(cells, "loads").await.unwrap();
+        let subscription = patiently(Subscription::open(vec![view.clone()], CommitTime::default())).await.unwrap();
+        let rows = add(Rows::new(), &view.read_as_of(subscription.position()).await.unwrap().rows);
+        Self { subscription, rows }
+    }
+
+    /// Goes on from where it was, by way of other cells.
+    async fn resume(&mut self, world: &World, cells: &Cells) {
+        let views = vec![world.view(cells, "loads").await.unwrap()];
+        self.subscription = patiently(Subscription::resume(views, self.subscription.position())).await.unwrap();
+    }
+
+    /// Changes the table, and checks the view at each time declared until that shows.
+    async fn audit(&mut self, world: &mut World) -> CommitTime {
+        world.churn().await;
+        let stamp = world.churn().await;
+        while self.subscription.position() < stamp {
+            let advance = patiently(self.subscription.next()).await.unwrap();
+            let changes = advance.updates.iter().map(|(_, update)| update.changes().rows);
+            self.rows = changes.fold(std::mem::take(&mut self.rows), |rows, changes| add(rows, &changes));
+            assert_eq!(self.rows, world.loads_at(advance.complete));
+        }
+        stamp
+    }
+}
+
+fn add(mut rows: Rows, changes: &Chunk) -> Rows {
+    for (row, diff) in changes.diffs().iter().enumerate() {
+        *rows.entry(changes.columns().iter().map(|column| column.words()[row]).collect()).or_default() += diff;
+    }
+    rows.retain(|_, copies| *copies != 0);
+    rows
+}
+
+async fn patiently<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, work).await.expect("it happens in the end")
+}
+
+async fn until(mut holds: impl AsyncFnMut() -> bool) {
+    patiently(async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+}
+
+/// Copies what a power cut at this instant might leave: a file that is deleted meanwhile is just missing.
+fn copy_folder(from: &Path, to: &Path) {
+    std::fs::create_dir_all(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().flatten() {
+        std::fs::copy(entry.path(), to.join(entry.file_name())).ok();
+    }
+}

@@ -1,0 +1,149 @@
+//! Workers that talk over real sockets, each on a runtime of its own so that it can be killed or frozen alone.
+
+use std::net::TcpListener;
+use std::sync::mpsc;
+
+use tokio::runtime::{Builder, Runtime};
+
+use super::*;
+use crate::{Listeners, Topology, Worker, WorkerAddress};
+
+struct Cluster {
+    topology: Topology,
+    /// Held throughout, so that no other test takes a dead worker's ports.
+    ports: Vec<[TcpListener; 2]>,
+    nodes: Vec<Option<Node>>,
+}
+
+struct Node {
+    worker: Worker,
+    runtime: Option<Runtime>,
+}
+
+impl Cluster {
+    async fn start(world: &World, workers: usize, processes_per_cell: usize) -> Self {
+        let ports: Vec<_> = (0..workers).map(|_| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap())).collect();
+        let address = |(index, ports): (usize, &[TcpListener; 2])| {
+            let [control, exchange] = ports.each_ref().map(|port| port.local_addr().unwrap().to_string());
+            WorkerAddress { name: format!("worker-{index}"), control, exchange }
+        };
+        let addresses = ports.iter().enumerate().map(address).collect();
+        let topology =
+            Topology { cluster: ClusterId::named("test"), workers: addresses, processes_per_cell, threads: 2 };
+        let mut cluster = Self { topology, ports, nodes: (0..workers).map(|_| None).collect() };
+        (0..workers).for_each(|index| cluster.revive(world, index));
+        cluster.whole().await;
+        cluster
+    }
+
+    fn revive(&mut self, world: &World, index: usize) {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let _inside = runtime.enter();
+        let [control, exchange] = self.ports[index].each_ref().map(|port| {
+            port.set_nonblocking(true).unwrap();
+            tokio::net::TcpListener::from_std(port.try_clone().unwrap()).unwrap()
+        });
+        let host = world.host(&self.topology.workers[index].name);
+        let worker = Worker::start_on(host, self.topology.clone(), index, Listeners { control, exchange });
+        self.nodes[index] = Some(Node { worker, runtime: Some(runtime) });
+    }
+
+    fn kill(&mut self, index: usize) {
+        self.nodes[index] = None;
+    }
+
+    /// The worker says nothing until the result is dropped.
+    fn freeze(&self, index: usize) -> mpsc::Sender<()> {
+        let (thaw, thawed) = mpsc::channel();
+        self.nodes[index].as_ref().unwrap().runtime.as_ref().unwrap().spawn(async move { thawed.recv() });
+        thaw
+    }
+
+    /// Waits until every living worker finds two cells caught up.
+    async fn whole(&self) {
+        until(async || self.nodes.iter().flatten().all(|node| node.worker.caught_up().is_ok())).await;
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.runtime.take().unwrap().shutdown_background();
+    }
+}
+
+/// Waits until exactly so many workers are in cells, none of them `absent`, and returns their indices.
+async fn at_work(gateway: &Cells, count: usize, absent: Option<usize>) -> Vec<usize> {
+    let mut workers = Vec::new();
+    until(async || {
+        let running = gateway.stats().into_iter().filter(|stats| !stats.workers.is_empty());
+        workers = running.map(|stats| stats.node["worker-".len()..].parse().unwrap()).collect();
+        workers.len() == count && absent.is_none_or(|absent| !workers.contains(&absent))
+    })
+    .await;
+    workers
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_never_notices_each_worker_dying_in_turn_and_returning_with_an_empty_disk() {
+    let mut world = World::new().await;
+    let mut cluster = Cluster::start(&world, 4, 2).await;
+    let gateway = Cells::remote(&cluster.topology);
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    for victim in 0..4 {
+        auditor.audit(&mut world).await;
+        cluster.kill(victim);
+        let stamp = auditor.audit(&mut world).await;
+        let relation = world.bind("SELECT hub, count(id) FROM parcels GROUP BY hub");
+        let mut answer = None;
+        until(async || {
+            answer = gateway.query(relation.clone(), stamp).await.ok();
+            answer.is_some()
+        })
+        .await;
+        assert_eq!(add(Rows::new(), &answer.unwrap().rows), world.loads_at(stamp));
+
+        std::fs::remove_dir_all(world.directory.path().join(format!("worker-{victim}"))).ok();
+        cluster.revive(&world, victim);
+        cluster.whole().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spare_takes_the_place_of_a_frozen_worker_and_the_two_do_not_both_stay() {
+    for (workers, processes) in [(3, 1), (5, 2)] {
+        let mut world = World::new().await;
+        let cluster = Cluster::start(&world, workers, processes).await;
+        let gateway = Cells::remote(&cluster.topology);
+        let mut auditor = Auditor::open(&world, &gateway).await;
+        let victim = at_work(&gateway, 2 * processes, None).await[1];
+
+        let frozen = cluster.freeze(victim);
+        auditor.audit(&mut world).await;
+        at_work(&gateway, 2 * processes, Some(victim)).await;
+        auditor.audit(&mut world).await;
+
+        drop(frozen);
+        cluster.whole().await;
+        at_work(&gateway, 2 * processes, None).await;
+        auditor.audit(&mut world).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_resumes_on_a_new_gateway_after_every_worker_has_died() {
+    let mut world = World::new().await;
+    let mut cluster = Cluster::start(&world, 4, 2).await;
+    let mut auditor = Auditor::open(&world, &Cells::remote(&cluster.topology)).await;
+    let stamp = world.churn().await;
+    for index in 0..4 {
+        world.checkpointed(&format!("worker-{index}"), stamp).await;
+    }
+    (0..4).for_each(|index| cluster.kill(index));
+    world.churn().await;
+
+    (0..4).rev().for_each(|index| cluster.revive(&world, index));
+    let gateway = Cells::remote(&cluster.topology);
+    auditor.resume(&world, &gateway).await;
+    auditor.audit(&mut world).await;
+    until(async || gateway.is_ready()).await;
+}
