@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::entry::{Archive, Entry};
 use crate::segment::Header;
-use crate::{BlobName, BlobStore, TickIndex, TickStore};
+use crate::{BlobName, BlobStore, Position, TickIndex, TickStore};
 
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
@@ -27,6 +27,16 @@ pub struct Log {
 }
 
 impl Log {
+    /// Whether `position` is one of this log's, and not of another that once stood in its place. It takes the tick
+    /// before the position to tell, so this fails with [`Code::HistoryGone`] if that has been trimmed.
+    pub async fn contains(&self, position: &Position) -> Result<bool> {
+        let Some(last) = position.next.checked_sub(1) else { return Ok(true) };
+        if self.head().await? <= last {
+            return Ok(false);
+        }
+        Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.time))
+    }
+
     /// Every tick from this one on, as it comes.
     pub(crate) fn entries(&self, from: TickIndex) -> BoxStream<'static, Result<Entry>> {
         let pages = stream::try_unfold((self.clone(), from), |(log, from)| async move {

@@ -30,9 +30,14 @@ pub(super) async fn keep_saving(
         let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
         if saved || position.running > last_saved.running + LOG_KEPT_AT_MOST {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
-            progress.keep_from(std::mem::replace(&mut last_saved, position).next);
+            keep_log_for(&std::mem::replace(&mut last_saved, position), progress);
         }
     }
+}
+
+/// Keeps the ticks that follow a checkpoint, and the one before, by which the checkpoint knows its log.
+pub(super) fn keep_log_for(checkpoint: &Position, progress: &Progress) {
+    progress.keep_from(checkpoint.next.saturating_sub(1));
 }
 
 async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {

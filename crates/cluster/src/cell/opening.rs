@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use deltaflow_dataflow::Command;
-use deltaflow_log::{Base, Log, Position, Progress, Writer};
+use deltaflow_log::{Base, Log, Position, Progress};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::Planner;
 
+use super::checkpoints::keep_log_for;
 use super::publisher::Publisher;
 use super::{Host, Process};
 use crate::checkpoint::{Head, Ledger, Loading, Part, PartId, Pieces};
@@ -40,20 +41,11 @@ pub(crate) async fn restore(host: &Host, id: PartId, pieces: Pieces) -> io::Resu
 /// Makes sure that the log goes on from `position`, and will still do so when the loading is done.
 async fn hold_log(host: &Host, position: Position) -> io::Result<Progress> {
     let progress = Progress::start(host.link.clone());
-    progress.keep_from(position.next);
-    let writer = Writer::start(host.log.clone(), host.link.clone());
-    let head = loop {
-        if let Ok(head) = writer.head().await {
-            break head;
-        }
-    };
-    if head.next < position.next || head.time < position.time {
-        return Err(io::Error::other("it is later than the log, so it was taken from another"));
+    keep_log_for(&position, &progress);
+    match host.log.contains(&position).await.map_err(io::Error::other)? {
+        true => Ok(progress),
+        false => Err(io::Error::other("it was taken from another log")),
     }
-    if head.next > position.next {
-        host.log.read_after(position).next().await.map_err(io::Error::other)?;
-    }
-    Ok(progress)
 }
 
 pub(super) async fn open(

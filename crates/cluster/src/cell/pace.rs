@@ -16,15 +16,16 @@ const TABLES_WINDOW: Window = Window { ticks: 64, rows: 250_000 };
 const VIEWS_WINDOW: Window = Window { ticks: 1024, rows: 1_000_000 };
 /// A view that has taken this long over a tick is straggling.
 const STRAGGLING_AFTER: Duration = Duration::from_secs(10);
-/// One that straggles for this long and gains no ground is a runaway.
-pub(super) const RUNAWAY_AFTER: Duration = Duration::from_secs(90);
+/// A straggler's lag is measured this often, and it is a runaway once it has gained no ground so many times running.
+const MEASURE_EVERY: Duration = Duration::from_secs(30);
+const CHANCES: u32 = 3;
+pub(super) const RUNAWAY_AFTER: Duration = MEASURE_EVERY.saturating_mul(CHANCES);
 
 /// Every `now` is on a clock that stands still while the process does.
 pub(super) struct Pacer {
     /// Never empty, and by rising time.
     sent: VecDeque<Sent>,
-    /// Since when each has been straggling, and how far behind it was then.
-    stragglers: HashMap<ViewId, (Duration, Duration)>,
+    stragglers: HashMap<ViewId, Straggler>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +34,13 @@ struct Sent {
     next: TickIndex,
     rows_so_far: usize,
     at: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Straggler {
+    measured_at: Duration,
+    lag: Duration,
+    chances_lost: u32,
 }
 
 struct Window {
@@ -81,13 +89,14 @@ impl Pacer {
         let (overdue, last) = (self.overdue(now), self.last().time);
         let (before, mut runaways) = (std::mem::take(&mut self.stragglers), Vec::new());
         for &(view, complete) in views.iter().filter(|&&(_, complete)| complete < overdue && applied >= overdue) {
-            let lag = last.since(complete);
-            let (since, lag_then) = before.get(&view).copied().unwrap_or((now, lag));
-            let is_due = now >= since + RUNAWAY_AFTER;
-            if is_due && lag >= lag_then {
-                runaways.push(view);
-            }
-            self.stragglers.insert(view, if is_due { (now, lag) } else { (since, lag_then) });
+            let fresh = Straggler { measured_at: now, lag: last.since(complete), chances_lost: 0 };
+            let straggler = match before.get(&view) {
+                Some(&then) if now < then.measured_at + MEASURE_EVERY => then,
+                Some(then) if fresh.lag >= then.lag => Straggler { chances_lost: then.chances_lost + 1, ..fresh },
+                _ => fresh,
+            };
+            runaways.extend((straggler.chances_lost >= CHANCES).then_some(view));
+            self.stragglers.insert(view, straggler);
         }
         runaways
     }

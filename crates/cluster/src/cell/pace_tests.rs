@@ -40,7 +40,7 @@ fn when_most_views_are_stuck_input_waits_but_ticks_do_not() {
 
 #[test]
 fn a_view_that_is_gaining_is_never_suspended_however_far_behind() {
-    assert_eq!(run(600, PROMPT, &[PROMPT, |now| if now < 80 { 0 } else { (now - 80) * 11 / 10 }]).1, []);
+    assert_eq!(run(600, PROMPT, &[PROMPT, |now| if now < 70 { 0 } else { (now - 70) * 11 / 10 }]).1, []);
 }
 
 #[test]

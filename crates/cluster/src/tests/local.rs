@@ -105,12 +105,11 @@ async fn a_checkpoint_from_another_log_is_passed_over() {
     let stamp = other.churn().await;
     other.checkpointed("cell", stamp).await;
     drop(cells);
+    let ticks_of_other = other.writer.latest().next;
 
     let mut world = World::new().await;
     copy_folder(&other.directory.path().join("cell"), &world.directory.path().join("cell"));
-    let parts = world.host("cell").folder.parts().await;
-    assert!(!parts.is_empty());
-    until(async || world.writer.latest().next > other.writer.latest().next.min(40)).await;
+    until(async || world.writer.latest().next > ticks_of_other).await;
     let cells = start(&world, "cell", 1);
     Auditor::open(&world, &cells).await.audit(&mut world).await;
 }
