@@ -41,6 +41,10 @@ pub(crate) fn invalid_text(ty: Type, text: &str) -> Error {
     Error::new(code, format!("invalid input syntax for type {name}: {}", quoted(text)))
 }
 
+pub(crate) fn infinite_time() -> Error {
+    Error::new(Code::NotSupported, "a date or a timestamp cannot be infinite").with_hint("Use null, or a distant year.")
+}
+
 pub(crate) fn invalid_argument(message: impl Into<String>) -> Error {
     Error::new(Code::InvalidArgument, message)
 }

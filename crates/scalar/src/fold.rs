@@ -24,6 +24,7 @@ impl Expr {
             Self::Call(_, ref arguments, ty) if arguments.iter().all(Self::is_literal) => {
                 self.evaluate_constant().map_or(self, |value| Self::Literal(value, ty))
             }
+            Self::Call(_, _, ty) if self.propagates_null(&|_| false) => Self::null(ty),
             Self::Call(Function::Not, mut negated, _) => fold_not(negated.remove(0)),
             Self::Call(Function::Cast, mut arguments, ty) if arguments[0].ty() == ty => arguments.remove(0),
             _ => self,

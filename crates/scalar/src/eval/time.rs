@@ -119,6 +119,9 @@ fn bin(stride: i64, at: i64, origin: i64) -> i64 {
 /// PostgreSQL moves the seconds to its own epoch before it scales them, which shows in how they round.
 fn from_epoch(seconds: f64) -> Result<i64> {
     const SECONDS_TO_2000: i64 = 946_684_800;
+    if seconds.is_infinite() {
+        return Err(errors::infinite_time());
+    }
     let micros = ((seconds - SECONDS_TO_2000 as f64) * 1e6).round_ties_even();
     let micros = if micros.is_nan() { i64::MAX } else { micros as i64 };
     check_range(micros.saturating_add(SECONDS_TO_2000 * SECOND), Type::TimestampTz)

@@ -4,7 +4,7 @@ use std::f64::consts::{LN_10, LOG10_E};
 
 use dashu_int::IBig;
 use dashu_int::ops::{BitTest, SquareRoot, UnsignedAbs};
-use deltaflow_model::Result;
+use deltaflow_model::{Code, Error, Result};
 
 use super::{Numeric, Rounding, inexact_scale, ten_to};
 use crate::errors;
@@ -66,7 +66,7 @@ impl Numeric {
                 self.small_power(whole, scale)
             }
             _ if logarithm < MAX_EXPONENT => self.power_by_logarithm(exponent, logarithm, scale),
-            _ => Err(errors::numeric_overflow()),
+            _ => Err(Error::new(Code::TooLarge, "a power of a numeric may have at most 2,600 digits")),
         }
     }
 

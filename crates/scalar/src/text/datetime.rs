@@ -87,7 +87,7 @@ fn parse_name(text: &str, ty: Type) -> Result<i64> {
     let refusal = errors::invalid_text(ty, text);
     match text.trim_ascii().to_ascii_lowercase().as_str() {
         "epoch" => Ok(0),
-        "infinity" | "-infinity" => Err(refusal.with_detail("Dates and timestamps are finite.")),
+        "infinity" | "-infinity" => Err(errors::infinite_time()),
         "now" | "today" | "tomorrow" | "yesterday" => Err(refusal.with_hint("Use now().")),
         _ => Err(refusal.with_hint("Write it as 2027-01-31 09:30:00+01, with the zone as an offset.")),
     }

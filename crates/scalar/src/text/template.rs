@@ -75,23 +75,34 @@ impl Piece {
 }
 
 /// Each pattern comes before those that it begins with.
-fn pieces(timestamp: i64) -> [(&'static str, Piece); 27] {
+fn pieces(timestamp: i64) -> [(&'static str, Piece); 35] {
     let (date, time) = calendar::split(timestamp);
     let (month, day) = (MONTHS[date.month0() as usize], DAYS[date.weekday().num_days_from_monday() as usize]);
+    let (after_christ, year) = date.year_ce();
+    let iso_year = calendar::without_year_zero(date.iso_week().year()).unsigned_abs();
+    let era = Piece::Name(if after_christ { "AD" } else { "BC" }, 2);
     let count = |count: u32, width| Piece::Number(count.into(), width);
     let twelve_hour = Piece::Number((time / HOUR + 11) % 12 + 1, 2);
     let meridiem = Piece::Name(if time < 12 * HOUR { "AM" } else { "PM" }, 2);
     [
-        ("YYYY", count(date.year_ce().1, 4)),
-        ("YY", count(date.year_ce().1 % 100, 2)),
-        ("IYYY", count(calendar::without_year_zero(date.iso_week().year()).unsigned_abs(), 4)),
+        ("YYYY", count(year, 4)),
+        ("YYY", count(year % 1000, 3)),
+        ("YY", count(year % 100, 2)),
+        ("Y", count(year % 10, 1)),
+        ("BC", era),
+        ("AD", era),
+        ("IYYY", count(iso_year, 4)),
+        ("IYY", count(iso_year % 1000, 3)),
+        ("IY", count(iso_year % 100, 2)),
         ("IW", count(date.iso_week().week(), 2)),
         ("ID", count(date.weekday().number_from_monday(), 1)),
+        ("I", count(iso_year % 10, 1)),
         ("Q", count(date.quarter(), 1)),
         ("MONTH", Piece::Name(month, 9)),
         ("MON", Piece::Name(&month[..3], 3)),
         ("MM", count(date.month(), 2)),
         ("WW", count(date.ordinal0() / 7 + 1, 2)),
+        ("W", count(date.day0() / 7 + 1, 1)),
         ("DAY", Piece::Name(day, 9)),
         ("DY", Piece::Name(&day[..3], 3)),
         ("DDD", count(date.ordinal(), 3)),

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use deltaflow_model::Type::{
     self, Bool, Date, Float4, Float8, Int2, Int4, Int8, Interval, Text, Timestamp, TimestampTz,
 };
-use deltaflow_model::{Result, float_to_word};
+use deltaflow_model::{Code, Error, Result, float_to_word};
 use itertools::iproduct;
 
 use super::time;
@@ -208,6 +208,7 @@ fn time_functions(forms: &mut Forms) {
         forms.call("age", &[ty, ty], Interval, Function::Time(Age));
         forms.call("to_char", &[ty, Text], Text, Function::Time(ToChar));
         forms.built("date", &[ty], |mut only| Ok(only.remove(0).convert(Date)));
+        forms.built("nullif", &[Date, ty], time::null_if_midnight);
         forms.built("timezone", &[Text, ty], time::at_time_zone);
     }
     for ty in [Timestamp, TimestampTz, Interval] {
@@ -216,6 +217,12 @@ fn time_functions(forms: &mut Forms) {
     for ty in [Date, Timestamp, TimestampTz, Interval] {
         forms.built("extract", &[Text, ty], time::extract);
         forms.built("date_part", &[Text, ty], time::date_part);
+    }
+    for ty in [Int4, Int8, Float4, Float8, NUMERIC, Interval] {
+        forms.built("to_char", &[ty, Text], |_| {
+            Err(Error::new(Code::NotSupported, "to_char takes only dates and timestamps")
+                .with_hint("Round the value, and cast it to text."))
+        });
     }
     forms.call("to_timestamp", &[Float8], TimestampTz, Function::Time(ToTimestamp));
     forms.call("make_date", &[Int4, Int4, Int4], Date, Function::Time(MakeDate));

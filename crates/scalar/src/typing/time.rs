@@ -1,4 +1,4 @@
-//! Functions of time whose first argument, a unit or a zone, is settled when the query is bound.
+//! Functions of time that are settled when the query is bound: those that name a unit or a zone, or mix in a date.
 
 use deltaflow_model::{Code, Error, Result, Type, Value};
 
@@ -43,6 +43,12 @@ pub(super) fn date_part(mut arguments: Vec<Expr>) -> Result<Expr> {
 pub(super) fn from_midnight(operator: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
     let midnight = arguments.remove(0).convert(Type::Timestamp);
     Expr::call(operator, vec![midnight, arguments.remove(0)])
+}
+
+/// `nullif` of a date and a timestamp, which stays a date.
+pub(super) fn null_if_midnight(mut arguments: Vec<Expr>) -> Result<Expr> {
+    arguments[0] = arguments[0].clone().convert(Type::Timestamp);
+    Ok(Expr::call("nullif", arguments)?.convert(Type::Date))
 }
 
 /// Only UTC. The rules of other zones change, and a row must retract the very value that it gave a year ago.

@@ -1,0 +1,4 @@
+//! What the tests that span crates have in common. The tests themselves are in `tests/`, beside this folder.
+
+pub mod dice;
+pub mod postgres;

@@ -1,0 +1,72 @@
+//! A real PostgreSQL to compare answers with, which lives in a temporary folder and listens only on a socket there.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use postgres::{Client, Config, NoTls};
+use tempfile::TempDir;
+
+/// PostgreSQL refuses to run as root, so root runs it as `nobody`.
+const NOBODY: u32 = 65534;
+
+const SETTINGS: &str = "-c listen_addresses= -c fsync=off -c jit=off -c timezone=UTC -c max_parallel_workers=0 \
+                        -c dynamic_shared_memory_type=mmap -c log_min_error_statement=panic -c log_min_messages=log";
+
+pub struct Postgres {
+    folder: TempDir,
+    /// A shell that stops the server once its input closes, which happens even if the test is killed.
+    keeper: Child,
+}
+
+impl Postgres {
+    pub fn start() -> Self {
+        let folder = tempfile::tempdir().expect("a temporary folder");
+        if rustix::process::getuid().is_root() {
+            std::os::unix::fs::chown(&folder, Some(NOBODY), Some(NOBODY)).expect("root may give a folder away");
+        }
+        let programs = programs();
+        let options = ["--no-sync", "--auth=trust", "--username=oracle", "--locale=C", "--encoding=UTF8", "data"];
+        let made = command(programs.join("initdb"), &folder).args(options).output().expect("initdb runs");
+        assert!(made.status.success(), "initdb failed: {}", String::from_utf8_lossy(&made.stderr));
+
+        let script = format!(r#""$0" -D data -k "$PWD" {SETTINGS} & exec 2>&-; read _; kill -QUIT $!; wait"#);
+        let mut keeper = command("sh".into(), &folder);
+        keeper.arg("-c").arg(script).arg(programs.join("postgres")).stdin(Stdio::piped()).stderr(Stdio::piped());
+        let mut keeper = keeper.spawn().expect("a shell runs");
+        let mut log = BufReader::new(keeper.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
+        let ready = log.by_ref().inspect(|line| eprintln!("{line}")).any(|line| line.contains("ready to accept"));
+        assert!(ready, "PostgreSQL stopped before it was ready");
+        std::thread::spawn(|| log.for_each(drop));
+        Self { folder, keeper }
+    }
+
+    pub fn connect(&self) -> Client {
+        let connection = Config::new().host_path(&self.folder).user("oracle").dbname("postgres").connect(NoTls);
+        connection.expect("PostgreSQL is listening")
+    }
+}
+
+impl Drop for Postgres {
+    fn drop(&mut self) {
+        self.keeper.wait().expect("the shell is our child");
+    }
+}
+
+/// The folder of the newest PostgreSQL that Debian's packages installed, unless `DELTAFLOW_POSTGRES` names another.
+fn programs() -> PathBuf {
+    let installed = || fs::read_dir("/usr/lib/postgresql").ok()?.flatten().map(|entry| entry.path().join("bin")).max();
+    let found = std::env::var_os("DELTAFLOW_POSTGRES").map(PathBuf::from).or_else(installed);
+    found.expect("install PostgreSQL 15, or set DELTAFLOW_POSTGRES to the folder that holds its initdb")
+}
+
+fn command(program: PathBuf, folder: impl AsRef<Path>) -> Command {
+    let mut command = Command::new(program);
+    command.current_dir(folder).env("LC_ALL", "C");
+    if rustix::process::getuid().is_root() {
+        command.uid(NOBODY).gid(NOBODY);
+    }
+    command
+}

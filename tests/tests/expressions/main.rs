@@ -1,0 +1,153 @@
+//! Scalar expressions mean what they mean in PostgreSQL: the same types, the same text, and the same rows failing.
+
+mod sample;
+mod term;
+mod values;
+
+use deltaflow_model::{Type, Value};
+use deltaflow_scalar::{binary, text};
+use deltaflow_tests::dice::{Dice, seeds};
+use deltaflow_tests::postgres::Postgres;
+use itertools::{Itertools, iproduct};
+use sample::{Agreement, Sample};
+use term::{FUNCTIONS, INEXACT, Term};
+use values::{ODD_TEXTS, TYPES};
+
+/// In PostgreSQL these could be calls on `macaddr` or `jsonb`.
+const OF_OTHER_TYPES: [&str; 2] = ["trunc('1')", "('1' - c2"];
+
+#[test]
+fn functions_agree_for_all_types_of_arguments() {
+    for_each_sample(|sample, _| {
+        let exact = FUNCTIONS.iter().enumerate().map(|(index, names)| (index + 1, names, Agreement::Exact));
+        let inexact = INEXACT.iter().enumerate().map(|(index, names)| (index + 1, names, Agreement::Close));
+        for (count, names, agreement) in exact.chain(inexact) {
+            for (name, arguments) in iproduct!(names.split(' '), argument_lists(count)) {
+                let call = Term::call(name, &arguments);
+                if (count < 3 || call.expr().is_ok()) && !OF_OTHER_TYPES.iter().any(|start| call.sql.starts_with(start))
+                {
+                    sample.compare(&call, agreement);
+                }
+            }
+        }
+        for sides in argument_lists(2) {
+            sample.compare(&Term::call("is not distinct from", &sides), Agreement::Exact);
+        }
+    });
+}
+
+#[test]
+fn every_field_of_time_agrees() {
+    let units = "microseconds ms second minute hour day week month quarter year decade century millennium dow isodow \
+                 doy isoyear epoch fortnight";
+    for_each_sample(|sample, _| {
+        for (name, unit, ty) in iproduct!(["date_trunc", "extract", "date_part"], units.split(' '), TYPES) {
+            let call = Term::call(name, &[Term::quoted(unit), Term::column(ty, 0)]);
+            sample.compare(&call, if name == "date_part" { Agreement::Close } else { Agreement::Exact });
+        }
+    });
+}
+
+#[test]
+fn casts_agree() {
+    for_each_sample(|sample, _| {
+        for (from, to) in iproduct!(TYPES, TYPES) {
+            sample.compare(&Term::column(from, 0).cast(to), Agreement::Exact);
+        }
+    });
+}
+
+#[test]
+fn odd_texts_are_read_alike() {
+    let postgres = Postgres::start();
+    let mut sample = Sample::new(&postgres, &Dice::new(0), 1);
+    for (text, ty) in iproduct!(ODD_TEXTS.split('|'), TYPES) {
+        sample.compare(&Term::quoted(text).cast(ty), Agreement::Exact);
+    }
+    sample.finish("");
+}
+
+#[test]
+fn random_nested_expressions_agree() {
+    for_each_sample(|sample, dice| {
+        for _ in 0..1500 {
+            sample.compare(&random_term(dice, 3), Agreement::Nested);
+        }
+    });
+}
+
+#[test]
+fn values_have_postgresqls_order_and_binary_form() {
+    let postgres = Postgres::start();
+    let mut client = postgres.connect();
+    for ty in TYPES {
+        let send = match sample::type_name(ty) {
+            name if name.starts_with(['n', 'd', 't']) && name != "text" || name == "interval" => name + "_send",
+            name => name + "send",
+        };
+        let query = format!("SELECT {send}(v::{ty}) FROM unnest($1::text[]) v ORDER BY v::{ty}, v::{ty}::text");
+        let theirs: Vec<Vec<u8>> =
+            client.query(&query, &[&values::of(ty)]).unwrap().iter().map(|row| row.get(0)).collect();
+        let parse = |text| text::parse(text, ty, &mut Vec::new()).unwrap().to_value();
+        let ours: Vec<Value> = values::of(ty).into_iter().map(parse).sorted().collect();
+        let canonical =
+            |value: &Value| deltaflow_scalar::Expr::Literal(value.clone(), ty).canonical().evaluate_constant();
+
+        for (ours, theirs) in ours.iter().zip_eq(&theirs) {
+            let (read, mut printed) = (binary::parse(theirs, ty).unwrap(), Vec::new());
+            binary::print(read.as_ref(), ty, &mut printed);
+            assert_eq!((canonical(&read), &printed), (canonical(ours), theirs), "a {ty} is out of place");
+        }
+    }
+}
+
+fn for_each_sample(test: impl Fn(&mut Sample, &Dice)) {
+    let postgres = Postgres::start();
+    for seed in seeds(0..1) {
+        let dice = Dice::new(seed);
+        let mut sample = Sample::new(&postgres, &dice, 60);
+        test(&mut sample, &dice);
+        sample.finish(&format!(" (replay: DELTAFLOW_SEEDS={seed} cargo test -p deltaflow-tests --test expressions)"));
+    }
+}
+
+/// Every list of so many arguments, each a column of some type or an untyped literal.
+fn argument_lists(count: usize) -> Vec<Vec<Term>> {
+    let choices = |position| TYPES.map(|ty| Term::column(ty, position)).into_iter().chain([Term::quoted("1")]);
+    (0..count).map(choices).multi_cartesian_product().collect()
+}
+
+/// Tries functions and arguments at random until they make sense together.
+fn random_term(dice: &Dice, depth: usize) -> Term {
+    if depth == 0 || dice.percent(15) {
+        let ty = dice.pick(&TYPES);
+        return match dice.roll(4) {
+            0 => Term::quoted(dice.pick(&values::of(ty))).cast(ty),
+            1 => Term::number(dice.pick(&["0", "1", "-1", "2", "40", "0.5", "1.10", "3000000000"])),
+            _ => Term::column(ty, dice.roll(3)),
+        };
+    }
+    let parts = dice.several(4..=4, || random_term(dice, depth - 1));
+    let part = || dice.pick(&parts);
+    let condition = || match part() {
+        boolean if boolean.expr().is_ok_and(|expr| expr.ty() == Type::Bool) => boolean,
+        other => other.test_null().not(),
+    };
+    let attempt = || match dice.roll(30) {
+        0 => Term::case(&condition(), &part(), &part()),
+        1 if dice.percent(30) => Term::connect(dice.pick(&["AND", "OR"]), &[condition(), condition()]).not(),
+        2 => part().cast(dice.pick(&TYPES)),
+        3 => Term::call("extract", &[Term::quoted(dice.pick(&["hour", "year", "epoch"])), part()]),
+        4 => Term::call(
+            "in",
+            &[vec![part()], dice.several(2..=12, || Term::number(&dice.within(-3..=9).to_string()))].concat(),
+        ),
+        5..12 => Term::call(dice.pick(&["+", "-", "*", "/", "%"]), &[part(), part()]),
+        _ => {
+            let count = dice.pick(&[1, 2, 2, 2, 3]);
+            let name = dice.among(FUNCTIONS[count - 1].split(' ')).expect("there are functions");
+            Term::call(name, &(0..count).map(|_| part()).collect_vec())
+        }
+    };
+    std::iter::repeat_with(attempt).find(|term| term.expr().is_ok()).expect("the attempts never end")
+}

@@ -1,0 +1,200 @@
+//! The same rows in a chunk and in PostgreSQL, and the comparison of an expression's results over them.
+
+use deltaflow_model::{Chunk, Code, Error, Type, Value, ValueRef};
+use deltaflow_scalar::{Expr, MAX_PRECISION, Map, Mapped, text};
+use deltaflow_tests::dice::Dice;
+use deltaflow_tests::postgres::Postgres;
+use itertools::Itertools;
+use postgres::Client;
+
+use crate::term::Term;
+use crate::values::{self, TYPES};
+
+/// Gives an expression's text for each row, or `!` and the SQLSTATE of the row's error.
+const EACH_ROW: &str = "
+    CREATE FUNCTION pg_temp.each_row(expression text, first int, last int) RETURNS text[] LANGUAGE plpgsql AS $$
+    DECLARE answers text[];
+    BEGIN
+        EXECUTE format('SELECT array_agg(CASE WHEN e IS NULL THEN ''NULL'' ELSE concat(e) END ORDER BY id)
+                        FROM (SELECT id, %s AS e FROM sample WHERE id BETWEEN $1 AND $2 OFFSET 0) s', expression)
+        INTO answers USING first, last;
+        RETURN answers;
+    EXCEPTION WHEN OTHERS THEN
+        IF first = last THEN RETURN ARRAY['!' || SQLSTATE]; END IF;
+        RETURN ARRAY(SELECT (pg_temp.each_row(expression, id, id))[1] FROM generate_series(first, last) id);
+    END $$";
+
+pub(crate) struct Sample {
+    client: Client,
+    rows: Chunk,
+    mismatches: Vec<String>,
+}
+
+/// How closely the two sides must agree.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Agreement {
+    /// On whether it is well typed, and on each row's text or error.
+    Exact,
+    /// Likewise, but for the last digits of a number.
+    Close,
+    /// On each row that PostgreSQL succeeds on. It fails on constants that no row needs, and skips a
+    /// call whose other argument is a null constant.
+    Nested,
+}
+
+impl Sample {
+    pub(crate) fn new(postgres: &Postgres, dice: &Dice, rows: usize) -> Self {
+        let types = TYPES.repeat(3);
+        let cell = |&ty: &Type| (!dice.percent(7)).then(|| dice.pick(&values::of(ty)));
+        let texts: Vec<Vec<Option<&str>>> = (0..rows).map(|_| types.iter().map(cell).collect()).collect();
+
+        let columns = types.iter().enumerate().map(|(index, ty)| format!("c{index} {ty}")).join(", ");
+        let quoted = |text: &Option<&str>| text.map_or("NULL".into(), |text| format!("'{text}'"));
+        let tuples = texts.iter().enumerate().map(|(id, row)| format!("({id}, {})", row.iter().map(quoted).join(", ")));
+        let mut client = postgres.connect();
+        let script =
+            format!("CREATE TEMP TABLE sample (id int, {columns}); INSERT INTO sample VALUES {}", tuples.format(", "));
+        client.batch_execute(&format!("{script}; {EACH_ROW}")).expect("PostgreSQL takes the sample");
+
+        let value = |(text, &ty): (&Option<&str>, &Type)| {
+            text.map_or(Value::Null, |text| text::parse(text, ty, &mut Vec::new()).expect("a valid value").to_value())
+        };
+        let rows = texts.iter().map(|row| (row.iter().zip(&types).map(value).collect_vec(), 1));
+        let rows = Chunk::from_rows(&types.iter().map(|ty| ty.layout()).collect_vec(), rows);
+        Self { client, rows, mismatches: Vec::new() }
+    }
+
+    pub(crate) fn compare(&mut self, term: &Term, agreement: Agreement) {
+        if let Err(mismatch) = self.check(term, agreement) {
+            self.mismatches.push(format!("{}: {mismatch}", term.sql));
+        }
+    }
+
+    pub(crate) fn finish(self, context: &str) {
+        let shown = self.mismatches.iter().take(60).join("\n");
+        assert!(self.mismatches.is_empty(), "{} mismatches{context}:\n{shown}", self.mismatches.len());
+    }
+
+    fn check(&mut self, term: &Term, agreement: Agreement) -> Result<(), String> {
+        let prepared = self.client.prepare(&format!("SELECT {} FROM sample", term.sql));
+        let (expr, their_type) = match (term.expr(), prepared) {
+            (Ok(expr), Ok(statement)) => (expr, statement.columns()[0].type_().name().to_owned()),
+            (Err(_), Err(_)) => return Ok(()),
+            (Ok(expr), Err(error)) => {
+                return Err(format!(
+                    "we made {expr}, but they say {:?}",
+                    error.as_db_error().map(|error| error.message())
+                ));
+            }
+            (Err(error), Ok(_))
+                if is_our_limit(&error)
+                    || self.each_row(term).iter().all(|answer| answer.starts_with('!') || answer == "NULL") =>
+            {
+                return Ok(());
+            }
+            (Err(error), Ok(_)) => return Err(format!("only we refuse it: {error}")),
+        };
+        if type_name(expr.ty()) != their_type {
+            return Err(format!("our type is {}, theirs {their_type}", expr.ty()));
+        }
+        let theirs = self.each_row(term);
+        for form in [expr.clone().fold(), expr] {
+            for (row, (ours, theirs)) in self.evaluate(&form)?.into_iter().zip(&theirs).enumerate() {
+                if !agree(&ours, theirs, form.ty(), agreement) {
+                    let input = |index| text::to_string(self.rows.column(index).get(row), TYPES[index % TYPES.len()]);
+                    let inputs = form.columns().into_iter().map(input).collect_vec();
+                    // PostgreSQL overflows when it negates this count.
+                    if term.sql.contains("right(") && inputs.contains(&i32::MIN.to_string()) {
+                        continue;
+                    }
+                    return Err(format!("for {inputs:?}, {form} gives {ours:.200?}, and they {theirs:.200}"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn each_row(&mut self, term: &Term) -> Vec<String> {
+        let last = self.rows.len() as i32 - 1;
+        self.client
+            .query_one("SELECT pg_temp.each_row($1, 0, $2)", &[&term.sql, &last])
+            .expect("it catches errors")
+            .get(0)
+    }
+
+    /// Also holds the expression to all that it claims about itself.
+    fn evaluate(&self, expr: &Expr) -> Result<Vec<Result<String, Error>>, String> {
+        let Mapped { rows, failures } = Map { filter: Vec::new(), project: vec![expr.clone()] }.apply(&self.rows);
+        let (mut values, mut failures, mut results) =
+            (rows.column(0).iter(), failures.into_iter().peekable(), Vec::new());
+        for row in self.rows.positions() {
+            let is_null = |index: usize| self.rows.column(index).is_null(row as usize);
+            let result = failures
+                .next_if(|failure| failure.0 == row)
+                .map_or_else(|| Ok(values.next().expect("a row")), |failure| Err(failure.1));
+            let broken = match result {
+                Err(_) => (!expr.can_fail()).then_some("can_fail"),
+                Ok(ValueRef::Null) => (!expr.nullable(&is_null)).then_some("nullable"),
+                Ok(_) if expr.propagates_null(&is_null) => Some("propagates_null"),
+                Ok(ValueRef::Word(1)) if expr.ty() == Type::Bool && expr.rejects_null(&is_null) => Some("rejects_null"),
+                Ok(value) => (!fits(value, expr.ty())).then_some("ty"),
+            };
+            if let Some(claim) = broken {
+                return Err(format!("{claim}() is wrong about {expr}, which gave {result:?}"));
+            }
+            results.push(
+                result.map(
+                    |value| if value == ValueRef::Null { "NULL".into() } else { text::to_string(value, expr.ty()) },
+                ),
+            );
+        }
+        Ok(results)
+    }
+}
+
+fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreement) -> bool {
+    let close = |ours: f64, theirs: f64| {
+        ours == theirs || (agreement == Agreement::Close && (ours / theirs - 1.0).abs() < 1e-14)
+    };
+    match (ours, theirs.strip_prefix('!').filter(|state| state.len() == 5)) {
+        (_, Some(_)) if agreement == Agreement::Nested => true,
+        // PostgreSQL has a few more states for arguments that are out of bounds.
+        (Err(error), Some(state)) => {
+            error.code.sqlstate() == state
+                || error.code == Code::InvalidArgument
+                || is_our_limit(error)
+                || state == "22015"
+        }
+        (Err(error), None) => is_our_limit(error) || (agreement == Agreement::Nested && theirs == "NULL"),
+        (Ok(_), Some(_)) => false,
+        (Ok(ours), None) if ours == theirs => true,
+        // We have no negative zero.
+        (Ok(ours), None) if matches!(ty, Type::Float4 | Type::Float8) => {
+            close(ours.parse().unwrap_or(f64::NAN), theirs.parse().unwrap_or(f64::NAN))
+        }
+        (Ok(ours), None) => ty == Type::Text && ours.replace("-0", "0") == theirs.replace("-0", "0"),
+    }
+}
+
+/// What PostgreSQL can do and we have chosen not to.
+fn is_our_limit(error: &Error) -> bool {
+    matches!(error.code, Code::NotSupported | Code::TooLarge)
+}
+
+/// Whether a numeric has the scale and the precision of its type.
+fn fits(value: ValueRef<'_>, ty: Type) -> bool {
+    match ty {
+        Type::Numeric(Some((MAX_PRECISION, scale))) => {
+            text::to_string(value, ty).split('.').nth(1).map_or(0, str::len) == scale.into()
+        }
+        Type::Numeric(_) | Type::Int2 | Type::Int4 | Type::Varchar(_) => {
+            text::parse(&text::to_string(value, ty), ty, &mut Vec::new()) == Ok(value)
+        }
+        _ => true,
+    }
+}
+
+/// As in `pg_type`.
+pub(crate) fn type_name(ty: Type) -> String {
+    format!("{ty:?}").to_lowercase().split('(').next().unwrap_or_default().to_owned()
+}
