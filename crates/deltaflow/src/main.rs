@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use deltaflow::{demo, process, serve};
+use deltaflow::{cluster, demo, node, process, serve};
 use deltaflow_marrow::bench;
 
 #[global_allocator]
@@ -17,18 +17,26 @@ enum Command {
     Serve(serve::Options),
     /// Shows the engine at work on a parcel carrier's 600 views.
     Demo(demo::Options),
+    /// Runs one node of a cluster.
+    Node(Box<node::Options>),
+    /// Runs a whole cluster on this machine.
+    #[command(subcommand)]
+    Cluster(cluster::Command),
     /// Measures freshness and cost under Marrow's load, and checks the answers.
     Bench(Box<bench::Options>),
 }
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    // The demo draws on the terminal, where routine news would get in its way.
-    let logging = if matches!(command, Command::Demo(_)) { "error" } else { "warn,deltaflow=info" };
+    // These two speak to the terminal themselves, and routine news would get in their way.
+    let logging =
+        if matches!(command, Command::Demo(_) | Command::Cluster(_)) { "error" } else { "warn,deltaflow=info" };
     process::run(logging, async {
         match command {
             Command::Serve(options) => serve::run(options).await,
             Command::Demo(options) => demo::run(options).await,
+            Command::Node(options) => node::run(*options).await,
+            Command::Cluster(command) => cluster::run(command).await,
             Command::Bench(options) => tokio::select! {
                 outcome = bench::run(*options) => outcome,
                 _ = process::interrupted() => anyhow::bail!("interrupted"),

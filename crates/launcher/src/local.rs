@@ -76,7 +76,7 @@ impl LocalCluster {
     /// Starts those of these nodes that aren't running. A `token` replaces the one that the cluster had.
     pub fn start(&self, names: &[NodeName], token: Option<&str>) -> Result<()> {
         if names.iter().any(|name| name.role == Role::Etcd) {
-            etcd::check_installed().map_err(anyhow::Error::msg)?;
+            etcd::check_installed()?;
         }
         let _lock = self.lock()?;
         let mut listing = self.listing()?;

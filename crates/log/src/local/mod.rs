@@ -50,7 +50,7 @@ fn lock(folder: &Path) -> Result<File> {
 }
 
 /// Creates a folder and its parents, so that they survive a loss of power.
-fn create_folder(path: &Path) -> io::Result<()> {
+pub fn create_folder(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_folder(parent)?;

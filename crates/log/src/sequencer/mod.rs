@@ -15,7 +15,7 @@ use std::sync::Arc;
 use deltaflow_model::{Code, Error, Result};
 use futures::future::{BoxFuture, Fuse, FusedFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::ledger::{Ledger, Memory};
@@ -25,14 +25,16 @@ use crate::entry::{Archive, Entry};
 use crate::link::Message;
 use crate::segment::Header;
 use crate::tasks::{Task, spawn, unique_id};
-use crate::{Appended, Clock, Link, Log};
+use crate::{Appended, Clock, Link, Log, TickIndex};
 
 /// How many ticks' headers are fetched at once while catching up.
 const PREFETCH_TICKS: usize = 16;
 
 /// Gives stamps, or stands by to. While it leads, it also folds and trims the log. Stops when dropped.
 pub struct Sequencer {
+    log: Log,
     link: Link,
+    followed: watch::Receiver<Option<TickIndex>>,
     failure: Arc<SetOnce<Error>>,
     _shell: Task,
 }
@@ -42,7 +44,8 @@ impl Sequencer {
     pub fn start(log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
         let (link, messages) = Link::local();
         let failure = Arc::new(SetOnce::new());
-        let (mut shell, report) = (Shell { log, clock, rank, messages }, failure.clone());
+        let (progress, followed) = watch::channel(None);
+        let (mut shell, report) = (Shell { log: log.clone(), clock, rank, messages, progress }, failure.clone());
         let shell = spawn(async move {
             loop {
                 match shell.run().await {
@@ -53,12 +56,19 @@ impl Sequencer {
                 }
             }
         });
-        Self { link, failure, _shell: shell }
+        Self { log, link, followed, failure, _shell: shell }
     }
 
     /// A link to this sequencer alone. [`Link::serve`] opens it to other processes.
     pub fn link(&self) -> Link {
         self.link.clone()
+    }
+
+    /// Waits until it has followed a tick that came after this call began, and so could write the next.
+    pub async fn catch_up(&self) -> Result<()> {
+        let head = self.log.ticks.head().await?;
+        self.followed.clone().wait_for(|&followed| followed >= Some(head)).await.ok();
+        Ok(())
     }
 
     /// Resolves if the log is damaged or unwritable for good. The process should then exit.
@@ -73,6 +83,8 @@ struct Shell {
     clock: Arc<dyn Clock>,
     rank: u32,
     messages: mpsc::Receiver<Message>,
+    /// The last tick followed.
+    progress: watch::Sender<Option<TickIndex>>,
 }
 
 impl Shell {
@@ -119,6 +131,7 @@ impl Shell {
         }));
         let headers = headers.await?;
         proposer.apply(entry, &headers, Instant::now());
+        self.progress.send_replace(Some(entry.index));
         Ok(())
     }
 

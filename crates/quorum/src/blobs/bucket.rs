@@ -26,19 +26,17 @@ impl Bucket {
     /// Opens `s3://BUCKET/PREFIX`. The usual `AWS_*` variables give the region, the credentials and any other endpoint.
     ///
     /// Each cluster has a folder of its own there, since it deletes whatever in that folder its log doesn't name.
-    pub fn open(url: &str, cluster_name: &str) -> Result<Self> {
+    pub async fn open(url: &str, cluster_name: &str) -> Result<Self> {
         let invalid = |why: &str| Error::new(Code::InvalidArgument, format!("cannot use the bucket {url}: {why}"));
         let path = url.strip_prefix("s3://").ok_or_else(|| invalid("it is not of the form s3://BUCKET/PREFIX"))?;
         let (name, prefix) = path.split_once('/').unwrap_or((path, ""));
         let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
         let bucket = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(retry).build();
         let bucket = bucket.map_err(|error| invalid(&error.to_string()))?;
-        Ok(Self(PrefixStore::new(bucket, format!("{prefix}/{cluster_name}"))))
-    }
-
-    /// Fails if the bucket doesn't exist, or doesn't accept our credentials.
-    pub async fn check(&self) -> Result<()> {
-        self.0.list_with_delimiter(None).await.map(drop).map_err(failed)
+        let bucket = PrefixStore::new(bucket, format!("{prefix}/{cluster_name}"));
+        // Later failures are waited out in silence, so a wrong name or key had better be reported now.
+        bucket.list_with_delimiter(None).await.map_err(|error| invalid(&error.to_string()))?;
+        Ok(Self(bucket))
     }
 }
 

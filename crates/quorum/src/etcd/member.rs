@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::Result;
 use futures::future::join_all;
 use itertools::Itertools;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use super::api::{Endpoint, ListedMember, MemberList, base64};
 use crate::{Witnesses, unavailable};
 
-pub const PROGRAM: &str = "etcd";
+const PROGRAM: &str = "etcd";
 
 /// A dead or frozen leader is replaced in about a quarter of a second.
 const TIMING: [&str; 4] =
@@ -49,10 +49,10 @@ pub struct Member {
     pub cluster_name: String,
 }
 
-pub fn check_installed() -> Result<()> {
+pub fn check_installed() -> io::Result<()> {
     Command::new(PROGRAM).arg("--version").stdout(Stdio::null()).status().map(drop).map_err(|error| {
-        Error::new(Code::Unavailable, format!("cannot run `{PROGRAM}`: {error}"))
-            .with_hint("Install etcd 3.4 or later: `apt-get install etcd-server`, or `brew install etcd`.")
+        let hint = "install etcd 3.4 or later: on Debian or Ubuntu, `apt-get install etcd-server`";
+        io::Error::new(error.kind(), format!("cannot run `{PROGRAM}`: {error}\nhint: {hint}."))
     })
 }
 

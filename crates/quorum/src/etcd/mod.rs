@@ -22,7 +22,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use self::api::{Endpoint, Range, Txn, base64};
-pub use self::member::{Member, MemberAddress, PROGRAM, check_installed};
+pub use self::member::{Member, MemberAddress, check_installed};
 use crate::hedge::hedged;
 use crate::unavailable;
 

@@ -1,0 +1,45 @@
+//! Keeps a node out of a folder that is in use, or that holds another node's data.
+//!
+//! A cluster mends an empty or an old disk. It can't tell that one holds the ticks of some other cluster.
+
+use std::fs::File;
+use std::io::{Read, Seek, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use deltaflow_launcher::NodeName;
+use deltaflow_wire::{Format, FormatError};
+
+const FORMAT: Format = Format::new("node's folder", 1);
+
+/// The sole use of a folder, until dropped.
+pub(super) struct Claim {
+    _locked: File,
+}
+
+impl Claim {
+    pub(super) fn stake(folder: &Path, cluster: &str, node: NodeName) -> Result<Self> {
+        let (place, us) = (folder.display(), format!("{node} of cluster {cluster}"));
+        let open = || {
+            deltaflow_log::local::create_folder(folder)?;
+            File::options().read(true).write(true).create(true).truncate(false).open(folder.join("owner"))
+        };
+        let mut file = open().with_context(|| format!("cannot use {place}"))?;
+        file.try_lock().with_context(|| format!("{place} is in use by another process"))?;
+
+        let mut sealed = Vec::new();
+        file.read_to_end(&mut sealed)?;
+        match FORMAT.decode::<String>(&sealed) {
+            Ok(owner) => ensure!(owner == us, "{place} holds the data of {owner}, not of {us}"),
+            // The folder is new, or this note was torn. Neither is a reason to stay down.
+            Err(FormatError::Damaged) => {
+                file.set_len(0)?;
+                file.rewind()?;
+                file.write_all(&FORMAT.encode(&us))?;
+                file.sync_all()?;
+            }
+            Err(foreign) => bail!("cannot use {place}: {foreign}"),
+        }
+        Ok(Self { _locked: file })
+    }
+}

@@ -1,0 +1,60 @@
+//! `deltaflow node`: one process of a cluster, on any machine.
+//!
+//! Nodes may start in any order, and with any disk. Each dials the others until they answer, and catches up by itself.
+
+mod folder;
+mod roles;
+
+use std::path::PathBuf;
+
+use clap::builder::NonEmptyStringValueParser;
+use deltaflow_launcher::{NodeName, Role, Roster};
+
+use self::folder::Claim;
+use self::roles::Node;
+use crate::process;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The node's role (etcd, store, sequencer, worker or gateway) and its place in that role's list: worker-0.
+    pub node: NodeName,
+    /// The folder that holds this node's data. It is made if it is missing.
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// For a gateway: the secret that clients must present. Without one, whoever can connect may do anything.
+    #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
+    pub token: Option<String>,
+    /// For etcd, after two or three members have lost their disks: found it anew. Empty all three folders first.
+    #[arg(long)]
+    pub refound: bool,
+    /// A TOML file that describes the cluster, in place of the flags below.
+    #[arg(long, value_name = "FILE", conflicts_with = "Roster")]
+    pub config: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "The cluster, described alike to every node")]
+    pub roster: Roster,
+}
+
+/// Serves until the operator interrupts, or a part fails.
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let Options { node: name, data, token, refound, config, roster } = options;
+    let roster = config.as_deref().map_or(Ok(roster), Roster::read)?;
+    roster.check()?;
+    let address = roster.address(name)?.clone();
+    let _claim = Claim::stake(&data, &roster.name, name)?;
+    tracing::info!("starting {name} of cluster {} at {address}", roster.name);
+
+    let node = Node { number: name.number, address, data, roster };
+    let serving = async {
+        match name.role {
+            Role::Etcd => node.become_etcd(refound).await,
+            Role::Store => node.run_store().await,
+            Role::Sequencer => node.run_sequencer().await,
+            Role::Worker => node.run_worker().await,
+            Role::Gateway => node.run_gateway(token).await,
+        }
+    };
+    tokio::select! {
+        outcome = serving => outcome,
+        outcome = process::interrupted() => outcome,
+    }
+}

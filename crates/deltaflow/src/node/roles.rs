@@ -1,0 +1,181 @@
+//! What each role is made of. Each of these runs until a part fails.
+
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use deltaflow_cluster::{Cells, Listeners, Topology, Worker, WorkerAddress};
+use deltaflow_gateway::{Gateway, Listener};
+use deltaflow_launcher::health::{self, CaughtUp};
+use deltaflow_launcher::{Address, Role, Roster};
+use deltaflow_log::local::Folder;
+use deltaflow_log::{BlobStore, Link, Log, Sequencer, Writer};
+use deltaflow_quorum::etcd::{self, Etcd, Member};
+use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, Witness, Witnesses};
+use tokio::net::{TcpListener, lookup_host};
+
+use crate::process::explain;
+use crate::serve::default_workers;
+
+pub(super) struct Node {
+    /// Its place among those of its role.
+    pub(super) number: usize,
+    pub(super) address: Address,
+    pub(super) data: PathBuf,
+    pub(super) roster: Roster,
+}
+
+impl Node {
+    /// etcd takes over this very process, so that whoever stops, pauses or watches the node does so to etcd.
+    pub(super) async fn become_etcd(self, refound: bool) -> Result<()> {
+        etcd::check_installed()?;
+        // If this member is running already, find that out before taking its place and its disk.
+        drop(listen(self.address.first()).await?);
+        let member = Member {
+            members: self.roster.etcd.iter().map(Address::as_etcd_member).collect(),
+            number: self.number,
+            folder: self.data.join("etcd"),
+            cluster_name: self.roster.name.clone(),
+        };
+        let mut command = member.prepare(&self.witnesses(), refound).await?;
+        Err(command.exec()).context("cannot run etcd")
+    }
+
+    pub(super) async fn run_store(self) -> Result<()> {
+        let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
+        let store = Store::open(Arc::new(disk), self.number, self.stores()).await.map_err(explain)?;
+        tokio::spawn(store.clone().run(listen(self.address.first()).await?, self.roster.id()));
+        let witness = self.start_witness(Role::Store).await?;
+        self.report(move || {
+            let (store, witness) = (store.clone(), witness.clone());
+            async move { caught_up(store.repair().await).and(has_witnessed_all(witness).await) }
+        })
+        .await
+    }
+
+    pub(super) async fn run_sequencer(self) -> Result<()> {
+        let witness = self.start_witness(Role::Sequencer).await?;
+        let clock = Arc::new(MedianClock::start(&self.witnesses()));
+        let sequencer = Arc::new(Sequencer::start(self.log().await?, clock, self.number as u32));
+        tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.roster.id()));
+        let check = {
+            let sequencer = sequencer.clone();
+            move || {
+                let (sequencer, witness) = (sequencer.clone(), witness.clone());
+                async move { caught_up(sequencer.catch_up().await).and(has_witnessed_all(witness).await) }
+            }
+        };
+        tokio::select! {
+            outcome = self.report(check) => outcome,
+            error = sequencer.failed() => Err(explain(error).context("the log has failed")),
+        }
+    }
+
+    pub(super) async fn run_worker(self) -> Result<()> {
+        let (control, exchange) = (listen(self.address.first()).await?, listen(self.address.second()).await?);
+        let (listeners, folder) = (Listeners { control, exchange }, self.data.join("checkpoints"));
+        let worker = Worker::start(self.topology(), self.number, listeners, self.log().await?, self.link(), folder);
+        let worker = Arc::new(worker);
+        let check = {
+            let worker = worker.clone();
+            move || std::future::ready(worker.caught_up())
+        };
+        tokio::select! {
+            outcome = self.report(check) => outcome,
+            error = worker.failed() => Err(explain(error).context("the worker has failed")),
+        }
+    }
+
+    pub(super) async fn run_gateway(self, token: Option<String>) -> Result<()> {
+        let (http, postgres) = (admit(self.address.first()).await?, admit(self.address.second()).await?);
+        let writer = Writer::start(self.log().await?, self.link());
+        let gateway = Gateway::new(writer, Cells::remote(&self.topology()), token.as_deref());
+        tokio::spawn(gateway.clone().serve(http, postgres));
+        self.report(move || {
+            let gateway = gateway.clone();
+            async move { caught_up(gateway.ready().await) }
+        })
+        .await
+    }
+
+    async fn start_witness(&self, role: Role) -> Result<Option<Arc<Witness>>> {
+        if role != self.roster.witness_role() || self.number >= Witnesses::COUNT {
+            return Ok(None);
+        }
+        let witness = Witness::open(&self.data.join("witness"), self.number, self.witnesses(), self.etcd());
+        let witness = witness.context("cannot open the witness's ledger")?;
+        tokio::spawn(witness.clone().run(listen(self.address.second()).await?, self.roster.id()));
+        Ok(Some(witness))
+    }
+
+    async fn report<F>(&self, check: impl Fn() -> F + Send + Sync + 'static) -> Result<()>
+    where
+        F: Future<Output = CaughtUp> + Send + 'static,
+    {
+        health::serve(listen(self.address.health()).await?, self.roster.id(), check).await;
+        Ok(())
+    }
+
+    async fn log(&self) -> Result<Log> {
+        let blobs: Arc<dyn BlobStore> = match &self.roster.bucket {
+            Some(url) => Arc::new(Bucket::open(url, &self.roster.name).await.map_err(explain)?),
+            None => Arc::new(self.stores()),
+        };
+        Ok(Log { blobs, ticks: Arc::new(Ticks::new(self.etcd(), self.witnesses())) })
+    }
+
+    fn stores(&self) -> Stores {
+        Stores::connect(&Vec::from_iter(self.roster.stores.iter().map(Address::first)), self.roster.id())
+    }
+
+    fn witnesses(&self) -> Witnesses {
+        Witnesses::connect(&self.roster.witness_addresses(), self.roster.id())
+    }
+
+    fn etcd(&self) -> Etcd {
+        Etcd::new(&self.roster.etcd_client_urls(), &self.roster.name)
+    }
+
+    fn link(&self) -> Link {
+        Link::connect(self.roster.sequencers.iter().map(Address::first), self.roster.id())
+    }
+
+    fn topology(&self) -> Topology {
+        let workers = self.roster.nodes().filter(|(name, _)| name.role == Role::Worker).map(|(name, address)| {
+            WorkerAddress { name: name.to_string(), control: address.first(), exchange: address.second() }
+        });
+        Topology {
+            cluster: self.roster.id(),
+            workers: workers.collect(),
+            processes_per_cell: self.roster.processes_per_cell(),
+            threads: self.roster.threads.unwrap_or_else(default_workers),
+        }
+    }
+}
+
+async fn has_witnessed_all(witness: Option<Arc<Witness>>) -> CaughtUp {
+    match witness {
+        Some(witness) => caught_up(witness.catch_up().await),
+        None => Ok(()),
+    }
+}
+
+fn caught_up(outcome: deltaflow_model::Result<()>) -> CaughtUp {
+    outcome.map_err(|error| error.message)
+}
+
+/// For other nodes.
+async fn listen(address: String) -> Result<TcpListener> {
+    TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// For clients.
+async fn admit(address: String) -> Result<Listener> {
+    let bind = async {
+        let resolved: SocketAddr = lookup_host(&address).await?.next().context("the name has no address")?;
+        anyhow::Ok(Listener::bind(resolved)?)
+    };
+    bind.await.with_context(|| format!("cannot listen on {address}"))
+}

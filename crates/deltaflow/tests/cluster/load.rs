@@ -1,0 +1,162 @@
+//! Producers that resend each batch to any gateway until it is acknowledged, and a check of what became of them.
+//!
+//! A producer's rows carry its sequence, and it has one batch in flight. So for each producer the view must show
+//! sequences 1 to N, once each, where N is what was last acknowledged or one more.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use itertools::Itertools;
+use reqwest::{RequestBuilder, StatusCode};
+use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::rig::{Cluster, PATIENCE};
+
+const PRODUCERS: usize = 4;
+const ROWS_PER_BATCH: u64 = 50;
+const SCHEMA: &str = "
+    CREATE TABLE scans (producer int NOT NULL, sequence bigint NOT NULL, parcel int NOT NULL)
+        WITH (append_only = true, partition_by = 'parcel');
+    CREATE MATERIALIZED VIEW totals AS
+        SELECT producer, count(*) AS scans, count(DISTINCT sequence) AS batches, max(sequence) AS latest
+        FROM scans GROUP BY producer ORDER BY producer";
+
+pub(crate) struct Load {
+    record: Arc<Record>,
+    producers: JoinSet<()>,
+}
+
+struct Record {
+    gateways: Gateways,
+    /// Each producer's latest acknowledged sequence.
+    acknowledged: [AtomicU64; PRODUCERS],
+    /// The latest stamp that has been acknowledged, or time that has been read.
+    latest_time: AtomicU64,
+    should_stop: AtomicBool,
+}
+
+#[derive(Debug, Deserialize)]
+struct Receipt {
+    time: u64,
+    order: u32,
+    duplicate: bool,
+}
+
+#[derive(Deserialize)]
+struct Totals {
+    time: u64,
+    rows: Vec<(usize, u64, u64, u64)>,
+}
+
+impl Load {
+    pub(crate) async fn start(cluster: &Cluster) -> Self {
+        let gateways = Gateways::new(cluster.listing().http);
+        let create = gateways.http.post(format!("http://{}/v1/sql", gateways.addresses[0])).body(SCHEMA);
+        create.send().await.unwrap().error_for_status().unwrap().json::<IgnoredAny>().await.unwrap();
+
+        let (acknowledged, latest_time, should_stop) = Default::default();
+        let record = Arc::new(Record { gateways, acknowledged, latest_time, should_stop });
+        let producers = (0..PRODUCERS).map(|producer| record.clone().produce(producer)).collect();
+        Self { record, producers }
+    }
+
+    /// Waits until every producer has had more batches acknowledged, and checks that they are counted.
+    pub(crate) async fn carries_on(&self) {
+        let goals = self.record.acknowledged().map(|sequence| sequence + 10);
+        let progress = async {
+            while self.record.acknowledged().iter().zip(goals).any(|(&sequence, goal)| sequence < goal) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(PATIENCE, progress).await.expect("batches are still acknowledged");
+        self.record.check().await;
+    }
+
+    pub(crate) async fn finish(self) {
+        self.record.should_stop.store(true, Ordering::SeqCst);
+        self.producers.join_all().await;
+        assert_eq!(self.record.check().await, self.record.acknowledged());
+    }
+}
+
+impl Record {
+    async fn produce(self: Arc<Self>, producer: usize) {
+        for sequence in (1..).take_while(|_| !self.should_stop.load(Ordering::SeqCst)) {
+            let floor = self.latest_time.load(Ordering::SeqCst);
+            let receipt = self.send(producer, sequence).await;
+            assert!(receipt.time >= floor, "{receipt:?} is stamped before {floor}");
+            self.latest_time.fetch_max(receipt.time, Ordering::SeqCst);
+            self.acknowledged[producer].store(sequence, Ordering::SeqCst);
+            if sequence % 5 == 0 {
+                let repeat = self.send(producer, sequence).await;
+                assert_eq!((repeat.time, repeat.order, repeat.duplicate), (receipt.time, receipt.order, true));
+            }
+        }
+    }
+
+    async fn send(&self, producer: usize, sequence: u64) -> Receipt {
+        let rows = (0..ROWS_PER_BATCH).map(|parcel| format!("{producer},{sequence},{parcel}")).join("\n");
+        let request = |base| {
+            let request = self.gateways.http.post(format!("{base}/v1/tables/scans/rows"));
+            let request = request.header("Deltaflow-Producer", producer).header("Deltaflow-Sequence", sequence);
+            request.header("Content-Type", "text/csv").body(format!("producer,sequence,parcel\n{rows}"))
+        };
+        self.gateways.insist(request).await
+    }
+
+    /// Returns each producer's latest sequence, as the view has it.
+    async fn check(&self) -> [u64; PRODUCERS] {
+        let (acknowledged, floor) = (self.acknowledged(), self.latest_time.load(Ordering::SeqCst));
+        let totals: Totals = self.gateways.insist(|base| self.gateways.http.get(base + "/v1/views/totals")).await;
+        assert!(totals.time >= floor, "a read at {} came after {floor} had been seen", totals.time);
+        self.latest_time.fetch_max(totals.time, Ordering::SeqCst);
+
+        let mut counted = [0; PRODUCERS];
+        for (producer, scans, batches, latest) in totals.rows {
+            assert_eq!((scans, batches), (latest * ROWS_PER_BATCH, latest), "a batch was lost, split or doubled");
+            counted[producer] = latest;
+        }
+        assert!(counted.iter().zip(acknowledged).all(|(&counted, acknowledged)| counted >= acknowledged));
+        counted
+    }
+
+    fn acknowledged(&self) -> [u64; PRODUCERS] {
+        self.acknowledged.each_ref().map(|sequence| sequence.load(Ordering::SeqCst))
+    }
+}
+
+struct Gateways {
+    addresses: Vec<String>,
+    http: reqwest::Client,
+    turn: AtomicUsize,
+}
+
+impl Gateways {
+    fn new(addresses: Vec<String>) -> Self {
+        Self { addresses, http: reqwest::Client::builder().no_proxy().build().unwrap(), turn: 0.into() }
+    }
+
+    /// Tries one gateway after another, ever more patiently, until one gives a definite answer. It must be 200.
+    async fn insist<T: DeserializeOwned>(&self, request: impl Fn(String) -> RequestBuilder) -> T {
+        let first = self.turn.fetch_add(1, Ordering::Relaxed);
+        let tries = async {
+            for (address, tries) in self.addresses.iter().cycle().skip(first % self.addresses.len()).zip(1..) {
+                let request = request(format!("http://{address}")).timeout(tries * Duration::from_millis(300));
+                if let Ok(response) = request.send().await
+                    && let (status, Ok(body)) = (response.status(), response.text().await)
+                    && !matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+                {
+                    assert_eq!(status, StatusCode::OK, "{body}");
+                    return serde_json::from_str(&body).unwrap();
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+            unreachable!("there is always another gateway to try")
+        };
+        timeout(PATIENCE, tries).await.expect("some gateway answers")
+    }
+}

@@ -1,0 +1,150 @@
+//! Real clusters, started as a user would start them, and struck under load.
+//!
+//! Each test ends by checking that every acknowledged batch counts exactly once.
+
+mod load;
+mod rig;
+mod s3;
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use self::load::Load;
+use self::rig::{Cluster, deltaflow};
+use self::s3::S3Server;
+
+/// Kills, pauses, empties and rolls back each node in turn. Input must be accepted and counted while it is out.
+async fn strike_each(cluster: &Cluster, load: &Load, nodes: &[&str]) {
+    for &node in nodes {
+        cluster.kill(&[node]).await;
+        let old_disk = cluster.copy_disk(node);
+        load.carries_on().await;
+        cluster.start(node).await;
+
+        cluster.signal(node, Signal::STOP);
+        load.carries_on().await;
+        cluster.signal(node, Signal::CONT);
+        cluster.start(node).await;
+
+        cluster.kill(&[node]).await;
+        cluster.wipe(node);
+        load.carries_on().await;
+        cluster.start(node).await;
+
+        cluster.kill(&[node]).await;
+        cluster.restore_disk(node, old_disk);
+        load.carries_on().await;
+        cluster.start(node).await;
+    }
+}
+
+async fn survives_losing_each(shape: &str, nodes: &[&str]) {
+    let cluster = Cluster::up(shape, &[]).await;
+    let load = Load::start(&cluster).await;
+    strike_each(&cluster, &load, nodes).await;
+    load.finish().await;
+    cluster.run("status", &[]).await;
+}
+
+#[tokio::test]
+async fn any_etcd_member_may_fail() {
+    survives_losing_each("--nodes 12", &["etcd-0", "etcd-1", "etcd-2"]).await;
+}
+
+#[tokio::test]
+async fn any_store_may_fail() {
+    survives_losing_each("--nodes 12", &["store-0", "store-1", "store-2"]).await;
+}
+
+#[tokio::test]
+async fn either_sequencer_may_fail() {
+    survives_losing_each("--nodes 12", &["sequencer-0", "sequencer-1"]).await;
+}
+
+#[tokio::test]
+async fn either_gateway_may_fail() {
+    survives_losing_each("--nodes 12", &["gateway-0", "gateway-1"]).await;
+}
+
+#[tokio::test]
+async fn either_twin_may_fail() {
+    survives_losing_each("--nodes 12", &["worker-0", "worker-1"]).await;
+}
+
+#[tokio::test]
+async fn any_process_of_a_cell_may_fail() {
+    survives_losing_each("--nodes 15 --processes-per-cell 2", &["worker-0", "worker-3", "worker-4"]).await;
+}
+
+#[tokio::test]
+async fn everything_may_fail_at_once_and_a_disk_with_it() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let load = Load::start(&cluster).await;
+    for node in ["store-1", "etcd-2", "worker-0"] {
+        load.carries_on().await;
+        cluster.run("down", &[]).await;
+        cluster.wipe(node);
+        cluster.run("up", &[]).await;
+    }
+    load.carries_on().await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn etcd_may_forget() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let load = Load::start(&cluster).await;
+    cluster.kill(&["etcd-0", "etcd-1", "etcd-2"]).await;
+    let old_disk = cluster.copy_disk("etcd-0");
+
+    // etcd-1 misses these batches. Then etcd-2 stays down and etcd-0 forgets them, as does every sequencer and worker.
+    tokio::join!(cluster.start("etcd-0"), cluster.start("etcd-2"));
+    load.carries_on().await;
+    cluster.kill(&["etcd-0", "etcd-2", "sequencer-0", "sequencer-1", "worker-0", "worker-1"]).await;
+    cluster.restore_disk("etcd-0", old_disk);
+    cluster.wipe("worker-0");
+    cluster.wipe("worker-1");
+    let survivors = ["etcd-0", "etcd-1", "sequencer-0", "sequencer-1", "worker-0", "worker-1"];
+    futures::future::join_all(survivors.map(|node| cluster.start(node))).await;
+
+    load.carries_on().await;
+    load.finish().await;
+    let logs = cluster.log("sequencer-0") + &cluster.log("sequencer-1");
+    assert!(logs.contains("etcd has forgotten ticks"), "the test did not make etcd forget");
+}
+
+#[tokio::test]
+async fn a_bucket_can_stand_in_for_the_stores() {
+    let s3 = S3Server::start("deltaflow").await;
+    let cluster = Cluster::up("--bucket s3://deltaflow/log", &s3.variables()).await;
+    let load = Load::start(&cluster).await;
+    strike_each(&cluster, &load, &["sequencer-0"]).await;
+
+    // With both twins' disks gone, the views can come only from the bucket.
+    cluster.run("down", &[]).await;
+    cluster.wipe("worker-0");
+    cluster.wipe("worker-1");
+    cluster.run("up", &[]).await;
+    load.carries_on().await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn mistakes_are_explained() {
+    let folder = tempfile::tempdir().unwrap();
+    let refusal = async |arguments: &str| {
+        let mut command = deltaflow();
+        let output = command.args(arguments.split(' ')).current_dir(&folder).env("PATH", "").output().await.unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal("cluster up few --nodes 5").await.contains("5 nodes are too few"));
+    assert!(refusal("cluster up no-etcd").await.contains("apt-get install etcd-server"));
+    assert!(refusal("cluster start nowhere worker-0").await.contains("holds no cluster"));
+    assert!(refusal("cluster start no-etcd worker-9").await.contains("no node named worker-9"));
+
+    fs::write(folder.path().join("typo.toml"), "wrokers = []").unwrap();
+    assert!(refusal("node worker-0 --data data --config typo.toml").await.contains("unknown field `wrokers`"));
+    assert!(refusal("node worker-0 --data data --name test").await.contains("give either `etcd` nodes or"));
+}

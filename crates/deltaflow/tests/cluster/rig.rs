@@ -1,0 +1,126 @@
+//! A cluster in a temporary folder, driven through `deltaflow cluster`.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use deltaflow_launcher::{ListedNode, Listing};
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tokio::process::Command;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{sleep, timeout};
+
+/// Only a test that has failed waits this long.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+const PROGRAM: &str = env!("CARGO_BIN_EXE_deltaflow");
+
+/// A dozen processes are enough for a small machine.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
+
+pub(crate) struct Cluster {
+    folder: TempDir,
+    variables: Vec<(&'static str, String)>,
+    _ports: Ports,
+    _turn: MutexGuard<'static, ()>,
+}
+
+pub(crate) fn deltaflow() -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG").kill_on_drop(true);
+    command
+}
+
+impl Cluster {
+    pub(crate) async fn up(shape: &str, variables: &[(&'static str, String)]) -> Self {
+        let (turn, ports) = (ONE_AT_A_TIME.lock().await, Ports::reserve());
+        let flags = format!("{shape} --threads 2 --base-port {}", ports.first);
+        let cluster = Self { folder: TempDir::new().unwrap(), variables: variables.into(), _ports: ports, _turn: turn };
+        cluster.run("up", &Vec::from_iter(flags.split(' '))).await;
+        cluster
+    }
+
+    pub(crate) async fn run(&self, verb: &str, arguments: &[&str]) {
+        println!("cluster {verb} {}", arguments.join(" "));
+        let mut command = deltaflow();
+        command.args(["cluster", verb]).arg(self.folder.path()).args(arguments).envs(self.variables.clone());
+        let output = timeout(PATIENCE, command.output()).await.expect("the command ends").unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+    }
+
+    pub(crate) async fn start(&self, node: &str) {
+        self.run("start", &[node]).await;
+    }
+
+    pub(crate) fn listing(&self) -> Listing {
+        Listing::read(self.folder.path()).unwrap()
+    }
+
+    pub(crate) fn signal(&self, node: &str, signal: Signal) {
+        println!("{signal:?} to {node}");
+        let process = self.node(node).process;
+        assert!(process.is_alive(), "{node} died by itself");
+        process.signal(signal);
+    }
+
+    pub(crate) async fn kill(&self, nodes: &[&str]) {
+        nodes.iter().for_each(|node| self.signal(node, Signal::KILL));
+        while nodes.iter().any(|node| self.node(node).process.is_alive()) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    pub(crate) fn wipe(&self, node: &str) {
+        fs::remove_dir_all(self.node(node).data).unwrap();
+    }
+
+    pub(crate) fn copy_disk(&self, node: &str) -> PathBuf {
+        let disk = self.node(node).data;
+        let copy = disk.with_extension("old");
+        assert!(std::process::Command::new("cp").arg("-r").args([&disk, &copy]).status().unwrap().success());
+        copy
+    }
+
+    pub(crate) fn restore_disk(&self, node: &str, copy: PathBuf) {
+        self.wipe(node);
+        fs::rename(copy, self.node(node).data).unwrap();
+    }
+
+    pub(crate) fn log(&self, node: &str) -> String {
+        fs::read_to_string(self.node(node).data.with_extension("log")).unwrap()
+    }
+
+    fn node(&self, name: &str) -> ListedNode {
+        self.listing().node(name.parse().unwrap()).unwrap().clone()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        std::process::Command::new(PROGRAM).args(["cluster", "down"]).arg(self.folder.path()).status().ok();
+        if std::thread::panicking() {
+            self.folder.disable_cleanup(true);
+            println!("the nodes' logs and data are in {}", self.folder.path().display());
+        }
+    }
+}
+
+/// A run of ports below those that the system hands out. Holding the one before it keeps other tests away.
+pub(crate) struct Ports {
+    pub(crate) first: u16,
+    _sentinel: TcpListener,
+}
+
+impl Ports {
+    const COUNT: u16 = 100;
+
+    pub(crate) fn reserve() -> Self {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let reserve = |sentinel: u16| {
+            let ports = Self { first: sentinel + 1, _sentinel: bind(sentinel)? };
+            (ports.first..sentinel + Self::COUNT).all(|port| bind(port).is_some()).then_some(ports)
+        };
+        (26_000..27_000).step_by(Self::COUNT.into()).find_map(reserve).expect("some ports are free")
+    }
+}
