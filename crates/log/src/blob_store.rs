@@ -44,6 +44,10 @@ impl BlobName {
         &self.0
     }
 
+    pub(crate) fn extension(&self) -> &str {
+        self.0.rsplit('.').next().unwrap_or_default()
+    }
+
     /// The number that the log puts first in a stem, by which it can tell garbage without reading it.
     pub(crate) fn number(&self) -> Option<u64> {
         self.0.rsplit('/').next()?.split(['-', '.']).next()?.parse().ok()

@@ -138,5 +138,5 @@ impl Header {
 
 /// Whether a blob is new input, which is what a disk that is nearly full should refuse first.
 pub(crate) fn holds_rows(name: &BlobName) -> bool {
-    name.as_str().rsplit('.').next() == Some(ROWS_EXTENSION)
+    name.extension() == ROWS_EXTENSION
 }

@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-pub(crate) use self::ledger::{Ledger, Memory};
+pub(crate) use self::ledger::Ledger;
 use self::proposer::Proposer;
 use crate::archive::Archivist;
 use crate::entry::{Archive, Entry};
@@ -110,7 +110,7 @@ impl Shell {
                     }
                 }
                 Some(message) = self.messages.recv() => proposer.hear(message, Instant::now()),
-                archive = offer(&mut archivist) => proposer.offer(archive),
+                Some(archive) = offer(&mut archivist) => proposer.offer(archive),
             }
         }
     }
@@ -166,11 +166,8 @@ async fn catch_up(log: &Log) -> Result<Ledger> {
     Ok(ledger)
 }
 
-async fn offer(archivist: &mut Option<Archivist>) -> Archive {
-    match archivist {
-        Some(archivist) => archivist.offer().await,
-        None => std::future::pending().await,
-    }
+async fn offer(archivist: &mut Option<Archivist>) -> Option<Archive> {
+    archivist.as_mut()?.offer().await
 }
 
 /// Whether an append won is learned by reading the log, so all that matters here is whether to go on.

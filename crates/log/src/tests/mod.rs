@@ -1,6 +1,12 @@
 //! The log's tests, and what they share: one table, `scans (id bigint, at timestamptz)`, and short ways to fill it.
 
+mod admission;
+mod folding;
 mod local;
+mod memory;
+mod model;
+mod receipts;
+mod simulation;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +15,7 @@ use deltaflow_model::{Chunk, CommitTime, Field, Layout, Op, Result, Table, Table
 use deltaflow_plan::{CatalogChange, Edit, Item};
 use tokio::time::Instant;
 
+use self::memory::Memory;
 use crate::{Batch, Clock, Log, Origin, Position, Sequencer, Writer};
 
 const START: CommitTime = CommitTime(1_800_000_000_000);
@@ -44,6 +51,13 @@ impl Server {
     fn start(log: Log, clock: Arc<dyn Clock>) -> Self {
         let sequencer = Sequencer::start(log.clone(), clock, 0);
         Self { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
+    }
+
+    /// In memory, with one table.
+    async fn with(table: Table) -> Self {
+        let server = Self::start(Memory::default().log(), RuntimeClock::from(START));
+        server.create(table).await;
+        server
     }
 
     async fn edit(&self, edit: Edit) {

@@ -1,0 +1,59 @@
+//! The tables as a fold left them, for a cell that has no checkpoint to start from.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Chunk, Op, Result, Table};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+
+use super::shelf::Shelf;
+use crate::segment::Write;
+use crate::{BlobName, Log, Position};
+
+const FILES_AT_ONCE: usize = 3;
+const ROWS_A_BATCH: usize = 100_000;
+
+/// Every table's content at a position. Keep it with [`Progress::keep_from`](crate::Progress::keep_from) while reading.
+pub struct Base {
+    pub position: Position,
+    writes: BoxStream<'static, Result<Write>>,
+}
+
+impl Log {
+    /// The tables as of a position at least a minute of running time old, or the very start of a young log.
+    pub async fn base(&self) -> Result<Base> {
+        let mark = self.last_manifest().await?.base();
+        let manifest = self.manifest(mark.manifest, mark.next).await?;
+
+        let mut blobs: Vec<(Arc<Table>, BlobName)> = Vec::new();
+        for table in manifest.position.catalog.tables() {
+            let files = manifest.tables.get(&table.id).into_iter().flat_map(|files| files.blobs());
+            blobs.extend(files.map(|blob| (table.clone(), blob.clone())));
+        }
+        let shelf = Arc::new(Shelf::new(self.clone(), &manifest));
+        let read = move |(table, blob): (Arc<Table>, BlobName)| {
+            let shelf = shelf.clone();
+            async move { Ok(stream::iter(as_writes(&table, &shelf.read(&table, &blob).await?)).map(Ok)) as Result<_> }
+        };
+        let writes = stream::iter(blobs).map(read).buffered(FILES_AT_ONCE).try_flatten().boxed();
+        Ok(Base { position: manifest.position, writes })
+    }
+}
+
+impl Base {
+    /// Batches which, applied in order to empty tables, give that content, and perhaps some expired rows. Cancel safe.
+    pub async fn next(&mut self) -> Result<Option<Write>> {
+        self.writes.try_next().await
+    }
+}
+
+fn as_writes(table: &Table, changes: &Chunk) -> Vec<Write> {
+    let runs = changes.diffs().chunk_by(|left, right| left == right).flat_map(|run| run.chunks(ROWS_A_BATCH));
+    let mut end = 0;
+    let write = |run: &[i64]| {
+        end += run.len();
+        let op = if run[0] > 0 { Op::Upsert } else { Op::Delete };
+        (table.id, op, changes.slice(end - run.len()..end).with_diffs(vec![1; run.len()]))
+    };
+    runs.map(write).collect()
+}

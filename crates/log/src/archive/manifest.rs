@@ -1,0 +1,144 @@
+//! What a fold leaves: the files that hold each table at a position, and the earlier folds that are still kept.
+//!
+//! Invariant: the latest manifest alone names every blob under `tables/` and `snapshots/` that anyone may still need.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltaflow_model::{Code, CommitTime, Result, TableId};
+use deltaflow_wire::Format;
+use serde::{Deserialize, Serialize};
+
+use super::FOLD_EVERY;
+use super::table_files::TableFiles;
+use crate::entry::Archive;
+use crate::log::unreadable;
+use crate::sequencer::Ledger;
+use crate::tasks::offload;
+use crate::{BlobName, Log, Position, TickIndex};
+
+const FORMAT: Format = Format::new("manifest", 1);
+pub(super) const MEMORY_FORMAT: Format = Format::new("receipts", 1);
+
+/// A base is at least this old, so that a cell that starts from it can rebuild its views' last minute of changes.
+const BASE_AGE: Duration = Duration::from_secs(60);
+/// It is kept for one more fold, which gives a cell that has just chosen it the time to pin it.
+const KEPT_AGE: Duration = BASE_AGE.saturating_add(FOLD_EVERY);
+
+/// The default stands for the start of the log.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    #[serde(skip)]
+    pub(super) name: Option<BlobName>,
+    pub(super) generation: u64,
+    pub position: Position,
+    pub(super) tables: BTreeMap<TableId, TableFiles>,
+    /// The ledger's memory at that position.
+    memory: Option<BlobName>,
+    /// For people, not for us.
+    script: Option<BlobName>,
+    /// Oldest first. The log starts at the first.
+    earlier: Vec<Mark>,
+    /// The blobs that only those need, each with the generation of the last that does.
+    retired: Vec<(BlobName, u64)>,
+}
+
+/// Where an earlier fold stands, and how to find it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Mark {
+    pub generation: u64,
+    pub next: TickIndex,
+    pub time: CommitTime,
+    running: Duration,
+    pub manifest: Option<BlobName>,
+}
+
+impl Manifest {
+    /// The next generation. It lets go of the folds before the latest one that is both old enough and not past the pin.
+    pub(super) fn succeed(
+        &self,
+        position: Position,
+        tables: BTreeMap<TableId, TableFiles>,
+        memory: BlobName,
+        script: BlobName,
+        pinned_from: Option<TickIndex>,
+    ) -> Self {
+        let mut earlier: Vec<Mark> = self.earlier.iter().cloned().chain([self.mark()]).collect();
+        let can_start_at =
+            |mark: &Mark| mark.running + KEPT_AGE <= position.running && pinned_from.is_none_or(|pin| mark.next <= pin);
+        earlier.drain(..earlier.iter().rposition(can_start_at).unwrap_or(0));
+
+        let (generation, memory, script) = (self.generation + 1, Some(memory), Some(script));
+        let mut next = Self { name: None, generation, position, tables, memory, script, earlier, retired: Vec::new() };
+        let current: BTreeSet<&BlobName> = next.own_blobs().collect();
+        let dropped =
+            self.own_blobs().filter(|blob| !current.contains(blob)).map(|blob| (blob.clone(), self.generation));
+        let first_kept = next.oldest().generation;
+        next.retired = self.retired.iter().cloned().chain(dropped).filter(|&(_, last)| last >= first_kept).collect();
+        next
+    }
+
+    /// What a tick must say to publish it.
+    pub(super) fn archive(&self) -> Archive {
+        Archive { generation: self.generation, manifest: self.name.clone(), oldest: self.oldest().next }
+    }
+
+    /// Where the log starts.
+    pub(super) fn oldest(&self) -> Mark {
+        self.earlier.first().cloned().unwrap_or_default()
+    }
+
+    /// The latest fold that is old enough to be a base.
+    pub(super) fn base(&self) -> Mark {
+        let old_enough = self.earlier.iter().rfind(|mark| mark.running + BASE_AGE <= self.position.running);
+        old_enough.cloned().unwrap_or_else(|| self.oldest())
+    }
+
+    pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {
+        self.own_blobs().chain(self.retired.iter().map(|(blob, _)| blob))
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        FORMAT.encode(self)
+    }
+
+    fn own_blobs(&self) -> impl Iterator<Item = &BlobName> {
+        self.tables.values().flat_map(TableFiles::blobs).chain(&self.name).chain(&self.memory).chain(&self.script)
+    }
+
+    fn mark(&self) -> Mark {
+        let Position { next, time, running, .. } = self.position;
+        Mark { generation: self.generation, next, time, running, manifest: self.name.clone() }
+    }
+}
+
+impl Log {
+    pub(crate) async fn last_manifest(&self) -> Result<Manifest> {
+        loop {
+            let archive = self.archive().await?;
+            match self.manifest(archive.manifest, archive.oldest).await {
+                Err(error) if error.code == Code::HistoryGone => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The last manifest, and the ledger at its position.
+    pub(crate) async fn last_fold(&self) -> Result<(Manifest, Ledger)> {
+        let manifest = self.last_manifest().await?;
+        let mut ledger = Ledger { position: manifest.position.clone(), ..Ledger::default() };
+        if let Some(name) = &manifest.memory {
+            let bytes = self.fetch(name, manifest.position.next).await?;
+            ledger.memory = offload(move || MEMORY_FORMAT.decode(&bytes)).await.map_err(unreadable(name))?;
+        }
+        Ok((manifest, ledger))
+    }
+
+    pub(super) async fn manifest(&self, name: Option<BlobName>, needed_by: TickIndex) -> Result<Manifest> {
+        let Some(name) = name else { return Ok(Manifest::default()) };
+        let bytes = self.fetch(&name, needed_by).await?;
+        let manifest = offload(move || FORMAT.decode(&bytes)).await.map_err(unreadable(&name))?;
+        Ok(Manifest { name: Some(name), ..manifest })
+    }
+}

@@ -1,0 +1,183 @@
+//! Rows as a Parquet file, and back again exactly.
+//!
+//! Integers and times are bit-packed as differences, which needs no sorting and no compressor. Text goes through a
+//! dictionary. Parquet has no type that can hold every `numeric` or every `interval`, so those are stored as they print.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltaflow_model::{Chunk, Column, ColumnBuilder, Field, Layout, Type, ValueRef, float_to_word, word_to_float};
+use deltaflow_scalar::text;
+use parquet::basic::{Compression, Encoding, LogicalType, Repetition, TimeUnit, Type as Physical, ZstdLevel};
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::column::writer::ColumnWriter;
+use parquet::data_type::{ByteArray, DataType};
+use parquet::errors::{ParquetError, Result};
+use parquet::file::properties::WriterProperties;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::{ColumnPath, Type as Schema};
+
+/// One row group, since a file is already of a size to be read at once.
+pub(super) fn encode(fields: &[Field], rows: &Chunk) -> Result<Bytes> {
+    let columns = || fields.iter().zip(rows.columns());
+    let schemas = columns().map(|(field, column)| schema(field, is_optional(field, column)).map(Arc::new));
+    let schema = Schema::group_type_builder("row").with_fields(schemas.collect::<Result<_>>()?).build()?;
+
+    let mut file = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties(fields)))?;
+    let mut group = file.next_row_group()?;
+    for (field, column) in columns() {
+        let mut writer = group.next_column()?.expect("the schema has a column for each field");
+        write_column(writer.untyped(), field, column)?;
+        writer.close()?;
+    }
+    group.close()?;
+    Ok(file.into_inner()?.into())
+}
+
+pub(super) fn decode(fields: &[Field], file: Bytes) -> Result<Chunk> {
+    let file = SerializedFileReader::new(file)?;
+    let group = file.get_row_group(0)?;
+    let rows = group.metadata().num_rows() as usize;
+    let column = |(index, field): (usize, &Field)| read_column(group.get_column_reader(index)?, field.ty, rows);
+    Ok(Chunk::new(fields.iter().enumerate().map(column).collect::<Result<_>>()?, vec![1; rows]))
+}
+
+fn is_optional(field: &Field, column: &Column) -> bool {
+    field.nullable || column.nulls().is_some()
+}
+
+fn schema(field: &Field, is_optional: bool) -> Result<Schema> {
+    let (physical, logical) = types(field.ty);
+    let repetition = if is_optional { Repetition::OPTIONAL } else { Repetition::REQUIRED };
+    Schema::primitive_type_builder(&field.name, physical).with_logical_type(logical).with_repetition(repetition).build()
+}
+
+fn types(ty: Type) -> (Physical, Option<LogicalType>) {
+    match ty {
+        Type::Bool => (Physical::BOOLEAN, None),
+        Type::Int2 => (Physical::INT32, Some(LogicalType::integer(16, true))),
+        Type::Int4 => (Physical::INT32, None),
+        Type::Int8 => (Physical::INT64, None),
+        Type::Float4 => (Physical::FLOAT, None),
+        Type::Float8 => (Physical::DOUBLE, None),
+        Type::Date => (Physical::INT32, Some(LogicalType::Date)),
+        Type::Timestamp => (Physical::INT64, Some(LogicalType::timestamp(false, TimeUnit::MICROS))),
+        Type::TimestampTz => (Physical::INT64, Some(LogicalType::timestamp(true, TimeUnit::MICROS))),
+        Type::Text | Type::Varchar(_) | Type::Numeric(_) | Type::Interval => {
+            (Physical::BYTE_ARRAY, Some(LogicalType::String))
+        }
+    }
+}
+
+fn properties(fields: &[Field]) -> WriterProperties {
+    let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+    for field in fields.iter().filter(|field| matches!(types(field.ty).0, Physical::INT32 | Physical::INT64)) {
+        let path = || ColumnPath::new(vec![field.name.clone()]);
+        properties = properties
+            .set_column_dictionary_enabled(path(), false)
+            .set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED)
+            .set_column_compression(path(), Compression::UNCOMPRESSED);
+    }
+    properties.build()
+}
+
+fn write_column(writer: &mut ColumnWriter<'_>, field: &Field, column: &Column) -> Result<usize> {
+    let levels = || (0..column.len()).map(|row| i16::from(!column.is_null(row))).collect();
+    let levels: Option<Vec<i16>> = is_optional(field, column).then(levels);
+    let levels = levels.as_deref();
+    match writer {
+        ColumnWriter::BoolColumnWriter(writer) => writer.write_batch(&words(column, |word| word != 0), levels, None),
+        ColumnWriter::Int32ColumnWriter(writer) => writer.write_batch(&words(column, narrow), levels, None),
+        ColumnWriter::Int64ColumnWriter(writer) => writer.write_batch(&words(column, |word| word), levels, None),
+        ColumnWriter::FloatColumnWriter(writer) => {
+            writer.write_batch(&words(column, |word| word_to_float(word) as f32), levels, None)
+        }
+        ColumnWriter::DoubleColumnWriter(writer) => writer.write_batch(&words(column, word_to_float), levels, None),
+        ColumnWriter::ByteArrayColumnWriter(writer) => writer.write_batch(&texts(column, field.ty)?, levels, None),
+        _ => unreachable!("no type is stored that way"),
+    }
+}
+
+/// The values that are not null.
+fn words<T>(column: &Column, convert: impl Fn(i64) -> T) -> Vec<T> {
+    let words = column.words().iter().map(|&word| convert(word));
+    match column.nulls() {
+        Some(nulls) => words.zip(nulls).filter(|&(_, &is_null)| !is_null).map(|(word, _)| word).collect(),
+        None => words.collect(),
+    }
+}
+
+fn narrow(word: i64) -> i32 {
+    word.try_into().expect("values are checked against their type on the way in")
+}
+
+/// The values that are not null, as slices of one buffer.
+fn texts(column: &Column, ty: Type) -> Result<Vec<ByteArray>> {
+    let (mut buffer, mut spans, mut scratch) = (Vec::new(), Vec::with_capacity(column.len()), Vec::new());
+    for value in column.iter() {
+        let (start, ValueRef::Bytes(bytes)) = (buffer.len(), value) else { continue };
+        if is_printed(ty) {
+            text::print(value, ty, &mut buffer);
+            // The segment that holds this value is about to be deleted on the strength of it.
+            if parse(&buffer[start..], ty, &mut scratch)? != value {
+                return Err(ParquetError::General(format!(
+                    "a value of type {ty} does not read back as it was printed"
+                )));
+            }
+        } else {
+            buffer.extend_from_slice(bytes);
+        }
+        spans.push(start..buffer.len());
+    }
+    let buffer = Bytes::from(buffer);
+    Ok(spans.into_iter().map(|span| buffer.slice(span).into()).collect())
+}
+
+fn read_column(reader: ColumnReader, ty: Type, rows: usize) -> Result<Column> {
+    match reader {
+        ColumnReader::BoolColumnReader(reader) => read_words(reader, rows, i64::from),
+        ColumnReader::Int32ColumnReader(reader) => read_words(reader, rows, i64::from),
+        ColumnReader::Int64ColumnReader(reader) => read_words(reader, rows, |word| word),
+        ColumnReader::FloatColumnReader(reader) => read_words(reader, rows, |float| float_to_word(float.into())),
+        ColumnReader::DoubleColumnReader(reader) => read_words(reader, rows, float_to_word),
+        ColumnReader::ByteArrayColumnReader(reader) => {
+            let (mut column, mut scratch) = (ColumnBuilder::new(Layout::Bytes, rows), Vec::new());
+            for value in read_values(reader, rows)? {
+                match value {
+                    Some(text) if is_printed(ty) => column.push(parse(text.data(), ty, &mut scratch)?),
+                    Some(text) => column.push(ValueRef::Bytes(text.data())),
+                    None => column.push(ValueRef::Null),
+                }
+            }
+            Ok(column.finish())
+        }
+        _ => Err(ParquetError::General(format!("{ty} is not stored that way"))),
+    }
+}
+
+fn read_words<T: DataType>(reader: ColumnReaderImpl<T>, rows: usize, convert: impl Fn(T::T) -> i64) -> Result<Column> {
+    let values =
+        read_values(reader, rows)?.map(|value| value.map_or(ValueRef::Null, |value| ValueRef::Word(convert(value))));
+    Ok(Column::from_values(Layout::Word, values))
+}
+
+fn read_values<T: DataType>(
+    mut reader: ColumnReaderImpl<T>,
+    rows: usize,
+) -> Result<impl Iterator<Item = Option<T::T>>> {
+    let (mut levels, mut values) = (Vec::new(), Vec::with_capacity(rows));
+    if reader.read_records(rows, Some(&mut levels), None, &mut values)?.0 < rows {
+        return Err(ParquetError::EOF("a column is shorter than its file".into()));
+    }
+    let mut values = values.into_iter();
+    Ok((0..rows).map(move |row| if levels.get(row) == Some(&0) { None } else { values.next() }))
+}
+
+fn is_printed(ty: Type) -> bool {
+    matches!(ty, Type::Numeric(_) | Type::Interval)
+}
+
+fn parse<'a>(printed: &'a [u8], ty: Type, scratch: &'a mut Vec<u8>) -> Result<ValueRef<'a>> {
+    text::parse(str::from_utf8(printed)?, ty, scratch).map_err(|error| ParquetError::External(error.into()))
+}

@@ -1,0 +1,68 @@
+//! Names, writes and reads the blobs that hold tables.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltaflow_model::{Chunk, Packed, Result, Table};
+use deltaflow_wire::Format;
+
+use super::{Manifest, TABLES, parquet};
+use crate::log::{damaged, unreadable};
+use crate::tasks::offload;
+use crate::{BlobName, Log, TickIndex};
+
+const CHANGES_FORMAT: Format = Format::new("table changes", 1);
+const PARQUET: &str = "parquet";
+
+pub(super) struct Shelf {
+    log: Log,
+    /// The tick after the manifest whose files we started with.
+    needed_by: TickIndex,
+    generation: u64,
+    written: u64,
+}
+
+impl Shelf {
+    /// Reads this manifest's files, and writes those of the next.
+    pub(super) fn new(log: Log, manifest: &Manifest) -> Self {
+        Self { log, needed_by: manifest.position.next, generation: manifest.generation + 1, written: 0 }
+    }
+
+    pub(super) fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub(super) fn next_generation(&mut self) {
+        (self.generation, self.written) = (self.generation + 1, 0);
+    }
+
+    pub(super) async fn write_rows(&mut self, table: &Arc<Table>, rows: Chunk) -> Result<BlobName> {
+        let definition = table.clone();
+        let bytes = offload(move || parquet::encode(&definition.fields, &rows)).await;
+        self.put(table, PARQUET, bytes.map_err(|error| damaged(format!("cannot write \"{}\": {error}", table.name)))?)
+            .await
+    }
+
+    pub(super) async fn write_changes(&mut self, table: &Table, changes: Chunk) -> Result<BlobName> {
+        self.put(table, "changes", offload(move || CHANGES_FORMAT.encode(&Packed::new(&changes))).await).await
+    }
+
+    /// Reads a blob of either kind, as changes.
+    pub(super) async fn read(&self, table: &Arc<Table>, blob: &BlobName) -> Result<Chunk> {
+        let (bytes, table, blob) = (self.log.fetch(blob, self.needed_by).await?, table.clone(), blob.clone());
+        let decode = move || {
+            if blob.extension() == PARQUET {
+                parquet::decode(&table.fields, bytes).map_err(|error| damaged(format!("cannot read {blob}: {error}")))
+            } else {
+                CHANGES_FORMAT.decode(&bytes).map(|changes: Packed| changes.unpack()).map_err(unreadable(&blob))
+            }
+        };
+        offload(decode).await
+    }
+
+    async fn put(&mut self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
+        self.written += 1;
+        let path = format!("{TABLES}/{}/{:010}-{}", table.id.0, self.generation, self.written);
+        self.log.put(BlobName::new(&path, extension, &bytes), bytes).await
+    }
+}

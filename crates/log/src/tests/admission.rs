@@ -1,0 +1,97 @@
+//! When ticks come and how much they admit. The runtime's clock is paused, so the times here are exact.
+
+use deltaflow_model::Code;
+use futures::StreamExt;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::*;
+use crate::Progress;
+use crate::tasks::{Task, spawn};
+
+impl Server {
+    /// A cell that takes this long over each thousand rows.
+    fn cell(&self, a_thousand_rows: Duration) -> Task {
+        let (mut reader, progress) =
+            (self.log.read_after(self.writer.latest()), Progress::start(self.sequencer.link()));
+        spawn(async move {
+            while let Ok(tick) = reader.next().await {
+                let rows: usize = tick.batches.iter().map(|(.., rows)| rows.len()).sum();
+                if rows >= 1000 {
+                    sleep(a_thousand_rows * (rows / 1000) as u32).await;
+                }
+                progress.applied(tick.position.next);
+            }
+        })
+    }
+
+    /// How long it takes to stamp this many rows of this age.
+    async fn stamp(&self, count: i64, age: Duration) -> Result<Duration> {
+        let (sent, at) = (Instant::now(), self.writer.latest().time.saturating_sub(age));
+        self.writer.submit(batch(rows((0..count).map(|id| (id, at))))).await.map(|_| sent.elapsed())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn live_rows_overtake_backlogs_which_go_at_the_cells_pace() {
+    let server = Server::with(scans()).await;
+    let _cell = server.cell(Duration::from_millis(2));
+    let backlogs = join_all((0..10).map(|_| server.stamp(80_000, LATENESS / 2)));
+    let live = async {
+        for _ in 0..40 {
+            assert!(server.stamp(1000, Duration::ZERO).await.unwrap() <= Duration::from_millis(65));
+        }
+    };
+    let (waits, ()) = tokio::join!(backlogs, live);
+    let longest = waits.into_iter().map(Result::unwrap).max().unwrap();
+    assert!((9 * 160..9 * 210).contains(&longest.as_millis()), "the last waited {longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn input_is_refused_only_while_even_the_fastest_living_cell_lags() {
+    let server = Server::with(scans()).await;
+    let (stuck, twin) = (server.cell(Duration::from_hours(1)), server.cell(Duration::ZERO));
+    sleep(Duration::from_secs(1)).await;
+    server.stamp(1000, Duration::ZERO).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    server.stamp(1, Duration::ZERO).await.unwrap();
+
+    drop(twin);
+    sleep(Duration::from_secs(2)).await;
+    let newcomer = async {
+        sleep(Duration::from_secs(2)).await;
+        let sent = Instant::now();
+        (server.stamp(1, Duration::ZERO).await.unwrap_err().code, sent.elapsed())
+    };
+    let (held, refused) = tokio::join!(server.stamp(1, Duration::ZERO), newcomer);
+    assert_eq!((held.unwrap_err().code, refused), (Code::Overloaded, (Code::Overloaded, Duration::ZERO)));
+    server.create(Table { id: TableId(1), name: "the catalog can still change".into(), ..scans() }).await;
+
+    drop(stuck);
+    server.stamp(1, Duration::ZERO).await.unwrap();
+    assert_eq!(server.ids().await.unwrap().len(), 1002);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_steps_in_at_once_and_not_before() {
+    let (log, clock) = (Memory::default().log(), RuntimeClock::from(START));
+    let (leader, _standby) = (Sequencer::start(log.clone(), clock.clone(), 0), Sequencer::start(log.clone(), clock, 1));
+    sleep(Duration::from_secs(1)).await;
+    drop(leader);
+    sleep(Duration::from_secs(1)).await;
+
+    let entries: Vec<_> = log.entries(0).take(30).map(Result::unwrap).collect().await;
+    let steps = entries.windows(2).map(|pair| (pair[1].time.0 - pair[0].time.0, pair[1].author != pair[0].author));
+    assert_eq!(steps.filter(|&step| step != (50, false)).collect::<Vec<_>>(), [(130, true)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tick_stays_small_however_many_batches_it_admits() {
+    let server = Server::with(scans()).await;
+    let submit = |id: i64| {
+        let origin = Some(Origin { producer: format!("scanner-{id}"), sequence: 0, digest: 0 });
+        server.writer.submit(Batch { origin, ..batch(rows([(id, START)])) })
+    };
+    assert!(join_all((0..5000).map(submit)).await.iter().all(Result::is_ok));
+    assert!(server.log.ticks.read(0).await.unwrap().iter().all(|tick| tick.len() < 1000));
+}

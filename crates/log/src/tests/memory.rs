@@ -1,0 +1,124 @@
+//! Stores in memory, for tests that run hours of the log in a moment.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_model::{Code, Error, Result};
+use tokio::sync::Notify;
+
+use crate::{Appended, BlobName, BlobStore, Log, TickIndex, TickStore};
+
+/// Only hides what is deleted or trimmed, so that a test can still ask what really happened.
+#[derive(Clone, Default)]
+pub(super) struct Memory {
+    contents: Arc<Mutex<Contents>>,
+    appended: Arc<Notify>,
+    sees_everything: bool,
+}
+
+#[derive(Default)]
+struct Contents {
+    blobs: BTreeMap<BlobName, Bytes>,
+    deleted: BTreeMap<BlobName, Bytes>,
+    ticks: Vec<Bytes>,
+    trimmed: TickIndex,
+}
+
+impl Memory {
+    pub(super) fn log(&self) -> Log {
+        Log { blobs: Arc::new(self.clone()), ticks: Arc::new(self.clone()) }
+    }
+
+    /// The log as if nothing had ever been removed.
+    pub(super) fn history(&self) -> Log {
+        Self { sees_everything: true, ..self.clone() }.log()
+    }
+
+    pub(super) fn names(&self, folder: &str) -> Vec<BlobName> {
+        self.with(|contents| contents.blobs.keys().filter(|name| name.as_str().starts_with(folder)).cloned().collect())
+    }
+
+    pub(super) fn held_ticks(&self) -> u64 {
+        self.with(|contents| contents.ticks.len() as u64 - contents.trimmed)
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.with(|contents| {
+            contents.blobs.values().chain(&contents.ticks[contents.trimmed as usize..]).map(Bytes::len).sum()
+        })
+    }
+
+    /// As when a store comes back with an old disk.
+    pub(super) fn undelete(&self) {
+        self.with(|contents| contents.blobs.extend(contents.deleted.clone()));
+    }
+
+    fn with<T>(&self, action: impl FnOnce(&mut Contents) -> T) -> T {
+        action(&mut self.contents.lock().unwrap())
+    }
+}
+
+#[async_trait]
+impl BlobStore for Memory {
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+        name.verify(&bytes)?;
+        self.with(|contents| contents.blobs.insert(name.clone(), bytes));
+        Ok(())
+    }
+
+    async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        Ok(self.with(|contents| {
+            contents.blobs.get(name).or_else(|| contents.deleted.get(name).filter(|_| self.sees_everything)).cloned()
+        }))
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
+        Ok(self.names(folder))
+    }
+
+    async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        self.with(|contents| {
+            contents.deleted.extend(names.iter().filter_map(|name| contents.blobs.remove_entry(name)))
+        });
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl TickStore for Memory {
+    async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
+        let ticks = &mut self.contents.lock().unwrap().ticks;
+        if index != ticks.len() as u64 {
+            return Ok(Appended::Lost);
+        }
+        ticks.push(tick);
+        self.appended.notify_waiters();
+        Ok(Appended::Won)
+    }
+
+    async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        while self.head().await? <= from {
+            self.appended.notified().await;
+        }
+        self.with(|contents| {
+            if from < contents.trimmed && !self.sees_everything {
+                return Err(Error::new(Code::HistoryGone, "trimmed"));
+            }
+            Ok(contents.ticks[from as usize..].iter().take(64).cloned().collect())
+        })
+    }
+
+    async fn head(&self) -> Result<TickIndex> {
+        Ok(self.with(|contents| contents.ticks.len() as u64))
+    }
+
+    async fn trim(&self, before: TickIndex) -> Result<()> {
+        self.with(|contents| {
+            assert!(before < contents.ticks.len() as u64, "the last tick is never trimmed");
+            contents.trimmed = contents.trimmed.max(before);
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! What a client is told: stamps, refusals and the answers to resends.
+
+use deltaflow_model::{Code, Error};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::*;
+use crate::{Receipt, Refusal, ScriptedClock};
+
+fn refused(receipt: &Receipt) -> Vec<(usize, Code)> {
+    receipt.refused.iter().map(|refusal| (refusal.row, refusal.error.code)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_count_rows_as_the_request_did() {
+    let server = Server::with(Table { earliness: Some(LATENESS), ..scans() }).await;
+    let (late, early) = (START.saturating_sub(2 * LATENESS), START.saturating_add(2 * LATENESS));
+    let malformed = [0, 2, 6].map(|row| Refusal { row, error: Error::new(Code::BadRow, "not a number") }).into();
+    let sent = Batch { malformed, ..batch(rows([(1, late), (3, START), (4, early), (5, START)])) };
+
+    let receipt = server.writer.submit(sent).await.unwrap();
+    let expected = [(0, Code::BadRow), (1, Code::TooLate), (2, Code::BadRow), (4, Code::TooEarly), (6, Code::BadRow)];
+    assert_eq!((receipt.accepted, refused(&receipt)), (2, expected.into()));
+    assert!(receipt.refused[1].error.message.contains("is before 2027-01-15T07:59:00"), "the message names the cutoff");
+    assert_eq!(server.ids().await.unwrap(), [3, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_gets_the_first_answer_though_its_rows_are_now_too_late() {
+    let server = Server::with(scans()).await;
+    let sent = || numbered(7, rows([(1, START), (2, START.saturating_sub(2 * LATENESS))]));
+    let first = server.writer.submit(sent()).await.unwrap();
+    sleep(3 * LATENESS).await;
+    assert_eq!(server.writer.submit(sent()).await.unwrap(), Receipt { duplicate: true, ..first });
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_in_one_segment_apply_once() {
+    let server = Server::with(scans()).await;
+    let copies = [1, 2, 1, 2, 3, 1].map(|id| server.writer.submit(numbered(id, rows([(id, START), (-id, START)]))));
+    let receipts: Vec<Receipt> = join_all(copies).await.into_iter().map(Result::unwrap).collect();
+    assert_eq!(
+        receipts.iter().map(|receipt| receipt.duplicate).collect::<Vec<_>>(),
+        [false, false, true, true, false, true]
+    );
+    assert!(receipts[0].order < receipts[1].order && receipts[1].order < receipts[4].order);
+    assert_eq!(server.ids().await.unwrap(), [1, -1, 2, -2, 3, -3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_is_used_up_only_by_applying_something() {
+    let server = Server::with(scans()).await;
+    let submit = |rows| server.writer.submit(numbered(1, rows));
+    assert_eq!(submit(rows([(1, START.saturating_sub(2 * LATENESS))])).await.unwrap().accepted, 0);
+    assert_eq!(submit(rows([])).await.unwrap().accepted, 0);
+    assert_eq!(submit(rows([(2, START)])).await.unwrap().accepted, 1);
+    assert_eq!(submit(rows([(3, START)])).await.unwrap_err().code, Code::SequenceConflict);
+    let as_delete = Batch { op: Op::Delete, ..numbered(1, rows([(2, START)])) };
+    assert_eq!(server.writer.submit(as_delete).await.unwrap_err().code, Code::SequenceConflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_sequences_are_known_in_any_order_and_across_restarts() {
+    let mut server = Server::with(Table { lateness: None, ..scans() }).await;
+    let sequences: Vec<i64> = [i64::MAX, i64::MIN].into_iter().chain((0..100).map(|n| n * 37 % 101)).collect();
+    let submit = async |server: &Server, sequence| server.writer.submit(numbered(sequence, rows([(1, START)]))).await;
+    for &sequence in &sequences {
+        assert!(!submit(&server, sequence).await.unwrap().duplicate);
+    }
+    sleep(Duration::from_secs(50)).await;
+    assert!(submit(&server, i64::MAX).await.unwrap().duplicate, "it is less than a minute old");
+
+    sleep(Duration::from_secs(200)).await;
+    server = Server::start(server.log, RuntimeClock::from(START.saturating_add(Duration::from_hours(6 * 24))));
+    let (forgotten, latest) = sequences.split_at(sequences.len() - 64);
+    for &sequence in forgotten {
+        assert_eq!(submit(&server, sequence).await.unwrap_err().code, Code::AlreadyApplied);
+    }
+    for &sequence in latest {
+        assert!(submit(&server, sequence).await.unwrap().duplicate);
+    }
+    assert!(!submit(&server, 100 * 37 % 101).await.unwrap().duplicate, "the one gap is still free");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_are_judged_again_when_the_clock_leaps() {
+    let clock = Arc::new(ScriptedClock::new(START));
+    let server = Server::start(Memory::default().log(), clock.clone());
+    server.create(scans()).await;
+    let later = START.saturating_add(Duration::from_hours(2));
+    clock.set(later);
+    let receipt = server.writer.submit(batch(rows([(1, START), (2, later)]))).await.unwrap();
+    assert_eq!(refused(&receipt), [(0, Code::TooLate)]);
+    assert_eq!(server.ids().await.unwrap(), [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_late_row_fails_a_whole_transaction() {
+    let server = Server::with(scans()).await;
+    let write = |id, at| (SCANS, Op::Upsert, rows([(id, at)]));
+    let refusal = server.writer.transact(vec![write(1, START), write(2, CommitTime(0))]).await.unwrap_err();
+    assert_eq!(refusal.code, Code::TooLate);
+    server.writer.transact(vec![write(3, START), write(4, START)]).await.unwrap();
+    assert_eq!(server.ids().await.unwrap(), [3, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_changes_to_one_version_one_is_applied() {
+    let server = Server::with(scans()).await;
+    let drop_scans =
+        || server.writer.change_catalog(CatalogChange { version: 1, edits: vec![Edit::Drop("scans".into())] });
+    let outcomes = join_all([drop_scans(), drop_scans()]).await;
+    assert_eq!(outcomes.into_iter().filter_map(Result::unwrap).count(), 1);
+    assert_eq!(server.writer.submit(batch(rows([(1, START)]))).await.unwrap_err().code, Code::UndefinedTable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_no_sequencer_the_answer_is_in_doubt() {
+    let Server { writer, sequencer, .. } = Server::with(scans()).await;
+    drop(sequencer);
+    assert_eq!(writer.submit(batch(rows([(1, START)]))).await.unwrap_err().code, Code::Unavailable);
+}
