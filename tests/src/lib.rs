@@ -2,3 +2,4 @@
 
 pub mod dice;
 pub mod postgres;
+pub mod server;

@@ -1,0 +1,62 @@
+//! The real `deltaflow serve`, inside the test's own process.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use deltaflow::serve::{Options, Server};
+use deltaflow_log::Clock;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+/// A server that was dropped may hold the lock on its folder until its last thread has noticed.
+const LOCK_RELEASED_WITHIN: Duration = Duration::from_secs(60);
+
+/// Serves on free ports, from a folder that goes when it does.
+pub struct TestServer {
+    server: Server,
+    runtime: Runtime,
+    clock: Arc<dyn Clock>,
+    workers: usize,
+    folder: TempDir,
+}
+
+impl TestServer {
+    /// Returns once it is ready.
+    pub fn start(workers: usize, clock: Arc<dyn Clock>) -> Result<Self> {
+        Self::start_in(TempDir::new()?, workers, clock, Instant::now())
+    }
+
+    /// Stops it as a crash would, and starts it again on the same folder but other ports.
+    pub fn restart(self) -> Result<Self> {
+        drop(self.server);
+        drop(self.runtime);
+        Self::start_in(self.folder, self.workers, self.clock, Instant::now() + LOCK_RELEASED_WITHIN)
+    }
+
+    pub fn http(&self) -> SocketAddr {
+        self.server.http
+    }
+
+    pub fn connect(&self) -> Result<postgres::Client> {
+        let address = format!("host=127.0.0.1 port={} user=deltaflow", self.server.pg.port());
+        Ok(postgres::Client::connect(&address, postgres::NoTls)?)
+    }
+
+    fn start_in(folder: TempDir, workers: usize, clock: Arc<dyn Clock>, deadline: Instant) -> Result<Self> {
+        let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        let options = Options { data: folder.path().into(), http: any_port, pg: any_port, token: None, workers };
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let server = runtime.block_on(async {
+            loop {
+                match Server::start(&options, clock.clone()) {
+                    Ok(server) => return server.ready().await.map(|()| server),
+                    Err(_) if Instant::now() < deadline => tokio::time::sleep(Duration::from_millis(10)).await,
+                    Err(error) => return Err(error),
+                }
+            }
+        })?;
+        Ok(Self { server, runtime, clock, workers, folder })
+    }
+}
