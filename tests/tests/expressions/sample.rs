@@ -185,7 +185,7 @@ fn is_our_limit(error: &Error) -> bool {
 fn fits(value: ValueRef<'_>, ty: Type) -> bool {
     match ty {
         Type::Numeric(Some((MAX_PRECISION, scale))) => {
-            text::to_string(value, ty).split('.').nth(1).map_or(0, str::len) == scale.into()
+            text::to_string(value, ty).split('.').nth(1).map_or(0, str::len) == usize::from(scale)
         }
         Type::Numeric(_) | Type::Int2 | Type::Int4 | Type::Varchar(_) => {
             text::parse(&text::to_string(value, ty), ty, &mut Vec::new()) == Ok(value)

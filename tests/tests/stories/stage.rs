@@ -78,17 +78,18 @@ impl Stage {
         Ok(self)
     }
 
-    /// Every change since the last call. A new view opens with its content.
+    /// Every change since the last call. A new view opens with its content, and a dropped one is read to its end.
     fn changes(&mut self) -> Result<Vec<String>> {
         let (time, views) = self.head()?;
-        for view in views {
+        for view in &views {
             if let Entry::Vacant(slot) = self.subscriptions.entry(view.clone()) {
-                slot.insert(self.client.subscribe(&view, None)?);
+                slot.insert(self.client.subscribe(view, None)?);
             }
         }
         let mut lines = Vec::new();
         for (view, subscription) in &mut self.subscriptions {
-            lines.extend(subscription.read_through(view, time)?);
+            let until = if views.contains(view) { time } else { u64::MAX };
+            lines.extend(subscription.read_through(view, until)?);
         }
         self.subscriptions.retain(|_, subscription| !subscription.ended);
         Ok(lines)
