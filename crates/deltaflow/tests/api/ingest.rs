@@ -1,0 +1,120 @@
+//! `POST /v1/tables/NAME/rows`: every status in its table.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow_ipc::writer::StreamWriter;
+use serde_json::{Value, json};
+
+use crate::client::{Engine, NOON, send};
+
+const ARROW: &str = "application/vnd.apache.arrow.stream";
+const SCHEMA: &str = "CREATE TABLE hubs (id int PRIMARY KEY, name text NOT NULL);
+    CREATE TABLE scans (id int, at timestamptz NOT NULL)
+        WITH (append_only = true, event_time = 'at', lateness = '1 hour', earliness = '1 hour');
+    CREATE VIEW names AS SELECT name FROM hubs";
+
+fn refusals(list: &Value) -> Value {
+    list.as_array().unwrap().iter().map(|refusal| json!([refusal["row"], refusal["code"]])).collect()
+}
+
+#[tokio::test]
+async fn each_format_upserts_and_a_key_alone_deletes() {
+    let engine = Engine::with(SCHEMA).await;
+    let receipt = engine.csv("hubs", "name,id\nLeeds,1\nYork,2\nHull,2").await.expect(200);
+    let (time, order) = (&receipt["time"], &receipt["order"]);
+    assert_eq!(receipt, json!({"time": time, "order": order, "accepted": 3, "refused": [], "duplicate": false}));
+    send(engine.batch("hubs", "application/x-ndjson; charset=utf-8", r#"{"id": 3, "name": "Bath"}"#)).await.expect(200);
+
+    let columns: [(_, ArrayRef); 2] =
+        [("name", Arc::new(StringArray::from(vec!["Ely"]))), ("id", Arc::new(Int64Array::from(vec![4])))];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+    writer.write(&batch).unwrap();
+    send(engine.batch("hubs", ARROW, writer.into_inner().unwrap())).await.expect(200);
+
+    engine.csv("hubs?op=delete", "id\n1\n99").await.expect(200);
+    assert_eq!(engine.csv("hubs", "id,name").await.expect(200)["accepted"], 0);
+    assert_eq!(engine.rows("SELECT * FROM hubs ORDER BY id").await, json!([[2, "Hull"], [3, "Bath"], [4, "Ely"]]));
+}
+
+#[tokio::test]
+async fn a_malformed_row_refuses_its_batch_unless_asked_to_skip() {
+    let engine = Engine::with(SCHEMA).await;
+    let body = "id,name\nx,Leeds\n2,York\n3,";
+    let error = engine.csv("hubs", body).await.fails(422, "bad_row");
+    assert_eq!(refusals(&error["rows"]), json!([[0, "bad_row"], [2, "bad_row"]]));
+    assert_eq!(engine.rows("SELECT * FROM hubs").await, json!([]));
+
+    let receipt = engine.csv("hubs?on_error=skip", body).await.expect(207);
+    assert_eq!((&receipt["accepted"], &receipt["refused"]), (&json!(1), &error["rows"]));
+    assert_eq!(engine.rows("SELECT * FROM hubs").await, json!([[2, "York"]]));
+    engine.csv("hubs?on_error=skip", "id,name\n3,").await.fails(422, "bad_row");
+}
+
+#[tokio::test]
+async fn late_and_early_rows_are_refused_one_by_one() {
+    let engine = Engine::with(SCHEMA).await;
+    let body = "id,at\n1,never\n2,2030-01-01 10:00Z\n3,2030-01-01 11:30Z\n4,2030-01-01 14:00Z";
+    let receipt = engine.csv("scans?on_error=skip", body).await.expect(207);
+    assert_eq!(refusals(&receipt["refused"]), json!([[0, "bad_row"], [1, "too_late"], [3, "too_early"]]));
+    assert!(receipt["error"]["message"].as_str().unwrap().starts_with("3 rows were refused"));
+    engine.csv("scans", "id,at\n5,2030-01-01 10:00Z").await.fails(422, "too_late");
+    let insert = "INSERT INTO scans VALUES (6, '2030-01-01 11:30Z'), (7, '2030-01-01 10:00Z')";
+    engine.sql(insert).await.fails(400, "too_late");
+    assert_eq!(engine.rows("SELECT id FROM scans").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn a_resend_gets_the_first_answer_even_when_its_rows_have_become_late() {
+    let engine = Engine::with(SCHEMA).await;
+    let body = "id,at\n1,2030-01-01 10:00Z\n2,2030-01-01 11:30Z";
+    send(engine.numbered_csv("scans", "id,at\n1,2030-01-01 10:00Z", 7)).await.fails(422, "too_late");
+    let mut first = send(engine.numbered_csv("scans", body, 7)).await.expect(207);
+
+    engine.clock.set(NOON.saturating_add(Duration::from_secs(7200)));
+    engine.csv("hubs", "id,name\n1,Leeds").await.expect(200);
+    first["duplicate"] = json!(true);
+    assert_eq!(send(engine.numbered_csv("scans", body, 7)).await.expect(207), first);
+    send(engine.numbered_csv("hubs", "id,name\n2,York", 7)).await.fails(409, "sequence_conflict");
+    assert_eq!(engine.rows("SELECT id FROM scans").await, json!([[2]]));
+}
+
+#[tokio::test]
+async fn a_request_that_can_never_succeed_says_so() {
+    let engine = Engine::with(SCHEMA).await;
+    engine.csv("nowhere", "id\n1").await.fails(404, "undefined_table");
+    engine.csv("names", "name\nx").await.fails(400, "wrong_object_type");
+    engine.csv("scans?op=delete", "id\n1").await.fails(400, "wrong_object_type");
+    engine.csv("hubs", "id,nome\n1,x").await.fails(400, "undefined_column");
+    engine.csv("hubs?op=remove", "id\n1").await.fails(400, "bad_request");
+    send(engine.batch("hubs", "text/plain", "")).await.fails(400, "bad_request");
+    send(engine.batch("hubs", ARROW, "ARROW1\0\0")).await.fails(400, "bad_request");
+    send(engine.batch("hubs", "text/csv", "").header("Deltaflow-Producer", "p")).await.fails(400, "bad_request");
+    send(engine.batch("hubs", "text/csv", "").header("Deltaflow-Sequence", "x")).await.fails(400, "bad_request");
+    engine.csv("hubs", &format!("id,name{}", "\n1,x".repeat(100_001))).await.fails(413, "too_large");
+    send(engine.batch("hubs", "text/csv", vec![b'\n'; (64 << 20) + 1])).await.fails(413, "too_large");
+}
+
+#[tokio::test]
+async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
+    use tokio::io::AsyncWriteExt;
+    let engine = Engine::with(SCHEMA).await;
+    let (budget_bytes, part) = (512 << 20, vec![b'\n'; 32 << 20]);
+    let mut stalled = Vec::new();
+    for _ in 0..budget_bytes / part.len() {
+        let mut stream = tokio::net::TcpStream::connect(engine.server.http).await.unwrap();
+        let head = format!("POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Length: {}\r\n\r\n", part.len() + 1);
+        stream.write_all(&[head.as_bytes(), &part].concat()).await.unwrap();
+        stalled.push(stream);
+    }
+    while !engine.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {budget_bytes}\n")) {}
+    let reply = engine.csv("hubs", "id,name\n1,Leeds").await;
+    reply.fails(429, "overloaded");
+    assert_eq!(reply.headers["retry-after"], "1");
+
+    drop(stalled);
+    while engine.csv("hubs", "id,name\n1,Leeds").await.status == 429 {}
+    assert_eq!(engine.rows("SELECT * FROM names").await, json!([["Leeds"]]));
+}

@@ -1,0 +1,9 @@
+//! What clients see of `deltaflow serve`: real requests, from real clients, to the real engine.
+
+mod client;
+mod ingest;
+mod postgres;
+mod restart;
+mod routes;
+mod sql;
+mod views;

@@ -1,0 +1,73 @@
+//! `kill -9` of the real program, while batches are on their way.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Stdio;
+
+use serde_json::json;
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::client::{Client, send, try_send};
+
+const BATCHES_PER_LIFE: u64 = 40;
+
+/// Dropping the child kills it.
+async fn serve(data: &Path) -> (Child, Client) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    command.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--data"]).arg(data);
+    command.env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG");
+    let mut child = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut log = BufReader::new(child.stderr.take().unwrap()).lines();
+    let address: SocketAddr = loop {
+        let line = log.next_line().await.unwrap().expect("it says where it listens before it exits");
+        eprintln!("{line}");
+        if let Some(address) = line.split(' ').find_map(|word| word.strip_prefix("http=")) {
+            break address.parse().unwrap();
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok(Some(line)) = log.next_line().await {
+            eprintln!("{line}");
+        }
+    });
+    (child, Client::new(address))
+}
+
+#[tokio::test]
+async fn a_killed_server_loses_nothing_repeats_nothing_and_never_goes_back() {
+    let data = TempDir::new().unwrap();
+    let (mut child, mut client) = serve(data.path()).await;
+    let schema = "CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT count(*), count(DISTINCT n) AS d FROM t";
+    client.sql(schema).await.expect(200);
+
+    for life in 0..3 {
+        let declared = client.get("/v1/views/v").await.time();
+        let sequences = life * BATCHES_PER_LIFE..(life + 1) * BATCHES_PER_LIFE;
+        let batch = |client: &Client, sequence| client.numbered_csv("t", &format!("n\n{sequence}"), sequence);
+        let mut attempts = Vec::new();
+        for sequence in sequences.clone() {
+            attempts.push(tokio::spawn(try_send(batch(&client, sequence))));
+            tokio::time::sleep(std::time::Duration::from_millis(3)).await;
+        }
+        child.kill().await.unwrap();
+        let attempts = futures::future::join_all(attempts).await;
+        (child, client) = serve(data.path()).await;
+
+        let mut latest = client.get("/v1/views/v").await.time();
+        assert!(latest >= declared);
+        for (sequence, attempt) in sequences.clone().zip(attempts) {
+            let resent = send(batch(&client, sequence)).await;
+            if let Some(first) = attempt.unwrap().ok().filter(|reply| reply.status == 200) {
+                assert_eq!((resent.time(), &resent.expect(200)["duplicate"]), (first.time(), &json!(true)));
+            }
+            latest = latest.max(resent.time());
+        }
+        let total = json!([sequences.end, sequences.end]);
+        assert_eq!(client.get("/v1/views/v").await.expect(200)["rows"], json!([total]));
+        let changes = client.subscribe(&format!("views=v&after={declared}")).await.changes_through(latest).await;
+        assert_eq!(changes[0]["changes"][0], json!([-1, [sequences.start, sequences.start]]));
+        assert_eq!(changes.as_array().unwrap().last().unwrap()["changes"][1], json!([1, total]));
+    }
+}

@@ -1,0 +1,51 @@
+//! The token, the health checks, the metrics, and requests that match nothing.
+
+use reqwest::Method;
+
+use crate::client::{Engine, send};
+
+#[tokio::test]
+async fn everything_but_the_health_checks_and_the_front_page_needs_the_token() {
+    let engine = Engine::with_token(Some("sesame")).await;
+    for path in ["/healthz", "/readyz", "/"] {
+        assert_eq!(engine.get(path).await.status, 200, "{path}");
+    }
+    for path in ["/metrics", "/v1/views/v", "/v1/subscribe?views=*", "/v1/sql", "/nowhere"] {
+        engine.get(path).await.fails(401, "unauthorized");
+    }
+    let select = |token| send(engine.request(Method::POST, "/v1/sql").bearer_auth(token).body("SELECT 1"));
+    for wrong in ["sesam", "sesame2", "SESAME", ""] {
+        let reply = select(wrong).await;
+        reply.fails(401, "unauthorized");
+        assert_eq!(reply.headers["www-authenticate"], "Bearer");
+    }
+    select("sesame").await.expect(200);
+}
+
+#[tokio::test]
+async fn stray_requests_get_errors_of_the_usual_shape() {
+    let engine = Engine::with_token(None).await;
+    engine.get("/v2/sql").await.fails(404, "undefined_object");
+    engine.get("/v1/views/%ff").await.fails(400, "bad_request");
+    engine.get("/v1/views/v?asof=1").await.fails(400, "bad_request");
+    let wrong_method = engine.get("/v1/sql").await;
+    wrong_method.fails(405, "bad_request");
+    assert_eq!(wrong_method.headers["allow"], "POST");
+}
+
+#[tokio::test]
+async fn metrics_tell_of_each_worker() {
+    let engine = Engine::with("CREATE TABLE t (n int)").await;
+    engine.csv("t", "n\n1\n2").await.expect(200);
+    let page = loop {
+        let page = engine.get("/metrics").await.text;
+        if page.contains(r#"worker="0""#) && page.contains(r#"worker="1""#) {
+            break page;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    };
+    for name in ["worker_busy_seconds_total", "updates_processed_total", "arrangement_rows", "arrangement_bytes"] {
+        assert_eq!(page.matches(&format!("\ndeltaflow_{name}{{")).count(), 2, "{page}");
+    }
+    assert!(page.contains("\ndeltaflow_rows_accepted_total 2\n"), "{page}");
+}

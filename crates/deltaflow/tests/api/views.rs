@@ -1,0 +1,149 @@
+//! Reading views, and subscribing to them.
+
+use reqwest::Method;
+use serde_json::json;
+
+use crate::client::{Engine, Lines, NOON};
+
+const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int);
+    CREATE MATERIALIZED VIEW ranked AS SELECT id FROM t ORDER BY n DESC;
+    CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t;
+    CREATE MATERIALIZED VIEW shares AS SELECT 12 / n AS share FROM t;
+    CREATE VIEW plain AS SELECT 1";
+
+#[tokio::test]
+async fn a_view_is_read_in_its_order_now_or_in_the_past() {
+    let engine = Engine::with(SCHEMA).await;
+    let first = engine.csv("t", "id,n\n1,1\n2,2").await.time();
+    let second = engine.csv("t", "id,n\n1,3").await.time();
+    let now = engine.get("/v1/views/ranked").await;
+    assert!(now.time() >= second);
+    assert_eq!(now.expect(200)["rows"], json!([[1], [2]]));
+    let then = json!({"time": first, "columns": [{"name": "id", "type": "integer"}], "rows": [[2], [1]]});
+    assert_eq!(engine.get(&format!("/v1/views/ranked?as_of={first}")).await.expect(200), then);
+    assert_eq!(engine.get("/v1/views/total?bigint=string").await.expect(200)["rows"], json!([["5"]]));
+
+    engine.get("/v1/views/ranked?as_of=1").await.fails(410, "history_gone");
+    engine.get(&format!("/v1/views/ranked?as_of={}", u64::MAX)).await.fails(400, "bad_request");
+    engine.get("/v1/views/plain").await.fails(400, "wrong_object_type");
+    engine.get("/v1/views/nowhere").await.fails(404, "undefined_table");
+}
+
+#[tokio::test]
+async fn a_subscription_opens_with_the_content_and_then_sends_only_what_changed() {
+    let engine = Engine::with(SCHEMA).await;
+    let loaded = engine.csv("t", "id,n\n1,1").await.time();
+    let mut lines = engine.subscribe("views=ranked,total,ranked").await;
+    let opening = lines.changes_through(loaded).await;
+    let opened = &opening[0]["time"];
+    let content = json!([
+        {"view": "ranked", "time": opened, "changes": [[1, [1]]]},
+        {"view": "total", "time": opened, "changes": [[1, [1]]]},
+    ]);
+    assert_eq!(opening, content);
+
+    // Only the column that orders `ranked` changes, and that is not one of its own.
+    let stamp = engine.csv("t", "id,n\n1,4").await.time();
+    let changes = json!([{"view": "total", "time": stamp, "changes": [[-1, [1]], [1, [4]]]}]);
+    assert_eq!(lines.changes_through(stamp).await, changes);
+    assert_eq!(lines.next().await["sealed"], json!(null));
+
+    let mut resumed = engine.subscribe(&format!("views=ranked,total&after={opened}")).await;
+    assert_eq!(resumed.changes_through(stamp).await, changes);
+}
+
+#[tokio::test]
+async fn a_subscription_is_refused_rather_than_left_with_a_gap() {
+    let engine = Engine::with(SCHEMA).await;
+    let before = engine.get("/v1/views/total").await.time();
+    engine.sql("CREATE MATERIALIZED VIEW later AS SELECT * FROM t").await.expect(200);
+    engine.get(&format!("/v1/subscribe?views=*&after={before}")).await.fails(410, "history_gone");
+    engine.get("/v1/subscribe?views=total&after=1").await.fails(410, "history_gone");
+    engine.get(&format!("/v1/subscribe?views=total&after={}", before * 1000)).await.fails(400, "bad_request");
+    engine.get("/v1/subscribe?views=total,nowhere").await.fails(404, "undefined_table");
+    engine.get("/v1/subscribe").await.fails(400, "bad_request");
+}
+
+#[tokio::test]
+async fn a_list_of_views_may_run_to_sixty_kilobytes() {
+    let names: Vec<_> = (0..1000).map(|n| format!("v{n:059}")).collect();
+    let views = names.iter().map(|name| format!("CREATE MATERIALIZED VIEW {name} AS SELECT * FROM t;"));
+    let engine = Engine::with(&format!("CREATE TABLE t (n int); {}", views.collect::<String>())).await;
+    let opening = engine.subscribe(&format!("views={}", names.join(","))).await.changes_through(0).await;
+    assert_eq!(opening.as_array().unwrap().len(), names.len());
+}
+
+#[tokio::test]
+async fn with_no_views_time_still_passes() {
+    let engine = Engine::with("CREATE TABLE t (n int)").await;
+    let mut lines = engine.subscribe("views=*").await;
+    assert_eq!(lines.changes_through(engine.csv("t", "n\n1").await.time()).await, json!([]));
+}
+
+#[tokio::test]
+async fn sealed_trails_complete_by_the_longest_lateness() {
+    let table = |name, lateness| {
+        format!(
+            "CREATE TABLE {name} (at timestamptz NOT NULL) WITH (event_time = 'at', lateness = '{lateness}');
+             CREATE MATERIALIZED VIEW all_{name} AS SELECT * FROM {name};"
+        )
+    };
+    let engine = Engine::with(&(table("a", "1 minute") + &table("b", "1 hour"))).await;
+    let mut lines = engine.subscribe("views=*").await;
+    lines.changes_through(NOON.0).await;
+    let line = lines.next().await;
+    let trail_ms = line["complete"].as_u64().unwrap() - line["sealed"].as_u64().unwrap();
+    assert!((3_600_000..=3_605_000).contains(&trail_ms), "{line}");
+}
+
+#[tokio::test]
+async fn a_row_that_breaks_a_view_is_retracted_like_any_other() {
+    let engine = Engine::with(SCHEMA).await;
+    let mut lines = engine.subscribe("views=shares").await;
+    lines.changes_through(0).await;
+    let broken = engine.csv("t", "id,n\n1,0").await.time();
+    engine.get("/v1/views/shares").await.fails(409, "division_by_zero");
+    engine.get("/v1/views/total").await.expect(200);
+    let mended = engine.csv("t", "id,n\n1,4").await.time();
+    let expected = json!([
+        {"view": "shares", "time": broken, "changes": [], "errors": [[1, "division by zero"]]},
+        {"view": "shares", "time": mended, "changes": [[1, [3]]], "errors": [[-1, "division by zero"]]},
+    ]);
+    assert_eq!(lines.changes_through(mended).await, expected);
+    assert_eq!(engine.get("/v1/views/shares").await.expect(200)["rows"], json!([[3]]));
+}
+
+#[tokio::test]
+async fn dropping_a_view_ends_its_subscriptions_with_an_error_line() {
+    let engine = Engine::with(SCHEMA).await;
+    let mut lines = engine.subscribe("views=*").await;
+    engine.sql("DROP MATERIALIZED VIEW total").await.expect(200);
+    while lines.next().await["error"]["code"] != "undefined_table" {}
+    assert_eq!(lines.next_text().await, None);
+}
+
+#[tokio::test]
+async fn events_resume_from_the_id_of_the_last_complete() {
+    let engine = Engine::with(SCHEMA).await;
+    let before = engine.get("/v1/views/total").await.time();
+    let stamp = engine.csv("t", "id,n\n1,2").await.time();
+    let request = engine.request(Method::GET, "/v1/subscribe?views=shares").header("Accept", "text/event-stream");
+    let mut events = Lines::open(request.header("Last-Event-ID", before)).await;
+    let change = format!(r#"data: {{"view":"shares","time":{stamp},"changes":[[1,[6]]]}}"#);
+    while events.next_text().await.unwrap() != change {}
+    assert_eq!(events.next_text().await.unwrap(), "");
+    let id = events.next_text().await.unwrap().strip_prefix("id: ").unwrap().to_owned();
+    assert_eq!(events.next_text().await.unwrap(), format!(r#"data: {{"complete":{id},"sealed":null}}"#));
+}
+
+#[tokio::test]
+async fn a_subscriber_that_does_not_read_holds_up_nobody() {
+    let engine = Engine::with("CREATE TABLE t (s text); CREATE MATERIALIZED VIEW v AS SELECT * FROM t").await;
+    let (_stuck, mut keen) = (engine.subscribe("views=v").await, engine.subscribe("views=v").await);
+    keen.changes_through(0).await;
+    // Far more than the sockets between them can hold.
+    for batch in 0..32 {
+        let stamp = engine.csv("t", &format!("s\n{batch}{}", "x".repeat(1 << 20))).await.time();
+        assert_eq!(keen.changes_through(stamp).await.as_array().unwrap().len(), 1);
+    }
+}
