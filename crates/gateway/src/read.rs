@@ -10,6 +10,7 @@ use deltaflow_cluster::Content;
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Layout, Result, SortKey, Type, Value};
 use deltaflow_plan::{Catalog, Item, Relation, View};
+use deltaflow_scalar::MAX_PRECISION;
 
 use crate::gateway::{Gateway, no_cell};
 use crate::offload::{QUICK_ROWS, offload_if};
@@ -75,6 +76,11 @@ impl Answer {
         let rows = self.rows.clone();
         (0..rows.len()).flat_map(move |row| std::iter::repeat_n(row, rows.diffs()[row] as usize))
     }
+}
+
+/// A computed numeric may have a known scale, but to clients it is a plain `numeric`, as it is in PostgreSQL.
+pub(crate) fn outward(ty: Type) -> Type {
+    if matches!(ty, Type::Numeric(Some((MAX_PRECISION, _)))) { Type::Numeric(None) } else { ty }
 }
 
 pub(crate) fn materialized_view<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Arc<View>> {

@@ -50,10 +50,13 @@ pub enum Session {
     Set {
         name: String,
         value: Option<String>,
+        /// It lasts only until the transaction ends.
+        local: bool,
     },
     /// Answers with one text column, of this name.
     Show(String),
-    Begin,
+    /// With its modes, as the settings that they stand for.
+    Begin(Vec<(&'static str, String)>),
     Commit,
     Rollback,
     /// No name means `ALL`.

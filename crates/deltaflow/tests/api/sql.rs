@@ -12,8 +12,18 @@ async fn every_type_has_its_json_form() {
     let query = r#"SELECT true, 9007199254740993 AS big, 1.50::numeric(5,2), 0.5::float8, 'Infinity'::real, E'a"\n',
         date '2030-01-02', timestamptz '2030-01-02 03:04:05.5+01', interval '1 day', NULL::int"#;
     let answer = engine.sql(query).await.expect(200);
-    let row = json!([true, 9_007_199_254_740_993_i64, "1.50", 0.5, "Infinity", "a\"\n", "2030-01-02",
-        "2030-01-02T02:04:05.5Z", "1 day", null]);
+    let row = json!([
+        true,
+        9_007_199_254_740_993_i64,
+        "1.50",
+        0.5,
+        "Infinity",
+        "a\"\n",
+        "2030-01-02",
+        "2030-01-02T02:04:05.5Z",
+        "1 day",
+        null
+    ]);
     assert_eq!(answer["rows"], json!([row]));
     assert_eq!(answer["columns"][1], json!({"name": "big", "type": "bigint"}));
 

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use serde_json::json;
 
 use crate::json::{self, Bigints, RowWriter};
-use crate::read::Answer;
+use crate::read::{Answer, outward};
 
 const PIECE_BYTES: usize = 128 << 10;
 
@@ -50,7 +50,7 @@ fn pieces(answer: Answer, bigints: Bigints) -> impl Iterator<Item = Vec<u8>> {
 
 fn opening(Answer { time, fields, .. }: &Answer) -> Vec<u8> {
     let columns: Vec<_> =
-        fields.iter().map(|field| json!({"name": field.name, "type": field.ty.to_string()})).collect();
+        fields.iter().map(|field| json!({"name": field.name, "type": outward(field.ty).to_string()})).collect();
     let mut out = format!(r#"{{"time":{time},"columns":"#).into_bytes();
     json::any(&columns, &mut out);
     out.extend_from_slice(br#","rows":["#);

@@ -9,7 +9,7 @@ use super::{Failure, Options, answer, body};
 use crate::Gateway;
 use crate::json::Bigints;
 use crate::read::Answer;
-use crate::session::{self, Block, Outcome, Session};
+use crate::session::{self, Block, Outcome, Session, Settings};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +27,7 @@ pub(super) async fn run(
     let script = body::read(request, session::MOST_SCRIPT_BYTES, &mut share).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
-    let answer = run_script(script, Session::new(gateway)).await.map_err(Failure::of_statement)?;
+    let answer = run_script(script, Session::new(gateway, Settings::default())).await.map_err(Failure::of_statement)?;
     Ok(answer::respond(answer, options.bigint))
 }
 

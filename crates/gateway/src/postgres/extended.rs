@@ -47,8 +47,9 @@ impl Connection {
         let declared: Vec<_> = message.type_oids.iter().map(|&oid| types::from_oid(oid)).collect::<Result<_>>()?;
         let prepared = match &session::parse(message.query).await?[..] {
             [] => Prepared { parsed: None, parameters: Vec::new(), columns: None },
-            [Call { parsed, .. }] => {
-                let (description, subscribe) = self.session.describe(parsed, &declared).await?;
+            [call @ Call { parsed, .. }] => {
+                let description = self.session.describe(parsed.clone(), declared).await?;
+                let subscribe = self.session.subscription(call).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
                 Prepared {
                     parsed: Some(parsed.clone()),

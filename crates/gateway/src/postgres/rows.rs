@@ -9,7 +9,7 @@ use pgwire::messages::extendedquery::PortalSuspended;
 
 use super::connection::Connection;
 use super::{Stop, subscribe, types};
-use crate::read::Answer;
+use crate::read::{Answer, outward};
 use crate::session::Outcome;
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -93,7 +93,7 @@ impl Formats {
 
     pub(super) fn describe(&self, fields: &[Field]) -> Backend {
         let describe = |(position, &Field { ref name, ty, .. }): (usize, &Field)| {
-            let (oid, size, modifier) = (types::oid(ty), types::size(ty), types::modifier(ty));
+            let (oid, size, modifier) = (types::oid(ty), types::size(ty), types::modifier(outward(ty)));
             FieldDescription::new(name.clone(), 0, 0, oid, size, modifier, self.is_binary(position).into())
         };
         Backend::RowDescription(RowDescription::new(fields.iter().enumerate().map(describe).collect()))

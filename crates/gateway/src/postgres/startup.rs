@@ -46,10 +46,11 @@ impl Door {
     pub(super) async fn converse(&self, stream: TcpStream) -> PgWireResult<()> {
         let Ok(admitted) = tokio::time::timeout(LONGEST_STARTUP, self.admit(stream)).await else { return Ok(()) };
         let Some(socket) = admitted? else { return Ok(()) };
-        let mut session = Session::new(self.gateway.clone());
+        let mut settings = Settings::default();
         if let Some(name) = socket.metadata().get("application_name") {
-            session.settings.set("application_name", Some(name)).expect("any name will do");
+            settings.set("application_name", Some(name)).expect("any name will do");
         }
+        let session = Session::new(self.gateway.clone(), settings);
         let (pid, secret) = socket.pid_and_secret_key();
         let key = (pid, secret.to_bytes());
         self.cancellers.lock().insert(key.clone(), session.cancelled.clone());

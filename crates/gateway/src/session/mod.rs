@@ -30,9 +30,10 @@ pub(crate) struct Session {
     gateway: Gateway,
     transaction: Transaction,
     block: Block,
-    pub settings: Settings,
-    /// What a rollback restores.
-    settings_at_begin: Settings,
+    settings: Settings,
+    /// What the settings become when the transaction ends, one way or the other.
+    settings_on_commit: Settings,
+    settings_on_rollback: Settings,
     /// Set to cancel the statement that is running.
     pub cancelled: watch::Sender<bool>,
 }
@@ -79,13 +80,14 @@ pub(crate) async fn parse(script: String) -> Result<Vec<Call>> {
 }
 
 impl Session {
-    pub(crate) fn new(gateway: Gateway) -> Self {
+    pub(crate) fn new(gateway: Gateway, settings: Settings) -> Self {
         Self {
             transaction: Transaction::new(&gateway),
             gateway,
             block: Block::Outside,
-            settings: Settings::default(),
-            settings_at_begin: Settings::default(),
+            settings_on_commit: settings.clone(),
+            settings_on_rollback: settings.clone(),
+            settings,
             cancelled: watch::Sender::new(false),
         }
     }
@@ -109,7 +111,7 @@ impl Session {
             }
             Statement::Insert { table, source } => self.insert(table, source).await,
             Statement::Select { fields, source } => self.read(fields, source).await.map(Outcome::Rows),
-            Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy),
+            Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
             Statement::Explain(relation) => {
                 let catalog = self.transaction.catalog().clone();
                 let plan = offload(move || {
@@ -122,35 +124,38 @@ impl Session {
         }
     }
 
-    /// What `parsed` takes and gives. For a subscription, whose columns depend on the protocol, also what it follows.
-    pub(crate) async fn describe(
-        &mut self,
-        parsed: &Arc<Parsed>,
-        declared: &[Option<Type>],
-    ) -> Result<(Description, Option<Subscribe>)> {
+    /// What a statement takes and gives. It is left to the protocol to say what a subscription gives.
+    pub(crate) async fn describe(&mut self, parsed: Arc<Parsed>, declared: Vec<Option<Type>>) -> Result<Description> {
         if self.block != Block::Failed {
             self.transaction.refresh().await?;
         }
-        let (catalog, statement, declared) = (self.transaction.catalog().clone(), parsed.clone(), declared.to_vec());
-        let description = offload(move || statement.describe(&catalog, &declared)).await?;
-        if description.fields.is_none()
-            && description.parameters.is_empty()
-            && let Ok(Statement::Subscribe { views, after, copy }) =
-                self.transaction.bind(&Call { parsed: parsed.clone(), parameters: Vec::new() }).await
-            && let Outcome::Subscribe(subscribe) = self.subscribe(&views, after, copy)?
+        let catalog = self.transaction.catalog().clone();
+        offload(move || parsed.describe(&catalog, &declared)).await
+    }
+
+    /// What a statement would follow, if it is a subscription.
+    pub(crate) async fn subscription(&self, call: &Call) -> Result<Option<Subscribe>> {
+        if call.parsed.is_subscription()
+            && let Statement::Subscribe { views, after, copy } = self.transaction.bind(call).await?
         {
-            return Ok((description, Some(subscribe)));
+            return self.subscribe(&views, after, copy).map(Some);
         }
-        Ok((description, None))
+        Ok(None)
     }
 
     /// Ends a client's request: commits what it holds, unless that is for a `COMMIT` to do.
     pub(crate) async fn finish(&mut self) -> Result<()> {
-        if self.block == Block::Outside { self.transaction.commit().await } else { Ok(()) }
+        if self.block == Block::Outside {
+            self.transaction.commit().await?;
+            self.settle(self.settings_on_commit.clone());
+        }
+        Ok(())
     }
 
+    /// Rolls back, and if a block is open, leaves it failed.
     pub(crate) fn fail(&mut self) {
         self.transaction.discard();
+        self.settle(self.settings_on_rollback.clone());
         if self.block == Block::Open {
             self.block = Block::Failed;
         }
@@ -192,7 +197,13 @@ impl Session {
 
     async fn control(&mut self, control: Control) -> Result<Outcome> {
         let tag = match control {
-            Control::Set { name, value } => self.settings.set(&name, value.as_deref()).map(|()| "SET")?,
+            Control::Set { name, value, local } => {
+                self.settings.set(&name, value.as_deref())?;
+                if !local {
+                    self.settings_on_commit.set(&name, value.as_deref())?;
+                }
+                "SET"
+            }
             Control::Show(name) => {
                 return Ok(Outcome::Rows(Answer::text(self.time(), &name, self.settings.get(&name)?)));
             }
@@ -201,32 +212,30 @@ impl Session {
                 return Ok(Outcome::Deallocate { name, tag });
             }
             Control::Discard => {
-                self.settings = Settings::default();
+                (self.settings, self.settings_on_commit) = Default::default();
                 return Ok(Outcome::Deallocate { name: None, tag: "DISCARD ALL" });
             }
-            Control::Begin => self.begin(),
+            Control::Begin(modes) => {
+                modes.iter().try_for_each(|(name, value)| self.settings.set(name, Some(value)))?;
+                self.block = Block::Open;
+                "BEGIN"
+            }
             Control::Commit if self.block != Block::Failed => {
                 self.block = Block::Outside;
-                self.transaction.commit().await.map(|()| "COMMIT")?
+                self.finish().await.map(|()| "COMMIT")?
             }
-            Control::Commit | Control::Rollback => self.roll_back(),
+            Control::Commit | Control::Rollback => {
+                self.block = Block::Outside;
+                self.fail();
+                "ROLLBACK"
+            }
         };
         Ok(Outcome::Done(tag.into()))
     }
 
-    fn begin(&mut self) -> &'static str {
-        if std::mem::replace(&mut self.block, Block::Open) == Block::Outside {
-            self.settings_at_begin = self.settings.clone();
-        }
-        "BEGIN"
-    }
-
-    fn roll_back(&mut self) -> &'static str {
-        if std::mem::replace(&mut self.block, Block::Outside) != Block::Outside {
-            self.settings = std::mem::take(&mut self.settings_at_begin);
-        }
-        self.transaction.discard();
-        "ROLLBACK"
+    fn settle(&mut self, settings: Settings) {
+        (self.settings_on_commit, self.settings_on_rollback) = (settings.clone(), settings.clone());
+        self.settings = settings;
     }
 
     async fn insert(&mut self, table: TableId, source: Source) -> Result<Outcome> {
@@ -253,13 +262,13 @@ impl Session {
         Ok(Answer::sorted(content, fields, order).await)
     }
 
-    fn subscribe(&self, views: &[ViewId], after: Option<CommitTime>, copy: bool) -> Result<Outcome> {
+    fn subscribe(&self, views: &[ViewId], after: Option<CommitTime>, copy: bool) -> Result<Subscribe> {
         if self.block != Block::Outside && !self.transaction.is_empty() {
             return Err(Error::new(Code::NotSupported, "cannot subscribe in a transaction that has made changes")
                 .with_hint("COMMIT first: a subscription shows only what is committed."));
         }
         let (head, views) = (self.transaction.head().clone(), views.iter().map(|&id| self.view(id)).collect());
-        Ok(Outcome::Subscribe(Subscribe { head, views, after, copy }))
+        Ok(Subscribe { head, views, after, copy })
     }
 
     fn view(&self, id: ViewId) -> Arc<View> {

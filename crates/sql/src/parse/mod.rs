@@ -59,10 +59,9 @@ pub fn parse(script: &str) -> Result<Vec<Parsed>> {
 }
 
 impl Parsed {
-    /// Whether it binds to a [`Statement::Define`](crate::Statement::Define).
-    pub fn is_definition(&self) -> bool {
-        use ast::Statement::{CreateTable, CreateView, Drop};
-        matches!(&self.syntax, Syntax::Standard(statement) if matches!(**statement, CreateTable(_) | CreateView(_) | Drop { .. }))
+    /// Whether it binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
+    pub fn is_subscription(&self) -> bool {
+        matches!(self.syntax, Syntax::Subscribe { .. })
     }
 }
 

@@ -1,6 +1,7 @@
 //! Reads the statements that drivers send to set up a connection and to bracket their work.
 
 use itertools::Itertools;
+use sqlparser::ast::{TransactionAccessMode, TransactionMode};
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
@@ -12,13 +13,12 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Session>, ParserEr
     Ok(Some(if take_words(parser, &["set"]) {
         set(parser)?
     } else if take_words(parser, &["reset"]) {
-        Session::Set { name: setting(parser)?, value: None }
+        Session::Set { name: setting(parser)?, value: None, local: false }
     } else if take_words(parser, &["show"]) {
         Session::Show(setting(parser)?)
     } else if take_words(parser, &["begin"]) || take_words(parser, &["start", "transaction"]) {
         take_any(parser, &["work", "transaction"]);
-        parser.parse_transaction_modes()?;
-        Session::Begin
+        Session::Begin(parser.parse_transaction_modes()?.into_iter().map(mode_as_setting).collect())
     } else if take_any(parser, &["commit", "end"]) {
         take_any(parser, &["work", "transaction"]);
         Session::Commit
@@ -37,12 +37,20 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Session>, ParserEr
 }
 
 fn set(parser: &mut Parser<'_>) -> Result<Session, ParserError> {
-    take_any(parser, &["session", "local"]);
+    let local = !take_words(parser, &["session"]) && take_words(parser, &["local"]);
     take_words(parser, &["characteristics", "as"]);
     let name = setting(parser)?;
     take_any(parser, &["to", "="]);
     let value = (!take_words(parser, &["default"])).then(|| remaining_text(parser));
-    Ok(Session::Set { name, value })
+    Ok(Session::Set { name, value, local })
+}
+
+fn mode_as_setting(mode: TransactionMode) -> (&'static str, String) {
+    match mode {
+        TransactionMode::IsolationLevel(level) => ("transaction_isolation", level.to_string()),
+        TransactionMode::AccessMode(TransactionAccessMode::ReadOnly) => ("transaction_read_only", "on".into()),
+        TransactionMode::AccessMode(TransactionAccessMode::ReadWrite) => ("transaction_read_only", "off".into()),
+    }
 }
 
 fn setting(parser: &mut Parser<'_>) -> Result<String, ParserError> {

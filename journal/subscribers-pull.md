@@ -1,0 +1,19 @@
+# Many subscribers, some of them slow
+
+**Problem.** Marrow's views change about 370,000 times a second, and 2,000 dashboards watch them. One of those will always be
+on a bad network, and it must neither hold up the others nor fill our memory.
+
+**Options.**
+| option | encodings of a change | memory for a stuck subscriber | what it costs |
+| --- | --- | --- | --- |
+| a queue for each subscriber, filled by a broadcaster | 1 | its queue's bound | a bound that a large opening or a resume overflows; two paths, live and resuming |
+| each subscriber reads the feed and encodes for itself | one a subscriber | one piece | CPU in proportion to the audience |
+| each reads the feed; the first to reach a change leaves its bytes there | 1 | one piece | a lock and a second of bytes for each change |
+
+**Choice.** The last. The feed holds a minute of changes anyway, for `after=`, so it is the queue, and a subscriber is a
+position in it. Live and resuming subscribers run the same code.
+
+**A trap.** Left alone, a slow subscriber would find out only when the history that it wants has gone, and then it could
+not resume. So one that has lost ground for 20 s is ended, and the kernel closes a connection that takes nothing for 30 s.
+Losing ground is judged by our own clock and not by lag alone, since one that resumes after 59 s starts far behind, and
+commit time jumps after an outage.

@@ -1,0 +1,29 @@
+# Drivers open transactions, and the log knows only batches
+
+**Problem.** psycopg sends `BEGIN` before its first statement unless told not to, so the first program that anyone writes
+is `BEGIN; CREATE TABLE; INSERT; SELECT; COMMIT`. The log has no open transactions: a batch is stamped or it never happened.
+**How we knew.** A trial of an existing PostgreSQL front end, before this project began, found that it accepts `BEGIN`,
+applies each insert at once, and leaves it in place after `ROLLBACK`. That is a wrong answer, only a quiet one.
+
+**Options.**
+| option | that first program | `ROLLBACK` | what it costs |
+| --- | --- | --- | --- |
+| accept `BEGIN` and ignore it | works | lies | trust |
+| refuse `BEGIN` | fails | honest | every driver needs a setting changed |
+| hold changes until `COMMIT`, refuse reads meanwhile | fails at `SELECT` | honest | little code |
+| hold changes, and rewrite the transaction's queries to include them | works | honest | 80 lines; such a read computes a view from scratch |
+| uncommitted data in the dataflow | works | honest | every operator pays, for ever |
+
+**Choice.** Hold and rewrite. A table that the transaction inserted into becomes that table plus a constant, and a view over
+it becomes its query, so the workers never hear of anything uncommitted. With each read taken at the head of the log, that
+is `READ COMMITTED`, PostgreSQL's default; stricter levels are refused.
+
+The same mechanism answers two other needs. The statements of one request are a transaction, as they are in PostgreSQL, so a
+script of 600 views is one catalog change, and `executemany` waits for one tick rather than for one a row.
+
+**What it does not do.** In a tick, batches apply before the catalog changes, so a transaction that makes a table and fills
+it commits in two steps, and a failure between them leaves the table empty. The error says so. Refusing such transactions
+would have refused the first program above. Look again if a tick ever carries rows for the tables that it creates.
+
+**Wrong guess.** We took `BEGIN` to be one word. The test that asked for `SERIALIZABLE` was granted it, because the parser
+read the modes and dropped them. Modes are now settings like any other, and a setting that can't be honoured is refused.
