@@ -14,6 +14,8 @@ use crate::serve::{self, Server};
 
 /// Gentle enough to leave a laptop usable.
 const SCANS_PER_WORKER: u64 = 2_500;
+/// A stopped engine doesn't wait for the files that it was writing, and one that appears late would foil the deleting.
+const LAST_WRITES: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -25,7 +27,7 @@ pub struct Options {
     seconds: Option<u64>,
 }
 
-/// Leaves nothing behind.
+/// Runs until the time is up or the operator interrupts, and then deletes the folder.
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let folder = TempDir::with_prefix("deltaflow-demo-").context("cannot make a temporary folder")?;
     let (http, pg, workers) = (usual_or_any(7070), usual_or_any(7432), serve::default_workers());
@@ -34,11 +36,15 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 
     let length = options.seconds.map(Duration::from_secs);
     let demo = Demo { http: server.http, pg: server.pg, rate: options.rate, length };
-    tokio::select! {
+    let outcome = tokio::select! {
         outcome = demo.run() => outcome,
         failure = server.failed() => Err(failure),
         outcome = process::interrupted() => outcome,
-    }
+    };
+    drop(server);
+    println!("\nStopping, and deleting {}.", folder.path().display());
+    tokio::time::sleep(LAST_WRITES).await;
+    outcome
 }
 
 fn default_rate() -> u64 {

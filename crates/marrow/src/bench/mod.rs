@@ -3,6 +3,7 @@
 //! Freshness runs from when a row was due to be sent until a subscriber to all the views sees its stamp complete. So it
 //! includes every queue, resend and restart on the way. See `journal/benchmark.md`.
 
+mod disk;
 mod engine;
 mod lanes;
 mod options;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use serde::Serialize;
 
+use super::disk::Disk;
 use super::options::Load;
 use super::usage::Usage;
 use super::watcher::Sightings;
@@ -41,6 +42,7 @@ pub(super) struct Report {
     /// How late batches left through the benchmark's own fault.
     pub own_delay: Option<Delays>,
     pub usage: Option<Usage>,
+    pub disk: Option<Disk>,
     pub answers: Verdict,
 }
 
@@ -51,7 +53,7 @@ pub(super) struct Recovery {
 }
 
 impl Report {
-    pub(super) fn new(load: &Load, record: Record, usage: Option<Usage>) -> Self {
+    pub(super) fn new(load: &Load, record: Record, usage: Option<Usage>, disk: Option<Disk>) -> Self {
         let freshness = |wanted: fn(Cargo) -> bool| {
             Delays::of(record.measured(wanted).map(|sent| (record.freshness_ms(sent), sent.applied.receipt.accepted)))
         };
@@ -67,6 +69,7 @@ impl Report {
             recovery: record.killed_at_ms.map(|at_ms| Recovery { fresh_after_ms: record.fresh_after_ms(at_ms) }),
             own_delay: Delays::of(record.measured(|_| true).map(|sent| (sent.own_delay_ms, 1))),
             usage,
+            disk,
             answers: record.answers,
         }
     }
@@ -119,8 +122,12 @@ impl fmt::Display for Report {
             None => {}
         }
         if let Some(usage) = &self.usage {
-            write_usage(f, usage, self.answers.held_scans)?;
+            write_usage(f, usage)?;
         }
+        if let Some(disk) = &self.disk {
+            write_disk(f, disk)?;
+        }
+        writeln!(f, "  scans held       {}", grouped(self.answers.held_scans as u64))?;
         if self.fell_behind_itself() {
             writeln!(f, "  WARNING          the benchmark sent late, so the engine may be better than this")?;
         }
@@ -132,19 +139,24 @@ impl fmt::Display for Report {
     }
 }
 
-fn write_usage(f: &mut fmt::Formatter<'_>, usage: &Usage, held_scans: usize) -> fmt::Result {
-    let megabytes = |bytes: u64| format!("{} MB", grouped(bytes / 1_000_000));
-    let (steady, peak) = (usage.steady_bytes, usage.peak_bytes);
-    let (ratio, each) = (peak as f64 / steady as f64, usage.table_bytes as f64 / held_scans as f64);
+fn write_usage(f: &mut fmt::Formatter<'_>, usage: &Usage) -> fmt::Result {
+    let (steady, peak) = (megabytes(usage.steady_bytes), megabytes(usage.peak_bytes));
+    let ratio = usage.peak_bytes as f64 / usage.steady_bytes as f64;
     writeln!(f, "  cores            {:.2}", usage.cores)?;
-    writeln!(f, "  memory           {} steady, {} at peak ({ratio:.2} times)", megabytes(steady), megabytes(peak))?;
-    writeln!(
-        f,
-        "  disk             {}, of which tables {}",
-        megabytes(usage.disk_bytes),
-        megabytes(usage.table_bytes)
-    )?;
-    writeln!(f, "  scans held       {}, at {each:.1} bytes of tables each", grouped(held_scans as u64))
+    writeln!(f, "  memory           {steady} steady, {peak} at peak ({ratio:.2} times)")
+}
+
+fn write_disk(f: &mut fmt::Formatter<'_>, disk: &Disk) -> fmt::Result {
+    write!(f, "  disk             {}", megabytes(disk.bytes))?;
+    if disk.scan_rows > 0 {
+        let each = disk.scan_bytes as f64 / disk.scan_rows as f64;
+        write!(f, "; the tables have {} scans, at {each:.1} bytes each", grouped(disk.scan_rows))?;
+    }
+    writeln!(f)
+}
+
+fn megabytes(bytes: u64) -> String {
+    format!("{} MB", grouped(bytes / 1_000_000))
 }
 
 fn due_ms(sent: &Sent) -> u64 {

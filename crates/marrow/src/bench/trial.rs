@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::disk::Disk;
 use super::engine::Engine;
 use super::lanes;
 use super::options::{Load, Target};
@@ -28,7 +29,7 @@ pub(super) async fn run(load: &Load, target: &Target, grace: Duration) -> Result
     if !target.http.is_empty() {
         let client = Client::new(target.http.clone(), target.token.clone())?;
         let record = Trial { client, load, grace, kill_after_s: None, kill: Notify::new() }.drive().await?;
-        return Ok(record.map(|record| Report::new(load, record, None)));
+        return Ok(record.map(|record| Report::new(load, record, None, None)));
     }
 
     let (mut engine, client) = Engine::start(target).await?;
@@ -39,8 +40,8 @@ pub(super) async fn run(load: &Load, target: &Target, grace: Duration) -> Result
         Err(failure) = engine.supervise(&mut meter, &trial.kill) => return Err(failure),
     };
     Ok(record.map(|record| {
-        let usage = meter.usage(&record.measured_ms, engine.folder());
-        Report::new(load, record, usage)
+        let usage = meter.usage(&record.measured_ms);
+        Report::new(load, record, usage, Some(Disk::measure(&engine.folder())))
     }))
 }
 

@@ -1,14 +1,13 @@
 //! What the engine's processes cost, as the operating system tells it.
 
 use std::ops::Range;
-use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::Serialize;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
-use walkdir::WalkDir;
 
 use crate::clock::now_ms;
 
@@ -32,9 +31,6 @@ pub(super) struct Usage {
     /// The median of resident memory.
     pub steady_bytes: u64,
     pub peak_bytes: u64,
-    pub disk_bytes: u64,
-    /// The part of the disk that is Parquet files: all tables, and all copies.
-    pub table_bytes: u64,
 }
 
 impl Meter {
@@ -61,12 +57,12 @@ impl Meter {
             if signalled.count() == 0 {
                 return;
             }
-            std::thread::sleep(std::time::Duration::from_millis(5));
+            std::thread::sleep(Duration::from_millis(5));
         }
     }
 
-    /// Processor and memory over a span of the run, and the disk now.
-    pub(super) fn usage(&self, span_ms: &Range<u64>, folder: impl AsRef<Path>) -> Option<Usage> {
+    /// Over a span of the run.
+    pub(super) fn usage(&self, span_ms: &Range<u64>) -> Option<Usage> {
         let samples = self.samples.iter().filter(|sample| span_ms.contains(&sample.at_ms)).collect_vec();
         let [first, .., last] = samples[..] else { return None };
         let memory = samples.iter().map(|sample| sample.resident_bytes).sorted_unstable().collect_vec();
@@ -74,8 +70,6 @@ impl Meter {
             cores: last.cpu_ms.saturating_sub(first.cpu_ms) as f64 / (last.at_ms - first.at_ms) as f64,
             steady_bytes: memory[memory.len() / 2],
             peak_bytes: memory[memory.len() - 1],
-            disk_bytes: bytes_in(folder.as_ref(), |_| true),
-            table_bytes: bytes_in(folder.as_ref(), |path| path.to_string_lossy().ends_with(".parquet")),
         })
     }
 
@@ -85,10 +79,4 @@ impl Meter {
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, what);
         pids
     }
-}
-
-/// Files that vanish while we look are passed over: the engine is still running.
-fn bytes_in(folder: &Path, counts: impl Fn(&Path) -> bool) -> u64 {
-    let entries = WalkDir::new(folder).into_iter().flatten().filter(|entry| counts(entry.path()));
-    entries.filter_map(|entry| entry.metadata().ok()).filter(|file| file.is_file()).map(|file| file.len()).sum()
 }

@@ -88,7 +88,7 @@ fn heading(board: &Board, pulse: &Pulse) -> Vec<String> {
     vec![
         format!(" {name} keeping Marrow Logistics' {views} standing queries exactly right"),
         format!(" {scans} scans/s in, {changes} changes/s out, visible in {p50} ms (p99 {p99} ms)"),
-        style(format!(" complete to {complete} UTC; late scans are welcome back to {sealed}")).dim().to_string(),
+        style(format!(" complete to {complete} UTC; sealed against late scans to {sealed}")).dim().to_string(),
     ]
 }
 

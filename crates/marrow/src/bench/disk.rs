@@ -1,0 +1,40 @@
+//! What the engine's folder holds, as anyone with a Parquet reader could tell.
+
+use std::fs::File;
+use std::path::Path;
+
+use parquet::file::metadata::ParquetMetaDataReader;
+use serde::Serialize;
+use walkdir::WalkDir;
+
+/// In a cluster, every copy counts.
+#[derive(Debug, Default, Serialize)]
+pub(super) struct Disk {
+    pub bytes: u64,
+    /// Of the table files of `scans`. The latest scans are not in those yet.
+    pub scan_bytes: u64,
+    pub scan_rows: u64,
+}
+
+impl Disk {
+    /// The engine is still running, so files that vanish meanwhile are passed over.
+    pub(super) fn measure(folder: &Path) -> Self {
+        let mut disk = Self::default();
+        for entry in WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file()) {
+            let bytes = entry.metadata().map_or(0, |file| file.len());
+            disk.bytes += bytes;
+            if let Some(rows) = scans_in(entry.path()) {
+                disk.scan_bytes += bytes;
+                disk.scan_rows += rows;
+            }
+        }
+        disk
+    }
+}
+
+fn scans_in(path: &Path) -> Option<u64> {
+    let footer = ParquetMetaDataReader::new().parse_and_finish(&File::open(path).ok()?).ok()?;
+    let file = footer.file_metadata();
+    let holds_scans = file.schema_descr().columns().iter().any(|column| column.name() == "scanned_at");
+    holds_scans.then_some(file.num_rows() as u64)
+}
