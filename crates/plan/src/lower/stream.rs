@@ -53,9 +53,13 @@ impl Stream {
         Self { node, map: self.map.clone() }
     }
 
-    /// The columns of the node that some of `exprs`, which read the stream, simply are.
+    /// The column of the node that `expr`, which reads the stream, simply is.
+    pub(super) fn node_column(&self, expr: &Expr) -> Option<usize> {
+        as_column(&self.map.project[as_column(expr)?])
+    }
+
     pub(super) fn node_columns(&self, exprs: &[Expr]) -> Vec<usize> {
-        exprs.iter().filter_map(|expr| as_column(&self.map.project[as_column(expr)?])).collect()
+        exprs.iter().filter_map(|expr| self.node_column(expr)).collect()
     }
 }
 

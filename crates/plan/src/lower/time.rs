@@ -9,7 +9,7 @@ use deltaflow_scalar::{Comparison, Expr, Map};
 use super::{Lowering, Needed, Stream, columns_read};
 use crate::Node;
 use crate::clock::{Bound, instant, offset_from_column, turning_points};
-use crate::exprs::{call, case, inline, opaque_columns};
+use crate::exprs::{call, case, inline, intern, opaque_columns};
 
 impl Lowering<'_> {
     pub(super) fn apply_over_time(&mut self, rows: Stream, mut request: Map) -> Stream {
@@ -100,8 +100,13 @@ impl Lowering<'_> {
 /// parking, since it is mostly smaller than what it is computed from.
 fn split_off_sure_columns(rows: &Stream, request: Map) -> (Vec<Expr>, Map) {
     if request.filter.is_empty() && request.project.iter().all(|expr| !expr.can_fail() && !expr.mentions_now()) {
-        let project = request.project.iter().enumerate().map(|(at, expr)| Expr::Column(at, expr.ty())).collect();
-        return (request.project, Map { filter: Vec::new(), project });
+        let mut parked = Vec::new();
+        let park = |expr: Expr| {
+            let ty = expr.ty();
+            if expr.columns().is_empty() { expr } else { Expr::Column(intern(&mut parked, expr), ty) }
+        };
+        let project = request.project.into_iter().map(park).collect();
+        return (parked, Map { filter: Vec::new(), project });
     }
     let needed = Needed::new(columns_read(&request));
     (needed.0.iter().map(|&column| rows.column(column)).collect(), needed.relocate_map(&request))
@@ -129,5 +134,5 @@ fn within_time(point: Expr) -> Expr {
 }
 
 fn extreme(function: &str, instants: impl Iterator<Item = Expr>, if_none: i64) -> Expr {
-    instants.reduce(|a, b| call(function, [a, b])).unwrap_or(instant(if_none))
+    instants.reduce(|a, b| call(function, [a, b])).unwrap_or(Expr::bigint(if_none))
 }

@@ -73,7 +73,7 @@ impl Lowering<'_> {
         (rows, moved(window, |column| needed.position(column)), needed.relocate_map(&request))
     }
 
-    /// Unless the rows are placed by group, each worker first cuts its own, so that few rows are ever sent.
+    /// Unless the rows are few or placed by group, each worker first cuts its own, so that few rows are ever sent.
     pub(super) fn top(&mut self, rows: &Stream, window: &Window, limit: u64) -> Stream {
         if limit == 0 || self.is_empty(rows) {
             return self.constant(&rows.types(), Vec::new());
@@ -85,11 +85,11 @@ impl Lowering<'_> {
         let route = self.facts(&rows).route_to(&group);
         let keeps_losers = losers_may_win(self.facts(&rows), &order);
         let top = Top { group, order, limit, ranking, keeps_losers };
-        let mut node = self.add(Node::Top { input: Input { node: rows.node, route: Route::Stay }, top: top.clone() });
-        if route != Route::Stay {
-            node = self.add(Node::Top { input: Input { node, route }, top });
+        let mut node = rows.node;
+        if route != Route::Stay && !self.facts(&rows).small {
+            node = self.add(Node::Top { input: Input { node, route: Route::Stay }, top: top.clone() });
         }
-        rows.on(node)
+        rows.on(self.add(Node::Top { input: Input { node, route }, top }))
     }
 
     fn number(&mut self, rows: &Stream, window: &Window) -> Stream {

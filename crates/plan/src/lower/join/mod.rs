@@ -5,13 +5,13 @@ mod order;
 mod pair;
 mod partial;
 
-use deltaflow_scalar::Expr;
+use deltaflow_scalar::{Comparison, Expr};
 
 pub(super) use self::block::{Block, Part};
 pub(super) use self::order::Step;
 use super::{Lowering, Stream};
 use crate::JoinKind;
-use crate::exprs::{as_equality, conjuncts};
+use crate::exprs::{as_equality, conjuncts, same};
 
 /// An equality between the two sides of a join. Each expression reads its own side's columns.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +43,12 @@ impl Key {
             false
         });
         keys
+    }
+
+    /// As a condition on `split` left columns followed by the right ones.
+    fn into_term(self, split: usize) -> Expr {
+        let right = self.right.remap(|column| split + column);
+        if self.nulls_match { same(self.left, right) } else { self.left.compare(Comparison::Eq, right) }
     }
 
     /// The first `count` columns of either side are the same.

@@ -1,9 +1,11 @@
 //! Joins two streams on their keys: decides where the rows meet, and which copy of each side is stored.
 
-use deltaflow_scalar::{Comparison, Expr, Map};
+use std::collections::BTreeSet;
+
+use deltaflow_scalar::{Expr, Map};
 
 use super::Key;
-use crate::exprs::{as_column, conjuncts, inline, same, selectivity};
+use crate::exprs::{as_column, conjuncts, inline, selectivity};
 use crate::facts::Placement;
 use crate::lower::{Lowering, Stream};
 use crate::{Input, JoinKind, Node, NodeId, Route};
@@ -37,8 +39,10 @@ impl Lowering<'_> {
                 JoinKind::Anti => left,
             };
         }
+        let surplus =
+            if kind == JoinKind::Inner { self.take_surplus(&right, &mut keys, left.width()) } else { Vec::new() };
+        self.order_keys(&left, &right, &mut keys);
         let (right, has_nulls_removed) = self.without_null_keys(&left, right, &keys);
-        let surplus = self.fit_to_arrangements(&left, &right, &mut keys, kind);
         let side = |rows: Stream, key: fn(&Key) -> &Expr, can_defer| Side {
             key: keys.iter().map(|pair| inline(key(pair), &rows.map.project)).collect(),
             rows,
@@ -64,30 +68,29 @@ impl Lowering<'_> {
         (self.filter(right, guards), has_guards)
     }
 
-    /// Puts the keys in the order that one side is arranged by already. If some of them are enough to find one row
-    /// on the right, returns the others as a filter on the pairs.
-    fn fit_to_arrangements(&self, left: &Stream, right: &Stream, keys: &mut Vec<Key>, kind: JoinKind) -> Vec<Expr> {
+    /// If some of the keys are enough to find one row on the right, returns the others as a filter on the pairs. The
+    /// join is then the same as in every other query that makes this lookup.
+    fn take_surplus(&self, right: &Stream, keys: &mut Vec<Key>, split: usize) -> Vec<Expr> {
+        let columns: Vec<Option<usize>> = keys.iter().map(|key| right.node_column(&key.right)).collect();
+        let is_given = |unique: &&BTreeSet<usize>| unique.iter().all(|&column| columns.contains(&Some(column)));
+        let unique = self.facts(right).keys.iter().filter(is_given).min_by_key(|unique| unique.len());
+        let Some(unique) = unique.filter(|unique| !unique.is_empty()) else { return Vec::new() };
+        let is_surplus = |key: &mut Key| right.node_column(&key.right).is_none_or(|column| !unique.contains(&column));
+        keys.extract_if(.., is_surplus).map(|key| key.into_term(split)).collect()
+    }
+
+    /// Puts the keys in the order that one side is arranged by already, if either is.
+    fn order_keys(&self, left: &Stream, right: &Stream, keys: &mut Vec<Key>) {
         keys.sort();
         keys.dedup();
-        let fitted = |rows: &Stream, key: fn(&Key) -> &Expr| -> Option<Vec<Key>> {
-            let is_on = |pair: &&Key, column| rows.node_columns(std::slice::from_ref(key(pair))) == [column];
-            let arranged_by = self.graph.arranged_by(rows.node)?;
-            arranged_by.into_iter().map(|column| keys.iter().find(|pair| is_on(pair, column)).cloned()).collect()
+        let fitted = |rows: &Stream, side: fn(&Key) -> &Expr| -> Option<Vec<Key>> {
+            let key_on = |column| keys.iter().find(|key| rows.node_column(side(key)) == Some(column)).cloned();
+            let fitted: Vec<Key> = self.graph.arranged_by(rows.node)?.into_iter().map(key_on).collect::<Option<_>>()?;
+            keys.iter().all(|key| fitted.contains(key)).then_some(fitted)
         };
-        let is_all = |fitted: &Vec<Key>| keys.iter().all(|key| fitted.contains(key));
-        let is_enough = |fitted: &Vec<Key>| {
-            let columns: Vec<Expr> = fitted.iter().map(|key| key.right.clone()).collect();
-            is_all(fitted) || kind == JoinKind::Inner && self.is_unique_on(right, &columns)
-        };
-        let for_right = fitted(right, |key| &key.right).filter(is_enough);
-        let Some(fitted) = for_right.or_else(|| fitted(left, |key| &key.left).filter(is_all)) else {
-            return Vec::new();
-        };
-        let as_filter = |key: Key| {
-            let other = key.right.remap(|column| left.width() + column);
-            if key.nulls_match { same(key.left, other) } else { key.left.compare(Comparison::Eq, other) }
-        };
-        std::mem::replace(keys, fitted).into_iter().filter(|key| !keys.contains(key)).map(as_filter).collect()
+        if let Some(fitted) = fitted(right, |key| &key.right).or_else(|| fitted(left, |key| &key.left)) {
+            *keys = fitted;
+        }
     }
 
     /// Each side again, on a node that is arranged by its key.

@@ -1,0 +1,44 @@
+//! A catalog and a planner that follows it, driven by SQL.
+
+use deltaflow_model::{CommitTime, Result};
+use deltaflow_plan::{Catalog, CatalogChange, Migration, Planner};
+use deltaflow_sql::{Statement, parse};
+
+#[derive(Default)]
+pub(crate) struct Database {
+    pub(crate) catalog: Catalog,
+    pub(crate) planner: Planner,
+}
+
+impl Database {
+    pub(crate) fn with(definitions: &str) -> Self {
+        let mut database = Self::default();
+        database.define(definitions).unwrap();
+        database
+    }
+
+    /// Applies all of `script` as one change.
+    pub(crate) fn define(&mut self, script: &str) -> Result<Migration> {
+        let (mut draft, mut all) = (self.catalog.clone(), Vec::new());
+        for statement in parse(script)? {
+            let Statement::Define { edits, .. } = statement.bind(&draft, &[], CommitTime(0))? else {
+                panic!("not a definition: {script}");
+            };
+            edits.iter().try_for_each(|edit| draft.edit(edit))?;
+            all.extend(edits);
+        }
+        self.catalog.apply(&CatalogChange { version: self.catalog.version(), edits: all })?;
+        Ok(self.planner.follow(&self.catalog))
+    }
+
+    pub(crate) fn explain(&self, statement: &str) -> Result<String> {
+        match parse(statement)?[0].bind(&self.catalog, &[], CommitTime(0))? {
+            Statement::Explain(relation) => Ok(self.planner.explain(&relation)),
+            other => panic!("not an EXPLAIN: {other:?}"),
+        }
+    }
+
+    pub(crate) fn nodes(&self) -> usize {
+        self.planner.graph().iter().count()
+    }
+}

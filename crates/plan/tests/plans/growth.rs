@@ -1,0 +1,59 @@
+//! Plans grow with the text of a query, even where a naive planner's would grow exponentially.
+
+use deltaflow_plan::{Node, Planner};
+use itertools::Itertools;
+
+use crate::database::Database;
+
+const TABLE: &str = "CREATE TABLE t (a int PRIMARY KEY, b int);";
+
+/// Defines `depth` plain views, each over the last, which it knows as `$`, and materializes the top one.
+fn stack(depth: usize, query: impl Fn(usize) -> String) -> Database {
+    let layer = |at: usize| format!("CREATE VIEW v{} AS {};", at + 1, query(at).replace('$', &format!("v{at}")));
+    let layers = (0..depth).map(layer).join("");
+    Database::with(&format!(
+        "{TABLE} CREATE VIEW v0 AS TABLE t; {layers} CREATE MATERIALIZED VIEW top AS TABLE v{depth}"
+    ))
+}
+
+#[test]
+fn views_that_each_read_the_last_twice() {
+    let database = stack(30, |at| format!("SELECT * FROM $ WHERE a <> {at} UNION ALL SELECT * FROM $ WHERE b <> {at}"));
+    assert!(database.nodes() < 1000, "{} nodes", database.nodes());
+}
+
+#[test]
+fn expressions_that_each_read_the_last_twice() {
+    let database = stack(40, |_| "SELECT greatest(a, b) AS a, least(a, b) AS b FROM $".into());
+    assert!(postcard::to_stdvec(&database.planner).unwrap().len() < 1_000_000);
+}
+
+#[test]
+fn a_long_chain_of_outer_joins() {
+    let joins = (1..=30).map(|at| format!("LEFT JOIN t t{at} ON t{at}.a = t{}.b", at - 1)).join(" ");
+    let database = Database::with(&format!("{TABLE} CREATE MATERIALIZED VIEW v AS SELECT t30.b FROM t t0 {joins}"));
+    assert!(database.nodes() < 500, "{} nodes", database.nodes());
+}
+
+#[test]
+fn sixty_tables_in_any_order_make_no_product() {
+    let tables = (0..60).map(|at| format!("t t{}", at * 7 % 60)).join(", ");
+    let links = (1..60).map(|at| format!("t{at}.a = t{}.b", at - 1)).join(" AND ");
+    let database =
+        Database::with(&format!("{TABLE} CREATE MATERIALIZED VIEW v AS SELECT t0.a FROM {tables} WHERE {links}"));
+    assert!(
+        !database.planner.graph().iter().any(|(_, node)| matches!(node, Node::Arrange { key, .. } if key.is_empty()))
+    );
+}
+
+#[test]
+fn a_family_made_one_view_at_a_time_stops_growing_and_survives_a_checkpoint() {
+    let member =
+        |b| format!("CREATE MATERIALIZED VIEW v{b} AS SELECT a % 10, count(*) FROM t WHERE b = {b} GROUP BY 1");
+    let mut database = Database::with(TABLE);
+    (0..3).for_each(|b| drop(database.define(&member(b)).unwrap()));
+    let nodes = database.nodes();
+    database.planner = postcard::from_bytes::<Planner>(&postcard::to_stdvec(&database.planner).unwrap()).unwrap();
+    (3..100).for_each(|b| drop(database.define(&member(b)).unwrap()));
+    assert_eq!(database.nodes(), nodes);
+}

@@ -1,0 +1,6 @@
+//! Tests of the planner, from SQL: what its plans look like, how large they get, and that they agree with each other.
+
+mod database;
+mod growth;
+mod standing;
+mod stories;

@@ -1,0 +1,207 @@
+//! A standing query always equals the same query asked once.
+//!
+//! Asked once, a query has no family and its `now()` is a literal, so this checks the two rewrites that change a plan
+//! most against a plan that has neither. The clock runs over the ends of short and long months.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, channel};
+
+use deltaflow_dataflow::{Changes, Command, Engine, Opening, Report, Shape};
+use deltaflow_model::{Chunk, CommitTime, Op, TableId, Value, ViewId};
+use deltaflow_plan::Relation;
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::database::Database;
+
+const TABLES: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, k int, v int, at timestamptz);
+    CREATE TABLE u (id int PRIMARY KEY, k int, v int, at timestamptz);";
+
+/// 2027-01-25.
+const START: CommitTime = CommitTime(1_800_835_200_000);
+const HOUR_MS: u64 = 3_600_000;
+
+#[test]
+fn comparisons_against_now() {
+    let conditions = [
+        "at < now()",
+        "at <= now()",
+        "at = now()",
+        "at <> now()",
+        "at BETWEEN now() - interval '2 days' AND now() + interval '3 hours'",
+        "NOT (at + interval '36 hours' > now() AND k = 1)",
+        "at > now() OR v = 1",
+        "now() - at > interval '1 day'",
+        "at - now() <= interval '1 month'",
+        "now() - at < v * interval '1 day'",
+        "at > now() - v * interval '1 day'",
+        "at > now() - interval '1 month'",
+        "at <= now() - interval '1 month 2 days'",
+        "at < now() + interval '1 month'",
+        "at + interval '1 month' >= now()",
+        "at::date = current_date",
+        "at::date IN (current_date, current_date - 1)",
+        "at::date > current_date - v",
+        "current_date - at::date >= 3",
+        "at < current_date",
+        "at >= date_trunc('week', now())",
+        "date_trunc('month', at) = date_trunc('month', now() - interval '1 day')",
+        "date_trunc('quarter', now()) > at",
+        "at::timestamp < localtimestamp",
+        "coalesce(at, now()) < '2027-02-10'",
+        "greatest(at, now()) > '2027-02-10'",
+        "extract(epoch FROM now() - at) > 86400",
+        "extract(epoch FROM now()) - extract(epoch FROM at) <= 3600 * v",
+        "extract(epoch FROM now()) > 1801000000 + v::bigint * 1000000",
+        "extract(epoch FROM at - now()) / 3600 >= 6",
+        "(extract(epoch FROM now()) * 1000)::bigint - 3 * 3600000 = (extract(epoch FROM at) * 1000)::bigint",
+        "floor(extract(epoch FROM now() - at) / 86400) = v",
+        "now() > '2027-02-10'",
+        "(at < now()) IS NULL",
+        "at < now() AND 6 / v > 2",
+        "EXISTS (SELECT FROM u WHERE u.k = t.k AND greatest(u.at, t.at) < now())",
+        "k NOT IN (SELECT k FROM u WHERE at > now() AND v = 1)",
+    ];
+    let others = [
+        "SELECT id, CASE WHEN at < now() THEN 'past' WHEN at < now() + interval '2 days' THEN 'soon' END FROM t",
+        "SELECT k, count(*) FILTER (WHERE at > now()), max(v) FILTER (WHERE at < now()) FROM t GROUP BY k",
+        "SELECT k FROM t GROUP BY k HAVING max(at) < now()",
+        "SELECT count(*) FROM t HAVING now() > '2027-02-10'",
+        "SELECT t.id, u.id AS other FROM t FULL JOIN u ON t.k = u.k AND (t.at < now() OR u.at < now())",
+        "SELECT id FROM t ORDER BY at < now(), id LIMIT 3",
+    ];
+    let filters = conditions.iter().map(|condition| format!("SELECT id FROM t WHERE {condition}"));
+    check(filters.chain(others.map(String::from)).collect());
+}
+
+#[test]
+fn families() {
+    let templates = [
+        "SELECT id, v FROM t WHERE k = $",
+        "SELECT id, 6 / v FROM t WHERE k = $",
+        "SELECT 6 / v FROM t WHERE id % 4 = $",
+        "SELECT v, count(*), min(id), count(DISTINCT at) AS n FROM t WHERE k = $ GROUP BY v",
+        "SELECT count(*), sum(v), max(at) FROM t WHERE k = $",
+        "SELECT 6 / count(*) FROM t WHERE k = $ AND v = 3 - $",
+        "SELECT count(*) FROM t WHERE k = $ HAVING count(*) < 2",
+        "SELECT id FROM t WHERE k = $ ORDER BY v DESC, id LIMIT 2 OFFSET 1",
+        "SELECT * FROM (SELECT id, rank() OVER (ORDER BY v) AS place FROM t WHERE k = $) ranked WHERE place <= 2",
+        "SELECT DISTINCT v FROM t WHERE k = $ AND at < now()",
+        "SELECT t.id, u.id AS other FROM t JOIN u USING (v) WHERE t.k = $ AND u.k = $",
+        "SELECT t.id, 6 / u.k FROM t JOIN u USING (v) WHERE t.k = $",
+        "SELECT t.id, u.id AS other FROM t LEFT JOIN u USING (v) WHERE t.k = $",
+        "SELECT t.id, u.id AS other FROM t LEFT JOIN u USING (v) WHERE u.k = $",
+        "SELECT a.id, b.at FROM (SELECT * FROM t WHERE k = $) a FULL JOIN (SELECT * FROM u WHERE k = $) b USING (v)",
+        "SELECT id FROM t WHERE k = $ AND v NOT IN (SELECT v FROM u WHERE k = $)",
+        "SELECT id FROM t WHERE v IN (SELECT v FROM u WHERE k = $)",
+        "SELECT id FROM t WHERE v > (SELECT avg(v) FROM u WHERE k = $)",
+        "SELECT v, (SELECT id FROM u WHERE u.v = t.v AND u.id < 3) FROM t WHERE k = $",
+        "SELECT id, n FROM t JOIN (SELECT v, count(*) AS n FROM u WHERE k = $ GROUP BY v) counts USING (v)",
+        "SELECT v FROM t WHERE k = $ UNION SELECT v FROM u WHERE k = $",
+        "SELECT v FROM t WHERE k = $ EXCEPT ALL SELECT v FROM u WHERE k = $",
+        "SELECT v FROM t WHERE k = $ INTERSECT SELECT v FROM u",
+        "SELECT v FROM t GROUP BY v HAVING count(*) = $",
+    ];
+    check(templates.iter().flat_map(|query| (0..4).map(|value| query.replace('$', &value.to_string()))).collect());
+}
+
+fn check(queries: Vec<String>) {
+    let views = queries.iter().enumerate().map(|(at, query)| format!("CREATE MATERIALIZED VIEW v{at} AS {query};"));
+    let mut run = Run::start(Database::with(&format!("{TABLES} {}", views.format(""))));
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..100 {
+        let time = CommitTime(run.time.0 + random.random_range(1..=10) * 3 * HOUR_MS);
+        let table = TableId(random.random_range(0..2));
+        run.tick(time, table, random_rows(&mut random, time));
+    }
+}
+
+/// Times fall on the instants of ticks, near now or a month from it, so that every comparison is sometimes a tie.
+fn random_rows(random: &mut StdRng, now: CommitTime) -> Vec<Vec<Value>> {
+    let row = |_| {
+        let days = [-31, -28, 0, 0, 28, 31][random.random_range(0..6)];
+        let at = now.as_event_time().0 + (days * 24 + random.random_range(-8..24) * 3) * HOUR_MS as i64 * 1000;
+        let others =
+            [random.random_range(0..4), random.random_range(0..4), at + [-1, 0, 0, 1][random.random_range(0..4)]];
+        let others = others.map(|word| if random.random_ratio(1, 8) { Value::Null } else { word.into() });
+        [random.random_range(0..12).into()].into_iter().chain(others).collect()
+    };
+    (0..2).map(row).collect()
+}
+
+struct Run {
+    database: Database,
+    engine: Engine,
+    reports: Receiver<Report>,
+    time: CommitTime,
+    contents: BTreeMap<ViewId, Changes>,
+    next_query: u64,
+}
+
+impl Run {
+    fn start(database: Database) -> Self {
+        let (sender, reports) = channel();
+        let mut engine = Engine::start(Shape::alone(2), Vec::new(), move |report| drop(sender.send(report)));
+        engine.send(Command::Tick { time: START, batches: Vec::new() });
+        let all = database.planner.everything();
+        let views = all.views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
+        engine.send(Command::Install { graph: all.graph, tables: all.tables, views });
+        Self { database, engine, reports, time: START, contents: BTreeMap::new(), next_query: 1 << 32 }
+    }
+
+    fn tick(&mut self, time: CommitTime, table: TableId, rows: Vec<Vec<Value>>) {
+        let layouts = self.database.catalog.table(table).unwrap().layouts();
+        let rows = Chunk::from_rows(&layouts, rows.into_iter().map(|row| (row, 1)));
+        self.engine.send(Command::Tick { time, batches: vec![(table, Op::Upsert, rows)] });
+        self.time = time;
+
+        let catalog = self.database.catalog.clone();
+        let queries: Vec<ViewId> = catalog.materialized_views().map(|view| self.ask(&view.relation)).collect();
+        self.await_views(2 * queries.len());
+        for (view, query) in catalog.materialized_views().zip(&queries) {
+            let (asked, standing) = (self.contents.remove(query).unwrap(), &self.contents[&view.id]);
+            let [asked, standing] = [&asked, standing].map(answer);
+            assert_eq!(standing, asked, "at {time}: {}\n{}", view.sql, self.database.planner.explain(&view.relation));
+        }
+        self.engine.send(Command::Drop { tables: Vec::new(), views: queries });
+    }
+
+    fn ask(&mut self, relation: &Relation) -> ViewId {
+        let (graph, plan) = self.database.planner.query(relation, self.time).unwrap();
+        self.next_query += 1;
+        let id = ViewId(self.next_query);
+        self.engine.send(Command::Install { graph, tables: Vec::new(), views: vec![(id, plan, Opening::Content)] });
+        id
+    }
+
+    fn await_views(&mut self, mut count: usize) {
+        while count > 0 {
+            match self.reports.recv().unwrap() {
+                Report::Completed { time, views } => {
+                    count -= if time == self.time { views.len() } else { 0 };
+                    views.into_iter().for_each(|(view, changes)| self.absorb(view, changes));
+                }
+                Report::Failed(why) => panic!("{why}"),
+                _ => {}
+            }
+        }
+    }
+
+    fn absorb(&mut self, view: ViewId, mut changes: Changes) {
+        if let Some(held) = self.contents.remove(&view) {
+            changes.rows = Chunk::concat(&[held.rows, changes.rows]).consolidate();
+            changes.errors.extend(held.errors);
+        }
+        self.contents.insert(view, changes);
+    }
+}
+
+/// `None` while the view is broken.
+fn answer(content: &Changes) -> Option<Vec<(Vec<Value>, i64)>> {
+    let rows = content.rows.consolidate();
+    let row = |at| (rows.row(at).map(|value| value.to_value()).collect(), rows.diffs()[at]);
+    let is_sound = content.errors.iter().map(|(count, _)| count).sum::<i64>() == 0;
+    is_sound.then(|| (0..rows.len()).map(row).sorted().collect())
+}

@@ -1,0 +1,60 @@
+//! Recorded plans. A story is paragraphs of SQL, each followed by `---` and what it printed. `BLESS=1` records anew.
+
+use std::fs;
+use std::path::Path;
+
+use itertools::Itertools;
+
+use crate::database::Database;
+
+const SCHEMA: &str = include_str!("stories/schema.sql");
+
+#[test]
+fn joins() {
+    tell("joins");
+}
+
+#[test]
+fn aggregates() {
+    tell("aggregates");
+}
+
+#[test]
+fn time() {
+    tell("time");
+}
+
+#[test]
+fn families() {
+    tell("families");
+}
+
+#[test]
+fn sharing() {
+    tell("sharing");
+}
+
+fn tell(name: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/plans/stories/{name}.txt"));
+    let recorded = fs::read_to_string(&path).unwrap();
+    let mut database = Database::with(SCHEMA);
+    let told: Vec<String> = recorded.split("\n\n").map(|paragraph| retell(&mut database, paragraph)).collect();
+    if std::env::var_os("BLESS").is_some() {
+        return fs::write(&path, told.join("\n\n") + "\n").unwrap();
+    }
+    for (told, recorded) in told.iter().zip(recorded.split("\n\n")) {
+        assert!(told == recorded.trim_end(), "{name}.txt has\n\n{recorded}\n\nbut now it would have\n\n{told}\n");
+    }
+}
+
+fn retell(database: &mut Database, paragraph: &str) -> String {
+    let script = paragraph.split("\n---").next().unwrap().trim_end();
+    let before = database.nodes();
+    let printed = if script.lines().any(|line| line.starts_with("EXPLAIN")) {
+        database.explain(script)
+    } else {
+        database.define(script).map(|_| format!("{:+} nodes", database.nodes() as isize - before as isize))
+    };
+    let printed = printed.unwrap_or_else(|error| [Some(error.message), error.detail].into_iter().flatten().join("\n"));
+    format!("{script}\n---\n{}", printed.trim_end())
+}
