@@ -89,7 +89,7 @@ struct Shell {
 
 impl Shell {
     async fn run(&mut self) -> Result<Infallible> {
-        let ledger = catch_up(&self.log).await?;
+        let ledger = recover(&self.log).await?;
         let mut entries = self.log.entries(ledger.position.next);
         let mut proposer = Proposer::new(unique_id(), self.rank, ledger, Instant::now());
         let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();
@@ -150,7 +150,7 @@ impl Shell {
 }
 
 /// The ledger at the head: the last one saved, and the headers of the segments admitted since.
-async fn catch_up(log: &Log) -> Result<Ledger> {
+async fn recover(log: &Log) -> Result<Ledger> {
     let (_, mut ledger) = log.last_fold().await?;
     let behind = log.head().await?.saturating_sub(ledger.position.next);
     let with_headers = |entry: Result<Entry>| async move {
