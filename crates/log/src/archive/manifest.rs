@@ -34,7 +34,7 @@ pub(crate) struct Manifest {
     pub(super) generation: u64,
     pub position: Position,
     pub(super) tables: BTreeMap<TableId, TableFiles>,
-    /// The ledger's memory at that position.
+    /// The ledger's memory at that position. Only the latest is kept, as is only the latest script.
     memory: Option<BlobName>,
     /// For people, not for us.
     script: Option<BlobName>,
@@ -71,9 +71,9 @@ impl Manifest {
 
         let (generation, memory, script) = (self.generation + 1, Some(memory), Some(script));
         let mut next = Self { name: None, generation, position, tables, memory, script, earlier, retired: Vec::new() };
-        let current: BTreeSet<&BlobName> = next.own_blobs().collect();
+        let current: BTreeSet<&BlobName> = next.base_blobs().collect();
         let dropped =
-            self.own_blobs().filter(|blob| !current.contains(blob)).map(|blob| (blob.clone(), self.generation));
+            self.base_blobs().filter(|blob| !current.contains(blob)).map(|blob| (blob.clone(), self.generation));
         let first_kept = next.oldest().generation;
         next.retired = self.retired.iter().cloned().chain(dropped).filter(|&(_, last)| last >= first_kept).collect();
         next
@@ -96,15 +96,16 @@ impl Manifest {
     }
 
     pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.own_blobs().chain(self.retired.iter().map(|(blob, _)| blob))
+        self.base_blobs().chain(&self.memory).chain(&self.script).chain(self.retired.iter().map(|(blob, _)| blob))
     }
 
     pub(super) fn encode(&self) -> Bytes {
         FORMAT.encode(self)
     }
 
-    fn own_blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.tables.values().flat_map(TableFiles::blobs).chain(&self.name).chain(&self.memory).chain(&self.script)
+    /// What it takes to read this fold as a base.
+    fn base_blobs(&self) -> impl Iterator<Item = &BlobName> {
+        self.tables.values().flat_map(TableFiles::blobs).chain(&self.name)
     }
 
     fn mark(&self) -> Mark {
@@ -126,13 +127,22 @@ impl Log {
 
     /// The last manifest, and the ledger at its position.
     pub(crate) async fn last_fold(&self) -> Result<(Manifest, Ledger)> {
-        let manifest = self.last_manifest().await?;
+        loop {
+            let manifest = self.last_manifest().await?;
+            match self.ledger(&manifest).await {
+                Err(_) if self.archive().await?.generation > manifest.generation => {}
+                ledger => return Ok((manifest, ledger?)),
+            }
+        }
+    }
+
+    async fn ledger(&self, manifest: &Manifest) -> Result<Ledger> {
         let mut ledger = Ledger { position: manifest.position.clone(), ..Ledger::default() };
         if let Some(name) = &manifest.memory {
             let bytes = self.fetch(name, manifest.position.next).await?;
             ledger.memory = offload(move || MEMORY_FORMAT.decode(&bytes)).await.map_err(unreadable(name))?;
         }
-        Ok((manifest, ledger))
+        Ok(ledger)
     }
 
     pub(super) async fn manifest(&self, name: Option<BlobName>, needed_by: TickIndex) -> Result<Manifest> {

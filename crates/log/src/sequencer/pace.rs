@@ -24,6 +24,8 @@ const BACKLOG_ROWS_A_TICK: usize = 50_000;
 const PACES_FOR: Duration = Duration::from_secs(1);
 /// and after this long, which is time enough to restart, no longer pins the log.
 const PINS_FOR: Duration = Duration::from_secs(30);
+/// How long a sequencer that has just started gives the cells to be heard.
+const ROLL_CALL: Duration = Duration::from_secs(10);
 
 pub(super) struct Pace {
     started: Instant,
@@ -79,7 +81,7 @@ impl Pace {
 
     /// The first tick that some cell may need. Until every cell has had time to speak, that could be any.
     pub(super) fn pinned_from(&self, now: Instant) -> Option<TickIndex> {
-        if now - self.started < PINS_FOR {
+        if now - self.started < ROLL_CALL {
             return Some(0);
         }
         self.cells.values().filter_map(|(report, _)| report.keep_from).min()

@@ -6,41 +6,57 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Error, Result};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
 
+use super::shell::SILENCE_LIMIT;
 use crate::tasks::{Task, spawn};
-use crate::{TickIndex, TickStore};
+use crate::{Position, TickStore};
 
 const MAX_WAITING: usize = 4096;
-/// A read that takes longer is abandoned, so that it doesn't hold up the next.
-const READ_LIMIT: Duration = Duration::from_secs(2);
+/// A round that takes longer is abandoned, so that it doesn't hold up the next.
+const ROUND_LIMIT: Duration = Duration::from_secs(3);
 
 pub(super) struct Head {
-    askers: mpsc::Sender<oneshot::Sender<Result<TickIndex>>>,
+    askers: mpsc::Sender<oneshot::Sender<Result<Position>>>,
     _reader: Task,
 }
 
 impl Head {
-    pub(super) fn start(ticks: Arc<dyn TickStore>) -> Self {
+    /// `followed` is how far this process has read the log.
+    pub(super) fn start(ticks: Arc<dyn TickStore>, mut followed: watch::Receiver<Position>) -> Self {
         let (askers, mut queue) = mpsc::channel::<oneshot::Sender<_>>(MAX_WAITING);
         let reader = spawn(async move {
             let mut waiting = Vec::new();
             while queue.recv_many(&mut waiting, MAX_WAITING).await > 0 {
-                let head = tokio::time::timeout(READ_LIMIT, ticks.head()).await.unwrap_or_else(|_| Err(out_of_touch()));
+                let head = within(ROUND_LIMIT, reach_head(&*ticks, &mut followed)).await;
                 waiting.drain(..).for_each(|asker| drop(asker.send(head.clone())));
             }
         });
         Self { askers, _reader: reader }
     }
 
-    pub(super) async fn read(&self) -> Result<TickIndex> {
+    pub(super) async fn read(&self) -> Result<Position> {
         let (asker, answer) = oneshot::channel();
-        self.askers.send(asker).await.map_err(|_| out_of_touch())?;
-        answer.await.map_err(|_| out_of_touch())?
+        let ask = async {
+            self.askers.send(asker).await.map_err(|_| out_of_touch())?;
+            answer.await.map_err(|_| out_of_touch())?
+        };
+        within(SILENCE_LIMIT, ask).await
     }
 }
 
-pub(super) fn out_of_touch() -> Error {
+/// A log with no tick has no time yet, so that waits for the first.
+async fn reach_head(ticks: &dyn TickStore, followed: &mut watch::Receiver<Position>) -> Result<Position> {
+    let head = ticks.head().await?.max(1);
+    Ok(followed.wait_for(|position| position.next >= head).await.map_err(|_| out_of_touch())?.clone())
+}
+
+async fn within<T>(limit: Duration, attempt: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(limit, attempt).await.map_err(|_| out_of_touch())?
+}
+
+fn out_of_touch() -> Error {
     Error::new(Code::Unavailable, "this node cannot reach the log, so whatever it knows may be out of date")
         .with_hint("Try again, or try another node.")
 }

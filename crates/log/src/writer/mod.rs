@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::desk::{Outcome, in_doubt, overloaded};
-use self::head::{Head, out_of_touch};
+use self::head::Head;
 use self::request::{Request, table};
 use self::shell::{Caller, SILENCE_LIMIT, Shell};
 use crate::entry::Stamp;
@@ -74,7 +74,7 @@ impl Writer {
     pub fn start(log: Log, link: Link) -> Self {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
-        let head = Head::start(log.ticks.clone());
+        let head = Head::start(log.ticks.clone(), latest.clone());
         let shell = spawn(Shell::new(log, link, arriving, publish).run());
         Self(Arc::new(Shared { requests, latest, head, _shell: shell }))
     }
@@ -130,12 +130,7 @@ impl Writer {
 
     /// A position at or after everything that was acknowledged or declared, anywhere, before this call.
     pub async fn head(&self) -> Result<Position> {
-        let reach = async {
-            let head = self.0.head.read().await?.max(1);
-            let mut latest = self.0.latest.clone();
-            Ok(latest.wait_for(|position| position.next >= head).await.map_err(|_| out_of_touch())?.clone())
-        };
-        timeout(SILENCE_LIMIT, reach).await.map_err(|_| out_of_touch())?
+        self.0.head.read().await
     }
 
     async fn table(&self, id: TableId) -> Result<Arc<Table>> {
@@ -156,7 +151,7 @@ impl Writer {
 
     async fn ask(&self, request: Request) -> Result<Outcome> {
         let (caller, answer) = oneshot::channel();
-        self.0.requests.try_send((Arc::new(request), caller)).map_err(|_| overloaded())?;
+        self.0.requests.send_timeout((Arc::new(request), caller), SILENCE_LIMIT).await.map_err(|_| overloaded())?;
         timeout(ANSWER_LIMIT, answer).await.ok().and_then(Result::ok).unwrap_or_else(|| Err(in_doubt()))
     }
 }

@@ -61,6 +61,8 @@ impl Cluster {
 
     /// Strikes at random for a while, and then mends everything.
     pub(super) async fn strike(&self, random: &mut Rng, until: Instant) {
+        let ambushes = [0.0, 0.1, 0.3][random.usize(..3)];
+        self.machines.iter().for_each(|machine| machine.set_ambushes(ambushes));
         while Instant::now() < until {
             let machine = random.usize(..self.machines.len());
             match random.u8(..20) {
@@ -76,6 +78,7 @@ impl Cluster {
         }
         for machine in &self.machines {
             machine.set_trouble(0.0);
+            machine.set_ambushes(0.0);
             machine.stall(Duration::ZERO);
         }
         self.revive(random);

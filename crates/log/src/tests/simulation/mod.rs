@@ -44,8 +44,9 @@ fn promises_hold_under_faults() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(simulate(1), simulate(1));
-    assert_ne!(simulate(1), simulate(2));
+    for seed in seeds_to_run().step_by(16) {
+        assert_eq!(simulate(seed), simulate(seed), "seed {seed}");
+    }
 }
 
 fn seeds_to_run() -> Range<u64> {
@@ -108,7 +109,7 @@ async fn check_garbage_goes(cluster: &Cluster) {
     sleep(Duration::from_secs(180)).await;
     assert_eq!(cluster.stores.names("segments"), []);
     assert_eq!(cluster.stores.names("tables/0/"), [], "every scan has expired");
-    assert!(cluster.stores.names("snapshots").len() <= 3 * 12);
+    assert!(cluster.stores.names("snapshots").len() <= 14);
     assert!(cluster.stores.held_ticks() <= 100 * 20);
 }
 

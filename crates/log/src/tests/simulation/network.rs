@@ -28,13 +28,23 @@ struct Weather {
     random: Rng,
     /// The share of calls and messages that go wrong.
     trouble: f64,
+    /// The share of delicate moments that are struck.
+    ambushes: f64,
     /// Until then nothing gets in or out, as in a pause or a partition.
     stalled_until: Instant,
 }
 
 impl Machine {
     pub(super) fn new(stores: Memory, random: Rng) -> Self {
-        Self { stores, weather: Arc::new(Mutex::new(Weather { random, trouble: 0.0, stalled_until: Instant::now() })) }
+        Self {
+            stores,
+            weather: Arc::new(Mutex::new(Weather {
+                random,
+                trouble: 0.0,
+                ambushes: 0.0,
+                stalled_until: Instant::now(),
+            })),
+        }
     }
 
     pub(super) fn log(&self) -> Log {
@@ -58,6 +68,10 @@ impl Machine {
 
     pub(super) fn set_trouble(&self, trouble: f64) {
         self.weather.lock().unwrap().trouble = trouble;
+    }
+
+    pub(super) fn set_ambushes(&self, share: f64) {
+        self.weather.lock().unwrap().ambushes = share;
     }
 
     pub(super) fn stall(&self, span: Duration) {
@@ -92,22 +106,34 @@ impl Machine {
         if self.goes_wrong() { Err(unavailable()) } else { outcome }
     }
 
-    async fn change<T: Send>(&self, call: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-        if !self.goes_wrong() {
-            return self.ask(call).await;
+    /// Once sent, it goes ahead whatever becomes of the caller.
+    async fn change<T: Send + 'static>(&self, call: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+        if self.goes_wrong() {
+            return Err(unavailable());
         }
-        if self.weather.lock().unwrap().random.bool() {
-            self.later(call);
+        let (machine, gives_up) = (self.clone(), self.goes_wrong());
+        let sent = tokio::spawn(async move { machine.ask(call).await });
+        if gives_up { Err(unavailable()) } else { sent.await.unwrap() }
+    }
+
+    /// Now and then stalls the machine at a delicate moment, which faults at random times would seldom hit.
+    fn ambush(&self) {
+        let mut weather = self.weather.lock().unwrap();
+        if weather.random.f64() < weather.ambushes {
+            weather.stalled_until = Instant::now() + Duration::from_millis(weather.random.u64(..12_000));
         }
-        Err(unavailable())
     }
 }
 
 #[async_trait]
 impl BlobStore for Machine {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
-        let (stores, name) = (self.stores.clone(), name.clone());
-        self.change(async move { stores.put(&name, bytes).await }).await
+        let (stores, blob) = (self.stores.clone(), name.clone());
+        self.change(async move { stores.put(&blob, bytes).await }).await?;
+        if name.extension() == "manifest" {
+            self.ambush();
+        }
+        Ok(())
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
@@ -115,6 +141,9 @@ impl BlobStore for Machine {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
+        if folder != crate::segment::FOLDER {
+            self.ambush();
+        }
         self.ask(self.stores.list(folder)).await
     }
 
