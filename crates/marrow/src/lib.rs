@@ -13,6 +13,7 @@ mod clock;
 pub mod demo;
 mod figures;
 mod network;
+pub mod rehearsal;
 mod rows;
 mod schema;
 mod sender;

@@ -67,12 +67,18 @@ impl Rows {
     }
 
     pub(crate) fn encode(&self) -> Upload {
+        let (table, rows) = self.to_arrow();
+        if let Self::Cancellations(_) = self { Upload::delete(table, &rows) } else { Upload::upsert(table, &rows) }
+    }
+
+    /// With the name of their table.
+    pub(crate) fn to_arrow(&self) -> (&'static str, RecordBatch) {
         match self {
-            Self::Hubs(hubs) => Upload::upsert("hubs", &hub_columns(hubs)),
-            Self::Routes(routes) => Upload::upsert("routes", &route_columns(routes)),
-            Self::Manifests(manifests) => Upload::upsert("manifests", &manifest_columns(manifests)),
-            Self::Cancellations(ids) => Upload::delete("manifests", &batch([("parcel_id", bigints(ids, |id| *id))])),
-            Self::Scans(scans) => Upload::upsert("scans", &scan_columns(scans)),
+            Self::Hubs(hubs) => ("hubs", hub_columns(hubs)),
+            Self::Routes(routes) => ("routes", route_columns(routes)),
+            Self::Manifests(manifests) => ("manifests", manifest_columns(manifests)),
+            Self::Cancellations(ids) => ("manifests", batch([("parcel_id", bigints(ids, |id| *id))])),
+            Self::Scans(scans) => ("scans", scan_columns(scans)),
         }
     }
 }
