@@ -16,8 +16,11 @@ type Step<'a> = (&'a str, Option<(&'a str, &'a str)>);
 
 const LINT: [Step; 3] = [
     ("fmt --all --check", None),
-    ("clippy --workspace --all-targets --locked -- --deny warnings", None),
-    ("doc --workspace --no-deps --document-private-items --locked", Some(("RUSTDOCFLAGS", "--deny warnings"))),
+    ("clippy --workspace --all-targets --locked --keep-going -- --deny warnings", None),
+    (
+        "doc --workspace --no-deps --document-private-items --locked --keep-going",
+        Some(("RUSTDOCFLAGS", "--deny warnings")),
+    ),
 ];
 const TEST: Step = ("test --workspace --locked --no-fail-fast", None);
 

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 /// Byte strings, each behind a view of sixteen bytes.
 ///
-/// A view holds a string of up to [`INLINE`] bytes itself, padded with zeros and followed by its length, so that two
+/// A view holds a string of up to `INLINE` bytes itself, padded with zeros and followed by its length, so that two
 /// such views compare as big-endian numbers. A longer string lies in `heap`, and its view says where.
 #[derive(Clone, Debug, Default)]
 pub struct Strings {

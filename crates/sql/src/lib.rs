@@ -1,6 +1,6 @@
 //! Turns SQL text and a catalog into statements, by PostgreSQL's rules for names, types and errors.
 //!
-//! [`parse`] needs no catalog. Each statement of a script is then bound, with [`Parsed::bind`], against the catalog
+//! [`parse()`] needs no catalog. Each statement of a script is then bound, with [`Parsed::bind`], against the catalog
 //! that the one before it left.
 //!
 //! Invariant: whatever the text, the result is an error or a well-typed, uncorrelated relation of bounded height.

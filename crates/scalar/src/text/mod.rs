@@ -44,7 +44,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-/// As [`print`], where one more allocation doesn't matter.
+/// As [`print()`], where one more allocation doesn't matter.
 pub fn to_string(value: ValueRef<'_>, ty: Type) -> String {
     let mut text = Vec::new();
     print(value, ty, &mut text);

@@ -1,6 +1,6 @@
 //! Builds relations out of named columns. Nothing here knows SQL's syntax.
 //!
-//! A [`Relation`] numbers its columns by position, which shifts with every operator. While binding we name them by
+//! A `Relation` numbers its columns by position, which shifts with every operator. While binding we name them by
 //! [`Variable`] instead, and [`Rows`] turns names into positions as each operator is added. A variable that the
 //! operator's input lacks is left as it is, *free*: that is all a correlated subquery is, and [`decorrelate`] removes
 //! it when the subquery meets the rows that have it.
