@@ -51,8 +51,8 @@ impl Witnesses {
 
     /// Doesn't wait, since reading tells what came of it. A witness that misses an offer learns of it from the others.
     pub(super) fn offer(&self, index: TickIndex, tick: Bytes) {
-        for client in self.0.iter().cloned() {
-            let request = Request::Offer(index, tick.clone());
+        for client in self.0.iter() {
+            let (client, request) = (client.clone(), Request::Offer(index, tick.clone()));
             tokio::spawn(async move { timeout(PATIENCE, client.call(&request)).await });
         }
     }
