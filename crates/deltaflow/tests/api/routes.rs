@@ -23,6 +23,14 @@ async fn everything_but_the_health_checks_and_the_front_page_needs_the_token() {
 }
 
 #[tokio::test]
+async fn without_a_token_another_site_cannot_post_through_a_browser() {
+    let engine = Engine::with_token(None).await;
+    let select = |site| send(engine.request(Method::POST, "/v1/sql").header("Sec-Fetch-Site", site).body("SELECT 1"));
+    select("cross-site").await.fails(401, "unauthorized");
+    select("same-origin").await.expect(200);
+}
+
+#[tokio::test]
 async fn stray_requests_get_errors_of_the_usual_shape() {
     let engine = Engine::with_token(None).await;
     engine.get("/v2/sql").await.fails(404, "undefined_object");

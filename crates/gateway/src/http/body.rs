@@ -24,16 +24,16 @@ pub(super) async fn read(request: Request, limit_bytes: usize, share: &mut Share
         discard(request).await;
         return Err(too_large(limit_bytes));
     }
-    let (mut stream, mut frames) = (request.into_body().into_data_stream(), Vec::new());
+    let (mut stream, mut body) = (request.into_body().into_data_stream(), Vec::new());
     while let Some(frame) = next_frame(&mut stream).await? {
-        let fits = share.bytes() + frame.len() <= limit_bytes;
+        let fits = body.len() + frame.len() <= limit_bytes;
         if let Err(refusal) = if fits { share.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {
             drain(stream).await;
             return Err(refusal);
         }
-        frames.push(frame);
+        body.extend_from_slice(&frame);
     }
-    Ok(if let [only] = &frames[..] { only.clone() } else { frames.concat().into() })
+    Ok(body.into())
 }
 
 pub(super) async fn discard(request: Request) {

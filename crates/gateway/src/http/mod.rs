@@ -10,6 +10,7 @@ mod subscribe;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -20,7 +21,7 @@ use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use deltaflow_model::{Code, CommitTime, Error};
 use hyper::server::conn::http1;
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde::Deserialize;
 use subtle::ConstantTimeEq;
@@ -30,14 +31,19 @@ use crate::json::Bigints;
 use crate::read::materialized_view;
 use crate::{Gateway, Listener};
 
+/// Between one request on a connection and the next.
+const LONGEST_IDLE: Duration = Duration::from_mins(10);
+
 /// Extractors are taken as results, so that their rejections get our shape of error.
 type Name = Result<Path<String>, PathRejection>;
 type Options<T> = Result<Query<T>, QueryRejection>;
 
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let service = TowerToHyperService::new(router(gateway));
+    let mut protocol = http1::Builder::new();
+    protocol.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE);
     let converse = |stream| {
-        let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service.clone());
+        let connection = protocol.serve_connection(TokioIo::new(stream), service.clone());
         async { connection.await.unwrap_or_else(|error| tracing::debug!(%error, "an HTTP connection broke")) }
     };
     listener.serve(converse).await
@@ -62,12 +68,21 @@ fn router(gateway: Gateway) -> Router {
 /// The front page is open too, since it holds no data and a browser can't send it a token.
 async fn authorize(State(token): State<Option<Arc<str>>>, request: Request, next: Next) -> Response {
     let is_open = matches!(request.uri().path(), "/" | "/healthz" | "/readyz");
-    if is_open || token.is_none_or(|token| bearer(&request).ct_eq(token.as_bytes()).into()) {
-        return next.run(request).await;
-    }
+    let refusal = match token {
+        Some(token) if !is_open && !bool::from(bearer(&request).ct_eq(token.as_bytes())) => {
+            Error::new(Code::Unauthorized, "the token is missing or wrong")
+                .with_hint("Send the header \"Authorization: Bearer TOKEN\".")
+        }
+        None if is_forged(&request) => Error::new(Code::Unauthorized, "another site's page may not post here"),
+        _ => return next.run(request).await,
+    };
     body::discard(request).await;
-    let error = Error::new(Code::Unauthorized, "the token is missing or wrong");
-    Failure::from(error.with_hint("Send the header \"Authorization: Bearer TOKEN\".")).into_response()
+    Failure::from(refusal).into_response()
+}
+
+/// With no token, any page open in the operator's browser could otherwise post `DROP TABLE` to a server on localhost.
+fn is_forged(request: &Request) -> bool {
+    request.method() == Method::POST && request.headers().get("Sec-Fetch-Site").is_some_and(|site| site == "cross-site")
 }
 
 fn bearer(request: &Request) -> &[u8] {

@@ -1,6 +1,8 @@
 //! One client's conversation, from its first query to its last.
 
 use std::collections::HashMap;
+use std::future::poll_fn;
+use std::task::Poll;
 
 use deltaflow_model::{Code, Error};
 use futures::{SinkExt, StreamExt};
@@ -12,7 +14,7 @@ use super::extended::{Portal, Prepared};
 use super::rows::{Cursor, Formats};
 use super::{Socket, Stop, error_info};
 use crate::Gateway;
-use crate::session::{self, Block, Outcome, Session};
+use crate::session::{self, Block, MOST_SCRIPT_BYTES, Outcome, Session};
 
 pub(super) struct Connection {
     pub socket: Socket,
@@ -31,7 +33,7 @@ impl Connection {
     /// Whatever is not committed when the client leaves is rolled back.
     pub(super) async fn run(mut self) -> PgWireResult<()> {
         let mut skipping_to_sync = false;
-        while let Some(message) = self.socket.next().await.transpose()? {
+        while let Some(message) = self.next_message().await? {
             let ends_request = match message {
                 Frontend::Terminate(_) => break,
                 Frontend::Sync(_) => true,
@@ -51,6 +53,20 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// The codec alone would gather a message of up to a gigabyte.
+    async fn next_message(&mut self) -> PgWireResult<Option<Frontend>> {
+        let arrival = poll_fn(|context| match self.socket.poll_next_unpin(context) {
+            Poll::Pending if self.socket.read_buffer().len() > MOST_SCRIPT_BYTES => Poll::Ready(None),
+            arrival => arrival.map(Some),
+        });
+        if let Some(message) = arrival.await {
+            return message.transpose();
+        }
+        let error = Error::new(Code::TooLarge, format!("a message is larger than {} MiB", MOST_SCRIPT_BYTES >> 20));
+        self.socket.send(Backend::ErrorResponse(error_info("FATAL", error).into())).await?;
+        Ok(None)
     }
 
     async fn handle(&mut self, message: Frontend) -> Result<(), Stop> {

@@ -20,6 +20,7 @@ use crate::read::Answer;
 
 /// Each lost race is another's change made, so this many means a storm of them.
 const MOST_RACES: usize = 100;
+const MOST_DEFINITIONS: usize = 100_000;
 
 pub(super) struct Transaction {
     writer: Writer,
@@ -96,6 +97,10 @@ impl Transaction {
             }
         }
         self.definitions.push(definition);
+        if self.definitions.len() > MOST_DEFINITIONS {
+            let message = format!("a transaction may hold at most {MOST_DEFINITIONS} CREATE and DROP statements");
+            return Err(Error::new(Code::TooLarge, message).with_hint("Commit more often."));
+        }
         self.edit(edits)
     }
 
