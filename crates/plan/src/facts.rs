@@ -8,6 +8,7 @@ use std::time::Duration;
 use deltaflow_model::{Table, Value};
 use deltaflow_scalar::{Expr, Map};
 
+use crate::clock::offset_from_column;
 use crate::exprs::{as_column, selectivity};
 use crate::{Graph, Input, JoinKind, Node, NodeId, Ranking, Route, Top};
 
@@ -54,7 +55,7 @@ impl Facts {
             Node::Map { input, map } => facts(*input).mapped(map),
             Node::Failures { .. } => Self::unknown(width),
             Node::Repeat { input } => Self { keys: Vec::new(), ..facts(*input).prefix(width) },
-            Node::Temporal { input } => Self { only_expires: false, ..facts(*input).prefix(width) },
+            Node::Temporal { input } => facts(*input).prefix(width).windowed(sliding_window(graph.node(*input))),
             Node::Union(inputs) => Self::of_union(&inputs.iter().map(|&input| facts(input)).collect::<Vec<_>>()),
             Node::Arrange { input, .. } => routed(input),
             Node::Join { left, right, kind: JoinKind::Inner } => {
@@ -189,6 +190,17 @@ impl Facts {
         Self { small: self.small || keys == 0, rate: self.rate / 4.0, ..facts }
     }
 
+    /// A sliding window is one more retention, as long as rows don't expire by some other column too.
+    fn windowed(self, window: Option<Expiry>) -> Self {
+        match (window, self.expiry) {
+            (Some(window), None) => Self { expiry: Some(window), ..self },
+            (Some(window), Some(own)) if window.column == own.column => {
+                Self { expiry: Some(Expiry { retention: own.retention.min(window.retention), ..own }), ..self }
+            }
+            _ => Self { only_expires: false, ..self },
+        }
+    }
+
     fn cut(mut self, top: &Top) -> Self {
         if top.limit == 1 && top.ranking == Ranking::RowNumber && self.is_placed_within(&top.group) {
             self.keys.push(top.group.iter().copied().collect());
@@ -220,4 +232,13 @@ impl Facts {
             ..self.clone()
         }
     }
+}
+
+/// Recognises the input of a `Temporal` that lets each row in at once, and out a fixed time after one of its columns.
+fn sliding_window(dated: &Node) -> Option<Expiry> {
+    let Node::Map { map: Map { project, .. }, .. } = dated else { return None };
+    let [columns @ .., from, until] = &project[..] else { return None };
+    let (source, micros) = offset_from_column(until).filter(|_| from.as_word() == Some(i64::MIN))?;
+    let column = columns.iter().position(|expr| as_column(expr) == Some(source))?;
+    Some(Expiry { column, retention: Duration::from_micros(micros.try_into().ok()?) })
 }

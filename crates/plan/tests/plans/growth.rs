@@ -57,3 +57,10 @@ fn a_family_made_one_view_at_a_time_stops_growing_and_survives_a_checkpoint() {
     (3..100).for_each(|b| drop(database.define(&member(b)).unwrap()));
     assert_eq!(database.nodes(), nodes);
 }
+
+#[test]
+fn the_tallest_query_that_the_binder_allows_fits_the_stack() {
+    let database =
+        stack(45, |_| "SELECT max(a) AS a, b FROM $ JOIN (SELECT a FROM t) other USING (a) GROUP BY b".into());
+    assert!(database.nodes() < 1000, "{} nodes", database.nodes());
+}

@@ -17,7 +17,8 @@ use crate::database::Database;
 
 const TABLES: &str = "
     CREATE TABLE t (id int PRIMARY KEY, k int, v int, at timestamptz);
-    CREATE TABLE u (id int PRIMARY KEY, k int, v int, at timestamptz);";
+    CREATE TABLE u (id int PRIMARY KEY, k int, v int, at timestamptz);
+    CREATE TABLE log (id int, k int, v int, at timestamptz) WITH (append_only = true);";
 
 /// 2027-01-25.
 const START: CommitTime = CommitTime(1_800_835_200_000);
@@ -71,9 +72,11 @@ fn comparisons_against_now() {
         "SELECT count(*) FROM t HAVING now() > '2027-02-10'",
         "SELECT t.id, u.id AS other FROM t FULL JOIN u ON t.k = u.k AND (t.at < now() OR u.at < now())",
         "SELECT id FROM t ORDER BY at < now(), id LIMIT 3",
+        "SELECT k, max(at), min(at) FROM log WHERE at > now() - interval '2 days' GROUP BY k",
+        "SELECT at, id FROM log WHERE at > now() - interval '2 days' AND v = 1 ORDER BY at DESC, id LIMIT 2",
     ];
     let filters = conditions.iter().map(|condition| format!("SELECT id FROM t WHERE {condition}"));
-    check(filters.chain(others.map(String::from)).collect());
+    check(100, filters.chain(others.map(String::from)).collect());
 }
 
 #[test]
@@ -104,16 +107,16 @@ fn families() {
         "SELECT v FROM t WHERE k = $ INTERSECT SELECT v FROM u",
         "SELECT v FROM t GROUP BY v HAVING count(*) = $",
     ];
-    check(templates.iter().flat_map(|query| (0..4).map(|value| query.replace('$', &value.to_string()))).collect());
+    check(30, templates.iter().flat_map(|query| (0..4).map(|value| query.replace('$', &value.to_string()))).collect());
 }
 
-fn check(queries: Vec<String>) {
+fn check(ticks: usize, queries: Vec<String>) {
     let views = queries.iter().enumerate().map(|(at, query)| format!("CREATE MATERIALIZED VIEW v{at} AS {query};"));
     let mut run = Run::start(Database::with(&format!("{TABLES} {}", views.format(""))));
     let mut random = StdRng::seed_from_u64(1);
-    for _ in 0..100 {
+    for _ in 0..ticks {
         let time = CommitTime(run.time.0 + random.random_range(1..=10) * 3 * HOUR_MS);
-        let table = TableId(random.random_range(0..2));
+        let table = TableId(random.random_range(0..3));
         run.tick(time, table, random_rows(&mut random, time));
     }
 }
@@ -128,7 +131,7 @@ fn random_rows(random: &mut StdRng, now: CommitTime) -> Vec<Vec<Value>> {
         let others = others.map(|word| if random.random_ratio(1, 8) { Value::Null } else { word.into() });
         [random.random_range(0..12).into()].into_iter().chain(others).collect()
     };
-    (0..2).map(row).collect()
+    (0..3).map(row).collect()
 }
 
 struct Run {

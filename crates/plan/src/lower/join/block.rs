@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_scalar::{Expr, Map};
+use deltaflow_scalar::{Comparison, Expr, Map};
 
 use super::{Key, Step};
-use crate::exprs::{conjuncts, inline, inline_map};
+use crate::exprs::{as_equality, conjuncts, inline, inline_map};
 use crate::lower::{Lowering, Needed, Stream, columns_read, take_filters};
 use crate::{JoinKind, JoinType, Operator, Relation};
 
@@ -56,7 +56,7 @@ impl Lowering<'_> {
     pub(in crate::lower) fn block(&mut self, relation: &Relation, request: &Map) -> Block {
         let mut flat = Flattened::default();
         let mut pending = inline_map(request, &self.flatten(relation, &mut flat));
-        pending.filter = conjuncts(pending.filter.into_iter().chain(flat.filter));
+        pending.filter = with_implied(conjuncts(pending.filter.into_iter().chain(flat.filter)));
         let mut parts = Vec::new();
         for (input, first) in flat.inputs {
             let own = first..first + input.width();
@@ -107,6 +107,25 @@ impl Lowering<'_> {
         flat.filter.push(inline(filter, &columns).fold());
         columns
     }
+}
+
+/// From `a = b` and `a = 7` it follows that `b = 7`, which can be applied before the join.
+fn with_implied(filter: Vec<Expr>) -> Vec<Expr> {
+    let (mut links, mut constants) = (Vec::new(), BTreeSet::new());
+    for equality in filter.iter().filter_map(as_equality) {
+        match equality {
+            (a @ Expr::Column(..), b @ Expr::Column(..), _) => links.extend([(a, b), (b, a)]),
+            (column @ Expr::Column(..), value @ Expr::Literal(..), false) => _ = constants.insert((column, value)),
+            _ => {}
+        }
+    }
+    let mut unvisited: Vec<(&Expr, &Expr)> = constants.iter().copied().collect();
+    while let Some((column, value)) = unvisited.pop() {
+        let neighbours = links.iter().filter(|(from, _)| *from == column).map(|&(_, to)| (to, value));
+        unvisited.extend(neighbours.filter(|&implied| constants.insert(implied)));
+    }
+    let implied = constants.into_iter().map(|(column, value)| column.clone().compare(Comparison::Eq, value.clone()));
+    conjuncts(implied.chain(filter.iter().cloned()))
 }
 
 impl Flattened {
