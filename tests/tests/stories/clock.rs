@@ -14,7 +14,7 @@ const DAY: &str = "2027-01-01";
 
 static SHORT: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"(?m)(^|[',])(\d\d:\d\d)($|[',])").unwrap());
 static LONG: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(&format!(r"{DAY}[T ](\d\d:\d\d):00(\.\d+)?(Z|\+00)?")).unwrap());
+    LazyLock::new(|| Regex::new(&format!(r"{DAY}[T ](\d\d:\d\d):\d\d(\.\d+)?(Z|\+00)?")).unwrap());
 
 pub(crate) fn time_at(time_of_day: &str) -> Result<CommitTime> {
     let time = DateTime::parse_from_rfc3339(&format!("{DAY}T{time_of_day}:00Z"))?;

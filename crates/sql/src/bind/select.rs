@@ -106,12 +106,12 @@ impl Binder<'_> {
         let mut column_for = |key: &Expr| position_or_push(&mut columns, key.clone().canonical());
         let order = finish.order.iter().map(|ordering| ordering.at(column_for(&ordering.expr)));
         let order: Vec<SortKey> = order.unique_by(|key| key.column).collect();
-        let relation = match finish.distinct {
-            Distinct::No => rows.project(columns),
-            Distinct::Rows => equality::distinct(rows.project(columns)),
+        let (relation, order) = match finish.distinct {
+            Distinct::No => (rows.project(columns), order),
+            Distinct::Rows => (equality::distinct(rows.project(columns)), order),
             Distinct::On(keys) => {
                 let group = keys.iter().map(column_for).unique().collect();
-                first_of_each(rows.project(columns), group, &order, fields.len())
+                first_of_each(rows.project(columns), group, order, fields.len())
             }
         };
         Ok(Query { relation, fields, order })
@@ -141,13 +141,13 @@ impl Finish {
     }
 }
 
-/// `DISTINCT ON`. Keeps the `visible` columns, and those that the `order` still needs.
-fn first_of_each(input: Relation, group: Vec<usize>, order: &[SortKey], visible: usize) -> Relation {
-    let width = order.iter().map(|key| key.column + 1).fold(visible, usize::max);
+/// `DISTINCT ON`, and the order of its result. That needs only the keys, so the columns that just pick winners can go.
+fn first_of_each(input: Relation, group: Vec<usize>, order: Vec<SortKey>, visible: usize) -> (Relation, Vec<SortKey>) {
+    let (between, within): (Vec<SortKey>, _) = order.into_iter().partition(|key| group.contains(&key.column));
+    let width = between.iter().map(|key| key.column + 1).fold(visible, usize::max);
     let kept = input.columns().into_iter().take(width).collect();
-    let order = order.iter().copied().filter(|key| !group.contains(&key.column)).collect();
-    let window = Window { group, order, ranking: Ranking::RowNumber };
-    project(Operator::Top { input, window, offset: 0, limit: Some(1) }.into(), kept)
+    let window = Window { group, order: within, ranking: Ranking::RowNumber };
+    (project(Operator::Top { input, window, offset: 0, limit: Some(1) }.into(), kept), between)
 }
 
 fn refuse_foreign_clauses(select: &ast::Select) -> Result<()> {

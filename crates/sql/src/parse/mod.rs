@@ -16,8 +16,8 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use crate::Session;
 use crate::errors::too_deep;
 
-/// How deeply the parser may recurse: about one level for each open parenthesis, and two for each subquery.
-const MAX_NESTING: usize = 100;
+/// How deeply the parser may recurse. It grows the stack as it needs to.
+const MAX_NESTING: usize = 500;
 
 /// One statement, which can be bound any number of times.
 #[derive(Debug)]

@@ -1,9 +1,8 @@
 //! Reads the statements that drivers send to set up a connection and to bracket their work.
 
-use itertools::Itertools;
 use sqlparser::ast::{TransactionAccessMode, TransactionMode};
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, Word};
 
 use super::take_words;
 use crate::{Session, names};
@@ -66,13 +65,16 @@ fn setting(parser: &mut Parser<'_>) -> Result<String, ParserError> {
 }
 
 fn remaining_text(parser: &mut Parser<'_>) -> String {
-    let mut pieces = std::iter::from_fn(|| match parser.next_token().token {
-        Token::EOF => None,
-        Token::SingleQuotedString(text) => Some(text),
-        Token::Word(word) => Some(word.value),
-        other => Some(other.to_string()),
-    });
-    pieces.join(" ").replace(" ,", ",")
+    let mut text = String::new();
+    loop {
+        match parser.next_token().token {
+            Token::EOF => return text.trim_end().into(),
+            Token::Comma => text.replace_range(text.trim_end().len().., ", "),
+            Token::Minus => text.push('-'),
+            Token::SingleQuotedString(value) | Token::Word(Word { value, .. }) => text += &(value + " "),
+            other => text += &format!("{other} "),
+        }
+    }
 }
 
 fn take_any(parser: &mut Parser<'_>, words: &[&str]) -> bool {

@@ -1,0 +1,94 @@
+//! What only a caller of this crate sees. The meaning of queries is tested by the stories, against the whole engine.
+
+use deltaflow_model::{CommitTime, Result, Type, Value};
+use deltaflow_plan::Catalog;
+use deltaflow_sql::{Session, Source, Statement, parse};
+
+const SCHEMA: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, name varchar(9), price numeric(6, 2), seen timestamptz);
+    CREATE MATERIALIZED VIEW v AS SELECT id FROM t ORDER BY price";
+
+fn catalog() -> Catalog {
+    let mut catalog = Catalog::default();
+    for parsed in parse(SCHEMA).unwrap() {
+        assert!(parsed.is_definition());
+        let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
+        edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
+    }
+    catalog
+}
+
+fn bind(sql: &str, parameters: &[(Value, Type)]) -> Result<Statement> {
+    parse(sql)?[0].bind(&catalog(), parameters, CommitTime(1_000))
+}
+
+fn source(sql: &str) -> Source {
+    match bind(sql, &[]).unwrap() {
+        Statement::Select { source, .. } | Statement::Insert { source, .. } => source,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn parameters(sql: &str, declared: &[Option<Type>]) -> Vec<Type> {
+    parse(sql).unwrap()[0].describe(&catalog(), declared).unwrap().parameters
+}
+
+#[test]
+fn only_a_bare_semicolon_ends_a_statement() {
+    assert_eq!(parse("; SELECT ';' AS \";\" /* ; */ -- ;\n;; SELECT $$;$$;").unwrap().len(), 2);
+    assert!(parse(" -- nothing").unwrap().is_empty());
+    assert!(parse("SELECT 1 SELECT 2").is_err());
+}
+
+#[test]
+fn a_parameter_takes_the_type_that_its_place_calls_for() {
+    use Type::*;
+    let insert = "INSERT INTO t VALUES ($1, $2, $3, $4)";
+    assert_eq!(parameters(insert, &[]), [Int4, Varchar(None), Numeric(None), TimestampTz]);
+    let select = "SELECT $1, $2::date FROM t WHERE seen > $3 AND $4 AND id IN (SELECT $5 + 1) LIMIT $6";
+    assert_eq!(parameters(select, &[]), [Text, Date, TimestampTz, Bool, Int4, Int8]);
+    assert_eq!(parameters("SELECT * FROM t WHERE id = $2", &[Some(Bool), Some(Int2)]), [Bool, Int2]);
+}
+
+#[test]
+fn an_insert_computes_its_rows_at_once() {
+    let statement = bind("INSERT INTO t (seen, id) VALUES (now(), $1 + 1)", &[(6.into(), Type::Int8)]);
+    let Ok(Statement::Insert { source: Source::Rows(rows), .. }) = statement else { panic!("{statement:?}") };
+    let row: Vec<Value> = rows.row(0).map(|value| value.to_value()).collect();
+    assert_eq!(row, [7.into(), Value::Null, Value::Null, 1_000_000.into()]);
+}
+
+#[test]
+fn a_dataflow_is_the_last_resort() {
+    assert!(matches!(source("SELECT version(), now() WHERE true"), Source::Rows(_)));
+    assert!(matches!(source("select * from public.V"), Source::View(_)));
+    assert!(matches!(source("SELECT * FROM v ORDER BY id"), Source::Query { .. }));
+    assert!(matches!(source("SELECT * FROM t"), Source::Query { .. }));
+}
+
+#[test]
+fn subscriptions_are_read_in_both_forms() {
+    let Ok(Statement::Subscribe { views, after, copy }) = bind("COPY (SUBSCRIBE TO v, v AFTER 5) TO STDOUT", &[])
+    else {
+        panic!()
+    };
+    assert_eq!((views.len(), after, copy), (1, Some(CommitTime(5)), true));
+    assert!(matches!(bind("subscribe *", &[]), Ok(Statement::Subscribe { after: None, copy: false, .. })));
+}
+
+#[test]
+fn what_drivers_send_is_understood() {
+    let set = |name: &str, value: Option<&str>| Session::Set { name: name.into(), value: value.map(Into::into) };
+    for (sql, expected) in [
+        ("SET DateStyle TO ISO, MDY", set("datestyle", Some("ISO, MDY"))),
+        ("SET SESSION TIME ZONE 'UTC'", set("timezone", Some("UTC"))),
+        ("SET extra_float_digits = -1", set("extra_float_digits", Some("-1"))),
+        ("SET application_name TO DEFAULT", set("application_name", None)),
+        ("SHOW TRANSACTION ISOLATION LEVEL", Session::Show("transaction_isolation".into())),
+        ("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE", Session::Begin),
+        ("END WORK", Session::Commit),
+        ("DEALLOCATE \"_Pg3_0\"", Session::Deallocate(Some("_Pg3_0".into()))),
+    ] {
+        assert!(matches!(bind(sql, &[]), Ok(Statement::Session(session)) if session == expected), "{sql}");
+    }
+}

@@ -1,0 +1,80 @@
+# Without `GROUP BY` there is always one row, even of nothing.
+CREATE TABLE parcels (parcel int PRIMARY KEY, hub int, grams int);
+CREATE MATERIALIZED VIEW totals AS SELECT count(*), sum(grams), avg(grams), min(grams), max(grams) FROM parcels
+---
+09:00 totals +1 (0, null, null, null, null)
+
+CREATE MATERIALIZED VIEW by_hub AS
+SELECT hub, count(grams) AS weighed, count(DISTINCT grams) AS weights, count(*) FILTER (WHERE grams > 150) AS heavy,
+       bool_and(grams > 0) AS sane
+  FROM parcels GROUP BY hub;
+CREATE MATERIALIZED VIEW crowded AS SELECT hub FROM parcels GROUP BY 1 HAVING count(*) > 2
+---
+ok
+
+# Nulls are left out of aggregates, but are a group of their own.
+INSERT INTO parcels VALUES (1, 7, 100), (2, 7, 100), (3, 7, 400), (4, NULL, NULL)
+---
+09:00 by_hub +1 (7, 3, 2, 1, true)
+09:00 by_hub +1 (null, 0, 0, 0, null)
+09:00 crowded +1 (7)
+09:00 totals -1 (0, null, null, null, null)
+09:00 totals +1 (4, 600, 200.0000000000000000, 100, 400)
+
+# When the greatest goes, the next takes its place.
+send parcels?op=delete
+parcel
+3
+---
+09:00 by_hub -1 (7, 3, 2, 1, true)
+09:00 by_hub +1 (7, 2, 1, 0, true)
+09:00 crowded -1 (7)
+09:00 totals -1 (4, 600, 200.0000000000000000, 100, 400)
+09:00 totals +1 (3, 200, 100.0000000000000000, 100, 100)
+
+# A group goes with its last row.
+send parcels?op=delete
+parcel
+1
+2
+---
+09:00 by_hub -1 (7, 2, 1, 0, true)
+09:00 totals -1 (3, 200, 100.0000000000000000, 100, 100)
+09:00 totals +1 (1, null, null, null, null)
+
+DROP TABLE parcels CASCADE
+---
+by_hub ends: the view has been dropped
+crowded ends: the view has been dropped
+totals ends: the view has been dropped
+
+CREATE TABLE prices (item int PRIMARY KEY, name text, price numeric, wait interval);
+INSERT INTO prices VALUES (1, 'a', 1.50, '1 day'), (2, 'b', 1.500, '24 hours'), (3, 'c', 2, '1 hour')
+---
+ok
+
+# Values that are equal but written differently are one group, named by one of them.
+SELECT price, wait, count(*) FROM prices GROUP BY price, wait ORDER BY price
+---
+price numeric, wait interval, count bigint
+(1.50, 1 day, 2)
+(2, 01:00:00, 1)
+
+SELECT count(DISTINCT price), count(DISTINCT wait), sum(price) FROM prices
+---
+count bigint, count bigint, sum numeric
+(2, 2, 5.000)
+
+# Grouping by a key makes its table's other columns available. So does grouping by an alias or an expression.
+SELECT name, count(*) FROM prices GROUP BY item ORDER BY name
+---
+name text, count bigint
+(a, 1)
+(b, 1)
+(c, 1)
+
+SELECT item % 2 AS odd, (item % 2) * 10 + count(*) FROM prices GROUP BY odd ORDER BY 1
+---
+odd integer, ?column? bigint
+(0, 1)
+(1, 12)

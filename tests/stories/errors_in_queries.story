@@ -1,0 +1,194 @@
+CREATE TABLE hubs (hub int PRIMARY KEY, region text);
+CREATE TABLE parcels (parcel int PRIMARY KEY, hub int, grams int)
+---
+ok
+
+# Syntax.
+SELECT hub FROM hubs WHERE
+---
+ERROR:  syntax error: Expected: an expression, found: EOF [syntax_error]
+
+SELECT 'unfinished
+---
+ERROR:  syntax error: Unterminated string literal at Line: 1, Column: 8 [syntax_error]
+
+SELECT * FROM hubs JOIN parcels
+---
+ERROR:  JOIN needs ON or USING [syntax_error]
+HINT:   For every pair, write CROSS JOIN.
+
+# Names.
+SELECT * FROM parcel
+---
+ERROR:  relation "parcel" does not exist [undefined_table]
+HINT:   Perhaps you meant "parcels".
+
+SELECT * FROM other.parcels
+---
+ERROR:  relation "other.parcels" does not exist [undefined_table]
+HINT:   The only schema is "public".
+
+SELECT gram FROM parcels
+---
+ERROR:  column "gram" does not exist [undefined_column]
+HINT:   Perhaps you meant "grams".
+
+SELECT p.hub FROM parcels
+---
+ERROR:  missing FROM-clause entry for table "p" [undefined_table]
+
+SELECT p.region FROM parcels p
+---
+ERROR:  column p.region does not exist [undefined_column]
+
+SELECT hub FROM parcels, hubs
+---
+ERROR:  column reference "hub" is ambiguous [ambiguous_column]
+HINT:   Qualify it with the name of its table.
+
+SELECT 1 FROM hubs, hubs
+---
+ERROR:  table name "hubs" specified more than once [duplicate_table]
+HINT:   Give one of them an alias.
+
+SELECT * FROM hubs JOIN parcels USING (region)
+---
+ERROR:  column "region" specified in USING clause does not exist in right table [undefined_column]
+
+SELECT * FROM hubs h, (SELECT h.hub) t
+---
+ERROR:  missing FROM-clause entry for table "h" [undefined_table]
+
+SELECT * FROM hubs h RIGHT JOIN LATERAL (SELECT h.hub) t ON true
+---
+ERROR:  a LATERAL subquery cannot refer to the other side of a RIGHT or FULL join [syntax_error]
+
+SELECT hub FROM hubs ORDER BY 2
+---
+ERROR:  ORDER BY position 2 is not in select list [undefined_column]
+
+SELECT $1
+---
+ERROR:  there is no parameter $1 [undefined_object]
+
+# Types.
+SELECT hub + region FROM hubs
+---
+ERROR:  operator does not exist: integer + text [undefined_function]
+HINT:   Cast the arguments to types that it takes.
+
+SELECT sum(region) FROM hubs
+---
+ERROR:  function sum(text) does not exist [undefined_function]
+HINT:   You might need to add explicit type casts.
+
+SELECT frobnicate(hub) FROM hubs
+---
+ERROR:  function frobnicate(integer) does not exist [undefined_function]
+HINT:   Check its spelling.
+
+SELECT * FROM hubs WHERE hub
+---
+ERROR:  argument of WHERE must be type boolean, not type integer [type_mismatch]
+
+SELECT * FROM hubs WHERE hub = 'seven'
+---
+ERROR:  invalid input syntax for type integer: "seven" [invalid_text]
+
+SELECT hub FROM hubs UNION SELECT region FROM hubs
+---
+ERROR:  UNION types integer and text cannot be matched [type_mismatch]
+
+SELECT hub::uuid FROM hubs
+---
+ERROR:  type "uuid" does not exist [undefined_object]
+HINT:   The types are bool, int2, int4, int8, float4, float8, numeric, text, varchar, date, timestamp, timestamptz, interval.
+
+# Shapes.
+TABLE hubs UNION TABLE parcels
+---
+ERROR:  each UNION query must have the same number of columns [syntax_error]
+
+VALUES (1), (1, 2)
+---
+ERROR:  VALUES lists must all be the same length [syntax_error]
+
+SELECT (SELECT hub, region FROM hubs)
+---
+ERROR:  subquery must return only one column [syntax_error]
+
+SELECT 1 IN (TABLE hubs)
+---
+ERROR:  subquery has too many columns [syntax_error]
+
+SELECT * FROM hubs LIMIT -1
+---
+ERROR:  LIMIT must not be negative [invalid_argument]
+
+# Grouping.
+SELECT parcel, count(*) FROM parcels GROUP BY hub
+---
+ERROR:  column "parcels.parcel" must appear in the GROUP BY clause or be used in an aggregate function [grouping_error]
+
+SELECT (SELECT p.grams) FROM parcels p GROUP BY hub
+---
+ERROR:  column "p.grams" must appear in the GROUP BY clause or be used in an aggregate function [grouping_error]
+
+SELECT * FROM parcels WHERE count(*) > 1
+---
+ERROR:  aggregate functions are not allowed in WHERE [grouping_error]
+
+SELECT max(count(*)) FROM parcels
+---
+ERROR:  aggregate function calls cannot be nested [grouping_error]
+
+SELECT count(*) FROM parcels GROUP BY 1
+---
+ERROR:  aggregate functions are not allowed in GROUP BY [grouping_error]
+
+SELECT * FROM parcels WHERE rank() OVER (ORDER BY grams) = 1
+---
+ERROR:  window functions are not allowed in WHERE [grouping_error]
+HINT:   Compute it in a subquery, and refer to it from outside.
+
+SELECT DISTINCT hub FROM parcels ORDER BY grams
+---
+ERROR:  for SELECT DISTINCT, ORDER BY expressions must appear in select list [grouping_error]
+
+SELECT DISTINCT ON (hub) * FROM parcels ORDER BY grams
+---
+ERROR:  SELECT DISTINCT ON expressions must match initial ORDER BY expressions [grouping_error]
+
+# What cannot be maintained, or not yet.
+CREATE MATERIALIZED VIEW spot_checks AS SELECT parcel, random() AS pick FROM parcels
+---
+ERROR:  cannot maintain materialized view "spot_checks" incrementally [not_maintainable]
+DETAIL: The query calls random(), so a deleted row could not retract the value it produced.
+HINT:   Derive it from the row, such as id % 100, or store it in a column when you insert.
+
+CREATE MATERIALIZED VIEW gaps AS SELECT lag(grams) OVER (ORDER BY parcel) FROM parcels
+---
+ERROR:  cannot maintain materialized view "gaps" incrementally [not_maintainable]
+DETAIL: The query calls lag() OVER, and only row_number, rank and dense_rank take a window.
+HINT:   Join to a GROUP BY over the partition, or use a correlated subquery.
+
+CREATE MATERIALIZED VIEW steps AS WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n) TABLE n
+---
+ERROR:  cannot maintain materialized view "steps" incrementally [not_maintainable]
+DETAIL: The query is recursive, and DeltaFlow does not yet iterate.
+HINT:   If the depth is bounded, write one join for each step.
+
+SELECT hub, count(*) FROM parcels GROUP BY ROLLUP (hub)
+---
+ERROR:  the expression ROLLUP (hub) is not supported [not_supported]
+HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+
+SELECT string_agg(region, ',') FROM hubs
+---
+ERROR:  function string_agg(text, unknown) does not exist [undefined_function]
+HINT:   Check its spelling.
+
+SELECT * FROM generate_series(1, 3)
+---
+ERROR:  FROM generate_series(1, 3) is not supported [not_supported]
+HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
