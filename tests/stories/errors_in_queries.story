@@ -48,7 +48,7 @@ HINT:   Qualify it with the name of its table.
 
 SELECT 1 FROM hubs, hubs
 ---
-ERROR:  table name "hubs" specified more than once [duplicate_table]
+ERROR:  table name "hubs" specified more than once [duplicate_alias]
 HINT:   Give one of them an alias.
 
 SELECT * FROM hubs JOIN parcels USING (region)
@@ -65,11 +65,11 @@ ERROR:  a LATERAL subquery cannot refer to the other side of a RIGHT or FULL joi
 
 SELECT hub FROM hubs ORDER BY 2
 ---
-ERROR:  ORDER BY position 2 is not in select list [undefined_column]
+ERROR:  ORDER BY position 2 is not in select list [invalid_column_reference]
 
 SELECT $1
 ---
-ERROR:  there is no parameter $1 [undefined_object]
+ERROR:  there is no parameter $1 [undefined_parameter]
 
 # Types.
 SELECT hub + region FROM hubs
@@ -148,16 +148,16 @@ ERROR:  aggregate functions are not allowed in GROUP BY [grouping_error]
 
 SELECT * FROM parcels WHERE rank() OVER (ORDER BY grams) = 1
 ---
-ERROR:  window functions are not allowed in WHERE [grouping_error]
+ERROR:  window functions are not allowed in WHERE [windowing_error]
 HINT:   Compute it in a subquery, and refer to it from outside.
 
 SELECT DISTINCT hub FROM parcels ORDER BY grams
 ---
-ERROR:  for SELECT DISTINCT, ORDER BY expressions must appear in select list [grouping_error]
+ERROR:  for SELECT DISTINCT, ORDER BY expressions must appear in select list [invalid_column_reference]
 
 SELECT DISTINCT ON (hub) * FROM parcels ORDER BY grams
 ---
-ERROR:  SELECT DISTINCT ON expressions must match initial ORDER BY expressions [grouping_error]
+ERROR:  SELECT DISTINCT ON expressions must match initial ORDER BY expressions [invalid_column_reference]
 
 # What cannot be maintained, or not yet.
 CREATE MATERIALIZED VIEW spot_checks AS SELECT parcel, random() AS pick FROM parcels

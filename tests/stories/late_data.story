@@ -36,7 +36,7 @@ parcel,hub,scanned
 ---
 ERROR:  2 rows were refused, of which the first is row 0: event time 09:50 is before 10:05, the cutoff set by the lateness of "scans" [too_late]
 row 0: event time 09:50 is before 10:05, the cutoff set by the lateness of "scans" [too_late]
-row 2: event time 18:00 is after 2027-01-01T13:15:04Z, the cutoff set by the earliness of "scans" [too_early]
+row 2: event time 18:00 is after 13:15, the cutoff set by the earliness of "scans" [too_early]
 13:05 hourly +1 (7, 10:00, 1)
 
 # An `INSERT` is all or nothing.

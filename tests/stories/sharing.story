@@ -37,10 +37,10 @@ ok
 
 EXPLAIN MATERIALIZED VIEW hub_8
 ---
-Rows
-  Sum by (#0), sent by (#0)
-    Map (#2) where #1 = 8
-      Top 1 per (#0) in order (#3 desc), forgetting losers  -- shared with by_region, hub_7
+Rows that begin with (8)
+  Sum by (#0, #1), sent by (#0, #1)  -- shared with hub_6, hub_7
+    Map (#1, #2)
+      Top 1 per (#0) in order (#3 desc), forgetting losers  -- shared with by_region, hub_6, hub_7
         Table scans
 
 INSERT INTO scans VALUES (1, 7, 'arrived', '08:00'), (2, 9, 'arrived', '08:00')

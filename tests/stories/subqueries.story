@@ -132,6 +132,15 @@ INSERT INTO parcels VALUES (4, 8, 400)
 09:00 only_parcel +1 (8, null)
 09:00 only_parcel +1 error: more than one row returned by a subquery used as an expression
 
+# A branch that is not taken asks for nothing.
+SELECT hub, CASE WHEN (SELECT count(*) FROM parcels WHERE hub = h.hub) = 1 THEN (SELECT parcel FROM parcels WHERE hub = h.hub) END,
+       coalesce(hub, (SELECT parcel FROM parcels)), CASE WHEN hub <> 8 THEN (SELECT 80 / (h.hub - 8)) ELSE 0 END
+  FROM (VALUES (8), (9)) h (hub) ORDER BY 1
+---
+hub integer, case integer, coalesce integer, case integer
+(8, null, 8, 0)
+(9, null, 9, 80)
+
 SELECT * FROM only_parcel
 ---
 ERROR:  more than one row returned by a subquery used as an expression [more_than_one_row]

@@ -11,7 +11,6 @@ const SCHEMA: &str = "
 fn catalog() -> Catalog {
     let mut catalog = Catalog::default();
     for parsed in parse(SCHEMA).unwrap() {
-        assert!(parsed.is_definition());
         let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
         edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
     }
@@ -78,14 +77,18 @@ fn subscriptions_are_read_in_both_forms() {
 
 #[test]
 fn what_drivers_send_is_understood() {
-    let set = |name: &str, value: Option<&str>| Session::Set { name: name.into(), value: value.map(Into::into) };
+    let set = |name: &str, value: Option<&str>| Session::Set {
+        name: name.into(),
+        value: value.map(Into::into),
+        local: false,
+    };
     for (sql, expected) in [
         ("SET DateStyle TO ISO, MDY", set("datestyle", Some("ISO, MDY"))),
         ("SET SESSION TIME ZONE 'UTC'", set("timezone", Some("UTC"))),
         ("SET extra_float_digits = -1", set("extra_float_digits", Some("-1"))),
         ("SET application_name TO DEFAULT", set("application_name", None)),
         ("SHOW TRANSACTION ISOLATION LEVEL", Session::Show("transaction_isolation".into())),
-        ("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE", Session::Begin),
+        ("START TRANSACTION", Session::Begin(Vec::new())),
         ("END WORK", Session::Commit),
         ("DEALLOCATE \"_Pg3_0\"", Session::Deallocate(Some("_Pg3_0".into()))),
     ] {

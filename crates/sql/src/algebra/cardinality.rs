@@ -17,6 +17,7 @@ pub(crate) fn exactly_one_row(relation: &Relation) -> bool {
 
 pub(crate) fn at_most_one_row(relation: &Relation) -> bool {
     match relation.operator() {
+        Operator::Distinct { input } if is_uniform(input) => true,
         Operator::Project { input, .. } | Operator::Distinct { input } => at_most_one_row(input),
         Operator::Top { input, window, limit, .. } => {
             let takes_one = window.group.is_empty() && window.ranking == Ranking::RowNumber && *limit == Some(1);
@@ -28,6 +29,11 @@ pub(crate) fn at_most_one_row(relation: &Relation) -> bool {
         },
         _ => exactly_one_row(relation),
     }
+}
+
+/// Whether its rows are all the same.
+fn is_uniform(relation: &Relation) -> bool {
+    matches!(relation.operator(), Operator::Project { exprs, .. } if !exprs.iter().any(reads_row))
 }
 
 fn fixes_key(predicate: &Expr, table: &Table) -> bool {

@@ -14,5 +14,5 @@ mod rows;
 mod size;
 
 pub(crate) use cardinality::{at_most_one_row, exactly_one_row};
-pub(crate) use rows::{Rows, Variable, free_variables, position_or_push, project};
+pub(crate) use rows::{Rows, Variable, can_fail, free_variables, position_or_push, project};
 pub(crate) use size::{check_size, size};

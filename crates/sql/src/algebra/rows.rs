@@ -112,6 +112,14 @@ pub(crate) fn free_variables(relation: &Relation) -> BTreeSet<Variable> {
     relation.parts().into_iter().flat_map(expressions).flat_map(Variable::all_in).collect()
 }
 
+/// Whether some row might make it report an error.
+pub(crate) fn can_fail(relation: &Relation) -> bool {
+    let fails = |part: &Relation| {
+        matches!(part.operator(), Operator::AtMostOne { .. }) || expressions(part).into_iter().any(Expr::can_fail)
+    };
+    relation.parts().into_iter().any(fails)
+}
+
 /// The expressions of the relation's own operator.
 pub(super) fn expressions(relation: &Relation) -> Vec<&Expr> {
     match relation.operator() {

@@ -78,7 +78,7 @@ impl Binder<'_> {
         if level.aggregates.iter().any(|(variable, _)| read.contains(variable)) {
             Err(Error::new(Code::Grouping, "aggregate functions are not allowed in GROUP BY"))
         } else if level.windows.iter().any(|(variable, _)| read.contains(variable)) {
-            Err(Error::new(Code::Grouping, "window functions are not allowed in GROUP BY"))
+            Err(Error::new(Code::Windowing, "window functions are not allowed in GROUP BY"))
         } else {
             Ok(expr.clone())
         }

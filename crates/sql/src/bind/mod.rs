@@ -3,8 +3,10 @@
 //! Expressions are bound as they are met, over [`Variable`]s. An aggregate, a window function or a subquery cannot be
 //! computed from one row, so it is noted and stands in the expression as a new variable. The `SELECT` that owns it
 //! defines that variable when its rows reach the right stage. Start reading at [`select`].
+//! See `journal/a-binder-of-our-own.md`.
 
 mod aggregate;
+mod attach;
 mod call;
 mod compare;
 mod expr;

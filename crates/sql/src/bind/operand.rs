@@ -98,7 +98,7 @@ impl Binder<'_> {
     fn parameter(&mut self, name: &str) -> Result<Operand> {
         let number = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
         let number = number.ok_or_else(|| syntax(format!("syntax error at or near \"{name}\"")))?;
-        let missing = || Error::new(Code::UndefinedObject, format!("there is no parameter {name}"));
+        let missing = || Error::new(Code::UndefinedParameter, format!("there is no parameter {name}"));
         let index = number.checked_sub(1).filter(|&index| index < MAX_PARAMETERS).ok_or_else(missing)?;
         match &mut self.parameters {
             Parameters::Given(values) => {

@@ -53,7 +53,7 @@ pub(super) fn output_by_position<'a>(
         _ => None,
     };
     let position = position.ok_or_else(|| syntax(format!("non-integer constant in {clause}")))?;
-    let missing = || Error::new(Code::UndefinedColumn, format!("{clause} position {position} is not in select list"));
+    let missing = || Error::new(Code::InvalidReference, format!("{clause} position {position} is not in select list"));
     position.checked_sub(1).and_then(|index| outputs.get(index)).map(Some).ok_or_else(missing)
 }
 

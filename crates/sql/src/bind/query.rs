@@ -93,7 +93,7 @@ impl Binder<'_> {
             let name = names::folded(&alias.name);
             if self.named_queries[enclosing..].iter().any(|(known, _)| *known == name) {
                 let message = format!("WITH query name \"{name}\" specified more than once");
-                return Err(Error::new(Code::DuplicateTable, message));
+                return Err(Error::new(Code::DuplicateAlias, message));
             }
             let mut query = self.query(query)?;
             let titles = renamed(query.fields.iter().map(|field| field.name.clone()).collect(), Some(alias))?;

@@ -38,7 +38,7 @@ impl Scope {
 
     pub(super) fn append(&mut self, other: Self) -> Result<()> {
         if let Some(Range { name, .. }) = other.ranges.iter().find(|range| self.range(&range.name).is_some()) {
-            return Err(Error::new(Code::DuplicateTable, format!("table name \"{name}\" specified more than once"))
+            return Err(Error::new(Code::DuplicateAlias, format!("table name \"{name}\" specified more than once"))
                 .with_hint("Give one of them an alias."));
         }
         self.columns.extend(other.columns);

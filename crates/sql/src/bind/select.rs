@@ -137,7 +137,7 @@ impl Finish {
             }
             _ => return Ok(()),
         };
-        Err(Error::new(Code::Grouping, complaint))
+        Err(Error::new(Code::InvalidReference, complaint))
     }
 }
 

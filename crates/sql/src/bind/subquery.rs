@@ -1,30 +1,29 @@
 //! Subqueries within expressions.
 //!
 //! There are only two kinds, a single value and `EXISTS`: `IN`, `ANY` and `ALL` are restated as `EXISTS`. Each stands
-//! in its expression as a variable, and is joined to the rows when that expression is about to be computed.
+//! in its expression as a variable, which [`attach`](super::attach) defines when the expression is about to be computed.
 
 use std::collections::BTreeSet;
 
-use deltaflow_model::{Result, Type, Value};
-use deltaflow_plan::{JoinType, Operator, Relation};
+use deltaflow_model::{Result, Type};
+use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use sqlparser::ast;
 
 use super::Binder;
 use super::operand::Operand;
-use crate::algebra::decorrelate::{join, join_single};
-use crate::algebra::{Rows, Variable, check_size, free_variables, project};
+use crate::algebra::{Variable, free_variables};
 use crate::errors::syntax;
 
 #[derive(Clone, PartialEq)]
 pub(super) struct Subquery {
-    kind: Kind,
-    relation: Relation,
-    free: BTreeSet<Variable>,
+    pub kind: Kind,
+    pub relation: Relation,
+    pub free: BTreeSet<Variable>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+pub(super) enum Kind {
     Value,
     Exists,
 }
@@ -87,32 +86,6 @@ impl Binder<'_> {
         Variable::all_in(expr).any(|variable| self.subqueries.contains_key(&variable))
     }
 
-    /// Adds a column for each subquery in `exprs`.
-    pub(super) fn with_subqueries<'e>(&self, rows: Rows, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Rows> {
-        self.define(rows.clone(), &rows, exprs.into_iter().flat_map(Variable::all_in).collect())
-    }
-
-    /// The rows for which `predicate` is true. Its plain terms go first, so that subqueries see fewer rows.
-    pub(super) fn filter(&self, rows: Rows, predicate: Expr) -> Result<Rows> {
-        let width = rows.variables.len();
-        let terms = self.when_true(predicate, false).conjuncts();
-        let (nested, plain): (Vec<Expr>, Vec<Expr>) = terms.into_iter().partition(|term| self.has_subquery(term));
-        let source = rows.filter(Expr::and(plain));
-        let (mut rows, mut remaining) = (source.clone(), Vec::new());
-        for term in nested {
-            let Some((subquery, kind)) = self.as_join(&term) else {
-                remaining.push(term);
-                continue;
-            };
-            rows = self.define(rows, &source, subquery.free.clone())?;
-            let inner = Rows { relation: project(subquery.relation.clone(), Vec::new()), variables: Vec::new() };
-            rows = join(&rows, &source, &inner, kind, Expr::boolean(true));
-            check_size(&rows.relation)?;
-        }
-        let rows = self.define(rows, &source, remaining.iter().flat_map(Variable::all_in).collect())?;
-        Ok(rows.filter(Expr::and(remaining)).truncate(width))
-    }
-
     fn note_subquery(&mut self, kind: Kind, relation: Relation) -> Variable {
         let subquery = Subquery { kind, free: free_variables(&relation), relation };
         let known = self.subqueries.iter().find(|(_, known)| **known == subquery).map(|(variable, _)| *variable);
@@ -122,56 +95,4 @@ impl Binder<'_> {
             variable
         })
     }
-
-    /// Adds the subqueries among `wanted` that the rows lack, each after any that it reads.
-    fn define(&self, mut rows: Rows, source: &Rows, wanted: BTreeSet<Variable>) -> Result<Rows> {
-        for variable in wanted {
-            let Some(subquery) = self.subqueries.get(&variable).filter(|_| !rows.has(variable)) else { continue };
-            rows = self.define(rows, source, subquery.free.clone())?;
-            let (relation, variables) = (subquery.relation.clone(), vec![variable]);
-            rows = match subquery.kind {
-                Kind::Value => join_single(&rows, source, &Rows { relation, variables }),
-                Kind::Exists => mark(&rows, source, relation, variable),
-            };
-            check_size(&rows.relation)?;
-        }
-        Ok(rows)
-    }
-
-    /// `EXISTS` as a whole term is a semi-join, and `NOT EXISTS` an anti-join.
-    fn as_join(&self, term: &Expr) -> Option<(&Subquery, JoinType)> {
-        let (test, kind) = match term {
-            Expr::Call(Function::Not, negated, _) => (&negated[0], JoinType::Anti),
-            _ => (term, JoinType::Semi),
-        };
-        let subquery = self.subqueries.get(&Variable::of(test)?)?;
-        (subquery.kind == Kind::Exists).then_some((subquery, kind))
-    }
-
-    /// A condition that is true exactly when `predicate` is (or is false, if `negated`). Null and false are alike to
-    /// a filter, so this leaves of `IN` one `EXISTS`, and of `NOT IN` a conjunction of `NOT EXISTS`.
-    fn when_true(&self, predicate: Expr, negated: bool) -> Expr {
-        let never = Expr::boolean(false);
-        let each = |terms: Vec<Expr>| terms.into_iter().map(move |term| self.when_true(term, negated));
-        let all = |terms: Vec<Expr>| if terms.contains(&never) { never.clone() } else { Expr::and(terms) };
-        let any = |terms: Vec<Expr>| Expr::or(terms.into_iter().filter(|term| *term != never));
-        let nested = self.has_subquery(&predicate);
-        match predicate {
-            Expr::Literal(Value::Null, _) => never,
-            Expr::Call(Function::Not, mut inner, _) if nested => self.when_true(inner.remove(0), !negated),
-            Expr::And(terms) if nested && negated => any(each(terms).collect()),
-            Expr::Or(terms) if nested && !negated => any(each(terms).collect()),
-            Expr::And(terms) | Expr::Or(terms) if nested => all(each(terms).collect()),
-            _ if negated => !predicate,
-            _ => predicate,
-        }
-    }
-}
-
-/// Each row followed by whether `relation` has any row for it.
-fn mark(rows: &Rows, source: &Rows, relation: Relation, variable: Variable) -> Rows {
-    let witness = Rows { relation: relation.project(vec![Expr::boolean(true)]).distinct(), variables: vec![variable] };
-    let marked = join(rows, source, &witness, JoinType::Left, Expr::boolean(true));
-    let found = marked.relation.column(rows.variables.len()).test_true();
-    Rows { relation: marked.relation.project([rows.relation.columns(), vec![found]].concat()), ..marked }
 }

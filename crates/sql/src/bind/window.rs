@@ -55,7 +55,7 @@ impl Binder<'_> {
         }
         let clause = self.level().clause;
         if clause != Clause::Output {
-            return Err(Error::new(Code::Grouping, format!("window functions are not allowed in {}", clause.name()))
+            return Err(Error::new(Code::Windowing, format!("window functions are not allowed in {}", clause.name()))
                 .with_hint("Compute it in a subquery, and refer to it from outside."));
         }
         let window = match over {
@@ -79,8 +79,8 @@ impl Binder<'_> {
     /// Adds the column that `variable` names.
     pub(super) fn number(&mut self, rows: Rows, variable: Variable, call: WindowCall) -> Result<Rows> {
         let keys = call.partition.iter().chain(call.order.iter().map(|ordering| &ordering.expr));
-        let rows = self.with_subqueries(rows, keys.clone())?;
-        let (input, mut group) = rows.with(keys.cloned().map(Expr::canonical));
+        let (input, mut group) =
+            self.with_subqueries(rows.clone(), keys.clone())?.with(keys.cloned().map(Expr::canonical));
         let sorted_by = group.split_off(call.partition.len());
         let order = call.order.iter().zip(sorted_by).map(|(ordering, column)| ordering.at(column)).collect();
         let place = input.width();

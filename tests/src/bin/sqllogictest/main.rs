@@ -7,6 +7,7 @@
 mod record;
 mod verdict;
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,9 +21,6 @@ use postgres::{Client, SimpleQueryMessage};
 use crate::record::{Query, Record};
 use crate::verdict::Verdict;
 
-/// One statement a tick would take an hour. Standing together also makes the views share their plans.
-const VIEWS_AT_ONCE: usize = 100;
-
 #[derive(Parser)]
 struct Options {
     /// Files of the corpus, or folders of them.
@@ -30,13 +28,16 @@ struct Options {
     paths: Vec<PathBuf>,
     #[arg(long, default_value_t = 2)]
     workers: usize,
+    /// How many views stand together, sharing their plans. One at a time is far slower, as each waits for its ticks.
+    #[arg(long, default_value = "100")]
+    views_at_once: NonZeroUsize,
 }
 
 fn main() -> Result<()> {
     let options = Options::parse();
     let files: Vec<PathBuf> = options.paths.iter().map(|path| files_in(path)).flatten_ok().try_collect()?;
     let outcomes = std::thread::scope(|scope| {
-        let runs = files.iter().map(|file| scope.spawn(move || run_file(file, options.workers))).collect_vec();
+        let runs = files.iter().map(|file| scope.spawn(|| run_file(file, &options))).collect_vec();
         runs.into_iter().map(|run| run.join().expect("a run does not panic")).collect_vec()
     });
     let mut all = Vec::new();
@@ -62,14 +63,14 @@ fn files_in(path: &Path) -> Result<Vec<PathBuf>> {
         .collect())
 }
 
-fn run_file(file: &Path, workers: usize) -> Result<Vec<Verdict>> {
+fn run_file(file: &Path, options: &Options) -> Result<Vec<Verdict>> {
     let records = record::parse(&std::fs::read_to_string(file)?)?;
-    let server = TestServer::start(workers, Arc::new(SystemClock))?;
+    let server = TestServer::start(options.workers, Arc::new(SystemClock))?;
     let (mut client, mut verdicts) = (server.connect()?, Vec::new());
     for run in records.chunk_by(|this, next| this.as_query().is_some() == next.as_query().is_some()) {
         let statements = run.iter().filter_map(Record::as_statement).filter(|sql| !sql.starts_with("CREATE INDEX"));
         client.batch_execute(&statements.format(";\n").to_string())?;
-        for queries in run.iter().filter_map(Record::as_query).collect_vec().chunks(VIEWS_AT_ONCE) {
+        for queries in run.iter().filter_map(Record::as_query).collect_vec().chunks(options.views_at_once.get()) {
             for (query, verdict) in queries.iter().zip(run_queries(&mut client, queries)?) {
                 if verdict != Verdict::Right {
                     println!("{}:{}: {verdict}\n    {}", file.display(), query.line, query.sql.replace('\n', " "));

@@ -1,12 +1,13 @@
 //! Joins rows to a relation that may read their variables, leaving none of those free.
 //!
-//! Every subquery and every `LATERAL` comes through [`join`], which tries two things in turn:
+//! Subqueries and `LATERAL` come through [`join`], which tries two things in turn:
 //!
 //! 1. [`lift`] moves the correlated conditions up, out of the inner relation and into the join. This is the join that a
 //!    person would have written, and it keeps no extra state.
 //! 2. [`domain`] computes the inner relation once for each distinct outer value. This always works.
 //!
 //! Variables of queries further out stay free, and are removed in the same way when their turn comes.
+//! See `journal/decorrelating-subqueries.md`.
 
 mod domain;
 mod lift;
@@ -59,16 +60,16 @@ pub(crate) fn join(outer: &Rows, source: &Rows, inner: &Rows, kind: JoinType, on
 }
 
 /// Each row of `outer`, followed by the one row that `inner` holds for it, or by nulls. More than one is an error.
-pub(crate) fn join_single(outer: &Rows, source: &Rows, inner: &Rows) -> Rows {
-    if at_most_one_row(&inner.relation) {
-        return join(outer, source, inner, JoinType::Left, Expr::boolean(true));
-    }
-    // Not lifted, even if it could be: two rows are only an error if some outer row asks for them.
+///
+/// It is computed only for the values that the `asking` rows have, so that no others can make it fail.
+pub(crate) fn join_on_demand(outer: &Rows, asking: &Rows, inner: &Rows) -> Rows {
     let correlation = Correlation::new(outer, &inner.relation);
-    let lifted = correlation.over_domain(outer, outer);
-    let group = (0..correlation.variables.len()).collect();
-    let relation = Operator::AtMostOne { input: lifted.relation, group }.into();
-    Lifted { relation, ..lifted }.join_to(outer, &inner.variables, JoinType::Left)
+    let mut lifted = correlation.over_domain(outer, asking);
+    if !at_most_one_row(&inner.relation) {
+        let group = (0..correlation.variables.len()).collect();
+        lifted.relation = Operator::AtMostOne { input: lifted.relation, group }.into();
+    }
+    lifted.join_to(outer, &inner.variables, JoinType::Left)
 }
 
 impl<'a> Correlation<'a> {

@@ -1,0 +1,156 @@
+//! Joins subqueries to the rows whose expressions read them.
+//!
+//! Invariant: a subquery's column lasts only as long as the clause that asked for it, since under a `CASE` it may have
+//! been computed for only some of the rows.
+
+use std::collections::BTreeMap;
+
+use deltaflow_model::{Result, Value};
+use deltaflow_plan::JoinType;
+use deltaflow_scalar::{Expr, Function};
+
+use super::Binder;
+use super::subquery::{Kind, Subquery};
+use crate::algebra::decorrelate::{join, join_on_demand};
+use crate::algebra::{Rows, Variable, at_most_one_row, can_fail, check_size, project};
+
+/// The subqueries that some expressions read, each with the branches that a row must take to need it.
+type Demands = BTreeMap<Variable, Vec<Expr>>;
+
+impl Binder<'_> {
+    /// Adds a column for each subquery in `exprs`.
+    pub(super) fn with_subqueries<'e>(&self, rows: Rows, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Rows> {
+        self.attach(rows.clone(), &rows, exprs)
+    }
+
+    /// The rows for which `predicate` is true. Its plain terms go first, so that subqueries see fewer rows.
+    pub(super) fn filter(&self, rows: Rows, predicate: Expr) -> Result<Rows> {
+        let width = rows.variables.len();
+        let terms = self.when_true(predicate, false).conjuncts();
+        let (nested, plain): (Vec<Expr>, Vec<Expr>) = terms.into_iter().partition(|term| self.has_subquery(term));
+        let source = rows.filter(Expr::and(plain));
+        let (mut rows, mut remaining) = (source.clone(), Vec::new());
+        for term in nested {
+            let Some((subquery, kind)) = self.as_join(&term) else {
+                remaining.push(term);
+                continue;
+            };
+            rows = self.define(rows, &source, subquery.free.iter().copied().collect(), &Demands::new())?;
+            let inner = Rows { relation: project(subquery.relation.clone(), Vec::new()), variables: Vec::new() };
+            rows = join(&rows, &source, &inner, kind, Expr::boolean(true));
+            check_size(&rows.relation)?;
+        }
+        Ok(self.attach(rows, &source, &remaining)?.filter(Expr::and(remaining)).truncate(width))
+    }
+
+    fn attach<'e>(&self, rows: Rows, source: &Rows, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Rows> {
+        let mut demands = Demands::new();
+        for expr in exprs.into_iter().filter(|expr| self.has_subquery(expr)) {
+            self.note_demands(expr, &mut Vec::new(), &mut demands);
+        }
+        self.define(rows, source, demands.keys().copied().collect(), &demands)
+    }
+
+    /// `path` is the conditions, each true or false but never null, that hold wherever `expr` is computed.
+    fn note_demands(&self, expr: &Expr, path: &mut Vec<Expr>, demands: &mut Demands) {
+        let depth = path.len();
+        match expr {
+            Expr::Case(branches, otherwise) => {
+                for (condition, result) in branches {
+                    self.note_demands(condition, path, demands);
+                    path.push(condition.clone().test_true());
+                    self.note_demands(result, path, demands);
+                    path.pop();
+                    path.push(!condition.clone().test_true());
+                }
+                self.note_demands(otherwise, path, demands);
+            }
+            Expr::Coalesce(choices) => {
+                for choice in choices {
+                    self.note_demands(choice, path, demands);
+                    path.push(choice.clone().test_null());
+                }
+            }
+            Expr::Column(..) => Variable::of(expr).into_iter().for_each(|read| self.note_demand(read, path, demands)),
+            _ => expr.children().for_each(|child| self.note_demands(child, path, demands)),
+        }
+        path.truncate(depth);
+    }
+
+    /// A subquery that is read in two places is computed wherever their paths agree.
+    fn note_demand(&self, variable: Variable, path: &[Expr], demands: &mut Demands) {
+        let Some(subquery) = self.subqueries.get(&variable) else { return };
+        let known = demands.entry(variable).or_insert_with(|| path.to_vec());
+        known.truncate(known.iter().zip(path).take_while(|(this, that)| this == that).count());
+        subquery.free.iter().for_each(|&free| self.note_demand(free, path, demands));
+    }
+
+    /// Adds the subqueries among `wanted` that the rows lack, each after any that it reads.
+    fn define(&self, mut rows: Rows, source: &Rows, wanted: Vec<Variable>, demands: &Demands) -> Result<Rows> {
+        for variable in wanted {
+            let Some(subquery) = self.subqueries.get(&variable).filter(|_| !rows.has(variable)) else { continue };
+            let path = demands.get(&variable).map_or(&[][..], Vec::as_slice);
+            let read = path.iter().flat_map(Variable::all_in).chain(subquery.free.iter().copied());
+            rows = self.define(rows, source, read.collect(), demands)?;
+            rows = subquery.join_to(&rows, source, variable, path);
+            check_size(&rows.relation)?;
+        }
+        Ok(rows)
+    }
+
+    /// `EXISTS` as a whole term is a semi-join, and `NOT EXISTS` an anti-join.
+    fn as_join(&self, term: &Expr) -> Option<(&Subquery, JoinType)> {
+        let (test, kind) = match term {
+            Expr::Call(Function::Not, negated, _) => (&negated[0], JoinType::Anti),
+            _ => (term, JoinType::Semi),
+        };
+        let subquery = self.subqueries.get(&Variable::of(test)?)?;
+        (subquery.kind == Kind::Exists).then_some((subquery, kind))
+    }
+
+    /// A condition that is true exactly when `predicate` is (or is false, if `negated`). Null and false are alike to
+    /// a filter, so this leaves of `IN` one `EXISTS`, and of `NOT IN` a conjunction of `NOT EXISTS`.
+    fn when_true(&self, predicate: Expr, negated: bool) -> Expr {
+        let never = Expr::boolean(false);
+        let each = |terms: Vec<Expr>| terms.into_iter().map(move |term| self.when_true(term, negated));
+        let all = |terms: Vec<Expr>| if terms.contains(&never) { never.clone() } else { Expr::and(terms) };
+        let any = |terms: Vec<Expr>| Expr::or(terms.into_iter().filter(|term| *term != never));
+        let nested = self.has_subquery(&predicate);
+        match predicate {
+            Expr::Literal(Value::Null, _) => never,
+            Expr::Call(Function::Not, mut inner, _) if nested => self.when_true(inner.remove(0), !negated),
+            Expr::And(terms) if nested && negated => any(each(terms).collect()),
+            Expr::Or(terms) if nested && !negated => any(each(terms).collect()),
+            Expr::And(terms) | Expr::Or(terms) if nested => all(each(terms).collect()),
+            _ if negated => !predicate,
+            _ => predicate,
+        }
+    }
+}
+
+impl Subquery {
+    /// Each row followed by the subquery's value, which need only be right for the rows that take `path`.
+    fn join_to(&self, rows: &Rows, source: &Rows, variable: Variable, path: &[Expr]) -> Rows {
+        let relation = match self.kind {
+            Kind::Value => self.relation.clone(),
+            Kind::Exists => self.relation.clone().project(vec![Expr::boolean(true)]).distinct(),
+        };
+        let inner = Rows { relation, variables: vec![variable] };
+        let joined = if at_most_one_row(&inner.relation) && (path.is_empty() || !can_fail(&inner.relation)) {
+            join(rows, source, &inner, JoinType::Left, Expr::boolean(true))
+        } else {
+            join_on_demand(rows, &rows.clone().filter(in_turn(path)), &inner)
+        };
+        if self.kind == Kind::Value {
+            return joined;
+        }
+        let found = joined.relation.column(rows.variables.len()).test_true();
+        Rows { relation: joined.relation.project([rows.relation.columns(), vec![found]].concat()), ..joined }
+    }
+}
+
+/// Whether all the conditions hold. Unlike `AND`, it computes each only if those before it held.
+fn in_turn(conditions: &[Expr]) -> Expr {
+    let exits: Vec<_> = conditions.iter().map(|condition| (!condition.clone(), Expr::boolean(false))).collect();
+    if exits.is_empty() { Expr::boolean(true) } else { Expr::Case(exits, Box::new(Expr::boolean(true))) }
+}
