@@ -20,7 +20,7 @@ pub use feed::{Advance, Content, Feed, Subscription, Update, View};
 pub use placement::{Listeners, Topology, Worker, WorkerAddress};
 pub use stats::ProcessStats;
 
-/// From the end of one checkpoint to the start of the next. A restart replays about this much of the log.
+/// A restart replays about this much of the log.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 
 #[cfg(test)]

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_plan::Relation;
 use deltaflow_wire::Client;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
@@ -21,6 +23,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 const STATS_EVERY: Duration = Duration::from_secs(1);
 /// A cell sends a bulletin at every tick, so one that has been quiet this long is stuck.
 const QUIET_AT_MOST: Duration = Duration::from_secs(2);
+/// Well before that, its twin is asked the same queries.
+const HEDGE_AFTER: Duration = Duration::from_millis(400);
 
 pub(crate) struct Mirror {
     pub(crate) feed: Feed,
@@ -56,26 +60,32 @@ impl Mirror {
         Self { feed, workers, _tasks: tasks }
     }
 
-    /// Asks the cell that is furthest along, and if that is lost, the next.
+    /// Asks the cell that is furthest along, and the next if that one is lost or falls quiet.
     pub(crate) async fn query(&self, relation: Relation, at_least: CommitTime) -> Result<Content> {
         self.feed.listed(at_least).await;
         let mut cells: Vec<_> =
-            self.workers.iter().filter_map(|source| Some(((*source.heard.lock())?, source))).collect();
-        cells.sort_by_key(|(heard, _)| Reverse(heard.listed));
-        let request = Request::Query { relation, at_least };
+            self.workers.iter().filter_map(|source| Some((source.heard()?.listed, source))).collect();
+        cells.sort_by_key(|&(listed, _)| Reverse(listed));
+        let request = &Request::Query { relation, at_least };
+        let mut asked = FuturesUnordered::new();
         for (_, source) in cells {
-            match source.client.call(&request).await {
-                Ok(Response::Answer(Err(error))) if error.code == Code::Unavailable => {}
-                Ok(Response::Answer(answer)) => return answer,
-                _ => {}
+            asked.push(source.ask(request));
+            tokio::select! {
+                Some(outcome) = asked.next() => if let Some(answer) = outcome {
+                    return answer;
+                },
+                () = source.fall_quiet() => {}
             }
         }
-        Err(Error::new(Code::Unavailable, "no cell could be reached to run the query").with_hint("Try again."))
+        let answer = asked.filter_map(std::future::ready).next().await;
+        answer.unwrap_or_else(|| {
+            Err(Error::new(Code::Unavailable, "no cell could run the query").with_hint("Try again."))
+        })
     }
 
     pub(crate) fn is_ready(&self) -> bool {
         let is_current = |heard: Heard| heard.caught_up && heard.at.elapsed() < QUIET_AT_MOST;
-        self.workers.iter().any(|source| source.heard.lock().is_some_and(is_current))
+        self.workers.iter().any(|source| source.heard().is_some_and(is_current))
     }
 
     pub(crate) fn stats(&self) -> Vec<ProcessStats> {
@@ -84,6 +94,25 @@ impl Mirror {
 }
 
 impl Source {
+    fn heard(&self) -> Option<Heard> {
+        *self.heard.lock()
+    }
+
+    /// `None` if the cell was lost first.
+    async fn ask(&self, query: &Request) -> Option<Result<Content>> {
+        match self.client.call(query).await {
+            Ok(Response::Answer(Err(error))) if error.code == Code::Unavailable => None,
+            Ok(Response::Answer(answer)) => Some(answer),
+            _ => None,
+        }
+    }
+
+    async fn fall_quiet(&self) {
+        while let Some(heard) = self.heard().filter(|heard| heard.at.elapsed() < HEDGE_AFTER) {
+            tokio::time::sleep_until((heard.at + HEDGE_AFTER).into()).await;
+        }
+    }
+
     async fn keep_following(self: Arc<Self>, feed: Feed) {
         loop {
             self.client.connected().await;

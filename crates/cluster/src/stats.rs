@@ -8,8 +8,9 @@ use deltaflow_model::ViewId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// A cell is caught up while it has completed all that the log held this long ago.
-const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(2);
+/// A cell is caught up while it has completed all that the log held this long ago. That is more than the lag at which
+/// input is held back, so that overload alone doesn't make a cell unready.
+const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
 
 /// One process of a cell, for `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

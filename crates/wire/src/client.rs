@@ -30,7 +30,7 @@ type State<P> = Option<Result<Arc<Session<P>>, Error>>;
 impl<P: Protocol> Client<P> {
     /// Starts dialling `host:port`, on the current Tokio runtime.
     pub fn new(address: impl Into<String>, cluster: ClusterId) -> Self {
-        let peer = Arc::new(Peer { address: address.into(), format: P::FORMAT, cluster });
+        let peer = Arc::new(Peer { address: address.into(), format: P::FORMAT, cluster, silence: P::SILENCE });
         let (publish, state) = watch::channel(None);
         let keeper = AbortOnDropHandle::new(tokio::spawn(stay_connected(peer.clone(), publish)));
         Self { peer, state, _keeper: Arc::new(keeper) }

@@ -18,12 +18,13 @@ pub(crate) struct Peer {
     pub(crate) address: String,
     pub(crate) format: Format,
     pub(crate) cluster: ClusterId,
+    pub(crate) silence: Duration,
 }
 
 impl Peer {
     pub(crate) async fn dial(&self) -> Result<Link, Error> {
         let socket = timeout(PATIENCE, TcpStream::connect(&self.address)).await.map_err(|_| Error::Silent)??;
-        Link::greet(socket, self.format, self.cluster).await
+        Link::greet(socket, self.format, self.cluster, self.silence).await
     }
 
     /// Attempts overlap, because TCP waits a whole second before it repeats a lost opening packet.

@@ -12,6 +12,7 @@ mod server;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ pub use server::{Replies, serve};
 /// The messages of one kind of conversation. Raise the format's version whenever their encoding changes.
 pub trait Protocol: 'static {
     const FORMAT: Format;
+    /// How long a peer may say nothing before it counts as lost. Longer suits a conversation that is costly to end.
+    const SILENCE: Duration = link::SILENCE;
     type Request: Serialize + DeserializeOwned + Send + Sync + 'static;
     type Response: Serialize + DeserializeOwned + Send + Sync + 'static;
 }

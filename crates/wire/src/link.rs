@@ -1,6 +1,6 @@
 //! One TCP connection, seen as checksummed frames in each direction.
 //!
-//! Invariant: a link never hangs. Each side sends something every [`HEARTBEAT`], and reading fails after [`SILENCE`].
+//! Invariant: a link never hangs. Each side sends something every [`HEARTBEAT`], and reading fails after a silence.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::{ClusterId, Error, Format, FormatError};
 
 const HEARTBEAT: Duration = Duration::from_millis(150);
 /// Callers hedge rather than wait this out, so it can be long enough for a busy peer.
-const SILENCE: Duration = Duration::from_millis(750);
+pub(crate) const SILENCE: Duration = Duration::from_millis(750);
 const MAX_GREETING_BYTES: usize = 1 << 10;
 const MAX_FRAME_BYTES: usize = 1 << 30;
 /// Senders wait when this many frames have yet to be written.
@@ -48,12 +48,18 @@ impl<T: Serialize> Frame<T> {
 pub(crate) struct Link {
     frames: FramedRead<OwnedReadHalf, LengthDelimitedCodec>,
     outbox: Outbox,
+    silence: Duration,
     _writer: AbortOnDropHandle<std::io::Result<()>>,
 }
 
 impl Link {
     /// Each side states its format and its cluster and checks the other's, so both can report a mismatch.
-    pub(crate) async fn greet(socket: TcpStream, format: Format, cluster: ClusterId) -> Result<Self, Error> {
+    pub(crate) async fn greet(
+        socket: TcpStream,
+        format: Format,
+        cluster: ClusterId,
+        silence: Duration,
+    ) -> Result<Self, Error> {
         socket.set_nodelay(true)?;
         let (reader, writer) = socket.into_split();
         let mut writer = BufWriter::new(writer);
@@ -64,13 +70,14 @@ impl Link {
         let mut link = Self {
             frames: LengthDelimitedCodec::builder().max_frame_length(MAX_GREETING_BYTES).new_read(reader),
             outbox: Outbox(outbox),
+            silence: SILENCE,
             _writer: AbortOnDropHandle::new(tokio::spawn(write_queued(writer, queue))),
         };
         if format.decode::<ClusterId>(&link.read().await?)? != cluster {
             return Err(Error::Stranger);
         }
         link.frames.decoder_mut().set_max_frame_length(MAX_FRAME_BYTES);
-        Ok(link)
+        Ok(Self { silence, ..link })
     }
 
     pub(crate) fn outbox(&self) -> &Outbox {
@@ -85,7 +92,7 @@ impl Link {
     async fn read(&mut self) -> Result<Bytes, Error> {
         loop {
             let buffered = self.frames.read_buffer().len();
-            match timeout(SILENCE, self.frames.next()).await {
+            match timeout(self.silence, self.frames.next()).await {
                 Ok(frame) => return Ok(frame.ok_or(Error::Closed)??.freeze()),
                 Err(_) if self.frames.read_buffer().len() == buffered => return Err(Error::Silent),
                 Err(_) => {} // A long frame is still arriving.

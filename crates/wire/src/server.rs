@@ -66,7 +66,7 @@ async fn converse<P: Protocol, F: Future<Output: Send> + Send + 'static>(
     cluster: ClusterId,
     handle: &impl Fn(P::Request, Replies<P>) -> F,
 ) -> Result<std::convert::Infallible, Error> {
-    let mut link = Link::greet(socket, P::FORMAT, cluster).await?;
+    let mut link = Link::greet(socket, P::FORMAT, cluster, P::SILENCE).await?;
     let mut tasks = JoinSet::new();
     let mut running = HashMap::new();
     loop {

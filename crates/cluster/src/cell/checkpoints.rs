@@ -1,6 +1,6 @@
 //! Takes checkpoints, one after another, beside the driver and never in its way.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_log::{Position, Progress};
 use deltaflow_model::{CommitTime, Error, ViewId};
@@ -25,9 +25,13 @@ pub(super) async fn keep_saving(
     progress: &Progress,
     mut last_saved: Position,
 ) -> Error {
+    let mut took = Duration::ZERO;
     loop {
-        tokio::time::sleep(saver.every).await;
+        // A slow disk is given a rest between one checkpoint and the next.
+        tokio::time::sleep(saver.every.saturating_sub(took).max(took.min(saver.every))).await;
+        let began = Instant::now();
         let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
+        took = began.elapsed();
         if saved || position.running > last_saved.running + LOG_KEPT_AT_MOST {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
             keep_log_for(&std::mem::replace(&mut last_saved, position), progress);

@@ -201,9 +201,10 @@ impl Driver {
         let waiting = views.values().filter(|view| view.complete().is_none());
         let rows = |nodes: Vec<NodeId>| nodes.iter().filter_map(|node| absorbed.get(node)).sum();
         let catching_up = waiting.filter_map(|view| Some((view.id(), rows(self.view_footprint(view.id())?)))).collect();
-        let lag = self.writer.latest().time.since(done);
+        // For a moment after the start, the writer knows less of the log than the checkpoint did.
+        let lag = Some(self.writer.latest().time).filter(|&latest| latest >= done).map(|latest| latest.since(done));
         let mut vitals = self.vitals.lock();
-        (vitals.catching_up, vitals.lag) = (catching_up, Some(lag));
+        (vitals.catching_up, vitals.lag) = (catching_up, lag.or(vitals.lag));
     }
 
     fn enforce_time_budget(&mut self) {

@@ -10,6 +10,7 @@
 //! never repaired: at its first failure it is dropped, and another is made.
 
 mod checkpoints;
+mod currency;
 mod driver;
 mod memory;
 mod opening;
@@ -19,7 +20,7 @@ mod publisher;
 mod suspension;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use deltaflow_dataflow::Shape;
 use deltaflow_log::{Link, Log, Progress, Writer};
@@ -37,9 +38,6 @@ use crate::stats::Vitals;
 
 /// Further one-off queries wait for their turn.
 const QUERIES_AT_ONCE: usize = 32;
-const ASK_HEAD_EVERY: Duration = Duration::from_millis(250);
-/// A cell that has just started is not caught up until its views have begun, but one of them may never do so.
-const OPENING_PATIENCE: Duration = Duration::from_secs(120);
 
 /// What a node gives to each cell that it takes part in.
 #[derive(Clone)]
@@ -86,25 +84,6 @@ impl Cell {
     pub(crate) fn is_caught_up(&self) -> bool {
         self.vitals.lock().is_caught_up()
     }
-
-    /// Keeps checking that the cell reaches the head of the log, which it learns afresh each time: a cell that was
-    /// paused or cut off has no other way to know that it is behind.
-    async fn watch_head(&self, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
-        let views = self.feed.listing().views;
-        let begun = futures::future::join_all(views.values().map(|view| view.reach(CommitTime::default())));
-        tokio::time::timeout(OPENING_PATIENCE, begun).await.ok();
-        drop(views);
-        loop {
-            let asked = Instant::now();
-            if let Ok(head) = writer.head().await {
-                if done.wait_for(|&done| done >= head.time).await.is_err() {
-                    return stopped();
-                }
-                self.vitals.lock().current_as_of = Some(asked);
-            }
-            tokio::time::sleep_until((asked + ASK_HEAD_EVERY).into()).await;
-        }
-    }
 }
 
 impl Helm {
@@ -130,7 +109,7 @@ impl Helm {
         tokio::select! {
             error = driver.run(reader, requests, &progress, done) => error,
             error = saving => error,
-            error = cell.watch_head(&writer, done_watch) => error,
+            error = currency::keep_checking(&cell, &writer, done_watch) => error,
         }
     }
 }

@@ -38,6 +38,10 @@ impl Census {
         self.those(Standing::Leading { caught_up: true }).take_while(|&leader| leader != me).count() >= CELLS
     }
 
+    pub(super) fn any_caught_up(&self) -> bool {
+        self.0.contains(&Standing::Leading { caught_up: true })
+    }
+
     /// Whether as many cells are caught up as these workers can make, or else why not.
     pub(super) fn is_whole(&self, processes: usize) -> Result<(), String> {
         let wanted = CELLS.min(self.0.len() / processes);

@@ -40,6 +40,9 @@ const CENSUS_EVERY: Duration = Duration::from_millis(200);
 const CENSUS_HOLDS_FOR: Duration = Duration::from_millis(1500);
 /// When all workers start together, waiting this long for the rest lets each find its own checkpoint's other parts.
 const MUSTER: Duration = Duration::from_secs(2);
+/// Only the faster twin paces input. The slower is started again from the other's checkpoint once it has lost this much
+/// ground, or it would be ever less use, and keep ever more of the log.
+const GROUND_LOST_AT_MOST: Duration = Duration::from_secs(120);
 
 /// The same on every node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,7 +157,7 @@ impl Node {
             {
                 let error = tokio::select! {
                     error = founding::found(self, members, &mut passed_over) => error,
-                    () = self.become_surplus() => Error::new(Code::Cancelled, "two other cells are at work"),
+                    reason = self.reason_to_disband() => Error::new(Code::Cancelled, reason),
                 };
                 self.leading.send_replace(None);
                 *self.vitals.lock() = Default::default();
@@ -167,8 +170,20 @@ impl Node {
         }
     }
 
-    async fn become_surplus(&self) {
-        while !self.take_census().await.is_surplus(self.index) {
+    /// Resolves when the cluster would be better off without the cell that this worker leads.
+    async fn reason_to_disband(&self) -> &'static str {
+        let mut least_lag = Duration::MAX;
+        loop {
+            let census = self.take_census().await;
+            if census.is_surplus(self.index) {
+                return "two other cells are at work";
+            }
+            if let Some(lag) = self.vitals.lock().lag {
+                least_lag = least_lag.min(lag);
+                if lag - least_lag > GROUND_LOST_AT_MOST && census.any_caught_up() {
+                    return "it keeps falling behind its twin";
+                }
+            }
             tokio::time::sleep(CENSUS_EVERY).await;
         }
     }

@@ -1,5 +1,7 @@
 //! What gateways and other workers say to a worker.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::Relation;
@@ -15,6 +17,8 @@ pub(crate) struct Control;
 
 impl Protocol for Control {
     const FORMAT: Format = Format::new("worker conversation", 1);
+    /// Giving up on a member costs its whole cell a restart, and while we wait the twin is doing the work.
+    const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
     type Response = Response;
 }

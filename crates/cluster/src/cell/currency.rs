@@ -1,0 +1,52 @@
+//! Finds out whether a cell has caught up.
+//!
+//! It asks the log for its head afresh each time, and measures by this machine's own clock: a cell that was paused or
+//! cut off has no other way to know that it is behind.
+
+use std::time::{Duration, Instant};
+
+use deltaflow_log::Writer;
+use deltaflow_model::{CommitTime, Error};
+use tokio::sync::{mpsc, watch};
+
+use super::{Cell, stopped};
+use crate::feed::Feed;
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+/// Asking goes on while the cell works towards earlier heads, or a steady lag would be measured as double.
+const HEADS_AHEAD: usize = 16;
+/// A cell that has just started is not caught up until its views have begun, but one of them may never do so.
+const OPENING_PATIENCE: Duration = Duration::from_secs(120);
+
+/// `done` is the last tick that the cell counts as done.
+pub(super) async fn keep_checking(cell: &Cell, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
+    tokio::time::timeout(OPENING_PATIENCE, views_begun(&cell.feed)).await.ok();
+    let (note, mut heads) = mpsc::channel(HEADS_AHEAD);
+    let asking = async {
+        while let Ok(room) = note.reserve().await {
+            let asked = Instant::now();
+            if let Ok(head) = writer.head().await {
+                room.send((asked, head.time));
+            }
+            tokio::time::sleep_until((asked + ASK_EVERY).into()).await;
+        }
+    };
+    let reaching = async {
+        while let Some((asked, head)) = heads.recv().await
+            && done.wait_for(|&done| done >= head).await.is_ok()
+        {
+            cell.vitals.lock().current_as_of = Some(asked);
+        }
+    };
+    tokio::select! {
+        () = asking => stopped(),
+        () = reaching => stopped(),
+    }
+}
+
+async fn views_begun(feed: &Feed) {
+    for view in feed.listing().views.values() {
+        // One that has ended is not waited for.
+        view.reach(CommitTime::default()).await.ok();
+    }
+}
