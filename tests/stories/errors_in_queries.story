@@ -119,7 +119,7 @@ ERROR:  subquery must return only one column [syntax_error]
 
 SELECT 1 IN (TABLE hubs)
 ---
-ERROR:  subquery has too many columns [syntax_error]
+ERROR:  subquery must return only one column [syntax_error]
 
 SELECT * FROM hubs LIMIT -1
 ---

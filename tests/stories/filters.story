@@ -31,6 +31,11 @@ SELECT -2 ^ 2, 7 / 2, 1 IS DISTINCT FROM NULL AND false, NOT 1 = 2, 'a' || 1, (1
 ?column? double precision, ?column? integer, ?column? boolean, ?column? boolean, ?column? text, ?column? boolean, ?column? boolean
 (4, 3, false, true, a1, true, null)
 
+SELECT 0>=-1, 0<>-1, 0<-1, 0=-1, 2*-3, NULL ISNULL, ROW(1, 2) = (SELECT 1, 2)
+---
+?column? boolean, ?column? boolean, ?column? boolean, ?column? boolean, ?column? integer, ?column? boolean, ?column? boolean
+(true, true, false, false, -6, true, true)
+
 SELECT interval '90' minute, trim(leading 'x' FROM 'xxa'), substring('parcel' FROM 2 FOR 3), extract(hour FROM now())
 ---
 interval interval, ltrim text, substring text, extract numeric(10,0)

@@ -29,6 +29,7 @@ impl Binder<'_> {
         let name = names::builtin(&call.name);
         let arguments = arguments(call)?;
         if let Some(window) = &call.over {
+            refuse_any(&[(call.filter.is_some(), "FILTER on a window function")])?;
             return self.window_function(&name, &arguments, window);
         }
         if let Some(function) = aggregate_named(&name) {
@@ -74,7 +75,7 @@ impl Binder<'_> {
     }
 }
 
-fn arguments(call: &ast::Function) -> Result<Arguments<'_>> {
+pub(super) fn arguments(call: &ast::Function) -> Result<Arguments<'_>> {
     refuse_any(&[
         (!call.within_group.is_empty(), "WITHIN GROUP"),
         (call.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),

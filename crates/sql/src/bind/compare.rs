@@ -5,8 +5,10 @@ use deltaflow_scalar::{Comparison, Expr};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
+use super::call::arguments;
 use super::operand::Operand;
 use crate::errors::{syntax, too_deep, unsupported};
+use crate::names;
 
 /// Ordering rows nests one condition in another for each column.
 const MAX_ORDERED_COLUMNS: usize = 32;
@@ -44,10 +46,18 @@ impl Binder<'_> {
 
     /// A single value is a row of one.
     pub(super) fn row(&mut self, row: &ast::Expr) -> Result<Vec<Operand>> {
-        match row {
-            ast::Expr::Tuple(values) => self.operands(values),
-            value => self.operands([value]),
-        }
+        self.operands(columns_of(row)?)
+    }
+
+    pub(super) fn compare(&mut self, left: &ast::Expr, how: Comparison, right: &ast::Expr) -> Result<Expr> {
+        let left = self.row(left)?;
+        let right = match right {
+            ast::Expr::Subquery(query) => {
+                self.row_subquery(query, left.len())?.into_iter().map(Operand::Typed).collect()
+            }
+            _ => self.row(right)?,
+        };
+        self.compare_rows(left, how, right)
     }
 
     pub(super) fn compare_rows(&mut self, left: Vec<Operand>, how: Comparison, right: Vec<Operand>) -> Result<Expr> {
@@ -94,9 +104,10 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
-        match value {
-            ast::Expr::Tuple(_) => self.any_item(value, Comparison::Eq, list),
-            _ => self.call("in", std::iter::once(value).chain(list)),
+        if columns_of(value)?.len() == 1 {
+            self.call("in", std::iter::once(value).chain(list))
+        } else {
+            self.any_item(value, Comparison::Eq, list)
         }
     }
 
@@ -129,6 +140,15 @@ pub(super) fn comparison(operator: &BinaryOperator) -> Option<Comparison> {
         BinaryOperator::GtEq => Comparison::Ge,
         _ => return None,
     })
+}
+
+fn columns_of(row: &ast::Expr) -> Result<Vec<&ast::Expr>> {
+    match row {
+        ast::Expr::Nested(inner) => columns_of(inner),
+        ast::Expr::Tuple(values) => Ok(values.iter().collect()),
+        ast::Expr::Function(call) if names::builtin(&call.name) == "row" => Ok(arguments(call)?.values),
+        value => Ok(vec![value]),
+    }
 }
 
 fn quantified(operator: &BinaryOperator) -> Result<Comparison> {

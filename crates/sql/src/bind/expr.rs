@@ -72,7 +72,7 @@ impl Binder<'_> {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
             Function(function) => self.function(function),
-            Subquery(query) => self.scalar_subquery(query),
+            Subquery(query) => Ok(self.row_subquery(query, 1)?.remove(0)),
             _ => self.special_form(syntax),
         }
     }
@@ -133,8 +133,14 @@ impl Binder<'_> {
 
     fn binary(&mut self, left: &ast::Expr, operator: &BinaryOperator, right: &ast::Expr) -> Result<Expr> {
         if let Some(comparison) = comparison(operator) {
-            let (left, right) = (self.row(left)?, self.row(right)?);
-            return self.compare_rows(left, comparison, right);
+            return self.compare(left, comparison, right);
+        }
+        // The parser takes `~a + 1` for `(~a) + 1`, where PostgreSQL has `~(a + 1)`.
+        if let ast::Expr::UnaryOp { op: prefix, .. } = left
+            && !matches!(prefix, UnaryOperator::Plus | UnaryOperator::Minus)
+            && matches!(operator, BinaryOperator::Plus | BinaryOperator::Minus)
+        {
+            return Err(unsupported(format_args!("{prefix} before {operator}")).with_hint("Add parentheses."));
         }
         match operator {
             BinaryOperator::PGLikeMatch => self.call("like", [left, right]),

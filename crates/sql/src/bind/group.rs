@@ -65,6 +65,7 @@ impl Binder<'_> {
     fn group_key(&mut self, item: &ast::Expr, outputs: &[Column]) -> Result<Expr> {
         // Unlike in `ORDER BY`, a column of the input hides an output of the same name.
         let output = match item {
+            ast::Expr::Nested(inner) => return self.group_key(inner, outputs),
             ast::Expr::Identifier(name) if find(&self.level().scope.columns, &names::folded(name))?.is_none() => {
                 find(outputs, &names::folded(name))?
             }

@@ -20,6 +20,9 @@ impl Binder<'_> {
                     let expr = self.expr(value)?;
                     outputs.push(Column { name: title(value).unwrap_or_else(|| weak_title(value)), expr });
                 }
+                SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
+                    return Err(syntax(format!("syntax error at or near {alias}")));
+                }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     outputs.push(Column { name: names::folded(alias), expr: self.expr(expr)? });
                 }

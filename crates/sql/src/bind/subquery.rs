@@ -5,14 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_model::{Result, Type};
+use deltaflow_model::{Field, Result, Type};
 use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use sqlparser::ast;
 
-use super::Binder;
 use super::operand::Operand;
-use crate::algebra::{Variable, free_variables};
+use super::{Binder, Query};
+use crate::algebra::{Variable, free_variables, project};
 use crate::errors::syntax;
 
 #[derive(Clone, PartialEq)]
@@ -29,10 +29,14 @@ pub(super) enum Kind {
 }
 
 impl Binder<'_> {
-    pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Expr> {
-        let query = self.query(query)?;
-        let [field] = &query.fields[..] else { return Err(syntax("subquery must return only one column")) };
-        Ok(self.note_subquery(Kind::Value, query.visible()).read(field.ty))
+    /// The values of a subquery that may have only one row.
+    pub(super) fn row_subquery(&mut self, query: &ast::Query, width: usize) -> Result<Vec<Expr>> {
+        let query = self.query_of_width(query, width)?;
+        let value = |(column, field): (usize, &Field)| {
+            let relation = project(query.relation.clone(), vec![query.relation.column(column)]);
+            self.note_subquery(Kind::Value, relation).read(field.ty)
+        };
+        Ok(query.fields.iter().enumerate().map(value).collect())
     }
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
@@ -53,11 +57,8 @@ impl Binder<'_> {
 
     /// True if the comparison is true of some row, or else null if it is null for some row, or else false.
     pub(super) fn any_row(&mut self, value: &ast::Expr, how: Comparison, query: &ast::Query) -> Result<Expr> {
-        let (value, query) = (self.row(value)?, self.query(query)?);
-        if value.len() != query.fields.len() {
-            let amount = if value.len() < query.fields.len() { "many" } else { "few" };
-            return Err(syntax(format!("subquery has too {amount} columns")));
-        }
+        let value = self.row(value)?;
+        let query = self.query_of_width(query, value.len())?;
         let (candidates, scope) = self.name_columns(&query, None, None)?;
         let row = scope.columns.into_iter().map(|column| Operand::Typed(column.expr)).collect();
         let test = self.compare_rows(value, how, row)?;
@@ -84,6 +85,15 @@ impl Binder<'_> {
 
     pub(super) fn has_subquery(&self, expr: &Expr) -> bool {
         Variable::all_in(expr).any(|variable| self.subqueries.contains_key(&variable))
+    }
+
+    fn query_of_width(&mut self, query: &ast::Query, width: usize) -> Result<Query> {
+        let query = self.query(query)?;
+        match query.fields.len() {
+            found if found == width => Ok(query),
+            _ if width == 1 => Err(syntax("subquery must return only one column")),
+            found => Err(syntax(format!("subquery must return {width} columns, not {found}"))),
+        }
     }
 
     fn note_subquery(&mut self, kind: Kind, relation: Relation) -> Variable {

@@ -4,6 +4,7 @@
 //! are a few words each, and are read here.
 
 mod height;
+mod respell;
 mod session;
 
 use deltaflow_model::{Code, CommitTime, Error, Result};
@@ -66,9 +67,10 @@ impl Parsed {
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
-    height::check(tokens)?;
+    let tokens = respell::respelled(tokens);
+    height::check(&tokens)?;
     let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING);
-    let mut parser = parser.with_tokens_with_locations(spell_out_table_queries(tokens));
+    let mut parser = parser.with_tokens_with_locations(tokens);
     let syntax = statement(&mut parser).map_err(syntax_error)?;
     parser.expect_token(&Token::EOF).map_err(syntax_error)?;
     Ok(Parsed { syntax })
@@ -138,25 +140,6 @@ fn take_words(parser: &mut Parser<'_>, words: &[&str]) -> bool {
         words.iter().for_each(|_| parser.advance_token());
     }
     found
-}
-
-/// Writes the query `TABLE t` as `SELECT * FROM t`, since `sqlparser` loses the quotes around its name.
-fn spell_out_table_queries(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
-    use Keyword::{ALL, AS, DISTINCT, EXCEPT, EXPLAIN, INTERSECT, TABLE, UNION};
-    let mut spelled = Vec::with_capacity(tokens.len());
-    let mut query_may_start = true;
-    for token in tokens {
-        let keyword = keyword(&token.token);
-        if keyword == TABLE && query_may_start {
-            let words = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
-            spelled.extend(words.map(|word| TokenWithSpan::new(word, token.span)));
-        } else {
-            spelled.push(token.clone());
-        }
-        query_may_start = matches!(token.token, Token::LParen | Token::RParen)
-            || matches!(keyword, ALL | AS | DISTINCT | EXCEPT | EXPLAIN | INTERSECT | UNION);
-    }
-    spelled
 }
 
 fn keyword(token: &Token) -> Keyword {

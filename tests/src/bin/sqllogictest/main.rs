@@ -29,7 +29,7 @@ struct Options {
     #[arg(long, default_value_t = 2)]
     workers: usize,
     /// How many views stand together, sharing their plans. One at a time is far slower, as each waits for its ticks.
-    #[arg(long, default_value = "100")]
+    #[arg(long, default_value = "10")]
     views_at_once: NonZeroUsize,
 }
 

@@ -1,0 +1,55 @@
+//! Respells the few things that `sqlparser` would read otherwise than PostgreSQL does.
+
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::keyword;
+
+pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    let mut spelled: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        match respelling(&token.token, spelled.last().map(|before| &before.token)) {
+            Some(others) => spelled.extend(others.into_iter().map(|other| TokenWithSpan::new(other, token.span))),
+            None => spelled.push(token.clone()),
+        }
+    }
+    spelled
+}
+
+fn respelling(token: &Token, before: Option<&Token>) -> Option<Vec<Token>> {
+    let word = Token::make_keyword;
+    match token {
+        // It loses the quotes around the name in `TABLE "T"`.
+        Token::Word(table) if table.keyword == Keyword::TABLE && before.is_none_or(may_precede_query) => {
+            Some(vec![word("SELECT"), Token::Mul, word("FROM")])
+        }
+        // It takes this for an alias.
+        Token::Word(test) if test.quote_style.is_none() && test.value.eq_ignore_ascii_case("isnull") => {
+            Some(vec![word("IS"), word("NULL")])
+        }
+        Token::CustomBinaryOperator(operator) => operator_and_signs(operator),
+        _ => None,
+    }
+}
+
+fn may_precede_query(token: &Token) -> bool {
+    use Keyword::{ALL, AS, DISTINCT, EXCEPT, EXPLAIN, INTERSECT, UNION};
+    matches!(token, Token::LParen | Token::RParen)
+        || matches!(keyword(token), ALL | AS | DISTINCT | EXCEPT | EXPLAIN | INTERSECT | UNION)
+}
+
+/// In `a>=-1` the sign belongs to the number.
+fn operator_and_signs(run: &str) -> Option<Vec<Token>> {
+    let (operator, signs) = run.split_at(run.trim_end_matches(['+', '-']).len());
+    let operator = match operator {
+        "" => None,
+        "<" => Some(Token::Lt),
+        "<=" => Some(Token::LtEq),
+        ">" => Some(Token::Gt),
+        ">=" => Some(Token::GtEq),
+        "<>" => Some(Token::Neq),
+        _ => return None,
+    };
+    let signs = signs.chars().map(|sign| if sign == '+' { Token::Plus } else { Token::Minus });
+    Some(operator.into_iter().chain(signs).collect())
+}
