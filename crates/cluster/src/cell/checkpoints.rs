@@ -46,7 +46,7 @@ pub(super) fn keep_log_for(checkpoint: &Position, progress: &Progress) {
 
 async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
     let (answer, answered) = oneshot::channel();
-    cell.requests.send(Request::Checkpoint { answer }).await.ok()?;
+    cell.requests.send(Request::Checkpoint(answer)).await.ok()?;
     let (position, planner) = answered.await.ok()?;
     let (time, workers) = saver.collect().await;
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use deltaflow_model::ViewId;
-use deltaflow_plan::NodeId;
+use deltaflow_plan::{Graph, Node, NodeId, ViewPlan};
 
 /// The arrangements may take this share of the memory that the process may use. The rest is for merges and feeds.
 const BUDGET_PERCENT: usize = 60;
@@ -15,6 +15,13 @@ pub(super) fn budget_bytes() -> usize {
     let container = read("/sys/fs/cgroup/memory.max").trim().parse::<usize>().ok();
     let limit = machine_kib.map(|kib| kib << 10).into_iter().chain(container).min();
     limit.map_or(usize::MAX, |bytes| bytes / 100 * BUDGET_PERCENT)
+}
+
+/// The nodes that a view keeps alive. Tables would be there without it.
+pub(super) fn footprint(graph: &Graph, plan: &ViewPlan) -> Vec<NodeId> {
+    let mut nodes = graph.reachable(plan.selections().map(|selection| selection.node));
+    nodes.retain(|&node| !matches!(graph.node(node), Node::Table(_)));
+    nodes
 }
 
 /// The view that holds more than all else together, if there is one. Each is charged an equal share of every node in
@@ -29,8 +36,6 @@ pub(super) fn hog(bytes: &HashMap<NodeId, usize>, footprints: &[(ViewId, Vec<Nod
 
 #[cfg(test)]
 mod tests {
-    use deltaflow_plan::Node;
-
     use super::*;
 
     #[test]

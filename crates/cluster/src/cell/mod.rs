@@ -17,6 +17,7 @@ mod opening;
 mod pace;
 mod process;
 mod publisher;
+mod queries;
 mod suspension;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use self::driver::{Driver, Request};
 pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::Process;
 use self::publisher::Publisher;
+use self::queries::Query;
 use crate::checkpoint::{Folder, Incarnation};
 use crate::feed::{Content, Feed};
 use crate::stats::Vitals;
@@ -77,7 +79,7 @@ impl Cell {
         self.feed.listed(at_least).await;
         let (answer, answered) = oneshot::channel();
         let (_interest, abandoned) = oneshot::channel();
-        self.requests.send(Request::Query { relation, answer, abandoned }).await.map_err(|_| stopped())?;
+        self.requests.send(Request::Query(Query { relation, answer, abandoned })).await.map_err(|_| stopped())?;
         answered.await.map_err(|_| stopped())?
     }
 

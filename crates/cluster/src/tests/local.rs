@@ -1,6 +1,7 @@
 //! One cell in one process, as `deltaflow serve` runs it.
 
 use std::fs;
+use std::time::Instant;
 
 use deltaflow_model::Code;
 use deltaflow_plan::Edit;
@@ -9,13 +10,6 @@ use super::*;
 
 fn start(world: &World, folder: &str, threads: usize) -> Cells {
     Cells::local_on(world.host(folder), threads)
-}
-
-/// How many updates the cell's operators have taken in, once its figures are sure to cover all that it did so far.
-async fn work_done(cells: &Cells) -> u64 {
-    let updates = || cells.stats()[0].workers.iter().map(|worker| worker.updates).sum::<u64>();
-    until(async || cells.is_ready() && !cells.stats()[0].workers.is_empty()).await;
-    updates()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -71,8 +65,9 @@ async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
     world.checkpointed("cell", stamp).await;
     drop(cells);
 
+    assert!(work_done(&start(&world, "empty", 2), "local").await > 0);
     let cells = start(&world, "cell", 2);
-    assert_eq!(work_done(&cells).await, 0);
+    assert_eq!(work_done(&cells, "local").await, 0);
     auditor.resume(&world, &cells).await;
     auditor.audit(&mut world).await;
 }
@@ -130,5 +125,36 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
     let cells = start(&world, "cell", 2);
     let refusal = world.view(&cells, "pairs").await.unwrap().read(suspended).await.unwrap_err();
     assert_eq!(refusal.message, "materialized view \"pairs\" is suspended: it is too slow");
+    Auditor::open(&world, &cells).await.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables() {
+    /// As fast as a clock can go without the gaps between ticks counting as outages.
+    struct Hurried(Instant, CommitTime);
+    impl Clock for Hurried {
+        fn now(&self) -> Option<CommitTime> {
+            Some(self.1.saturating_add(5 * self.0.elapsed()))
+        }
+    }
+
+    let mut world = World::by(Arc::new(Hurried(Instant::now(), SystemClock.now().unwrap()))).await;
+    let cells = start(&world, "cell", 2);
+    let stamp = Auditor::open(&world, &cells).await.audit(&mut world).await;
+    world.checkpointed("cell", stamp).await;
+    drop(cells);
+    let left_at = world.writer.head().await.unwrap();
+    until(async || {
+        world.churn().await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        world.log.contains(&left_at).await.is_err()
+    })
+    .await;
+
+    let stamp = world.churn().await;
+    let cells = start(&world, "cell", 2);
+    let loads = world.view(&cells, "loads").await.unwrap();
+    let content = patiently(loads.read_as_of(stamp)).await.unwrap();
+    assert_eq!(add(Rows::new(), &content.rows), world.loads_at(stamp));
     Auditor::open(&world, &cells).await.audit(&mut world).await;
 }

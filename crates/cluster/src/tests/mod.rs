@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_log::{Log, Sequencer, SystemClock, Writer};
+use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
 use deltaflow_model::{Chunk, CommitTime, Layout, Op, Result, Value};
 use deltaflow_plan::{CatalogChange, Relation};
 use deltaflow_sql::{Source, Statement};
@@ -18,7 +18,7 @@ use tempfile::TempDir;
 
 use crate::cell::Host;
 use crate::checkpoint::Folder;
-use crate::{Cells, Subscription, View};
+use crate::{Cells, Subscription, View, WorkerStats};
 
 const SCHEMA: &str = "
     CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
@@ -46,9 +46,13 @@ struct Auditor {
 
 impl World {
     async fn new() -> Self {
+        Self::by(Arc::new(SystemClock)).await
+    }
+
+    async fn by(clock: Arc<dyn Clock>) -> Self {
         let directory = TempDir::new().unwrap();
         let log = Log::open(&directory.path().join("log")).unwrap();
-        let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
+        let sequencer = Sequencer::start(log.clone(), clock, 0);
         let writer = Writer::start(log.clone(), sequencer.link());
         let world = Self { directory, log, sequencer, writer, truth: [Default::default()].into() };
         world.define(SCHEMA).await;
@@ -156,6 +160,14 @@ fn add(mut rows: Rows, changes: &Chunk) -> Rows {
     }
     rows.retain(|_, copies| *copies != 0);
     rows
+}
+
+/// How many updates a node's operators had taken in by the time that they were all running.
+async fn work_done(cells: &Cells, node: &str) -> u64 {
+    let workers = || cells.stats().into_iter().filter(|stats| stats.node == node).flat_map(|stats| stats.workers);
+    let is_running = |worker: WorkerStats| worker.nodes.len() > 1 && worker.nodes.iter().any(|node| node.rows > 0);
+    until(async || workers().map(is_running).reduce(|all, this| all && this) == Some(true)).await;
+    workers().map(|worker| worker.updates).sum()
 }
 
 async fn patiently<T>(work: impl Future<Output = T>) -> T {

@@ -147,3 +147,19 @@ async fn a_subscription_resumes_on_a_new_gateway_after_every_worker_has_died() {
     auditor.audit(&mut world).await;
     until(async || gateway.is_ready()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_with_an_empty_disk_starts_from_its_twins_checkpoint() {
+    let mut world = World::new().await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    let stamp = world.churn().await;
+    cluster.kill(1);
+    world.checkpointed("worker-0", stamp).await;
+    std::fs::remove_dir_all(world.directory.path().join("worker-1")).ok();
+
+    cluster.revive(&world, 1);
+    let gateway = Cells::remote(&cluster.topology);
+    assert_eq!(work_done(&gateway, "worker-1").await, 0);
+    cluster.kill(0);
+    Auditor::open(&world, &gateway).await.audit(&mut world).await;
+}
