@@ -48,6 +48,8 @@ fn operator_and_signs(run: &str) -> Option<Vec<Token>> {
         ">" => Some(Token::Gt),
         ">=" => Some(Token::GtEq),
         "<>" => Some(Token::Neq),
+        "<<" => Some(Token::ShiftLeft),
+        ">>" => Some(Token::ShiftRight),
         _ => return None,
     };
     let signs = signs.chars().map(|sign| if sign == '+' { Token::Plus } else { Token::Minus });
