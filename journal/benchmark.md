@@ -40,3 +40,14 @@ A backlog of 80,000 scans takes 11 to 18 ms to make, most of a 20 ms slot, so ba
 - **The check is a sample**: 22 views, with two or three members of each family, all five national views and six one-offs.
   Each is compared with both the summed subscription and a read, at the last time only. The oracle test and the referee
   cover every operator, and the times in between.
+
+**Can the check fail?** We slipped one scan into the engine by hand, behind the ledger's back, among 11,011. The run ended
+`WRONG`, and named the rows of `national_totals` and `hub_0_activity` that were one too high, in the read and in the
+subscription alike.
+
+**Wrong guesses.**
+
+- We first gave the cost of a held scan as the bytes of all table files over all held scans. After a short run that came to
+  0.0, since the latest minute or so is not in those files yet. Now both numbers come from the files' own footers.
+- The traffic's own backlogs can't carry the demo. They are scans of live parcels, which nearly all have newer ones, so they
+  correct a past hour but hardly move the delayed routes. The demo has its own trucks, whose parcels nobody has seen since.

@@ -150,7 +150,7 @@ fn write_disk(f: &mut fmt::Formatter<'_>, disk: &Disk) -> fmt::Result {
     write!(f, "  disk             {}", megabytes(disk.bytes))?;
     if disk.scan_rows > 0 {
         let each = disk.scan_bytes as f64 / disk.scan_rows as f64;
-        write!(f, "; the tables have {} scans, at {each:.1} bytes each", grouped(disk.scan_rows))?;
+        write!(f, "; {each:.1} bytes for each of the {} scans in table files", grouped(disk.scan_rows))?;
     }
     writeln!(f)
 }
