@@ -19,6 +19,8 @@ pub struct Catalog {
     next_id: u64,
     items: Arc<BTreeMap<u64, Item>>,
     ids: Arc<BTreeMap<Arc<str>, u64>>,
+    /// For each item, the version that the change which made it was bound against.
+    births: Arc<BTreeMap<u64, u64>>,
     suspensions: Arc<BTreeMap<ViewId, String>>,
 }
 
@@ -100,6 +102,11 @@ impl Catalog {
         self.items().filter_map(Item::as_view).filter(|view| view.materialized)
     }
 
+    /// Whether one change made both views.
+    pub(crate) fn were_made_together(&self, this: ViewId, that: ViewId) -> bool {
+        self.births[&this.0] == self.births[&that.0]
+    }
+
     /// Why the view is no longer maintained, if it isn't.
     pub fn suspension(&self, view: ViewId) -> Option<&str> {
         self.suspensions.get(&view).map(String::as_str)
@@ -159,6 +166,7 @@ impl Catalog {
         assert_eq!(item.id(), self.next_id, "\"{name}\" was bound against another catalog");
         Arc::make_mut(&mut self.ids).insert(name.into(), self.next_id);
         Arc::make_mut(&mut self.items).insert(self.next_id, item.clone());
+        Arc::make_mut(&mut self.births).insert(self.next_id, self.version);
         self.next_id += 1;
         Ok(())
     }
@@ -173,6 +181,7 @@ impl Catalog {
         let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
         let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
         Arc::make_mut(&mut self.items).remove(&id);
+        Arc::make_mut(&mut self.births).remove(&id);
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
         Ok(())
     }

@@ -19,6 +19,7 @@ struct Drawing<'a> {
     /// How many times this plan mentions each node. One that is mentioned again is drawn once, with a label.
     mentions: BTreeMap<NodeId, usize>,
     labels: Vec<NodeId>,
+    shows_ids: bool,
     text: String,
 }
 
@@ -26,9 +27,16 @@ pub(crate) fn explain<'a>(
     graph: &'a Graph,
     plan: &ViewPlan,
     others: impl Iterator<Item = (&'a str, &'a ViewPlan)>,
+    shows_ids: bool,
 ) -> String {
-    let mut drawing =
-        Drawing { graph, users: BTreeMap::new(), mentions: BTreeMap::new(), labels: Vec::new(), text: String::new() };
+    let mut drawing = Drawing {
+        graph,
+        users: BTreeMap::new(),
+        mentions: BTreeMap::new(),
+        labels: Vec::new(),
+        shows_ids,
+        text: String::new(),
+    };
     for (name, other) in others {
         graph.reachable(other.nodes()).into_iter().for_each(|node| drawing.users.entry(node).or_default().push(name));
     }
@@ -61,6 +69,9 @@ impl Drawing<'_> {
         if self.mentions[&id] > 1 && !node.inputs().is_empty() {
             self.labels.push(id);
             self.text += &format!("[{}] ", self.labels.len());
+        }
+        if self.shows_ids {
+            self.text += &format!("{id} ");
         }
         self.text += &node.to_string();
         let users = self.users.get(&id).map_or(&[][..], Vec::as_slice);

@@ -1,8 +1,12 @@
 //! Keeps one graph of operators in step with the catalog.
 //!
 //! Invariant: a view's plan never changes. What is planned later may share its nodes, but leaves them alone.
+//!
+//! Views are planned a change at a time, however many changes the catalog has had since it was last followed. So a
+//! planner that starts late comes to the same plans as one that saw it all, unless views were dropped on the way.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -10,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::family::{Family, Template};
 use crate::lower::{Demand, Lowered, Sharing, Surroundings, lower};
 use crate::prepare::{check_maintainable, prepare};
-use crate::{Catalog, Graph, Node, NodeId, Operator, Relation, Selection, ViewPlan, explain, failures};
+use crate::{Catalog, Graph, Node, NodeId, Operator, Relation, Selection, View, ViewPlan, explain, failures};
 
 /// The plans of all tables and materialized views. Planners that follow the same catalogs hold the same plans.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,15 +73,11 @@ impl Planner {
             }
         }
         let new = catalog.materialized_views().filter(|view| is_live(view.id) && !self.plans.contains_key(&view.id));
-        let mut waiting: Vec<NewView> =
-            new.map(|view| NewView::new(view.id, &view.name, prepare(&view.relation, None))).collect();
-        let views: Vec<ViewId> = waiting.iter().map(|view| view.id).collect();
-        while !waiting.is_empty() {
-            let is_ready = |view: &mut NewView| views_read(&view.relation).all(|read| self.plans.contains_key(&read));
-            let ready: Vec<NewView> = waiting.extract_if(.., is_ready).collect();
-            assert!(!ready.is_empty(), "view {} reads one that does not exist", waiting[0].name);
-            self.add_views(&ready);
+        let new: Vec<&View> = new.map(Arc::as_ref).collect();
+        for change in new.chunk_by(|this, that| catalog.were_made_together(this.id, that.id)) {
+            self.add_change(change);
         }
+        let views = new.iter().map(|view| view.id).collect();
         Migration { dropped_tables, dropped_views, ..self.installation(tables, views) }
     }
 
@@ -95,7 +95,8 @@ impl Planner {
     }
 
     /// The plan that `relation` has or would have as a materialized view, and what it shares with which views.
-    pub fn explain(&self, relation: &Relation) -> String {
+    /// With `verbose`, each node shows its id, by which the metrics know it.
+    pub fn explain(&self, relation: &Relation, verbose: bool) -> String {
         if let Err(error) = self.check_sources(relation) {
             return error.message;
         }
@@ -109,7 +110,7 @@ impl Planner {
         }
         let others = self.plans.iter().filter(|(other, _)| **other != id);
         let others = others.map(|(other, plan)| (self.origins[other].name.as_str(), plan));
-        explain::explain(&draft.graph, &draft.plans[&id], others)
+        explain::explain(&draft.graph, &draft.plans[&id], others, verbose)
     }
 
     /// The nodes of all tables and materialized views.
@@ -119,6 +120,18 @@ impl Planner {
 
     pub fn plan(&self, view: ViewId) -> Option<&ViewPlan> {
         self.plans.get(&view)
+    }
+
+    /// Plans the views of one change, each after those that it reads.
+    fn add_change(&mut self, views: &[&View]) {
+        let mut waiting: Vec<NewView> =
+            views.iter().map(|view| NewView::new(view.id, &view.name, prepare(&view.relation, None))).collect();
+        while !waiting.is_empty() {
+            let is_ready = |view: &mut NewView| views_read(&view.relation).all(|read| self.plans.contains_key(&read));
+            let ready: Vec<NewView> = waiting.extract_if(.., is_ready).collect();
+            assert!(!ready.is_empty(), "view {} reads one that does not exist", waiting[0].name);
+            self.add_views(&ready);
+        }
     }
 
     /// Plans views that don't read each other. All of them say what they could share before any is given a plan.

@@ -22,8 +22,8 @@ impl Parsed {
                 ast::Statement::Insert(insert) => inserted(&mut binder, insert).map(|_| None)?,
                 _ => None,
             },
-            Syntax::ExplainQuery(query) => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
-            Syntax::ExplainView(_) => one_line("QUERY PLAN"),
+            Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
+            Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
             Syntax::Session(Session::Show(name)) => one_line(name),
             Syntax::Session(_) | Syntax::Subscribe { .. } => None,
@@ -51,8 +51,12 @@ impl Parsed {
             Syntax::Subscribe { views, after, copy } => {
                 Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })
             }
-            Syntax::ExplainQuery(query) => Ok(Statement::Explain(binder.query(query)?.relation)),
-            Syntax::ExplainView(name) => definition_of(catalog, name).map(Statement::Explain),
+            Syntax::ExplainQuery { query, verbose } => {
+                Ok(Statement::Explain { relation: binder.query(query)?.relation, verbose: *verbose })
+            }
+            Syntax::ExplainView { name, verbose } => {
+                Ok(Statement::Explain { relation: definition_of(catalog, name)?, verbose: *verbose })
+            }
             Syntax::List(listing) => select(show::list(catalog, listing)?),
             Syntax::Session(session) => Ok(Statement::Session(session.clone())),
         }

@@ -28,7 +28,10 @@ pub enum Statement {
         copy: bool,
     },
     /// Answers with one text column, `QUERY PLAN`.
-    Explain(Relation),
+    Explain {
+        relation: Relation,
+        verbose: bool,
+    },
     Session(Session),
 }
 

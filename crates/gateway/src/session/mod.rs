@@ -112,12 +112,12 @@ impl Session {
             Statement::Insert { table, source } => self.insert(table, source).await,
             Statement::Select { fields, source } => self.read(fields, source).await.map(Outcome::Rows),
             Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
-            Statement::Explain(relation) => {
+            Statement::Explain { relation, verbose } => {
                 let catalog = self.transaction.catalog().clone();
                 let plan = offload(move || {
                     let mut planner = Planner::default();
                     planner.follow(&catalog);
-                    planner.explain(&relation)
+                    planner.explain(&relation, verbose)
                 });
                 Ok(Outcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.await.trim_end())))
             }

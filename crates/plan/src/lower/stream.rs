@@ -5,7 +5,7 @@
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
-use super::Lowering;
+use super::{Lowering, take_filters};
 use crate::exprs::{as_column, conjuncts, inline, intern, is_never_true, simplify};
 use crate::facts::Facts;
 use crate::{Node, NodeId};
@@ -51,6 +51,17 @@ impl Stream {
     /// The same columns, from a node whose columns are those of this one.
     pub(super) fn on(&self, node: NodeId) -> Self {
         Self { node, map: self.map.clone() }
+    }
+
+    /// A stream that cannot fail, and what makes this one of it.
+    pub(super) fn split_before_failures(&self) -> (Self, Map) {
+        let mut later = self.map.clone();
+        let filter = take_filters(&mut later, |_| true);
+        let mut project = Vec::new();
+        for expr in later.filter.iter_mut().chain(&mut later.project) {
+            *expr = expr.clone().substitute(|at, ty| Expr::Column(intern(&mut project, Expr::Column(at, ty)), ty));
+        }
+        (Self { node: self.node, map: Map { filter, project } }, later)
     }
 
     /// The column of the node that `expr`, which reads the stream, simply is.

@@ -47,7 +47,7 @@ impl Lowering<'_> {
         let (columns, lifetime) = dated.map.project.split_at(dated.width() - 2);
         let rows = dated.with_project(columns.to_vec());
         let nullable = |column: usize| self.facts(dated).nullable[column];
-        if lifetime.iter().all(|end| !end.can_fail() && !end.nullable(&nullable)) {
+        if !dated.map.can_fail() && !lifetime.iter().any(|end| end.nullable(&nullable)) {
             let project = [&opaque_columns(self.graph.layouts(dated.node)), lifetime].concat();
             let input = self.materialize(&Stream { node: dated.node, map: Map { filter: Vec::new(), project } });
             let whole = self.add(Node::Temporal { input });

@@ -33,7 +33,7 @@ impl Database {
 
     pub(crate) fn explain(&self, statement: &str) -> Result<String> {
         match parse(statement)?[0].bind(&self.catalog, &[], CommitTime(0))? {
-            Statement::Explain(relation) => Ok(self.planner.explain(&relation)),
+            Statement::Explain { relation, verbose } => Ok(self.planner.explain(&relation, verbose)),
             other => panic!("not an EXPLAIN: {other:?}"),
         }
     }

@@ -64,3 +64,13 @@ fn the_tallest_query_that_the_binder_allows_fits_the_stack() {
         stack(45, |_| "SELECT max(a) AS a, b FROM $ JOIN (SELECT a FROM t) other USING (a) GROUP BY b".into());
     assert!(database.nodes() < 1000, "{} nodes", database.nodes());
 }
+
+#[test]
+fn a_planner_that_starts_late_comes_to_the_same_plans() {
+    let mut database = Database::with(TABLE);
+    for b in 0..5 {
+        let query = format!("SELECT x.a FROM t x JOIN t y ON x.b = y.a WHERE y.b = {b}");
+        database.define(&format!("CREATE MATERIALIZED VIEW v{b} AS {query}")).unwrap();
+    }
+    assert_eq!(Planner::default().follow(&database.catalog).views, database.planner.everything().views);
+}

@@ -166,7 +166,13 @@ impl Run {
         for (view, query) in catalog.materialized_views().zip(&queries) {
             let (asked, standing) = (self.contents.remove(query).unwrap(), &self.contents[&view.id]);
             let [asked, standing] = [&asked, standing].map(answer);
-            assert_eq!(standing, asked, "at {time}: {}\n{}", view.sql, self.database.planner.explain(&view.relation));
+            assert_eq!(
+                standing,
+                asked,
+                "at {time}: {}\n{}",
+                view.sql,
+                self.database.planner.explain(&view.relation, false)
+            );
         }
         self.engine.send(Command::Drop { tables: Vec::new(), views: queries });
     }

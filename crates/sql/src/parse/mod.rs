@@ -35,8 +35,14 @@ pub(crate) enum Syntax {
         after: Option<CommitTime>,
         copy: bool,
     },
-    ExplainQuery(Box<ast::Query>),
-    ExplainView(ast::ObjectName),
+    ExplainQuery {
+        query: Box<ast::Query>,
+        verbose: bool,
+    },
+    ExplainView {
+        name: ast::ObjectName,
+        verbose: bool,
+    },
     List(Listing),
     Session(Session),
 }
@@ -84,8 +90,6 @@ fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
         parser.expect_token(&Token::RParen)?;
         parser.expect_keywords(&[Keyword::TO, Keyword::STDOUT])?;
         Ok(syntax)
-    } else if take_words(parser, &["explain", "materialized", "view"]) || take_words(parser, &["explain", "view"]) {
-        parser.parse_object_name(false).map(Syntax::ExplainView)
     } else if take_words(parser, &["explain"]) {
         explain(parser)
     } else if let Some(listing) = listing(parser)? {
@@ -109,10 +113,12 @@ fn subscribe(parser: &mut Parser<'_>, copy: bool) -> Result<Syntax, ParserError>
 }
 
 fn explain(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
-    if parser.peek_nth_token_ref(1).token == Token::EOF {
-        parser.parse_object_name(false).map(Syntax::ExplainView)
+    let verbose = take_words(parser, &["verbose"]);
+    let says_view = take_words(parser, &["materialized", "view"]) || take_words(parser, &["view"]);
+    if says_view || parser.peek_nth_token_ref(1).token == Token::EOF {
+        parser.parse_object_name(false).map(|name| Syntax::ExplainView { name, verbose })
     } else {
-        parser.parse_query().map(Syntax::ExplainQuery)
+        parser.parse_query().map(|query| Syntax::ExplainQuery { query, verbose })
     }
 }
 

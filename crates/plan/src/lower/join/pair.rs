@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use deltaflow_scalar::{Expr, Map};
 
 use super::Key;
-use crate::exprs::{as_column, conjuncts, inline, selectivity};
+use crate::exprs::{as_column, conjuncts, inline, inline_map, selectivity};
 use crate::facts::Placement;
 use crate::lower::{Lowering, Stream};
 use crate::{Input, JoinKind, Node, NodeId, Route};
@@ -145,10 +145,16 @@ impl Lowering<'_> {
         Some(Whole { arranged, fraction, is_preferred: is_there && (is_lookup || passing >= SELECTIVE) })
     }
 
+    /// What can fail waits for the join, as it would with a whole side, so that sharing never changes a view's errors.
     fn narrow(&mut self, side: &Side, route: &Route) -> Stream {
-        let mut rows = self.settle(&side.rows.with_project([&side.key[..], &side.rows.map.project].concat()));
+        let (stored, later) = if side.can_defer && side.rows.map.can_fail() && !side.key.iter().any(Expr::can_fail) {
+            side.rows.split_before_failures()
+        } else {
+            (side.rows.clone(), Map { filter: Vec::new(), project: side.rows.columns() })
+        };
+        let mut rows = self.settle(&stored.with_project([&side.key[..], &stored.map.project].concat()));
         let key = rows.map.project.drain(..side.key.len()).filter_map(|part| as_column(&part)).collect();
-        rows.on(self.arrange(rows.node, key, route))
+        Stream { node: self.arrange(rows.node, key, route), map: inline_map(&later, &rows.map.project) }
     }
 
     fn arrange(&mut self, node: NodeId, key: Vec<usize>, route: &Route) -> NodeId {
