@@ -25,15 +25,11 @@ pub(crate) fn distinct(relation: Relation) -> Relation {
 }
 
 pub(crate) fn except(left: Relation, right: Relation, all: bool) -> Relation {
-    if is_plain(&left) { Operator::Except { left, right, all }.into() } else { pair(left, right, all, JoinType::Anti) }
+    set_operation(left, right, |left, right| Operator::Except { left, right, all })
 }
 
 pub(crate) fn intersect(left: Relation, right: Relation, all: bool) -> Relation {
-    if is_plain(&left) {
-        Operator::Intersect { left, right, all }.into()
-    } else {
-        pair(left, right, all, JoinType::Semi)
-    }
+    set_operation(left, right, |left, right| Operator::Intersect { left, right, all })
 }
 
 /// True if the two cannot be told apart: null is null, but `1.0` is not `1.00`.
@@ -41,19 +37,16 @@ pub(super) fn identical(left: Expr, right: Expr) -> Expr {
     Expr::Call(Function::Same, vec![left, right], Type::Bool)
 }
 
-/// Joins each row to its equal on the right. With `all`, the nth copy of a row is only equal to the nth.
-fn pair(left: Relation, right: Relation, all: bool, kind: JoinType) -> Relation {
-    let width = left.width();
-    let numbered = |side: Relation| {
-        let (input, window) = among_equals(side);
-        let number = input.width();
-        Relation::from(Operator::Number { input, window }).select((0..width).chain([number]))
-    };
-    let (left, right) = if all { (numbered(left), numbered(right)) } else { (distinct(left), right) };
-    let shift = left.width();
-    let on = std::iter::zip(left.columns(), right.columns())
-        .map(|(this, that)| identical(this.canonical(), that.remap(|column| column + shift).canonical()));
-    left.join(right, kind, Expr::and(on)).select(0..width)
+/// Counts the canonical rows, and shows each as one of its equals on the left, as often as it is counted.
+fn set_operation(left: Relation, right: Relation, operator: impl Fn(Relation, Relation) -> Operator) -> Relation {
+    if is_plain(&left) {
+        return operator(left, right).into();
+    }
+    let (width, keys) = (left.width(), left.columns().into_iter().map(Expr::canonical).collect::<Vec<_>>());
+    let counted = Relation::from(operator(project(left.clone(), keys.clone()), project(right, keys.clone())));
+    let on =
+        std::iter::zip(keys, counted.columns()).map(|(key, counted)| identical(key, counted.remap(|at| at + width)));
+    distinct(left).join(counted, JoinType::Inner, Expr::and(on)).select(0..width)
 }
 
 /// The relation followed by canonical copies of its columns, and a window over each set of equal rows.

@@ -13,7 +13,32 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
             None => spelled.push(token.clone()),
         }
     }
+    for at in (0..spelled.len()).rev() {
+        open_quantified_query(&mut spelled, at);
+    }
     spelled
+}
+
+/// After `= ANY (` it knows a query only by its first word, so `(a) UNION b` becomes `SELECT * FROM (a) AS q UNION b`.
+fn open_quantified_query(tokens: &mut Vec<TokenWithSpan>, at: usize) {
+    use Keyword::{ALL, ANY, EXCEPT, INTERSECT, NoKeyword, SOME, UNION};
+    let [.., operator, quantifier, outer, inner] = &tokens[..=at] else { return };
+    let is_quantified = matches!([&operator.token, &quantifier.token].map(keyword), [NoKeyword, ALL | ANY | SOME]);
+    if !is_quantified || [&outer.token, &inner.token] != [&Token::LParen; 2] {
+        return;
+    }
+    let (span, mut depth) = (inner.span, 0);
+    let closes = |token: &TokenWithSpan| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0
+    };
+    if let Some(after) = tokens[at..].iter().position(closes).map(|length| at + length + 1)
+        && tokens.get(after).is_some_and(|next| matches!(keyword(&next.token), EXCEPT | INTERSECT | UNION))
+    {
+        let (word, placed) = (Token::make_keyword, |token| TokenWithSpan::new(token, span));
+        tokens.splice(after..after, [word("AS"), word("q")].map(placed));
+        tokens.splice(at..at, [word("SELECT"), Token::Mul, word("FROM")].map(placed));
+    }
 }
 
 fn respelling(token: &Token, before: Option<&Token>) -> Option<Vec<Token>> {
