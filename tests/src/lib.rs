@@ -2,4 +2,5 @@
 
 pub mod dice;
 pub mod postgres;
+pub mod rig;
 pub mod server;

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use postgres::{Client, Config, NoTls};
 use tempfile::TempDir;
@@ -19,6 +20,7 @@ pub struct Postgres {
     folder: TempDir,
     /// A shell that stops the server once its input closes, which happens even if the test is killed.
     keeper: Child,
+    databases: AtomicUsize,
 }
 
 impl Postgres {
@@ -37,15 +39,26 @@ impl Postgres {
         keeper.arg("-c").arg(script).arg(programs.join("postgres")).stdin(Stdio::piped()).stderr(Stdio::piped());
         let mut keeper = keeper.spawn().expect("a shell runs");
         let mut log = BufReader::new(keeper.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
-        let ready = log.by_ref().inspect(|line| eprintln!("{line}")).any(|line| line.contains("ready to accept"));
-        assert!(ready, "PostgreSQL stopped before it was ready");
+        let mut said = Vec::new();
+        let ready = log.by_ref().inspect(|line| said.push(line.clone())).any(|line| line.contains("ready to accept"));
+        assert!(ready, "PostgreSQL stopped before it was ready: {said:#?}");
         std::thread::spawn(|| log.for_each(drop));
-        Self { folder, keeper }
+        Self { folder, keeper, databases: 0.into() }
     }
 
-    pub fn connect(&self) -> Client {
-        let connection = Config::new().host_path(&self.folder).user("oracle").dbname("postgres").connect(NoTls);
-        connection.expect("PostgreSQL is listening")
+    /// Connects to a new, empty database.
+    pub fn new_database(&self) -> Client {
+        let name = format!("db{}", self.databases.fetch_add(1, Ordering::Relaxed));
+        let connect = |name: &str| {
+            Config::new()
+                .host_path(&self.folder)
+                .user("oracle")
+                .dbname(name)
+                .connect(NoTls)
+                .expect("PostgreSQL is listening")
+        };
+        connect("postgres").batch_execute(&format!("CREATE DATABASE {name}")).expect("PostgreSQL makes a database");
+        connect(&name)
     }
 }
 

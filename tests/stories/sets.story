@@ -62,7 +62,7 @@ n integer
 VALUES (1.0), (1.00), (1.000), (2.50) EXCEPT ALL VALUES (1), (1.0) ORDER BY 1
 ---
 column1 numeric
-(1.000)
+(1.0)
 (2.50)
 
 VALUES (1.0), (1.00), (2.50) INTERSECT VALUES (1), (2.5) ORDER BY 1

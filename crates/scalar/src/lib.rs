@@ -31,3 +31,6 @@ pub use map::{Map, Mapped};
 pub use numeric::MAX_PRECISION;
 pub use types::check_range;
 pub use typing::{Coercion, Signature, common_type};
+
+#[cfg(test)]
+mod tests;

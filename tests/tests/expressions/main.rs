@@ -79,7 +79,7 @@ fn random_nested_expressions_agree() {
 #[test]
 fn values_have_postgresqls_order_and_binary_form() {
     let postgres = Postgres::start();
-    let mut client = postgres.connect();
+    let mut client = postgres.new_database();
     for ty in TYPES {
         let send = match sample::type_name(ty) {
             name if name.starts_with(['n', 'd', 't']) && name != "text" || name == "interval" => name + "_send",

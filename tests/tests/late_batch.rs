@@ -1,0 +1,78 @@
+//! A late batch touches only its own keys, however much other data is held.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use deltaflow_model::{CommitTime, Op};
+use deltaflow_plan::Node;
+use deltaflow_tests::rig::{Batch, Rig, Size};
+
+/// Noon on 2027-01-01.
+const NOON: CommitTime = CommitTime(1_798_804_800_000);
+
+const SCHEMA: &str = "
+    CREATE TABLE scans (parcel bigint NOT NULL, hub int NOT NULL, at timestamptz NOT NULL)
+        WITH (append_only = true, event_time = 'at', lateness = '6 hours', retention = '8 hours');
+    CREATE TABLE parcels (parcel bigint PRIMARY KEY, route int NOT NULL, weight int NOT NULL);
+    CREATE VIEW latest AS SELECT DISTINCT ON (parcel) * FROM scans ORDER BY parcel, at DESC, hub;
+
+    CREATE MATERIALIZED VIEW hourly AS
+        SELECT route, date_trunc('hour', at), count(*), sum(weight) FROM scans JOIN parcels USING (parcel) GROUP BY 1, 2;
+    CREATE MATERIALIZED VIEW visitors AS SELECT hub, count(DISTINCT parcel), min(at), max(at) FROM scans GROUP BY 1;
+    CREATE MATERIALIZED VIEW recent AS SELECT hub, count(*) FROM scans WHERE at > now() - interval '5 hours' GROUP BY 1;
+    CREATE MATERIALIZED VIEW stock AS SELECT hub, count(*) FROM latest GROUP BY 1;
+    CREATE MATERIALIZED VIEW unseen AS
+        SELECT parcel FROM parcels p WHERE NOT EXISTS (SELECT FROM scans s WHERE s.parcel = p.parcel);
+    CREATE MATERIALIZED VIEW longest_waiting AS SELECT parcel, at FROM latest ORDER BY at, parcel LIMIT 5";
+
+/// The parcels of the late batch. All others share their hubs, routes and hours.
+const LATE_PARCELS: Range<u32> = 0..20;
+
+#[test]
+fn a_late_batch_costs_the_same_however_much_is_held() {
+    for threads in [1, 3] {
+        let [few, many] = [1000, 50_000].map(|held| updates_for_late_batch(threads, held));
+        assert_eq!(few, many, "on {threads} workers, the work of a late batch depends on what else is held");
+        let rows = LATE_PARCELS.len() as u64;
+        assert!((rows..100 * rows).contains(&many), "{rows} late rows took {many} updates");
+    }
+}
+
+fn updates_for_late_batch(threads: usize, held: u32) -> u64 {
+    let mut rig = Rig::start(Size { processes: 1, threads }, NOON);
+    rig.define(SCHEMA).unwrap();
+    let others = LATE_PARCELS.end..held;
+    let parcels = batch("parcels", 0..held, |parcel| [parcel.to_string(), (parcel % 7).to_string(), "500".into()]);
+    rig.tick(NOON.next(), &[parcels, scans(others.clone(), "08:10"), scans(others, "11:30")]);
+
+    let before = updates_so_far(&mut rig);
+    rig.tick(rig.time().next(), &[scans(LATE_PARCELS, "08:20")]);
+    let updates = updates_so_far(&mut rig) - before;
+
+    let time = rig.time();
+    assert!(rig.settle().values().all(|view| !view[&time].rows.is_empty()), "the batch corrects every view");
+    updates
+}
+
+/// Workers publish their counts now and then. Those that mention a table made after the last tick include that tick.
+fn updates_so_far(rig: &mut Rig) -> u64 {
+    rig.settle();
+    let marker = format!("marker_{}", rig.catalog().version());
+    rig.define(&format!("CREATE TABLE {marker} (unused int)")).unwrap();
+    let marker = Node::Table(rig.table(&marker).clone()).id();
+    loop {
+        let stats = rig.stats();
+        if stats.len() == rig.workers() && stats.iter().all(|worker| worker.nodes.iter().any(|it| it.node == marker)) {
+            return stats.iter().map(|worker| worker.updates).sum();
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn scans(parcels: Range<u32>, at: &str) -> Batch {
+    batch("scans", parcels, |parcel| [parcel.to_string(), (parcel % 5).to_string(), format!("2027-01-01 {at}")])
+}
+
+fn batch(table: &str, parcels: Range<u32>, row: impl Fn(u32) -> [String; 3]) -> Batch {
+    Batch { table: table.into(), op: Op::Upsert, rows: parcels.map(|parcel| row(parcel).map(Some).into()).collect() }
+}

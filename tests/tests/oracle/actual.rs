@@ -1,0 +1,87 @@
+//! Our answers: a script played to an engine, which may crash and go back to a checkpoint.
+
+use std::collections::BTreeMap;
+
+use deltaflow_dataflow::Changes;
+use deltaflow_model::{Chunk, CommitTime, Type, ViewId};
+use deltaflow_plan::Item;
+use deltaflow_tests::dice::Dice;
+use deltaflow_tests::rig::{Rig, Size};
+
+use crate::generate::START;
+use crate::script::{Question, Step};
+
+/// All that was reported of one view or one-off query.
+pub(crate) struct Record<'a> {
+    pub(crate) question: &'a Question,
+    pub(crate) types: Vec<Type>,
+    pub(crate) changes: BTreeMap<CommitTime, Changes>,
+    /// Whether it lasted to the end, and so must have been reported at every time since it opened.
+    pub(crate) lasted: bool,
+}
+
+/// Without `faults`, it waits after each step, and never crashes.
+pub(crate) fn from_engine<'a>(script: &'a [Step], size: Size, faults: Option<&Dice>) -> Vec<Record<'a>> {
+    let mut player = Player { rig: Rig::start(size, START), records: BTreeMap::new() };
+    let (mut next, mut checkpointed, mut crashes) = (0, 0, 0);
+    while let Some(step) = script.get(next) {
+        player.take(step, next);
+        next += 1;
+        match faults.map(|dice| dice.roll(20)) {
+            None | Some(0..5) => drop(player.rig.settle()),
+            Some(5..9) => {
+                player.rig.checkpoint();
+                checkpointed = next;
+            }
+            Some(9..13) if crashes < 4 && player.rig.restore() => (next, crashes) = (checkpointed, crashes + 1),
+            _ => {}
+        }
+    }
+    let history = player.rig.settle().clone();
+    let finish = |(id, mut record): (ViewId, Record<'a>)| {
+        record.lasted = player.rig.catalog().view(id).is_some();
+        if record.changes.is_empty() {
+            record.changes = history.get(&id).cloned().unwrap_or_default();
+        }
+        record.changes.values_mut().for_each(|changes| changes.rows = Chunk::sort(&changes.rows, &[]));
+        record
+    };
+    player.records.into_iter().map(finish).collect()
+}
+
+struct Player<'a> {
+    rig: Rig,
+    records: BTreeMap<ViewId, Record<'a>>,
+}
+
+impl<'a> Player<'a> {
+    fn take(&mut self, step: &'a Step, index: usize) {
+        let record = |question, types, changes| Record { question, types, changes, lasted: false };
+        match step {
+            Step::CreateTable(_) | Step::CreateView { materialized: false, .. } => self.define(&step.to_string()),
+            Step::CreateView { question, .. } => {
+                self.define(&step.to_string());
+                let view = self.rig.catalog().get(&question.name).and_then(Item::as_view).expect("it was just made");
+                let types = view.fields.iter().map(|field| field.ty).collect();
+                self.records.insert(view.id, record(question, types, BTreeMap::new()));
+            }
+            Step::DropView(name) => {
+                let materialized = self.rig.catalog().materialized_views().any(|view| view.name == *name);
+                self.define(&format!("DROP {}VIEW {name}", if materialized { "MATERIALIZED " } else { "" }));
+            }
+            Step::Ask(question) => {
+                let id = ViewId(u64::MAX - index as u64);
+                let answer =
+                    self.rig.query(id, &question.sql).unwrap_or_else(|error| panic!("refused {step}\n{error:?}"));
+                if let Some((types, changes)) = answer {
+                    self.records.insert(id, record(question, types, [(self.rig.time(), changes)].into()));
+                }
+            }
+            Step::Tick(time, batches) => self.rig.tick(*time, batches),
+        }
+    }
+
+    fn define(&mut self, sql: &str) {
+        self.rig.define(sql).unwrap_or_else(|error| panic!("refused {sql}\n{error:?}"));
+    }
+}

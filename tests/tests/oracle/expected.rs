@@ -1,0 +1,164 @@
+//! The right answers, from PostgreSQL, which runs every query from scratch after every tick.
+
+use std::collections::BTreeMap;
+
+use deltaflow_model::{CommitTime, Op, Type, ValueRef};
+use deltaflow_scalar::text;
+use deltaflow_tests::rig::Batch;
+use itertools::Itertools;
+use postgres::error::SqlState;
+use postgres::{Client, SimpleQueryMessage};
+
+use crate::generate::START;
+use crate::script::{Comparison, Question, Row, Step, TableDefinition, tuple};
+
+/// Some rows, or `None` if the query fails.
+pub(crate) type Answer = Option<Vec<Row>>;
+
+#[derive(Default)]
+pub(crate) struct Expected {
+    /// The script, less the steps that PostgreSQL refuses.
+    pub(crate) script: Vec<Step>,
+    /// For each materialized view and one-off query, its answer at each time.
+    pub(crate) answers: BTreeMap<String, BTreeMap<CommitTime, Answer>>,
+}
+
+/// A schema of its own, in which `now()` is the commit time.
+const SETUP: &str = "
+    SET client_min_messages = error; SET statement_timeout = '10 s'; SET search_path = oracle, pg_catalog;
+    DROP SCHEMA IF EXISTS oracle CASCADE; CREATE SCHEMA oracle;
+    CREATE FUNCTION oracle.now() RETURNS timestamptz STABLE RETURN to_timestamp(0) + current_setting('oracle.now')::interval";
+
+/// Gives nothing for the rare script that PostgreSQL takes too long over, by running a costly subquery for every row.
+pub(crate) fn from_postgres(client: &mut Client, script: &[Step]) -> Option<Expected> {
+    client.batch_execute(SETUP).expect("PostgreSQL makes a schema");
+    let mut session = Session {
+        client,
+        now: START,
+        tables: BTreeMap::new(),
+        views: Vec::new(),
+        expected: Expected::default(),
+        timed_out: false,
+    };
+    session.tick(START, &[]);
+    for step in script {
+        if session.take(step) {
+            session.expected.script.push(step.clone());
+        }
+        if session.timed_out {
+            return None;
+        }
+    }
+    Some(session.expected)
+}
+
+struct Session<'a> {
+    client: &'a mut Client,
+    now: CommitTime,
+    tables: BTreeMap<&'a str, Table<'a>>,
+    views: Vec<&'a Question>,
+    expected: Expected,
+    timed_out: bool,
+}
+
+/// A table's rows, kept in the most obvious way.
+struct Table<'a> {
+    definition: &'a TableDefinition,
+    /// By primary key, or by the whole row.
+    rows: BTreeMap<Row, Vec<Row>>,
+}
+
+impl<'a> Session<'a> {
+    /// Says whether the step made sense.
+    fn take(&mut self, step: &'a Step) -> bool {
+        match step {
+            Step::CreateTable(definition) => {
+                self.tables.insert(&definition.name, Table { definition, rows: BTreeMap::new() });
+                self.run(&format!("CREATE UNLOGGED TABLE {} ({})", definition.name, definition.columns))
+            }
+            Step::CreateView { question, materialized } => {
+                // Some queries are refused only when they are planned.
+                let created = self.run(&format!("EXPLAIN {1}; CREATE VIEW {} AS {1}", question.name, question.sql));
+                if created && *materialized {
+                    self.views.push(question);
+                    self.ask(question);
+                }
+                created
+            }
+            Step::DropView(name) => {
+                let dropped = self.run(&format!("DROP VIEW {name}"));
+                self.views.retain(|view| !dropped || view.name != *name);
+                dropped
+            }
+            Step::Ask(question) => {
+                let is_valid = self.run(&format!("EXPLAIN {}", question.sql));
+                is_valid.then(|| self.ask(question)).is_some()
+            }
+            Step::Tick(time, batches) => {
+                let has_tables = batches.iter().all(|batch| self.tables.contains_key(&*batch.table));
+                has_tables.then(|| self.tick(*time, batches)).is_some()
+            }
+        }
+    }
+
+    fn tick(&mut self, time: CommitTime, batches: &[Batch]) {
+        self.now = time;
+        let mut script = format!("SET oracle.now = '{time} ms';");
+        for (name, table) in &mut self.tables {
+            batches.iter().filter(|batch| batch.table == *name).for_each(|batch| table.apply(batch));
+            let rows = table.rows.values().flatten().filter(|row| table.holds(row, time)).map(tuple).join(", ");
+            script += &format!("DELETE FROM {name};");
+            if !rows.is_empty() {
+                script += &format!("INSERT INTO {name} VALUES {rows};");
+            }
+        }
+        self.client.batch_execute(&script).expect("PostgreSQL takes the rows");
+        self.views.clone().into_iter().for_each(|view| self.ask(view));
+    }
+
+    fn ask(&mut self, question: &Question) {
+        let row = |message: SimpleQueryMessage| match message {
+            SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|index| row.get(index).map(Into::into)).collect()),
+            _ => None,
+        };
+        let answer = match self.client.simple_query(&question.sql) {
+            Ok(messages) => Some(messages.into_iter().filter_map(row).collect()),
+            Err(error)
+                if question.comparison == Comparison::MayFail && error.code() == Some(&SqlState::DIVISION_BY_ZERO) =>
+            {
+                None
+            }
+            Err(error) if error.code() == Some(&SqlState::QUERY_CANCELED) => return self.timed_out = true,
+            Err(error) => panic!("the generator wrote a query that fails: {}\n{error:?}", question.sql),
+        };
+        self.expected.answers.entry(question.name.clone()).or_default().insert(self.now, answer);
+    }
+
+    fn run(&mut self, sql: &str) -> bool {
+        self.client.batch_execute(sql).is_ok()
+    }
+}
+
+impl Table<'_> {
+    fn apply(&mut self, batch: &Batch) {
+        let key_width = self.definition.key_width;
+        for row in &batch.rows {
+            let copies =
+                self.rows.entry(if key_width > 0 { row[..key_width].to_vec() } else { row.clone() }).or_default();
+            if key_width > 0 || batch.op == Op::Delete {
+                copies.pop();
+            }
+            if batch.op == Op::Upsert {
+                copies.push(row.clone());
+            }
+        }
+    }
+
+    fn holds(&self, row: &Row, now: CommitTime) -> bool {
+        self.definition.retention.is_none_or(|(column, seconds)| {
+            let event_time = row[column].as_deref().expect("an event time is not null");
+            let cutoff = ValueRef::Word((now.0 as i64 - 1000 * seconds as i64) * 1000);
+            text::parse(event_time, Type::TimestampTz, &mut Vec::new()).expect("it is a timestamp") > cutoff
+        })
+    }
+}

@@ -1,0 +1,75 @@
+//! Random `GROUP BY` queries.
+
+use itertools::Itertools;
+
+use super::queries::{Query, Term, Writer, clause};
+use super::values::Kind;
+
+impl Writer<'_> {
+    pub(super) fn aggregate(&self, wanted: Option<&[Kind]>) -> Query {
+        self.grouped(wanted, self.dice.pick(&[0, 1, 1, 1, 2]))
+    }
+
+    /// Groups by as many of the first columns as `keys` says.
+    pub(super) fn grouped(&self, wanted: Option<&[Kind]>, keys: usize) -> Query {
+        let (from, inner, size) = self.rows();
+        // An aggregate of outer columns alone would belong to the outer query.
+        let local = Self { outer: Vec::new(), ..inner.clone() };
+        let width = wanted.map_or(keys + self.dice.within(i64::from(keys == 0)..=3) as usize, <[Kind]>::len);
+        let column_kind = || self.dice.pick(&inner.columns).kind;
+        let term = |index: usize| match (wanted.map(|kinds| kinds[index]), index < keys) {
+            (Some(kind), true) => inner.term(kind),
+            (None, true) => inner.any_term(),
+            (Some(kind), false) => local.aggregate_term(kind),
+            (None, false) => local.aggregate_term(self.dice.pick(&[
+                Kind::Int,
+                Kind::Int,
+                Kind::Number,
+                column_kind(),
+                column_kind(),
+                column_kind(),
+            ])),
+        };
+        let terms = (0..width).map(term).collect_vec();
+        let group_by = clause("GROUP BY", &(1..=keys.min(width)).join(", "));
+        let having = if self.dice.percent(20) { clause("HAVING", &local.having()) } else { String::new() };
+        Query::new(&terms, &format!("{from}{group_by}{having}"), if keys == 0 { 1 } else { size })
+    }
+
+    fn having(&self) -> String {
+        let kind = if self.dice.percent(60) { Kind::Int } else { self.any_term().kind };
+        let other = match self.dice.roll(5) {
+            0 => self.aggregate_term(kind).sql,
+            _ if kind == Kind::Time => self.moment(),
+            1 if self.depth > 0 => format!("({})", self.nested(false).grouped(Some(&[kind]), 0).sql),
+            _ => self.literal(kind),
+        };
+        format!("{} {} {other}", self.aggregate_term(kind).sql, self.comparator())
+    }
+
+    fn aggregate_term(&self, kind: Kind) -> Term {
+        let call = |function: &str, argument: Kind| self.aggregate_call(function, &self.term(argument).sql);
+        let extreme = || call(self.dice.pick(&["min", "max"]), kind);
+        let sql = match (kind, self.dice.roll(6)) {
+            (Kind::Bool, _) => call(self.dice.pick(&["bool_and", "bool_or"]), kind),
+            (Kind::Int, 0 | 1) => self.aggregate_call("count", "*"),
+            (Kind::Int, 2) => self.aggregate_call("count", &self.any_term().sql),
+            (Kind::Int, 3 | 4) => format!("{}::bigint", call("sum", kind)),
+            (Kind::Money | Kind::Float | Kind::Span, 0..4) | (Kind::Number, 0) => call("sum", kind),
+            (Kind::Number, 1) => call(self.dice.pick(&["sum", "avg"]), Kind::Huge),
+            (Kind::Number, 2 | 3) => call("avg", self.dice.pick(&[Kind::Int, Kind::Money])),
+            // The scale of an average follows those of its inputs, which SQL leaves open.
+            (Kind::Number, 4) => format!("round({}, 3)", call("avg", kind)),
+            (Kind::Float, 4) => format!("floor({})", call("avg", kind)),
+            _ => extreme(),
+        };
+        Term { sql, kind }
+    }
+
+    fn aggregate_call(&self, function: &str, argument: &str) -> String {
+        let distinct = if argument != "*" && self.dice.percent(20) { "DISTINCT " } else { "" };
+        let filter =
+            if self.dice.percent(18) { format!(" FILTER (WHERE {})", self.condition()) } else { String::new() };
+        format!("{function}({distinct}{argument}){filter}")
+    }
+}

@@ -1,0 +1,144 @@
+//! A random script for a seed.
+
+mod aggregates;
+mod joins;
+mod queries;
+mod scalars;
+mod tables;
+mod values;
+
+use std::time::Duration;
+
+use deltaflow_model::CommitTime;
+use deltaflow_tests::dice::Dice;
+use itertools::Itertools;
+use queries::{Query, Source, Writer};
+use tables::Table;
+pub(crate) use values::{Kind, START};
+
+use crate::script::{Comparison, Step};
+
+/// One seed in so many has tables of several pages.
+const LARGE_ONE_IN: u64 = 8;
+
+pub(crate) fn script(seed: u64) -> Vec<Step> {
+    let dice = Dice::new(seed);
+    let mut author =
+        Author { dice: &dice, now: START, tables: Vec::new(), views: Vec::new(), names: 0, steps: Vec::new() };
+    for index in 0..dice.within(2..=4) {
+        let is_large = seed % LARGE_ONE_IN == LARGE_ONE_IN - 1 && index < 2;
+        author.create_table(if is_large { dice.pick(&[1500, 4000]) } else { dice.pick(&[6, 10, 16]) });
+    }
+    (0..dice.within(2..=5)).for_each(|_| author.create_view());
+    for _ in 0..dice.within(10..=16) {
+        author.tick();
+        match dice.roll(20) {
+            0..5 => author.create_view(),
+            5..8 => author.create_siblings(),
+            8..10 => author.drop_view(),
+            10..12 => author.ask(),
+            12 => author.create_table(10),
+            _ => {}
+        }
+    }
+    // Long enough for every window to close.
+    author.steps.push(Step::Tick(author.now.saturating_add(Duration::from_secs(60)), Vec::new()));
+    author.steps
+}
+
+struct Author<'a> {
+    dice: &'a Dice,
+    now: CommitTime,
+    tables: Vec<Table>,
+    views: Vec<View>,
+    names: usize,
+    steps: Vec<Step>,
+}
+
+#[derive(Clone)]
+struct View {
+    name: String,
+    query: Query,
+    comparison: Comparison,
+}
+
+impl Author<'_> {
+    fn create_table(&mut self, size: usize) {
+        let table = Table::random(self.dice, format!("t{}", self.tables.len()), size);
+        self.steps.push(Step::CreateTable(table.definition.clone()));
+        self.tables.push(table);
+    }
+
+    fn tick(&mut self) {
+        let to_next_second = 1000 - self.now.0 % 1000;
+        self.now.0 +=
+            self.dice.pick(&[1, 500, to_next_second, to_next_second, to_next_second + 1000, to_next_second + 4000]);
+        let tables = self.dice.several(0..=5, || self.dice.roll(self.tables.len()));
+        let batches = tables.into_iter().map(|table| self.tables[table].batch(self.dice, self.now)).collect();
+        self.steps.push(Step::Tick(self.now, batches));
+    }
+
+    fn create_view(&mut self) {
+        let (query, comparison) = self.writer().top_level();
+        let materialized = comparison != Comparison::Rows || self.dice.percent(85);
+        self.add_view(query, comparison, materialized);
+        if self.dice.percent(30) {
+            self.add_siblings(self.views.len() - 1);
+        }
+    }
+
+    fn create_siblings(&mut self) {
+        if let Some(view) = self.dice.among(0..self.views.len()) {
+            self.add_siblings(view);
+        }
+    }
+
+    /// Views that differ from this one only in a literal or two, or in nothing.
+    fn add_siblings(&mut self, view: usize) {
+        let View { query, comparison, .. } = self.views[view].clone();
+        for sibling in query.siblings(self.dice) {
+            self.add_view(sibling, comparison, true);
+        }
+    }
+
+    fn add_view(&mut self, query: Query, comparison: Comparison, materialized: bool) {
+        let name = self.fresh_name();
+        self.steps.push(Step::CreateView { question: query.question(name.clone(), comparison), materialized });
+        self.views.push(View { name, query, comparison });
+    }
+
+    fn drop_view(&mut self) {
+        let is_read = |name: &str| self.views.iter().any(|view| view.query.sql.contains(&format!("{name} ")));
+        if let Some(index) = self.dice.among(self.views.iter().positions(|view| !is_read(&view.name))) {
+            self.steps.push(Step::DropView(self.views.remove(index).name));
+        }
+    }
+
+    /// A one-off query, which may be one that a view is answering too.
+    fn ask(&mut self) {
+        let (query, comparison) = match (self.dice.roll(5), self.dice.among(&self.views)) {
+            (0..2, Some(view)) => (view.query.clone(), view.comparison),
+            (2, _) => (self.writer().ranked(), Comparison::Rows),
+            _ => self.writer().top_level(),
+        };
+        let name = self.fresh_name();
+        self.steps.push(Step::Ask(query.question(name, comparison)));
+    }
+
+    fn writer(&self) -> Writer<'_> {
+        let tables = self.tables.iter().map(|Table { definition, kinds, size, .. }| Source {
+            name: definition.name.clone(),
+            kinds: kinds.clone(),
+            size: *size,
+            unique_first: definition.key_width == 1,
+        });
+        let views = self.views.iter().filter(|view| view.comparison == Comparison::Rows && self.dice.percent(35));
+        let sources = tables.chain(views.map(|view| view.query.as_source(view.name.clone())));
+        Writer::new(self.dice, sources.collect())
+    }
+
+    fn fresh_name(&mut self) -> String {
+        self.names += 1;
+        format!("v{}", self.names)
+    }
+}

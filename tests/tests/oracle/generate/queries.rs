@@ -1,0 +1,224 @@
+//! Random queries, each with just one right answer unless it is marked otherwise.
+//!
+//! Every relation's columns are `c0`, `c1`, ... and a literal is written `«kind|text»`, so that a view's siblings can
+//! be made by changing it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use deltaflow_tests::dice::Dice;
+use itertools::Itertools;
+
+use super::values::Kind;
+use crate::script::{Comparison, Question};
+
+/// About the most rows, or pairs of rows, that any step of a query may handle.
+const BUDGET: usize = 40_000;
+/// About the most rows that an answer may have.
+const ANSWER_BUDGET: usize = 5000;
+
+#[derive(Clone)]
+pub(super) struct Query {
+    pub(super) sql: String,
+    pub(super) kinds: Vec<Kind>,
+    pub(super) size: usize,
+}
+
+/// A table, a view or a common table expression.
+#[derive(Clone)]
+pub(super) struct Source {
+    pub(super) name: String,
+    pub(super) kinds: Vec<Kind>,
+    pub(super) size: usize,
+    /// Whether no two rows agree on the first column.
+    pub(super) unique_first: bool,
+}
+
+/// A column or some other expression.
+#[derive(Clone)]
+pub(super) struct Term {
+    pub(super) sql: String,
+    pub(super) kind: Kind,
+}
+
+/// Writes one part of a query, and knows what that part may refer to and cost.
+#[derive(Clone)]
+pub(super) struct Writer<'a> {
+    pub(super) dice: &'a Dice,
+    pub(super) sources: Vec<Source>,
+    /// The columns of this query's `FROM`.
+    pub(super) columns: Vec<Term>,
+    /// Those of the queries around it.
+    pub(super) outer: Vec<Term>,
+    /// How many more levels of subquery there may be.
+    pub(super) depth: usize,
+    pub(super) budget: usize,
+    /// How many aliases the whole query has used.
+    pub(super) aliases: Rc<Cell<usize>>,
+}
+
+impl<'a> Writer<'a> {
+    pub(super) fn new(dice: &'a Dice, sources: Vec<Source>) -> Self {
+        let depth = dice.pick(&[0, 1, 1, 1, 2, 2, 3]);
+        Self { dice, sources, columns: Vec::new(), outer: Vec::new(), depth, budget: BUDGET, aliases: Rc::default() }
+    }
+
+    pub(super) fn top_level(&self) -> (Query, Comparison) {
+        let query = std::iter::repeat_with(|| self.query(None)).find(|query| query.size <= ANSWER_BUDGET);
+        let query = query.expect("the attempts never end");
+        let (sql, divisor) = (&query.sql, query.kinds.iter().position(|&kind| kind == Kind::Int));
+        let (sql, comparison) = match (self.dice.roll(20), divisor) {
+            (0, _) => (format!("SELECT * FROM ({sql}) q ORDER BY 1 LIMIT 3"), Comparison::Ambiguous),
+            (1, _) => (format!("SELECT DISTINCT ON (1) * FROM ({sql}) q"), Comparison::Ambiguous),
+            (2, Some(divisor)) => {
+                let columns = (0..query.kinds.len()).map(|index| match index {
+                    _ if index == divisor => format!("12 / (c{index} - {}) AS c{index}", self.literal(Kind::Int)),
+                    _ => format!("c{index}"),
+                });
+                (format!("WITH q AS MATERIALIZED ({sql}) SELECT {} FROM q", columns.format(", ")), Comparison::MayFail)
+            }
+            _ => return (query, Comparison::Rows),
+        };
+        (Query { sql, ..query }, comparison)
+    }
+
+    /// A query whose columns are of the `wanted` kinds, or of any.
+    pub(super) fn query(&self, wanted: Option<&[Kind]>) -> Query {
+        match self.dice.roll(20) {
+            0..2 if self.depth > 0 => self.set_operation(wanted),
+            2 if self.depth > 0 => self.with(wanted),
+            3..5 if wanted.is_none() => self.first_places(self.ranked()),
+            5..7 => self.distinct_on(self.select(wanted)),
+            7..10 => self.limited(if self.dice.percent(50) { self.aggregate(wanted) } else { self.select(wanted) }),
+            10..15 => self.aggregate(wanted),
+            15 => self.distinct(self.select(wanted)),
+            _ => self.select(wanted),
+        }
+    }
+
+    /// For a subquery, which can see this query's columns only if it is `correlated`.
+    pub(super) fn nested(&self, correlated: bool) -> Self {
+        let outer = self.outer.iter().chain(self.columns.iter().filter(|_| correlated)).cloned().collect();
+        Self { columns: Vec::new(), outer, depth: self.depth.saturating_sub(1), ..self.clone() }
+    }
+
+    pub(super) fn alias(&self, prefix: &str) -> String {
+        format!("{prefix}{}", self.aliases.replace(self.aliases.get() + 1))
+    }
+
+    pub(super) fn literal(&self, kind: Kind) -> String {
+        format!("«{kind:?}|{}»", kind.literal(self.dice))
+    }
+
+    pub(super) fn select(&self, wanted: Option<&[Kind]>) -> Query {
+        let (from, inner, size) = self.rows();
+        let terms = match wanted {
+            Some(kinds) => kinds.iter().map(|&kind| inner.term(kind)).collect(),
+            None => self.dice.several(1..=4, || inner.any_term()),
+        };
+        Query::new(&terms, &from, size)
+    }
+
+    /// Orders by all the columns, so that rows tie only if they are equal.
+    pub(super) fn total_order(&self, terms: impl IntoIterator<Item = String>) -> String {
+        let direction = || self.dice.pick(&["", "", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]);
+        terms.into_iter().map(|term| term + direction()).join(", ")
+    }
+
+    pub(super) fn limited(&self, query: Query) -> Query {
+        let order = self.total_order(self.dice.shuffled((1..=query.kinds.len()).map(|position| position.to_string())));
+        let limit = self.dice.pick(&[0, 1, 1, 1, 2, 2, 3, 3, 5, 5, query.size / 3]);
+        let (bounds, size) = match self.dice.roll(10) {
+            0 => (format!("OFFSET {}", limit.min(5)), query.size),
+            1..3 => (format!("LIMIT {limit} OFFSET {}", self.dice.within(1..=3)), limit),
+            _ => (format!("LIMIT {limit}"), limit),
+        };
+        Query { sql: format!("{} ORDER BY {order} {bounds}", query.sql), size: size.max(1), ..query }
+    }
+
+    fn distinct(&self, query: Query) -> Query {
+        Query { sql: query.sql.replacen("SELECT", "SELECT DISTINCT", 1), ..query }
+    }
+
+    fn distinct_on(&self, query: Query) -> Query {
+        let positions = self.dice.shuffled((1..=query.kinds.len()).map(|position| position.to_string()));
+        let keys = positions.iter().take(self.dice.pick(&[1, 1, 2])).join(", ");
+        let select = query.sql.replacen("SELECT", &format!("SELECT DISTINCT ON ({keys})"), 1);
+        Query { sql: format!("{select} ORDER BY {}", self.total_order(positions)), ..query }
+    }
+
+    /// Numbers the rows of each partition, in the last column.
+    pub(super) fn ranked(&self) -> Query {
+        let (from, inner, size) = self.rows();
+        let mut terms = self.dice.shuffled(inner.columns.clone());
+        terms.truncate(self.dice.within(1..=4) as usize);
+        let (partition, order) = terms.split_at(self.dice.roll(terms.len().min(3)));
+        let function = self.dice.pick(&["row_number", "row_number", "rank", "dense_rank"]);
+        let order = if function == "row_number" { order } else { &order[..1 + self.dice.roll(order.len())] };
+        let order = self.total_order(order.iter().map(|term| term.sql.clone()));
+        let partition = clause("PARTITION BY", &partition.iter().map(|term| &term.sql).join(", "));
+        terms.push(Term { sql: format!("{function}() OVER ({partition} ORDER BY {order})"), kind: Kind::Int });
+        Query::new(&terms, &from, size)
+    }
+
+    /// A view must bound the places that it keeps. A one-off query need not.
+    fn first_places(&self, ranked: Query) -> Query {
+        let test = self.dice.pick(&["= 1", "<= 1", "<= 2", "< 4", "= 2", "BETWEEN 2 AND 3", "<= 50", "<= «Int|2»"]);
+        let place = ranked.kinds.len() - 1;
+        Query { sql: format!("SELECT * FROM ({}) {} WHERE c{place} {test}", ranked.sql, self.alias("r")), ..ranked }
+    }
+
+    fn set_operation(&self, wanted: Option<&[Kind]>) -> Query {
+        let left = self.nested(false).query(wanted);
+        let right = self.nested(false).query(Some(&left.kinds));
+        let (operator, all) = (self.dice.pick(&["UNION", "INTERSECT", "EXCEPT"]), self.dice.pick(&["", " ALL"]));
+        Query { sql: format!("({}) {operator}{all} ({})", left.sql, right.sql), size: left.size + right.size, ..left }
+    }
+
+    fn with(&self, wanted: Option<&[Kind]>) -> Query {
+        let (name, common) = (self.alias("w"), self.nested(false).query(None));
+        let mut body = self.nested(false);
+        body.sources.extend(std::iter::repeat_n(common.as_source(name.clone()), self.sources.len()));
+        let body = body.query(wanted);
+        Query {
+            sql: format!("WITH {name} AS ({}) SELECT * FROM ({}) {}", common.sql, body.sql, self.alias("b")),
+            ..body
+        }
+    }
+}
+
+impl Query {
+    pub(super) fn new(terms: &[Term], rest: &str, size: usize) -> Self {
+        let list = terms.iter().enumerate().map(|(index, term)| format!("{} AS c{index}", term.sql)).join(", ");
+        Self { sql: format!("SELECT {list} {rest}"), kinds: terms.iter().map(|term| term.kind).collect(), size }
+    }
+
+    pub(super) fn as_source(&self, name: String) -> Source {
+        Source { name, kinds: self.kinds.clone(), size: self.size, unique_first: false }
+    }
+
+    pub(super) fn question(&self, name: String, comparison: Comparison) -> Question {
+        let sql = self.sql.split(['«', '»']).enumerate().map(|(index, piece)| match piece.split_once('|') {
+            Some((_, literal)) if index % 2 == 1 => literal,
+            _ => piece,
+        });
+        Question { name, sql: sql.collect(), kinds: self.kinds.clone(), comparison }
+    }
+
+    pub(super) fn siblings(&self, dice: &Dice) -> Vec<Self> {
+        let pieces = self.sql.split(['«', '»']).collect_vec();
+        let mut varying = dice.shuffled((1..pieces.len()).step_by(2));
+        varying.truncate(dice.pick(&[1, 1, 2, 9]));
+        let rewrite = |(index, &piece): (usize, &&str)| match Kind::named(piece) {
+            Some(kind) if varying.contains(&index) => format!("«{kind:?}|{}»", kind.literal(dice)),
+            _ if index % 2 == 1 => format!("«{piece}»"),
+            _ => piece.to_owned(),
+        };
+        dice.several(1..=3, || Self { sql: pieces.iter().enumerate().map(rewrite).collect(), ..self.clone() })
+    }
+}
+
+/// Nothing, if the clause has no body.
+pub(super) fn clause(keyword: &str, body: &str) -> String {
+    if body.is_empty() { String::new() } else { format!(" {keyword} {body}") }
+}

@@ -1,0 +1,109 @@
+//! At every complete time, every view equals its SQL run from scratch by PostgreSQL.
+//!
+//! ```text
+//! seed ─▶ script ─┬─▶ PostgreSQL, after every tick ───────────────────────┐
+//!                 ├─▶ one worker, a step at a time ───────────────────────┼─▶ compare
+//!                 └─▶ several, in a hurry, with checkpoints and crashes ──┘
+//! ```
+//! `DELTAFLOW_SEEDS=100..5000` runs other seeds. Given just one, a failing script is shortened before it is printed.
+
+mod actual;
+mod check;
+mod expected;
+mod generate;
+mod script;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::thread;
+
+use deltaflow_tests::dice::{Dice, seeds};
+use deltaflow_tests::postgres::Postgres;
+use deltaflow_tests::rig::Size;
+use itertools::Itertools;
+use postgres::Client;
+use script::Step;
+
+#[test]
+fn views_equal_postgresql_at_every_complete_time() {
+    let (postgres, seeds) = (Postgres::start(), seeds(0..120));
+    hush_timely();
+    let is_replay = seeds.clone().count() == 1;
+    let (seeds, failed) = (Mutex::new(seeds), Mutex::new(Vec::new()));
+    let next_seed = || seeds.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from).min(8) {
+            scope.spawn(|| {
+                let mut client = postgres.new_database();
+                for seed in std::iter::from_fn(next_seed) {
+                    if let Err(report) = try_seed(&mut client, seed, is_replay) {
+                        eprintln!("{report}");
+                        failed.lock().unwrap().push(seed);
+                    }
+                }
+            });
+        }
+    });
+    assert_eq!(failed.into_inner().unwrap(), [0_u64; 0], "these seeds failed");
+}
+
+#[test]
+fn a_seed_always_gives_the_same_script() {
+    assert_eq!(generate::script(1).iter().join("\n"), generate::script(1).iter().join("\n"));
+}
+
+fn try_seed(client: &mut Client, seed: u64, shorten: bool) -> Result<(), String> {
+    let mut script = generate::script(seed);
+    let Err(mut failure) = play(client, &script, seed) else { return Ok(()) };
+    for index in (0..script.len()).rev().filter(|_| shorten) {
+        let length = script.len();
+        while script.len() == length
+            && let Some(shorter) = script::shortenings(&script, index)
+                .into_iter()
+                .find_map(|shorter| play(client, &shorter, seed).err().map(|failure| (shorter, failure)))
+        {
+            (script, failure) = shorter;
+        }
+    }
+    let concerns_it = |step: &&Step| match step {
+        Step::CreateView { question, .. } | Step::Ask(question) => failure.contains(&format!("{} ", question.name)),
+        _ => false,
+    };
+    let steps = script.iter().filter(|step| shorten || concerns_it(step)).join("\n");
+    let replay = format!("DELTAFLOW_SEEDS={seed} cargo test -p deltaflow-tests --test oracle");
+    Err(format!("\nSeed {seed}: {failure}\n{steps}\nReplay and shorten it with: {replay}\n"))
+}
+
+fn play(client: &mut Client, script: &[Step], seed: u64) -> Result<(), String> {
+    let dice = Dice::new(!seed);
+    let (processes, threads) = dice.pick(&[(1, 2), (1, 3), (1, 4), (1, 4), (2, 1), (2, 2), (1, 1)]);
+    let mut stage = String::from("in PostgreSQL");
+    let outcome = catch_unwind(AssertUnwindSafe(|| {
+        let Some(expected) = expected::from_postgres(client, script) else {
+            return eprintln!("Seed {seed} is too slow for PostgreSQL.");
+        };
+        let mut run = |size, faults| {
+            stage = format!("on {size:?}, {} faults", if Option::is_some(&faults) { "with" } else { "without" });
+            let records = actual::from_engine(&expected.script, size, faults);
+            records.iter().for_each(|record| check::against_postgres(record, &expected.answers[&record.question.name]));
+            records
+        };
+        let calm = run(Size { processes: 1, threads: 1 }, None);
+        let troubled = run(Size { processes, threads }, Some(&dice));
+        troubled.iter().zip_eq(&calm).for_each(|(record, twin)| check::against_twin(record, twin));
+    }));
+    outcome.map_err(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        format!("{stage}: {}", message.unwrap_or("a panic"))
+    })
+}
+
+/// Timely's threads panic whenever a peer goes away, as one does at each crash and at the end of each run.
+fn hush_timely() {
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !panic.location().is_some_and(|place| place.file().contains("timely_communication")) {
+            usual(panic);
+        }
+    }));
+}

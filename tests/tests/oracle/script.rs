@@ -1,0 +1,105 @@
+//! What happens in one run of the oracle test, in a form that can be printed, and shortened.
+
+use std::fmt;
+
+use deltaflow_model::CommitTime;
+use deltaflow_tests::rig::Batch;
+use itertools::Itertools;
+
+use crate::generate::{Kind, START};
+
+/// Values as text.
+pub(crate) type Row = Vec<Option<String>>;
+
+#[derive(Clone)]
+pub(crate) enum Step {
+    CreateTable(TableDefinition),
+    CreateView {
+        question: Question,
+        materialized: bool,
+    },
+    DropView(String),
+    /// A one-off query.
+    Ask(Question),
+    Tick(CommitTime, Vec<Batch>),
+}
+
+#[derive(Clone)]
+pub(crate) struct TableDefinition {
+    pub(crate) name: String,
+    pub(crate) columns: String,
+    pub(crate) options: String,
+    /// The primary key is the first so many columns.
+    pub(crate) key_width: usize,
+    /// The column of the event time, and for how many seconds a row is kept.
+    pub(crate) retention: Option<(usize, u64)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Question {
+    pub(crate) name: String,
+    pub(crate) sql: String,
+    pub(crate) kinds: Vec<Kind>,
+    pub(crate) comparison: Comparison,
+}
+
+/// How far an answer can be compared with PostgreSQL's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Comparison {
+    Rows,
+    /// It fails exactly when PostgreSQL's does, and otherwise has the same rows.
+    MayFail,
+    /// SQL leaves a choice of rows, so only their number is compared. Cells of all sizes must still choose alike.
+    Ambiguous,
+}
+
+/// Scripts that are a little shorter than this one, most promising first.
+pub(crate) fn shortenings(script: &[Step], index: usize) -> Vec<Vec<Step>> {
+    let with = |step: Option<Step>| [&script[..index], step.as_slice(), &script[index + 1..]].concat();
+    let mut shorter = vec![with(None)];
+    if let Step::Tick(time, batches) = &script[index] {
+        for (position, batch) in batches.iter().enumerate() {
+            let (first, second) = batch.rows.split_at(batch.rows.len() / 2);
+            for rows in [&[], first, second].into_iter().filter(|rows| rows.len() < batch.rows.len()) {
+                let mut batches = batches.clone();
+                batches[position].rows = rows.to_vec();
+                batches.retain(|batch| !batch.rows.is_empty());
+                shorter.push(with(Some(Step::Tick(*time, batches))));
+            }
+        }
+    }
+    shorter
+}
+
+/// As SQL, where it is a statement.
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CreateTable(table) => {
+                write!(f, "CREATE TABLE {} ({}) WITH ({});", table.name, table.columns, table.options)
+            }
+            Self::CreateView { question, materialized } => {
+                write!(
+                    f,
+                    "CREATE {}VIEW {} AS {};",
+                    if *materialized { "MATERIALIZED " } else { "" },
+                    question.name,
+                    question.sql
+                )
+            }
+            Self::DropView(name) => write!(f, "-- drop {name}"),
+            Self::Ask(question) => write!(f, "{}; -- {}", question.sql, question.name),
+            Self::Tick(time, batches) => {
+                write!(f, "-- tick at +{:?}", time.since(START))?;
+                batches.iter().try_for_each(|Batch { table, op, rows }| {
+                    write!(f, "\n--   {op:?} {} in {table}: {}", rows.len(), rows.iter().take(12).map(tuple).join(", "))
+                })
+            }
+        }
+    }
+}
+
+/// A row as in `VALUES`.
+pub(crate) fn tuple(row: &Row) -> String {
+    format!("({})", row.iter().map(|value| value.as_ref().map_or("NULL".into(), |text| format!("'{text}'"))).join(", "))
+}
