@@ -7,8 +7,9 @@ mod roles;
 
 use std::path::PathBuf;
 
+use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{NodeName, Role, Roster};
+use deltaflow_launcher::{NodeName, Role, Roster, health};
 
 use self::folder::Claim;
 use self::roles::Node;
@@ -19,8 +20,11 @@ pub struct Options {
     /// The node's role (etcd, store, sequencer, worker or gateway) and its place in that role's list: worker-0.
     pub node: NodeName,
     /// The folder that holds this node's data. It is made if it is missing.
-    #[arg(long, value_name = "DIR")]
-    pub data: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "check")]
+    pub data: Option<PathBuf>,
+    /// Starts nothing, but asks the running node whether it has caught up, so that the cluster could lose another.
+    #[arg(long, conflicts_with = "data")]
+    pub check: bool,
     /// For a gateway: the secret that clients must present. Without one, whoever can connect may do anything.
     #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
     pub token: Option<String>,
@@ -36,10 +40,13 @@ pub struct Options {
 
 /// Serves until the operator interrupts, or a part fails.
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let Options { node: name, data, token, refound, config, roster } = options;
+    let Options { node: name, data, token, refound, config, roster, check: _ } = options;
     let roster = config.as_deref().map_or(Ok(roster), Roster::read)?;
     roster.check()?;
     let address = roster.address(name)?.clone();
+    let Some(data) = data else {
+        return health::ask(&roster, name).await.map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));
+    };
     let _claim = Claim::stake(&data, &roster.name, name)?;
     tracing::info!("starting {name} of cluster {} at {address}", roster.name);
 

@@ -54,10 +54,11 @@ impl Store {
         match request {
             Request::Put(name, bytes) => self.write(name, bytes).await.map(|()| Response::Done),
             Request::Get(name) => {
-                let has_caught_up = self.has_caught_up.load(Ordering::SeqCst);
+                let has_caught_up = || self.has_caught_up.load(Ordering::SeqCst);
+                let had_caught_up = has_caught_up();
                 match self.read(&name).await? {
                     Some(bytes) => Ok(Response::Found(bytes)),
-                    None if has_caught_up => Ok(Response::Missing),
+                    None if had_caught_up && has_caught_up() => Ok(Response::Missing),
                     None => Err(unavailable(format!("store {} is still catching up", self.number))),
                 }
             }
@@ -67,12 +68,10 @@ impl Store {
                 Ok(Response::Names(self.inventory.lock().iter().filter(is_inside).cloned().collect()))
             }
             Request::Delete(names) => {
-                self.disk.delete(&names).await?;
-                let mut inventory = self.inventory.lock();
                 for name in &names {
-                    inventory.remove(name);
+                    self.inventory.lock().remove(name);
                 }
-                Ok(Response::Done)
+                self.disk.delete(&names).await.map(|()| Response::Done)
             }
         }
     }
@@ -96,6 +95,7 @@ impl Store {
         let outcome = self.disk.get(name).await;
         if was_listed && !matches!(outcome, Ok(Some(_))) && self.inventory.lock().remove(name) {
             tracing::warn!("this store's copy of {name} is missing or damaged");
+            self.has_caught_up.store(false, Ordering::SeqCst);
         }
         outcome
     }
