@@ -54,6 +54,13 @@ pub fn explain(Error { message, detail, hint, .. }: Error) -> anyhow::Error {
     anyhow::anyhow!([Some(message), detail, hint].into_iter().flatten().collect::<Vec<_>>().join("\n"))
 }
 
+/// The allocator gives every thread huge pages of its own. That pays in a worker, but not where many threads each hold
+/// a few bytes in passing. See `journal/cluster-faults.md`.
+pub fn shun_huge_pages() {
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true).ok();
+}
+
 /// How many cores this process may use.
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZeroUsize::get)

@@ -50,6 +50,10 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let _claim = Claim::stake(&data, &roster.name, name)?;
     tracing::info!("starting {name} of cluster {} at {address}", roster.name);
 
+    if matches!(name.role, Role::Store | Role::Sequencer) {
+        process::shun_huge_pages();
+    }
+
     let node = Node { number: name.number, address, data, roster };
     let serving = async {
         match name.role {
