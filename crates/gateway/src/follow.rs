@@ -21,6 +21,9 @@ use crate::read::declared;
 
 /// A piece ends with the line that takes it past this.
 const PIECE_BYTES: usize = 256 << 10;
+/// Generous guesses, so that a line is seldom moved while it is written.
+const LINE_BYTES: usize = 128;
+const VALUE_BYTES: usize = 16;
 /// With no view to wait for, `complete` follows the log at this pace.
 const IDLE_PACE: Duration = Duration::from_millis(50);
 
@@ -108,18 +111,20 @@ impl Follower {
         if self.due.is_empty() {
             self.step().await?;
         }
-        let mut piece = Vec::new();
-        while piece.len() < PIECE_BYTES
+        let (mut lines, mut bytes) = (Vec::with_capacity(self.due.len()), 0);
+        while bytes < PIECE_BYTES
             && let Some(line) = self.due.pop_front()
         {
-            match line {
-                Line::Content(view) => piece.extend_from_slice(&self.content(view).await?),
-                Line::Update(view, update) => piece.extend_from_slice(&self.update(view, update).await),
-                Line::Complete => self.encoding.complete(self.position, self.sealed(), &mut piece),
-            }
+            let line = match line {
+                Line::Content(view) => self.content(view).await?,
+                Line::Update(view, update) => self.update(view, update).await,
+                Line::Complete => self.complete(),
+            };
+            bytes += line.len();
+            lines.push(line);
         }
-        self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
-        Ok(piece.into())
+        self.gateway.counters.subscription_bytes.fetch_add(bytes as u64, Relaxed);
+        Ok(lines.concat().into())
     }
 
     async fn step(&mut self) -> Result<()> {
@@ -141,13 +146,13 @@ impl Follower {
     }
 
     /// Even an empty view gets its opening line.
-    async fn content(&self, view: usize) -> Result<Vec<u8>> {
+    async fn content(&self, view: usize) -> Result<Bytes> {
         let Content { time, rows, errors } = self.feeds[view].read_as_of(self.position).await?;
         let (view, encoding) = (self.views[view].clone(), self.encoding.clone());
         Ok(offload_if(rows.len() > QUICK_ROWS, move || {
             let mut out = Vec::new();
             encoding.changes(&view, time, &visible(&view, &Changes { rows, errors }), &mut out);
-            out
+            out.into()
         })
         .await)
     }
@@ -156,7 +161,9 @@ impl Follower {
         let (view, encoding) = (self.views[view].clone(), self.encoding.clone());
         offload_if(update.rows() > QUICK_ROWS, move || {
             let encode = |changes: &Changes| {
-                let (changes, mut out) = (visible(&view, changes), Vec::new());
+                let changes = visible(&view, changes);
+                let mut out =
+                    Vec::with_capacity(LINE_BYTES + changes.rows.len() * (changes.rows.width() + 1) * VALUE_BYTES);
                 if !changes.rows.is_empty() || !changes.errors.is_empty() {
                     encoding.changes(&view, update.time(), &changes, &mut out);
                 }
@@ -170,8 +177,11 @@ impl Follower {
         .await
     }
 
-    fn sealed(&self) -> Option<i64> {
-        self.lateness.map(|lateness| deltaflow_log::sealed(self.position, lateness).0.div_euclid(1000))
+    fn complete(&self) -> Bytes {
+        let sealed = self.lateness.map(|lateness| deltaflow_log::sealed(self.position, lateness).0.div_euclid(1000));
+        let mut out = Vec::with_capacity(LINE_BYTES);
+        self.encoding.complete(self.position, sealed, &mut out);
+        out.into()
     }
 }
 

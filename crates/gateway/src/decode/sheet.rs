@@ -24,8 +24,7 @@ pub(super) struct Sheet<'a> {
 
 impl<'a> Sheet<'a> {
     pub(super) fn new(table: &'a Table, op: Op) -> Self {
-        let columns = table.fields.iter().map(|field| ColumnBuilder::new(field.ty.layout(), 0)).collect();
-        Self { table, op, rows: 0, columns, string_bytes: 0, faults: BTreeMap::new() }
+        Self { table, op, rows: 0, columns: empty_columns(table, 0), string_bytes: 0, faults: BTreeMap::new() }
     }
 
     /// The column that each of `names` fills. There is none for a name outside the key of a row to delete.
@@ -54,6 +53,10 @@ impl<'a> Sheet<'a> {
         if count > MOST_ROWS - self.rows {
             return Err(too_large());
         }
+        if self.rows == 0 {
+            // An Arrow stream usually has all its rows in one message, and then no column has to grow.
+            self.columns = empty_columns(self.table, count);
+        }
         self.fill_with_nulls();
         self.rows += count;
         Ok(())
@@ -74,6 +77,12 @@ impl<'a> Sheet<'a> {
         }
         self.columns[column].push(value);
         Ok(())
+    }
+
+    /// Fills the column's next cells with words that are known to be in range.
+    pub(super) fn push_words(&mut self, column: usize, words: Vec<i64>) {
+        let cells = 0..words.len();
+        self.columns[column].extend_from(&words.into(), cells);
     }
 
     /// Notes a fault in the row that was opened last.
@@ -126,4 +135,8 @@ impl<'a> Sheet<'a> {
         Error::new(Code::UndefinedColumn, format!("table \"{}\" has no column \"{name}\"", self.table.name))
             .with_hint(format!("Its columns are {}.", names.join(", ")))
     }
+}
+
+fn empty_columns(table: &Table, capacity: usize) -> Vec<ColumnBuilder> {
+    table.fields.iter().map(|field| ColumnBuilder::new(field.ty.layout(), capacity)).collect()
 }

@@ -16,15 +16,18 @@ use crate::budget::Share;
 
 /// A client that stalls in the middle of a body holds its share of the budget this long.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+const MOST_BYTES_ON_TRUST: usize = 256 << 10;
 const MOST_DISCARDED_BYTES: usize = 256 << 20;
 
-/// Charges `share` for bytes as they arrive, so that merely announcing a large body reserves nothing.
+/// Charges `share` for bytes as they arrive, so that merely announcing a large body takes none of the budget.
 pub(super) async fn read(request: Request, limit_bytes: usize, share: &mut Share) -> Result<Bytes> {
-    if request.body().size_hint().lower() > limit_bytes as u64 {
+    let announced_bytes = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
+    if announced_bytes > limit_bytes {
         discard(request).await;
         return Err(too_large(limit_bytes));
     }
-    let (mut stream, mut body) = (request.into_body().into_data_stream(), Vec::new());
+    let mut body = Vec::with_capacity(announced_bytes.min(MOST_BYTES_ON_TRUST));
+    let mut stream = request.into_body().into_data_stream();
     while let Some(frame) = next_frame(&mut stream).await? {
         let fits = body.len() + frame.len() <= limit_bytes;
         if let Err(refusal) = if fits { share.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {

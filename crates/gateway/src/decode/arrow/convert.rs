@@ -133,7 +133,7 @@ impl Cells<'_, '_> {
         }
     }
 
-    fn integers<T: ArrowPrimitiveType<Native: TryInto<i64> + Display>>(self) -> Result<()> {
+    fn integers<T: ArrowPrimitiveType<Native: TryInto<i64> + Ord + Display>>(self) -> Result<()> {
         match self.ty {
             Type::Int2 | Type::Int4 | Type::Int8 => self.words::<T>(|integer| integer.try_into().ok()),
             _ => self.by_digits::<T, _>(|integer| integer),
@@ -156,9 +156,19 @@ impl Cells<'_, '_> {
         })
     }
 
-    fn words<T: ArrowPrimitiveType>(self, word: impl Fn(T::Native) -> Option<i64>) -> Result<()> {
+    fn words<T: ArrowPrimitiveType<Native: Ord>>(self, word: impl Fn(T::Native) -> Option<i64>) -> Result<()> {
         let (values, ty) = (self.values.as_primitive::<T>().values(), self.ty);
-        self.fill(|at, _| check_range(word(values[at]).ok_or_else(|| out_of_range(ty))?, ty).map(ValueRef::Word))
+        let checked = |value| check_range(word(value).ok_or_else(|| out_of_range(ty))?, ty);
+        // Conversions keep order, so if the extremes fit, all do.
+        let extremes = [values.iter().copied().min(), values.iter().copied().max()];
+        if self.nulls.is_none()
+            && self.keys.is_none()
+            && extremes.into_iter().flatten().all(|value| checked(value).is_ok())
+        {
+            self.sheet.push_words(self.column, values.iter().map(|&value| word(value).unwrap_or_default()).collect());
+            return Ok(());
+        }
+        self.fill(|at, _| checked(values[at]).map(ValueRef::Word))
     }
 
     fn intervals<T: ArrowPrimitiveType>(self, interval: impl Fn(T::Native) -> Option<Interval>) -> Result<()> {
