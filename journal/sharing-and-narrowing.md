@@ -31,6 +31,8 @@ makes one probe and is never stored under another key.
 
 - We took every equality between two sides for a key. `parcels WHERE hub_id = dest_hub` then built two arrangements of its
   own, by parcel and hub. Now, if some of the keys already find one row, the others are a filter on the shared join.
+  That in turn was wrong for `price = max(price)` by minute, where each new maximum would have met the whole minute's rows. So the
+  rule holds only where the row that is found is a table's, or the other side needn't move to find it.
 - We expected aggregating below a join to matter for Marrow, since five of its views count events by the region of a hub or a
   route. Switching the rule off changed nothing: 127 MB, 5.2 M updates, 67 s. Once the other columns are pruned, an arrangement
   of hub ids consolidates into a count for each hub by itself. The rule stays for aggregates that have arguments: with only

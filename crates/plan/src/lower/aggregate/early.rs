@@ -3,6 +3,7 @@
 //! To count events by the region of their hub, a join would have to store every event by its hub. Counting by hub
 //! first leaves it one row a hub to store. Sums of sums and extremes of extremes then give the same answer.
 
+use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
 use super::Measure;
@@ -43,7 +44,7 @@ impl Lowering<'_> {
             extract_keys(expr, part, &mut keys, block.width);
         }
         let local = |exprs: &[Expr]| exprs.iter().map(|expr| part.columns.relocate(expr)).collect::<Vec<_>>();
-        if keys.is_empty() || self.is_unique_on(&part.rows, &local(&keys)) {
+        if keys.is_empty() || keys.iter().any(is_a_measurement) || self.is_unique_on(&part.rows, &local(&keys)) {
             return false;
         }
         let rows = self.project(part.rows.clone(), [local(&keys), local(&arguments)].concat());
@@ -60,6 +61,11 @@ impl Lowering<'_> {
 /// The join may yet remove a row, so nothing that could fail on it is computed.
 fn can_compute(part: &Part, expr: &Expr) -> bool {
     part.has_all(expr) && !expr.can_fail() && !expr.mentions_now()
+}
+
+/// Few rows agree on such a column, so grouping by it would leave nearly as many as there were.
+fn is_a_measurement(key: &Expr) -> bool {
+    matches!(key, Expr::Column(_, Type::Timestamp | Type::TimestampTz | Type::Float4 | Type::Float8 | Type::Numeric(_)))
 }
 
 /// Replaces each largest piece of `expr` that reads only `part` with a key, numbered from `first`.

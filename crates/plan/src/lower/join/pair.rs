@@ -39,8 +39,7 @@ impl Lowering<'_> {
                 JoinKind::Anti => left,
             };
         }
-        let surplus =
-            if kind == JoinKind::Inner { self.take_surplus(&right, &mut keys, left.width()) } else { Vec::new() };
+        let surplus = if kind == JoinKind::Inner { self.take_surplus(&left, &right, &mut keys) } else { Vec::new() };
         self.order_keys(&left, &right, &mut keys);
         let (right, has_nulls_removed) = self.without_null_keys(&left, right, &keys);
         let side = |rows: Stream, key: fn(&Key) -> &Expr, can_defer| Side {
@@ -70,13 +69,23 @@ impl Lowering<'_> {
 
     /// If some of the keys are enough to find one row on the right, returns the others as a filter on the pairs. The
     /// join is then the same as in every other query that makes this lookup.
-    fn take_surplus(&self, right: &Stream, keys: &mut Vec<Key>, split: usize) -> Vec<Expr> {
-        let columns: Vec<Option<usize>> = keys.iter().map(|key| right.node_column(&key.right)).collect();
-        let is_given = |unique: &&BTreeSet<usize>| unique.iter().all(|&column| columns.contains(&Some(column)));
-        let unique = self.facts(right).keys.iter().filter(is_given).min_by_key(|unique| unique.len());
-        let Some(unique) = unique.filter(|unique| !unique.is_empty()) else { return Vec::new() };
-        let is_surplus = |key: &mut Key| right.node_column(&key.right).is_none_or(|column| !unique.contains(&column));
-        keys.extract_if(.., is_surplus).map(|key| key.into_term(split)).collect()
+    ///
+    /// Not so for a row that sums up many left rows, as in `price = max(price)`: its every change would meet them all.
+    fn take_surplus(&self, left: &Stream, right: &Stream, keys: &mut Vec<Key>) -> Vec<Expr> {
+        let is_within =
+            |key: &Key, unique: &BTreeSet<usize>| right.node_column(&key.right).is_some_and(|c| unique.contains(&c));
+        let is_enough = |unique: &&BTreeSet<usize>| {
+            let (left_key, right_key): (Vec<Expr>, Vec<Expr>) = keys
+                .iter()
+                .filter(|key| is_within(key, unique))
+                .map(|key| (key.left.clone(), key.right.clone()))
+                .unzip();
+            let is_at_home = self.facts(left).is_placed_within(&left.node_columns(&left_key));
+            self.is_unique_on(right, &right_key)
+                && (is_at_home || matches!(self.graph.node(right.node), Node::Table(_)))
+        };
+        let Some(unique) = self.facts(right).keys.iter().find(is_enough) else { return Vec::new() };
+        keys.extract_if(.., |key| !is_within(key, unique)).map(|key| key.into_term(left.width())).collect()
     }
 
     /// Puts the keys in the order that one side is arranged by already, if either is.
@@ -123,9 +132,17 @@ impl Lowering<'_> {
             _ if self.facts(&left.rows).small && kind == JoinKind::Inner => [Route::All, Route::Stay],
             _ if whole_key.is_empty() => [Route::Stay, Route::All],
             (Some(by), _) if !by.is_empty() => [Route::Stay, Route::Hash(by)],
-            (_, Some(by)) if !by.is_empty() => [Route::Hash(by), Route::Stay],
+            // Part of the key would spread the faster side worse than all of it, to save moving the slower one.
+            (_, Some(by)) if by.len() == whole_key.len() || self.is_table_by_key(right) => {
+                [Route::Hash(by), Route::Stay]
+            }
             _ => [Route::Hash(whole_key.clone()), Route::Hash(whole_key)],
         }
+    }
+
+    fn is_table_by_key(&self, side: &Side) -> bool {
+        let key = side.key.iter().map(as_column);
+        matches!(self.graph.node(side.rows.node), Node::Table(table) if table.key.iter().copied().map(Some).eq(key))
     }
 
     fn whole(&mut self, side: &Side, route: &Route, is_right: bool) -> Option<Whole> {
