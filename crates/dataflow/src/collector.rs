@@ -57,12 +57,18 @@ struct Collector {
     views: HashMap<ViewId, View>,
     /// The views that may have completed a tick since the last report.
     stirred: BTreeSet<ViewId>,
+    /// What one sink's incomplete changes may take.
+    most_bytes: usize,
+    overflowed: Vec<ViewId>,
 }
 
 #[derive(Default)]
 struct Sink {
     frontier: CommitTime,
     incomplete: BTreeMap<CommitTime, Vec<Chunk>>,
+    incomplete_bytes: usize,
+    /// If so it has lost changes, and so must never advance.
+    has_overflowed: bool,
     readers: HashMap<Vec<Value>, Vec<Reader>>,
 }
 
@@ -82,14 +88,17 @@ struct View {
     unreported: BTreeMap<CommitTime, [Vec<Chunk>; 2]>,
 }
 
-pub(crate) fn run(events: &mpsc::Receiver<Event>, report: &dyn Fn(Report)) {
+pub(crate) fn run(events: &mpsc::Receiver<Event>, budget_bytes: usize, report: &dyn Fn(Report)) {
     /// Events come in bursts, and one report serves for a whole burst.
     const BURST: usize = 4096;
-    let mut collector = Collector::default();
+    let mut collector = Collector { most_bytes: (budget_bytes / 16).max(256 << 20), ..Collector::default() };
     while let Ok(event) = events.recv() {
         [event].into_iter().chain(events.try_iter().take(BURST)).for_each(|event| collector.absorb(event));
         collector.report_views(report);
         collector.report_tables(report);
+        if !collector.overflowed.is_empty() {
+            report(Report::Overflowed(std::mem::take(&mut collector.overflowed)));
+        }
     }
 }
 
@@ -107,7 +116,7 @@ impl Collector {
                 views.into_iter().for_each(|view| self.remove(view));
                 sinks.iter().for_each(|sink| drop(self.sinks.remove(sink)));
             }
-            Event::Rows { sink, time, rows } => self.sink(sink).incomplete.entry(time).or_default().extend(rows),
+            Event::Rows { sink, time, rows } => self.hold(sink, time, rows),
             Event::Advanced { sink, frontier } => self.advance(sink, frontier),
         }
     }
@@ -118,6 +127,9 @@ impl Collector {
             let from = if sink.purpose == Purpose::Changes { now.next() } else { now };
             let readers = self.sink(*sink).readers.entry(member.clone()).or_default();
             readers.push(Reader { view, holds_errors: *holds_errors, from });
+            if self.sink(*sink).has_overflowed {
+                self.overflowed.push(view);
+            }
         }
         let next = if opening == Opening::Content { now } else { now.next() };
         self.views.insert(view, View { no_rows: Chunk::empty(layouts), watches, next, unreported: BTreeMap::new() });
@@ -136,12 +148,24 @@ impl Collector {
         }
     }
 
+    /// A join that explodes can fill any memory within one time, long before its view could be seen to lag.
+    fn hold(&mut self, id: SinkId, time: CommitTime, rows: Vec<Chunk>) {
+        let Some(sink) = self.sinks.get_mut(&id).filter(|sink| !sink.has_overflowed) else { return };
+        sink.incomplete_bytes += rows.iter().map(Chunk::heap_bytes).sum::<usize>();
+        sink.incomplete.entry(time).or_default().extend(rows);
+        if sink.incomplete_bytes > self.most_bytes {
+            (sink.has_overflowed, sink.incomplete) = (true, BTreeMap::new());
+            self.overflowed.extend(sink.readers.values().flatten().map(|reader| reader.view));
+        }
+    }
+
     /// Hands the rows of each time before `frontier` to the views that they belong to.
     fn advance(&mut self, id: SinkId, frontier: CommitTime) {
-        let sink = self.sinks.get_mut(&id).expect("a sink is announced before it speaks");
+        let Some(sink) = self.sinks.get_mut(&id).filter(|sink| !sink.has_overflowed) else { return };
         sink.frontier = frontier;
         self.stirred.extend(sink.readers.values().flatten().map(|reader| reader.view));
         for (time, rows) in sink.incomplete.extract_if(..frontier, |_, _| true) {
+            sink.incomplete_bytes -= rows.iter().map(Chunk::heap_bytes).sum::<usize>();
             for (member, rows) in split(&Chunk::concat(&rows).consolidate(), id.member_width) {
                 for reader in sink.readers.get(&member).into_iter().flatten().filter(|reader| reader.from <= time) {
                     let view = self.views.get_mut(&reader.view).expect("a reader goes with its view");

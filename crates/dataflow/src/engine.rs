@@ -16,7 +16,7 @@ use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 
 use crate::wiring::partition;
 use crate::worker::{self, Leader, Order};
-use crate::{Command, Report, WorkerState, WorkerStats, collector};
+use crate::{Command, Memory, Report, WorkerState, WorkerStats, collector};
 
 /// This process's part of a cell. Dropping it stops the workers, and the other processes see it fail.
 ///
@@ -34,10 +34,11 @@ pub struct Engine {
     network: Option<CommsGuard>,
 }
 
-/// Where a process stands in its cell.
+/// Where a process stands in its cell, and what it has to work with.
 pub struct Shape {
     /// How many workers each process has.
     pub threads: usize,
+    pub memory: Arc<Memory>,
     pub process: usize,
     /// A connection to each process of the cell, and `None` in place of this one.
     pub peers: Vec<Option<TcpStream>>,
@@ -46,14 +47,15 @@ pub struct Shape {
 /// What the engine's threads have in common.
 pub(crate) struct Shared {
     pub(crate) stopping: AtomicBool,
+    pub(crate) memory: Arc<Memory>,
     stats: Mutex<BTreeMap<usize, WorkerStats>>,
     pub(crate) report: Box<dyn Fn(Report) + Send + Sync>,
 }
 
 impl Shape {
-    /// A cell of one process.
+    /// A cell of one process, which keeps everything in memory.
     pub fn alone(threads: usize) -> Self {
-        Self { threads, process: 0, peers: vec![None] }
+        Self { threads, memory: Memory::unbounded(), process: 0, peers: vec![None] }
     }
 }
 
@@ -62,7 +64,12 @@ impl Engine {
     /// the cell restores. `report` is called on the engine's threads, and must not keep them.
     pub fn start(shape: Shape, restored: Vec<WorkerState>, report: impl Fn(Report) + Send + Sync + 'static) -> Self {
         assert!(restored.is_empty() || restored.len() == shape.threads, "each worker restores, or none does");
-        let shared = Arc::new(Shared { stopping: false.into(), stats: Mutex::default(), report: Box::new(report) });
+        let shared = Arc::new(Shared {
+            stopping: false.into(),
+            memory: Arc::clone(&shape.memory),
+            stats: Mutex::default(),
+            report: Box::new(report),
+        });
         let (first_worker, workers) = (shape.process * shape.threads, shape.threads * shape.peers.len());
         let mut engine = Self {
             shared,
@@ -133,7 +140,7 @@ impl Engine {
         shares.into_iter().map(|rows| Order::Tick { time, rows }).collect()
     }
 
-    fn connect(&mut self, Shape { threads, process, peers }: Shape) -> std::io::Result<Vec<AllocatorBuilder>> {
+    fn connect(&mut self, Shape { threads, process, peers, .. }: Shape) -> std::io::Result<Vec<AllocatorBuilder>> {
         let hooks = Hooks::default();
         let local = ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);
         if peers.len() == 1 {
@@ -152,7 +159,7 @@ impl Engine {
     fn lead(&mut self) -> Leader {
         let ((orders, inbox), (events, outbox)) = (mpsc::channel(), mpsc::channel());
         let shared = Arc::clone(&self.shared);
-        let collect = move || shared.guard(|| collector::run(&outbox, &shared.report));
+        let collect = move || shared.guard(|| collector::run(&outbox, shared.memory.budget_bytes(), &shared.report));
         let collector = thread::Builder::new().name("collector".into()).spawn(collect);
         (self.orders, self.collector) = (Some(orders), Some(collector.expect("the system has threads to spare")));
         Leader { inbox, events }

@@ -16,7 +16,7 @@ mod protocol;
 mod wiring;
 mod worker;
 
-pub use arrangement::{Page, Run};
+pub use arrangement::{Memory, Page, Run};
 pub use engine::{Engine, Shape};
 pub use protocol::{Changes, Command, NodeStats, Opening, Report, STATE_VERSION, TraceId, WorkerState, WorkerStats};
 

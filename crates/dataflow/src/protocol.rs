@@ -36,6 +36,8 @@ pub enum Report {
     /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
     /// order. One time may be spread over several reports, since a slow view holds back no other.
     Completed { time: CommitTime, views: Vec<(ViewId, Changes)> },
+    /// These views changed by more at one time than memory has room for. They will complete no more, and are best dropped.
+    Overflowed(Vec<ViewId>),
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
@@ -55,7 +57,7 @@ pub struct Changes {
 }
 
 /// Changes whenever a [`WorkerState`] that was saved before would be misread.
-pub const STATE_VERSION: u32 = 1;
+pub const STATE_VERSION: u32 = 2;
 
 /// All that one worker holds. It only fits the same worker in a cell of the same size.
 #[derive(Clone, Default)]
@@ -88,7 +90,9 @@ pub struct NodeStats {
     pub updates: u64,
     /// In its arrangements, counting updates that will cancel when they are merged.
     pub rows: usize,
+    /// In memory.
     pub bytes: usize,
+    pub spilled_bytes: usize,
     /// How far it trails the last tick. It holds back the compaction of the arrangements it reads by as much.
     pub compaction_lag: Duration,
     /// If it has yet to take in all of its inputs' content, how many rows it has.

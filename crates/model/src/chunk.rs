@@ -118,7 +118,12 @@ impl Chunk {
 
     /// The rows for whose positions `keep` holds.
     pub fn filter(&self, mut keep: impl FnMut(usize) -> bool) -> Self {
-        let rows: Vec<u32> = self.positions().filter(|&row| keep(row as usize)).collect();
+        let (mut rows, mut kept) = (vec![0; self.len()], 0);
+        for row in self.positions() {
+            rows[kept] = row;
+            kept += usize::from(keep(row as usize));
+        }
+        rows.truncate(kept);
         if rows.len() == self.len() { self.clone() } else { self.gather(&rows) }
     }
 
@@ -158,7 +163,7 @@ impl Chunk {
     pub fn sort(&self, keys: &[SortKey]) -> Self {
         let order = RowOrder::new(self, self, &SortKey::total(keys, self.width()));
         let mut rows: Vec<u32> = self.positions().collect();
-        rows.sort_unstable_by(|&left, &right| order.compare(left as usize, right as usize));
+        order.sort(&mut rows, &mut |_| {});
         self.gather(&rows)
     }
 

@@ -193,7 +193,7 @@ impl ColumnBuilder {
         match &mut self.values {
             Values::Words(words) => {
                 let source = source.words();
-                words.extend(rows.clone().map(|row| source[row]));
+                words.extend(rows.clone().map(move |row| source[row]));
             }
             Values::Strings(strings) => strings.extend_from(source.strings(), rows.clone()),
         }

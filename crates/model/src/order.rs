@@ -70,17 +70,50 @@ impl<'a> RowOrder<'a> {
 
     #[inline]
     pub fn compare(&self, left: usize, right: usize) -> Ordering {
-        self.terms.iter().map(|term| term.compare(left, right)).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+        for term in &self.terms {
+            if let unequal @ (Ordering::Less | Ordering::Greater) = term.compare(left, right) {
+                return unequal;
+            }
+        }
+        Ordering::Equal
     }
 
     #[inline]
     pub fn equal(&self, left: usize, right: usize) -> bool {
-        self.compare(left, right).is_eq()
+        self.terms.iter().all(|term| term.compare(left, right).is_eq())
+    }
+
+    /// Sorts some rows of a chunk that is compared with itself, and passes each set that ties to `visit`, in order.
+    ///
+    /// It sorts by one term, and then each tie by the next, so that the inner loop compares bare words. It is stable,
+    /// and so makes quick work of sorted runs laid end to end.
+    pub fn sort(&self, rows: &mut [u32], visit: &mut impl FnMut(&[u32])) {
+        sort(&self.terms, rows, visit);
+    }
+}
+
+fn sort(terms: &[Term<'_>], rows: &mut [u32], visit: &mut impl FnMut(&[u32])) {
+    let alike = |term: &&Term<'_>| rows.iter().skip(1).all(|&row| term.compare(rows[0] as usize, row as usize).is_eq());
+    match terms[terms.iter().take_while(alike).count()..].split_first() {
+        None => visit(rows),
+        Some((Term { values: Pair::Words(words, _), nulls: None, key }, rest)) => {
+            let flip = -i64::from(key.descending);
+            sort_by(rows, rest, visit, |left, right| (words[left] ^ flip).cmp(&(words[right] ^ flip)));
+        }
+        Some((term, rest)) => sort_by(rows, rest, visit, |left, right| term.compare(left, right)),
+    }
+}
+
+#[inline]
+fn sort_by(rows: &mut [u32], rest: &[Term<'_>], visit: &mut impl FnMut(&[u32]), by: impl Fn(usize, usize) -> Ordering) {
+    rows.sort_by(|&left, &right| by(left as usize, right as usize));
+    for ties in rows.chunk_by_mut(|&left, &right| by(left as usize, right as usize).is_eq()) {
+        if ties.len() == 1 { visit(ties) } else { sort(rest, ties, visit) }
     }
 }
 
 impl Term<'_> {
-    #[inline]
+    #[inline(always)]
     fn compare(&self, left: usize, right: usize) -> Ordering {
         if let Some([left_nulls, right_nulls]) = self.nulls {
             let nulls_last = (left_nulls.get(left) == Some(&true)).cmp(&(right_nulls.get(right) == Some(&true)));

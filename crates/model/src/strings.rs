@@ -75,7 +75,8 @@ impl Strings {
     /// Appends the strings at `indices` in `source`.
     pub fn extend_from(&mut self, source: &Self, indices: impl Iterator<Item = usize>) {
         if source.heap.is_empty() {
-            self.views.extend(indices.map(|index| source.views[index]));
+            let views = &source.views[..];
+            self.views.extend(indices.map(move |index| views[index]));
         } else {
             indices.for_each(|index| self.push_from(source, index));
         }

@@ -34,6 +34,17 @@ fn words_of_every_width_are_packed_exactly() {
 }
 
 #[test]
+fn a_common_stride_costs_no_bits_and_an_exception_is_noticed() {
+    let mut hours: Vec<i64> = (0..1000).map(|row| 1_800_000_000_000_000 + row % 7 * 3_600_000_000).collect();
+    assert!(PackedWords::new(&hours).heap_bytes() < 400);
+    for _ in 0..2 {
+        let packed = PackedWords::new(&hours);
+        assert!(hours.iter().enumerate().all(|(row, &hour)| packed.get(row) == hour));
+        hours[1] += 1024;
+    }
+}
+
+#[test]
 fn damaged_bytes_are_refused_or_readable() {
     let bytes = postcard::to_stdvec(&awkward_chunk()).unwrap();
     for at in 0..bytes.len() {

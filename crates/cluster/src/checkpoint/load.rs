@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{Run, STATE_VERSION, WorkerState};
+use deltaflow_dataflow::{Memory, Run, STATE_VERSION, WorkerState};
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
 use futures::{StreamExt, TryStreamExt};
@@ -71,12 +71,12 @@ impl Assembly {
     }
 
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
-        let mut pages = Vec::new();
+        let mut run = Run::new(&Memory::unbounded(), stored.iter().map(|extent| extent.bytes).sum());
         for _ in stored {
-            let Some(Piece::Pages(more)) = self.pieces.next() else { return Err(cut_short()) };
-            pages.extend(more);
+            let Some(Piece::Pages(pages)) = self.pieces.next() else { return Err(cut_short()) };
+            pages.into_iter().for_each(|page| run.push_page(page));
         }
-        let run = Arc::new(Run::from_pages(pages));
+        let run = Arc::new(run);
         self.ledger.note(&run, stored);
         Ok(run)
     }

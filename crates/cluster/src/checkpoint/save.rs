@@ -106,7 +106,7 @@ impl Saving<'_> {
 
     fn run(&mut self, run: &Arc<Run>) -> io::Result<Stored> {
         let pieces = run.pages().chunks(PAGES_IN_PIECE).map(|pages| Piece::Pages(pages.to_vec()));
-        self.store(run, (run.heap_bytes() < OWN_FILE_BYTES).then_some(Bundle::State), pieces)
+        self.store(run, (run.bytes() < OWN_FILE_BYTES).then_some(Bundle::State), pieces)
     }
 
     fn view(&mut self, id: ViewId, history: History) -> io::Result<StoredView> {

@@ -1,62 +1,113 @@
-//! Reads a stretch of a snapshot, a piece at a time.
+//! Reads a stretch of several runs in step, a piece at a time.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Packed};
+use itertools::Itertools;
 
 use super::format::Format;
-use super::run::{Mark, Run};
-use super::snapshot::Snapshot;
+use super::mark::Mark;
+use super::page::{PAGE_ROWS, Page};
+use super::run::Run;
 use crate::PIECE_ROWS;
 
-/// Yields pieces that follow each other in the snapshot's order, though the rows within one are in no order.
+/// Yields pieces that follow each other in the runs' order, though the rows within one are in no order.
 ///
 /// All the updates to a row fall in one piece, where retractions have been applied.
 pub(crate) struct Cursor {
     format: Rc<Format>,
-    unread: Vec<(Arc<Run>, Range<usize>)>,
+    lanes: Vec<Lane>,
+}
+
+/// One run's positions. Those from `start` to `passed` are in the next piece, and those from there to `end` remain.
+struct Lane {
+    run: Arc<Run>,
+    start: usize,
+    passed: usize,
+    end: usize,
 }
 
 impl Cursor {
-    pub(super) fn new(snapshot: &Snapshot, positions: impl Fn(&Run) -> Range<usize>) -> Self {
-        let unread = snapshot.runs.iter().map(|run| (Arc::clone(run), positions(run))).collect();
-        Self { format: Rc::clone(&snapshot.format), unread }
+    pub(super) fn new(format: &Rc<Format>, runs: &[Arc<Run>], positions: impl Fn(&Run) -> Range<usize>) -> Self {
+        let lane = |run: &Arc<Run>| {
+            let Range { start, end } = positions(run);
+            (start < end).then(|| Lane { run: Arc::clone(run), start, passed: start, end })
+        };
+        Self { format: Rc::clone(format), lanes: runs.iter().filter_map(lane).collect() }
     }
 
     /// The next piece, made of at most `rows` rows of each run. It may be empty, if they all cancel.
     pub(crate) fn next_piece(&mut self, rows: usize) -> Option<Chunk> {
-        self.unread.retain(|(_, unread)| !unread.is_empty());
-        if self.unread.is_empty() {
-            return None;
-        }
-        let horizon = self.horizon(rows);
-        let (mut extents, mut len) = (Vec::new(), 0);
-        for (run, unread) in &mut self.unread {
-            let near = unread.start..unread.end.min(unread.start + rows);
-            unread.start = match &horizon {
-                Some(horizon) => run.seek(&self.format, near.clone(), horizon, Ordering::is_le),
-                None => near.end,
-            };
-            len += unread.start - near.start;
-            extents.extend(run.extents(near.start..unread.start));
-        }
-        let piece = Packed::gather(&self.format.layouts, len, extents.into_iter());
+        let cuts = self.cuts(|lane| lane.passed + rows)?;
+        self.pass(cuts);
+        let piece = self.take();
         Some(if piece.diffs().iter().any(|&diff| diff < 0) { piece.consolidate() } else { piece })
     }
 
-    /// The last row that can be read without taking more than `rows` from any run, unless that is all of them.
-    fn horizon(&self, rows: usize) -> Option<Mark> {
-        let mut horizon: Option<Mark> = None;
-        for (run, unread) in self.unread.iter().filter(|(_, unread)| unread.len() > rows) {
-            let (page, row) = run.place(unread.start + rows - 1);
-            if horizon.as_ref().is_none_or(|known| known.compare_row(&self.format, page, row).is_lt()) {
-                horizon = Some(Mark::of_packed_row(&self.format, page, row));
+    /// Passes rows until the next piece has about `rows`, or until what comes next is a whole page that no other run's
+    /// rows fall within. Such a page is returned, and is in no piece.
+    pub(super) fn pass_until_page(&mut self, rows: usize) -> Option<Arc<Page>> {
+        while self.passed_rows() < rows {
+            let cuts = self.cuts(|lane| lane.run.page_end(lane.passed))?;
+            let lone_page = self.lone_page(&cuts);
+            if lone_page.is_some() && self.passed_rows() > 0 {
+                break;
+            }
+            self.pass(cuts);
+            if lone_page.is_some() {
+                self.lanes.iter_mut().for_each(|lane| lane.start = lane.passed);
+                return lone_page;
             }
         }
-        horizon
+        None
+    }
+
+    /// The rows that have been passed, just as they lie in the runs.
+    pub(super) fn take(&mut self) -> Chunk {
+        let extents = self.lanes.iter().flat_map(|lane| lane.run.extents(lane.start..lane.passed));
+        let extents: Vec<_> = extents.map(|(page, rows)| (page.rows(), rows)).collect();
+        let parts = extents.iter().map(|(page, rows)| (&**page, rows.clone()));
+        let piece = Packed::gather(&self.format.layouts, self.passed_rows(), parts);
+        self.lanes.iter_mut().for_each(|lane| lane.start = lane.passed);
+        piece
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.lanes.iter().all(|lane| lane.start == lane.end)
+    }
+
+    /// For each lane, a position no later than its `limit`, such that the rows before these come before all those
+    /// after. `None` if no rows remain.
+    fn cuts(&self, limit: impl Fn(&Lane) -> usize) -> Option<Vec<usize>> {
+        self.lanes.iter().find(|lane| lane.passed < lane.end)?;
+        let limit = |lane: &Lane| if lane.passed < lane.end { limit(lane).min(lane.end) } else { lane.end };
+        let cut_short = self.lanes.iter().filter(|lane| limit(lane) < lane.end);
+        let lasts = cut_short.map(|lane| lane.run.mark_at(&self.format, limit(lane) - 1));
+        let horizon: Option<Cow<'_, Mark>> = lasts.min_by(|this, that| that.compare_mark(&self.format, this));
+        let cut = |lane: &Lane| match &horizon {
+            Some(horizon) => lane.run.seek(&self.format, lane.passed..limit(lane), horizon, Ordering::is_le),
+            None => lane.end,
+        };
+        Some(self.lanes.iter().map(cut).collect())
+    }
+
+    /// The page that `cuts` would pass, if that is all they would, and it is full enough to be worth keeping.
+    fn lone_page(&self, cuts: &[usize]) -> Option<Arc<Page>> {
+        let (lane, &cut) = self.lanes.iter().zip(cuts).filter(|&(lane, &cut)| cut > lane.passed).exactly_one().ok()?;
+        let (page, rows) = lane.run.extents(lane.passed..cut).next()?;
+        (rows.len() == page.len && page.len >= PAGE_ROWS / 2).then(|| Arc::clone(page))
+    }
+
+    fn pass(&mut self, cuts: Vec<usize>) {
+        self.lanes.iter_mut().zip(cuts).for_each(|(lane, cut)| lane.passed = cut);
+    }
+
+    fn passed_rows(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.passed - lane.start).sum()
     }
 }
 

@@ -18,6 +18,10 @@ pub(crate) struct Format {
     pub(crate) order: Vec<SortKey>,
     /// Whether there is no key, the order begins with a commit time, and a row may be forgotten once that has passed.
     pub(super) is_schedule: bool,
+    /// Whether, after each insertion, no key has more than one row. The newest run with a key then has the last word.
+    pub(super) is_unique: bool,
+    /// How many runs are merged at once, where few rows cancel. Each run makes every lookup slower.
+    pub(super) fan_in: usize,
 }
 
 /// Consolidated rows in the order of a [`Format`].
@@ -42,13 +46,23 @@ impl Format {
     pub(crate) fn new(layouts: &[Layout], key: &[usize], order: &[SortKey]) -> Self {
         let leading: Vec<_> = key.iter().map(|&column| SortKey::ascending(column)).chain(order.to_vec()).collect();
         let order = SortKey::total(&leading, layouts.len());
-        Self { layouts: layouts.to_vec(), key: key.to_vec(), order, is_schedule: false }
+        Self { layouts: layouts.to_vec(), key: key.to_vec(), order, is_schedule: false, is_unique: false, fan_in: 4 }
+    }
+
+    /// For an arrangement that never has two rows under one key.
+    pub(crate) fn unique(self) -> Self {
+        Self { is_unique: true, ..self }
+    }
+
+    /// For an arrangement in which few keys are looked up, compared with the rows that go in.
+    pub(crate) fn seldom_read(self) -> Self {
+        Self { fan_in: 8, ..self }
     }
 
     /// For rows of these `layouts`, each followed by the commit time at which it is due.
     pub(crate) fn schedule(layouts: &[Layout]) -> Self {
         let by_time = Self::new(&[layouts, &[Layout::Word]].concat(), &[], &[SortKey::ascending(layouts.len())]);
-        Self { is_schedule: true, ..by_time }
+        Self { is_schedule: true, ..by_time.seldom_read() }
     }
 
     /// The terms of the order that only tell keys apart.
@@ -67,36 +81,19 @@ impl Format {
     /// Sorts and consolidates by `ranks`, in place of the rows' own.
     pub(crate) fn sort_ranked(&self, rows: &Chunk, ranks: &[Rank]) -> Sorted {
         let mut entries: Vec<u64> = ranks.iter().zip(0..).map(|(&rank, row)| u64::from(rank) << 32 | row).collect();
-        entries.sort_unstable();
+        // The stable sort is the one that merges sorted runs.
+        entries.sort();
+        let mut sorted: Vec<u32> = entries.into_iter().map(|entry| entry as u32).collect();
 
         let (order, diffs) = (RowOrder::new(rows, rows, &self.order), rows.diffs());
-        let row_of = |entry: &u64| *entry as u32 as usize;
         let mut picks = Picks::with_capacity(rows.len());
-        for ties in entries.chunk_by_mut(|left, right| left >> 32 == right >> 32) {
-            if ties.len() > 1 {
-                self.presort(rows, ties);
-                ties.sort_by(|left, right| order.compare(row_of(left), row_of(right)));
-            }
-            for equals in ties.chunk_by(|left, right| order.equal(row_of(left), row_of(right))) {
-                let diff = equals.iter().map(|entry| diffs[row_of(entry)]).fold(0, Diff::wrapping_add);
-                picks.push(row_of(&equals[0]), diff);
-            }
+        let mut pick = |equals: &[u32]| {
+            picks.push(equals[0] as usize, equals.iter().map(|&row| diffs[row as usize]).fold(0, Diff::wrapping_add));
+        };
+        for ties in sorted.chunk_by_mut(|&left, &right| ranks[left as usize] == ranks[right as usize]) {
+            if ties.len() == 1 { pick(ties) } else { order.sort(ties, &mut pick) }
         }
-        picks.take_from(rows, ranks)
-    }
-
-    /// Brings many rows of one rank nearly into order by comparing bare words, which is several times as fast.
-    fn presort(&self, rows: &Chunk, ties: &mut [u64]) {
-        const MANY: usize = 16;
-        if ties.len() < MANY {
-            return;
-        }
-        if let Some(term) = self.order.get(self.key_terms().len())
-            && self.layouts[term.column] == Layout::Word
-        {
-            let (words, flip) = (rows.column(term.column).words(), -i64::from(term.descending));
-            ties.sort_unstable_by_key(|&entry| words[entry as u32 as usize] ^ flip);
-        }
+        Sorted { ranks: picks.rows.iter().map(|&row| ranks[row as usize]).collect(), rows: picks.gather(rows) }
     }
 
     pub(crate) fn groups(&self, Sorted { ranks, rows }: Sorted) -> Groups {
@@ -151,10 +148,5 @@ impl Picks {
     pub(crate) fn gather(self, source: &Chunk) -> Chunk {
         let untouched = self.rows.iter().copied().eq(source.positions());
         Chunk::new(if untouched { source.columns().to_vec() } else { source.gather_columns(&self.rows) }, self.diffs)
-    }
-
-    /// The picks must be in order.
-    pub(crate) fn take_from(self, source: &Chunk, ranks: &[Rank]) -> Sorted {
-        Sorted { ranks: self.rows.iter().map(|&row| ranks[row as usize]).collect(), rows: self.gather(source) }
     }
 }

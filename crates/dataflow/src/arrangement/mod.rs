@@ -7,14 +7,18 @@
 
 mod cursor;
 mod format;
+mod index;
+mod mark;
 mod merge;
 mod page;
 mod run;
 mod snapshot;
+mod spill;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltaflow_model::{Chunk, CommitTime};
 use differential_dataflow::operators::arrange::{TraceAgent, TraceWriter};
@@ -24,11 +28,13 @@ use timely::dataflow::operators::generic::OperatorInfo;
 use timely::progress::{Antichain, Stamp};
 
 pub(crate) use self::format::{Format, Groups, Picks, Sorted};
+pub(crate) use self::mark::Mark;
 use self::merge::Batch;
 pub use self::page::Page;
-pub(crate) use self::run::Mark;
 pub use self::run::Run;
 pub(crate) use self::snapshot::{Found, Snapshot};
+pub use self::spill::Memory;
+use crate::PIECE_ROWS;
 
 /// A commit time, and how many runs came before at that time: a node's opening content arrives in many.
 type Moment = (u64, u64);
@@ -37,6 +43,7 @@ type Moment = (u64, u64);
 #[derive(Clone)]
 pub(crate) struct Arrangement {
     format: Rc<Format>,
+    memory: Arc<Memory>,
     head: Rc<RefCell<Head>>,
 }
 
@@ -45,6 +52,8 @@ struct Head {
     /// Keeps the trace alive, and is always at `upper`.
     agent: TraceAgent<Spine<Batch>>,
     upper: Moment,
+    /// Set by the spine when it is asked to merge with no new input, to say whether it had anything to merge.
+    exerted: Arc<AtomicBool>,
 }
 
 /// The right to read an arrangement from some time on. Until it advances or is dropped, later runs are not merged.
@@ -54,20 +63,36 @@ pub(crate) struct Reader {
 }
 
 /// How much an arrangement holds, counting updates that will cancel when they are merged.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, derive_more::Add, derive_more::AddAssign, derive_more::Sum)]
 pub(crate) struct Size {
     pub(crate) rows: usize,
-    pub(crate) bytes: usize,
+    retractions: usize,
+    pub(crate) memory_bytes: usize,
+    pub(crate) disk_bytes: usize,
+}
+
+impl Size {
+    /// At most how many of the rows would be gone if they were all merged.
+    fn cancelling_rows(self) -> usize {
+        2 * self.retractions.min(self.rows - self.retractions)
+    }
 }
 
 impl Arrangement {
-    /// An arrangement that holds `runs` as of `time`.
-    pub(crate) fn new(format: Format, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
+    /// An arrangement that holds `runs`, oldest first, as of `time`.
+    pub(crate) fn new(format: Format, memory: &Arc<Memory>, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
         // It only labels log events, which are off.
         let operator = OperatorInfo::new(0, 0, Rc::from([]));
-        let (agent, writer) = TraceAgent::new(Spine::new(operator.clone(), None, None), operator, None);
-        let head = Rc::new(RefCell::new(Head { writer, agent, upper: (0, 0) }));
-        let arrangement = Self { format: Rc::new(format), head };
+        let (mut spine, exerted) = (Spine::new(operator.clone(), None, None), Arc::new(AtomicBool::new(false)));
+        let note = Arc::clone(&exerted);
+        spine.set_exert_logic(Arc::new(move |levels| {
+            let batches: usize = levels.iter().filter(|(_, _, rows)| *rows > 0).map(|(_, batches, _)| batches).sum();
+            note.store(batches > 1, Ordering::Relaxed);
+            (batches > 1).then_some(PIECE_ROWS)
+        }));
+        let (agent, writer) = TraceAgent::new(spine, operator, None);
+        let head = Rc::new(RefCell::new(Head { writer, agent, upper: (0, 0), exerted }));
+        let arrangement = Self { format: Rc::new(format), memory: Arc::clone(memory), head };
         runs.into_iter().for_each(|run| arrangement.append(time, run));
         arrangement
     }
@@ -79,8 +104,8 @@ impl Arrangement {
     /// Adds changes that happen at `time`, which is no earlier than any before.
     pub(crate) fn insert(&self, time: CommitTime, changes: &Sorted) {
         if !changes.rows.is_empty() {
-            let mut run = Run::default();
-            run.push_rows(changes);
+            let mut run = Run::new(&self.memory, 0);
+            run.push_rows(&self.format, changes);
             self.append(time, Arc::new(run));
         }
     }
@@ -108,8 +133,20 @@ impl Arrangement {
     }
 
     pub(crate) fn size(&self) -> Size {
-        let runs = self.latest().runs;
-        Size { rows: runs.iter().map(|run| run.len()).sum(), bytes: runs.iter().map(|run| run.heap_bytes()).sum() }
+        self.latest().runs.iter().map(|run| run.size()).sum()
+    }
+
+    /// Merges a little if over half of a large arrangement would cancel, and says whether it did. Left to itself the
+    /// spine merges only as input comes, and so would keep for ever the rows of a table that has gone quiet and expired.
+    pub(crate) fn tidy(&self) -> bool {
+        let size = self.size();
+        // A schedule's retractions are changes to come, and need have nothing to cancel.
+        if self.format.is_schedule || size.rows < 8 * PIECE_ROWS || size.cancelling_rows() < size.rows / 2 {
+            return false;
+        }
+        let head = &mut *self.head.borrow_mut();
+        head.writer.exert();
+        head.exerted.load(Ordering::Relaxed)
     }
 
     fn append(&self, time: CommitTime, run: Arc<Run>) {
@@ -120,17 +157,13 @@ impl Arrangement {
         // Readers cut between times, so a span with changes must not cover the idle time before it.
         head.writer.seal(Antichain::from_elem(lower));
         let [lower, upper, since] = [lower, head.upper, (0, 0)].map(Antichain::from_elem);
-        let batch = Batch { run, format: Rc::clone(&self.format) };
+        let batch = Batch { runs: [run].into(), format: Rc::clone(&self.format) };
         head.writer.insert(Span::new(Description::new(lower, upper, since), Some(batch)), Stamp::new());
         compact(&mut head.agent, head.upper);
     }
 }
 
 impl Reader {
-    pub(crate) fn format(&self) -> &Rc<Format> {
-        &self.format
-    }
-
     /// The rows as of the time before `time`, which the writer must have completed.
     pub(crate) fn before(&mut self, time: CommitTime) -> Snapshot {
         snapshot(&self.format, &mut self.agent, start_of(time))
@@ -148,7 +181,7 @@ fn start_of(time: CommitTime) -> Moment {
 
 fn snapshot(format: &Rc<Format>, agent: &mut TraceAgent<Spine<Batch>>, upper: Moment) -> Snapshot {
     let batches = agent.batches_through(Antichain::from_elem(upper).borrow()).expect("spans end where times do");
-    Snapshot { format: Rc::clone(format), runs: batches.into_iter().map(|batch| batch.run).collect() }
+    Snapshot { format: Rc::clone(format), runs: batches.iter().flat_map(|batch| batch.runs.iter().cloned()).collect() }
 }
 
 fn compact(agent: &mut TraceAgent<Spine<Batch>>, moment: Moment) {

@@ -1,112 +1,96 @@
-//! About a thousand sorted rows, packed, behind an index of their ranks.
+//! About a thousand sorted rows: packed, in memory or on disk, behind an index that is always in memory.
 
+use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Packed};
-use serde::{Deserialize, Serialize};
+use deltaflow_model::Packed;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::format::{Rank, Sorted};
+use super::format::{Format, Sorted};
+use super::index::Index;
+use super::mark::Mark;
+use super::spill::{SpillFile, Spilled};
 
 pub(super) const PAGE_ROWS: usize = 1024;
 
-/// The unit in which a [`Run`](super::Run) is merged and saved.
+/// The unit in which a [`Run`](super::Run) is merged, spilled and saved.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
-    pub(super) rows: Packed,
-    /// The distinct ranks, rising.
-    ranks: Box<[Rank]>,
-    /// Where each rank's rows begin, and where the last one's end.
-    starts: Box<[u16]>,
-    directory: Directory,
+    pub(super) index: Index,
+    /// The last row, so that a search can pass the page by without reading it.
+    pub(super) last: Mark,
+    pub(super) len: usize,
+    /// How many of the rows have a negative diff.
+    pub(super) retractions: usize,
+    rows: Rows,
 }
 
-/// Divides the page's span of ranks into slots, most of them empty, and says which are not.
-///
-/// A key is looked for in every run and is in few of them, so the usual answer is "no", which takes one load.
-#[derive(Debug, Serialize, Deserialize)]
-struct Directory {
-    first: Rank,
-    shift: u32,
-    blocks: Box<[Block]>,
+#[derive(Debug)]
+enum Rows {
+    InMemory(Packed),
+    OnDisk(Spilled),
 }
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Block {
-    occupied: u32,
-    ranks_before: u32,
-}
-
-const SLOTS_PER_RANK: usize = 8;
-const SLOTS_PER_BLOCK: u32 = u32::BITS;
 
 impl Page {
-    /// There must be at least one row, and no more than a page holds.
-    pub(super) fn new(ranks: &[Rank], rows: &Chunk) -> Self {
-        let begins = |row: &usize| *row == 0 || ranks[*row] != ranks[row - 1];
-        let starts: Box<[u16]> = (0..ranks.len()).filter(begins).chain([ranks.len()]).map(|row| row as u16).collect();
-        let ranks: Box<[Rank]> = starts[..starts.len() - 1].iter().map(|&row| ranks[usize::from(row)]).collect();
-        Self { rows: Packed::new(rows), directory: Directory::new(&ranks), ranks, starts }
+    /// Of some of the `sorted` rows: at least one, and no more than a page holds.
+    pub(super) fn new(format: &Format, sorted: &Sorted, rows: Range<usize>) -> Self {
+        Self {
+            index: Index::new(&sorted.ranks[rows.clone()]),
+            last: Mark::of_row(format, sorted.ranks[rows.end - 1], &sorted.rows, rows.end - 1, format.order.len()),
+            len: rows.len(),
+            retractions: sorted.rows.diffs()[rows.clone()].iter().filter(|&&diff| diff < 0).count(),
+            rows: Rows::InMemory(Packed::of_rows(&sorted.rows, rows)),
+        }
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.rows.len()
-    }
-
-    pub(super) fn last_rank(&self) -> Rank {
-        self.ranks[self.ranks.len() - 1]
-    }
-
-    pub(super) fn rank_at(&self, row: usize) -> Rank {
-        self.ranks[self.starts.partition_point(|&start| usize::from(start) <= row) - 1]
-    }
-
-    /// The rows of `rank`, which must not be past the last.
     #[inline]
-    pub(super) fn find(&self, rank: Rank) -> Option<Range<usize>> {
-        let mut index = self.directory.search_from(rank)?;
-        while self.ranks[index] < rank {
-            index += 1;
-        }
-        (self.ranks[index] == rank).then(|| self.starts[index].into()..self.starts[index + 1].into())
+    pub(super) fn rows(&self) -> Cow<'_, Packed> {
+        self.rows.load()
     }
 
-    pub(super) fn unpack(&self) -> Sorted {
-        // Marks where each rank begins and carries it forward, which has no branch to mispredict.
-        let mut ranks = vec![0; self.len()];
-        self.ranks.iter().zip(&self.starts).for_each(|(&rank, &start)| ranks[usize::from(start)] = rank);
-        let mut current = 0;
-        for rank in &mut ranks {
-            current = current.max(*rank);
-            *rank = current;
+    /// Has the disk start on the rows, if that is where they are, so that many reads can overlap.
+    pub(super) fn prefetch(&self) {
+        if let Rows::OnDisk(spilled) = &self.rows {
+            spilled.prefetch();
         }
-        Sorted { ranks, rows: self.rows.unpack() }
     }
 
-    pub(super) fn heap_bytes(&self) -> usize {
-        let index = size_of_val(&*self.ranks) + size_of_val(&*self.starts) + size_of_val(&*self.directory.blocks);
-        size_of::<Self>() + self.rows.heap_bytes() + index
+    /// The same page with its rows in `file`, unless they are on disk already, or the disk won't take them.
+    pub(super) fn spill(&self, file: &Arc<SpillFile>) -> Option<Self> {
+        let Rows::InMemory(rows) = &self.rows else { return None };
+        let rows = Rows::OnDisk(file.append(rows)?);
+        Some(Self { index: self.index.clone(), last: self.last.clone(), rows, ..*self })
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        let rows = if let Rows::InMemory(rows) = &self.rows { rows.heap_bytes() } else { 0 };
+        size_of::<Self>() + self.index.heap_bytes() + size_of_val(&*self.last.values) + rows
+    }
+
+    pub(super) fn disk_bytes(&self) -> usize {
+        if let Rows::OnDisk(spilled) = &self.rows { spilled.bytes() } else { 0 }
     }
 }
 
-impl Directory {
-    fn new(ranks: &[Rank]) -> Self {
-        let (first, span) = (ranks[0], ranks[ranks.len() - 1] - ranks[0]);
-        let shift = (span as usize / (SLOTS_PER_RANK * ranks.len())).max(1).ilog2();
-        let mut blocks = vec![Block::default(); ((span >> shift) / SLOTS_PER_BLOCK) as usize + 1];
-        for (index, rank) in ranks.iter().enumerate().rev() {
-            let slot = (rank - first) >> shift;
-            let block = &mut blocks[(slot / SLOTS_PER_BLOCK) as usize];
-            block.occupied |= 1 << (slot % SLOTS_PER_BLOCK);
-            block.ranks_before = index as u32;
-        }
-        Self { first, shift, blocks: blocks.into() }
-    }
-
-    /// A position at or shortly before that of `rank`, unless it is surely absent.
+impl Rows {
     #[inline]
-    fn search_from(&self, rank: Rank) -> Option<usize> {
-        let slot = rank.checked_sub(self.first)? >> self.shift;
-        let (block, bit) = (self.blocks[(slot / SLOTS_PER_BLOCK) as usize], 1 << (slot % SLOTS_PER_BLOCK));
-        (block.occupied & bit != 0).then(|| (block.ranks_before + (block.occupied & (bit - 1)).count_ones()) as usize)
+    fn load(&self) -> Cow<'_, Packed> {
+        match self {
+            Self::InMemory(rows) => Cow::Borrowed(rows),
+            Self::OnDisk(spilled) => Cow::Owned(spilled.read()),
+        }
+    }
+}
+
+impl Serialize for Rows {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.load().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Rows {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Packed::deserialize(deserializer).map(Self::InMemory)
     }
 }

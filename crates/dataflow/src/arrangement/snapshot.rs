@@ -1,14 +1,18 @@
 //! An arrangement as of one time, and looking up many keys in it at once.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Diff, Packed, RowOrder};
+use itertools::Itertools;
 
 use super::cursor::Cursor;
 use super::format::{Format, Groups};
-use super::run::{Mark, Run};
+use super::mark::Mark;
+use super::page::Page;
+use super::run::Run;
 use crate::PIECE_ROWS;
 
 /// The runs that sum to an arrangement's rows at one time. Holding it keeps them alive, but holds back no merge.
@@ -28,7 +32,7 @@ pub(crate) struct Found {
 /// Some rows of one page that have the rank of a group.
 struct Hit<'a> {
     group: u32,
-    page: &'a Packed,
+    page: &'a Page,
     rows: Range<u32>,
 }
 
@@ -39,26 +43,25 @@ impl Snapshot {
 
     /// Reads every row.
     pub(crate) fn scan(&self) -> Cursor {
-        Cursor::new(self, |run| 0..run.len())
+        Cursor::new(&self.format, &self.runs, |run| 0..run.len())
     }
 
-    /// Reads the rows from `first` through `last`, which have one rank.
+    /// Reads the rows from `first` through `last`.
     pub(crate) fn between(&self, first: &Mark, last: &Mark) -> Cursor {
-        Cursor::new(self, |run| {
-            let ranked = run.positions_of(first.rank);
-            let start = run.seek(&self.format, ranked.clone(), first, |order| order.is_lt());
-            start..run.seek(&self.format, start..ranked.end, last, |order| order.is_le())
+        Cursor::new(&self.format, &self.runs, |run| {
+            let start = run.seek(&self.format, 0..run.len(), first, Ordering::is_lt);
+            start..run.seek(&self.format, start..run.len(), last, Ordering::is_le)
         })
     }
 
     /// All the rows under the keys of `groups`: consolidated, group by group, and in order within each.
     pub(crate) fn lookup(&self, groups: &Groups) -> Found {
-        self.in_order(&self.read(groups, &self.locate(groups, 0..groups.len())))
+        self.in_order(&self.find(groups))
     }
 
     /// How many rows there are under each key of `groups`.
     pub(crate) fn count(&self, groups: &Groups) -> Vec<Diff> {
-        let found = self.read(groups, &self.locate(groups, 0..groups.len()));
+        let found = self.find(groups);
         let mut counts = vec![0; groups.len()];
         found.groups.iter().zip(found.rows.diffs()).for_each(|(&group, diff)| counts[group as usize] += diff);
         counts
@@ -76,9 +79,9 @@ impl Snapshot {
                     return Some(Found { groups: vec![*group; rows.len()], rows });
                 }
                 let (start, end) = waiting.pop()?;
-                let hits = self.locate(&groups, start..end);
+                let hits = self.locate(&groups, (start as u32..end as u32).collect(), self.format.is_unique);
                 if hits.iter().map(|hit| hit.rows.len()).sum::<usize>() <= 4 * PIECE_ROWS {
-                    let found = self.read(&groups, &hits);
+                    let found = self.resolve(&groups, &hits);
                     let cancels = found.rows.diffs().iter().any(|&diff| diff < 0);
                     return Some(if cancels { self.in_order(&found) } else { found });
                 } else if end - start > 1 {
@@ -101,22 +104,61 @@ impl Snapshot {
         Mark { rank: groups.ranks[group], values }
     }
 
-    fn locate(&self, groups: &Groups, wanted: Range<usize>) -> Vec<Hit<'_>> {
-        let mut hits = Vec::with_capacity(wanted.len());
-        for run in &self.runs {
-            run.locate(&groups.ranks[wanted.clone()], |index, page, rows| {
-                let (group, rows) = ((wanted.start + index) as u32, rows.start as u32..rows.end as u32);
-                hits.push(Hit { group, page: &run.pages()[page].rows, rows });
+    /// The rows under the keys of `groups`, some of which may cancel.
+    fn find(&self, groups: &Groups) -> Found {
+        self.resolve(groups, &self.locate(groups, (0..groups.len() as u32).collect(), self.format.is_unique))
+    }
+
+    /// Where the rows with the ranks of the `wanted` groups are: in every run, or only in the newest that has any.
+    fn locate(&self, groups: &Groups, mut wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
+        let mut ranks: Vec<_> = wanted.iter().map(|&group| groups.ranks[group as usize]).collect();
+        let (mut hits, mut is_found) = (Vec::with_capacity(wanted.len()), vec![false; wanted.len()]);
+        for run in self.runs.iter().rev() {
+            let earlier_hits = hits.len();
+            run.locate(&ranks, |index, page, rows| {
+                is_found[index] = true;
+                hits.push(Hit { group: wanted[index], page, rows: rows.start as u32..rows.end as u32 });
             });
+            if only_newest && hits.len() > earlier_hits {
+                let mut kept = 0;
+                for index in 0..wanted.len() {
+                    (wanted[kept], ranks[kept]) = (wanted[index], ranks[index]);
+                    kept += usize::from(!std::mem::take(&mut is_found[index]));
+                }
+                wanted.truncate(kept);
+                ranks.truncate(kept);
+            }
         }
         hits
     }
 
-    /// Unpacks the hits column by column, so that the cache misses overlap, and drops other keys of the same rank.
-    fn read(&self, groups: &Groups, hits: &[Hit<'_>]) -> Found {
-        let (mut rows, mut owners, mut pages) =
-            (Vec::with_capacity(hits.len()), Vec::with_capacity(hits.len()), vec![]);
-        for hits in hits.chunk_by(|left, right| std::ptr::eq(left.page, right.page)) {
+    /// The rows at `hits`, which [`locate`](Self::locate) gave as suits this format.
+    fn resolve(&self, groups: &Groups, hits: &[Hit<'_>]) -> Found {
+        let (found, collided) = self.read(groups, hits);
+        if !self.format.is_unique {
+            return found;
+        }
+        // In the newest run that has a key, a retraction is of the row before and an addition is the row now. But
+        // where another key had the same rank, this one's may lie in an older run.
+        let is_current =
+            |row: usize| found.rows.diffs()[row] > 0 && collided.binary_search(&found.groups[row]).is_err();
+        let current = found.filter(is_current);
+        if collided.is_empty() {
+            return current;
+        }
+        let (rest, _) = self.read(groups, &self.locate(groups, collided, false));
+        let rest = self.in_order(&rest);
+        Found { rows: Chunk::concat(&[current.rows, rest.rows]), groups: [current.groups, rest.groups].concat() }
+    }
+
+    /// Unpacks the hits column by column, so that the cache misses overlap. Rows that have a group's rank but another
+    /// key are left out, and those groups are listed.
+    fn read(&self, groups: &Groups, hits: &[Hit<'_>]) -> (Found, Vec<u32>) {
+        let by_page = || hits.chunk_by(|left, right| std::ptr::eq(left.page, right.page));
+        by_page().for_each(|hits| hits[0].page.prefetch());
+        let (mut rows, mut owners) = (Vec::with_capacity(hits.len()), Vec::with_capacity(hits.len()));
+        let mut pages = Vec::new();
+        for hits in by_page() {
             let start = rows.len();
             for hit in hits {
                 for row in hit.rows.clone() {
@@ -124,19 +166,17 @@ impl Snapshot {
                     owners.push(hit.group);
                 }
             }
-            pages.push((hits[0].page, start..rows.len()));
+            pages.push((hits[0].page.rows(), start..rows.len()));
         }
-        let parts = pages.iter().map(|(page, range)| (*page, rows[range.clone()].iter().map(|&row| row as usize)));
-        let rows = Packed::gather(&self.format.layouts, rows.len(), parts);
+        let parts = pages.iter().map(|(page, range)| (&**page, rows[range.clone()].iter().map(|&row| row as usize)));
+        let found = Found { rows: Packed::gather(&self.format.layouts, rows.len(), parts), groups: owners };
 
-        let (held, wanted) = (rows.project(self.format.key.clone()), groups.rows.project(groups.key.clone()));
+        let (held, wanted) = (found.rows.project(self.format.key.clone()), groups.rows.project(groups.key.clone()));
         let keys = RowOrder::by_columns(&held, &wanted, 0..held.width());
-        let matches = |row: usize| keys.equal(row, groups.rows_of(owners[row] as usize).start);
-        if (0..rows.len()).all(matches) {
-            return Found { rows, groups: owners };
-        }
-        let owners = (0..rows.len()).filter(|&row| matches(row)).map(|row| owners[row]).collect();
-        Found { rows: rows.filter(matches), groups: owners }
+        let matches = |row: usize| keys.equal(row, groups.rows_of(found.groups[row] as usize).start);
+        let strangers = (0..found.rows.len()).filter(|&row| !matches(row));
+        let collided: Vec<u32> = strangers.map(|row| found.groups[row]).sorted().dedup().collect();
+        (if collided.is_empty() { found } else { found.filter(matches) }, collided)
     }
 
     fn in_order(&self, found: &Found) -> Found {
@@ -146,6 +186,12 @@ impl Snapshot {
 }
 
 impl Found {
+    fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
+        let keep: Vec<bool> = (0..self.rows.len()).map(keep).collect();
+        let groups = self.groups.iter().zip(&keep).filter(|&(_, &keep)| keep).map(|(&group, _)| group).collect();
+        Self { rows: self.rows.filter(|row| keep[row]), groups }
+    }
+
     /// The rows of each group in turn, for what [`Snapshot::lookup`] found.
     pub(crate) fn by_group(&self, groups: usize) -> impl Iterator<Item = Range<usize>> {
         let mut end = 0;

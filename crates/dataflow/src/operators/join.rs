@@ -8,7 +8,7 @@ use std::rc::Rc;
 use deltaflow_model::{Chunk, CommitTime, Diff};
 use deltaflow_plan::JoinKind;
 
-use super::{Operator, Pieces, one};
+use super::{Operator, Pace, Pieces, one};
 use crate::PIECE_ROWS;
 use crate::arrangement::{Format, Found, Groups, Picks, Reader, Snapshot};
 
@@ -26,13 +26,19 @@ enum Side {
 
 impl Operator for Join {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let grouped = |side: &Reader, changes: &[Chunk]| {
-            (!changes.is_empty()).then(|| by_key(side.format(), &Chunk::concat(changes)))
-        };
-        let (left, right) = (grouped(&self.left, &changes[0]), grouped(&self.right, &changes[1]));
-        let from_left = left.map(|changes| left_changed(changes, self.right.before(time.next()), self.kind));
-        let from_right = right.map(|changes| right_changed(changes, self.left.before(time), self.kind));
-        Box::new(from_left.into_iter().chain(from_right).flatten())
+        let [left, right]: [Vec<Chunk>; 2] = changes.try_into().expect("a join has two inputs");
+        let (left_then, right_now, kind) = (self.left.before(time), self.right.before(time.next()), self.kind);
+        let (left_format, right_format) = (Rc::clone(left_then.format()), Rc::clone(right_now.format()));
+        let from_left =
+            left.into_iter().flat_map(move |rows| left_changed(by_key(&left_format, &rows), right_now.clone(), kind));
+        let from_right = right
+            .into_iter()
+            .flat_map(move |rows| right_changed(by_key(&right_format, &rows), left_then.clone(), kind));
+        Box::new(from_left.chain(from_right))
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::WholeTimes
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {

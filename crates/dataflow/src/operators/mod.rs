@@ -37,7 +37,7 @@ pub(crate) trait Operator {
     fn advance_to(&mut self, _frontier: CommitTime) {}
 
     fn pace(&self) -> Pace {
-        Pace::WholeTimes
+        Pace::InParts
     }
 
     fn preparation(&self) -> Preparation {
@@ -49,6 +49,8 @@ pub(crate) trait Operator {
 pub(crate) enum Pace {
     /// Any part of any time's changes will do.
     AsItComes,
+    /// Times in order, each in as many steps as its size calls for. Retractions come after the additions that they undo.
+    InParts,
     /// One step for each time, in order.
     WholeTimes,
 }
@@ -61,7 +63,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<Format> {
         Node::Temporal { .. } => vec![Format::schedule(layouts)],
         Node::Arrange { key, .. } => vec![Format::new(layouts, key, &[])],
         Node::Distinct { .. } => vec![Format::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[])],
-        Node::Sum { keys, .. } => vec![Format::new(layouts, &(0..*keys).collect::<Vec<_>>(), &[])],
+        Node::Sum { keys, .. } => vec![Format::new(layouts, &(0..*keys).collect::<Vec<_>>(), &[]).unique()],
         Node::Top { top, .. } => top::formats(layouts, top),
         Node::Number { group, order, .. } => vec![Format::new(layouts, group, order)],
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } => Vec::new(),

@@ -6,7 +6,7 @@
 //!
 //! Only partial sums change workers, so a hot key costs its owner one row from each of the others.
 
-use deltaflow_model::{Chunk, Column, CommitTime, Layout};
+use deltaflow_model::{Chunk, Column, CommitTime, Layout, ValueRef};
 
 use super::{Operator, Pieces, Preparation, first_input, one};
 use crate::arrangement::Arrangement;
@@ -21,7 +21,6 @@ impl Operator for Sum {
         let changed = format.groups(format.sort(&add_up(&first_input(&partial_sums), keys)));
         let old = self.0.latest().lookup(&changed).rows;
         let new = add_up(&Chunk::concat(&[changed.rows, old.clone()]), keys);
-        let new = new.filter(|group| new.column(keys).words()[group] != 0);
         one(self.0.apply(time, &Chunk::concat(&[old.negate(), new])))
     }
 
@@ -35,7 +34,7 @@ impl Operator for Sum {
     }
 }
 
-/// One row for each group, with the sums of the columns after the keys; or none, if those are plainly all zero.
+/// One row for each group, with the sums of the columns after the keys; or none, if those are all zero, the count among them.
 fn add_up(rows: &Chunk, keys: usize) -> Chunk {
     let (firsts, groups) = rows.group(0..keys);
     let sum = |column: &Column| match column.layout() {
@@ -51,6 +50,8 @@ fn add_up(rows: &Chunk, keys: usize) -> Chunk {
     let (keys, summed) = rows.columns().split_at(keys);
     let sums: Vec<Column> = summed.iter().map(sum).collect();
     let columns = keys.iter().map(|key| key.gather(&firsts)).chain(sums.iter().cloned()).collect();
-    let counts = |group: usize| sums.iter().any(|sum| sum.layout() == Layout::Bytes || sum.words()[group] != 0);
+    let zero = deltaflow_scalar::sum_numerics(&Column::from_values(Layout::Bytes, []), &[], &[], 1);
+    let counts =
+        |group: usize| sums.iter().map(|sum| sum.get(group)).any(|sum| sum != ValueRef::Word(0) && sum != zero.get(0));
     Chunk::new(columns, vec![1; firsts.len()]).filter(counts)
 }

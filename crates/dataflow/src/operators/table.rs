@@ -7,7 +7,7 @@ use std::time::Duration;
 use deltaflow_model::{self as model, Chunk, CommitTime, Diff, EventTime};
 
 use super::schedule::{self, Schedule};
-use super::{Operator, Pieces, first_input, one};
+use super::{Operator, Pace, Pieces, first_input, one};
 use crate::arrangement::{Arrangement, Format, Picks, Snapshot};
 
 pub(super) struct Table {
@@ -25,8 +25,11 @@ struct Retention {
 
 pub(super) fn formats(table: &model::Table) -> Vec<Format> {
     let layouts = table.layouts();
-    let key = if table.key.is_empty() { (0..layouts.len()).collect() } else { table.key.clone() };
-    let rows = (!is_only_a_schedule(table)).then(|| Format::new(&layouts, &key, &[]));
+    let rows = match &table.key[..] {
+        _ if is_only_a_schedule(table) => None,
+        [] => Some(Format::new(&layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[])),
+        key => Some(Format::new(&layouts, key, &[]).unique()),
+    };
     rows.into_iter().chain(table.retention.map(|_| Format::schedule(&layouts))).collect()
 }
 
@@ -62,6 +65,10 @@ impl Operator for Table {
             Some(rows) => one(rows.apply(now, &Chunk::concat(&expired.chain([changes]).collect::<Vec<_>>()))),
             None => Box::new(expired.chain([changes])),
         }
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::WholeTimes
     }
 }
 

@@ -25,7 +25,9 @@ pub(super) struct Top {
 }
 
 pub(super) fn formats(layouts: &[Layout], top: &plan::Top) -> Vec<Format> {
-    (0..=u8::from(top.keeps_losers)).map(|_| Format::new(layouts, &top.group, &top.order)).collect()
+    let format = || Format::new(layouts, &top.group, &top.order);
+    let winners = if top.limit == 1 && top.ranking == Ranking::RowNumber { format().unique() } else { format() };
+    [winners].into_iter().chain(top.keeps_losers.then(|| format().seldom_read())).collect()
 }
 
 impl Operator for Top {

@@ -1,7 +1,7 @@
 //! Runs an [`Operator`] as a timely operator, so that no operator has to know of capabilities or frontiers.
 //!
-//! Changes wait here by time. An operator that keeps or reads state gets each time once, whole and in order; others
-//! get changes as they come. Output is drawn from the operator only for a slice of time before the worker moves on, so
+//! Changes wait here by time. An operator that keeps or reads state gets times in order, and others get changes as
+//! they come. Output is drawn from the operator only for a slice of time before the worker moves on, so
 //! that a wide change holds back the views behind it and no others.
 
 use std::cell::{Cell, RefCell};
@@ -19,8 +19,8 @@ use timely::dataflow::operators::generic::builder_rc::OperatorBuilder;
 use timely::scheduling::Activator;
 
 use super::router::{self, Share};
+use super::waiting::Waiting;
 use super::{Outlet, Rows, Scope, Subscription};
-use crate::PIECE_ROWS;
 use crate::operators::{Operator, Pace, Pieces};
 
 const SLICE: Duration = Duration::from_millis(2);
@@ -61,13 +61,6 @@ struct Harness {
     emitting: Option<(Capability<u64>, Pieces)>,
     outlet: Rc<Outlet>,
     meter: Rc<Meter>,
-}
-
-struct Waiting {
-    capability: Capability<u64>,
-    /// By port.
-    changes: Vec<Vec<Chunk>>,
-    rows: usize,
 }
 
 /// Hands each message that has arrived to a function, with the right to emit at its time.
@@ -148,9 +141,7 @@ fn receiver<'scope, Item: 'static>(
 impl Harness {
     fn accept(&mut self, port: usize, capability: Capability<u64>, chunks: Vec<Chunk>) {
         let waiting = self.waiting.entry(CommitTime(*capability.time()));
-        let waiting = waiting.or_insert_with(|| Waiting { capability, changes: vec![vec![]; self.ports], rows: 0 });
-        waiting.rows += chunks.iter().map(Chunk::len).sum::<usize>();
-        waiting.changes[port].extend(chunks);
+        waiting.or_insert_with(|| Waiting::new(capability, self.ports)).push(port, chunks);
     }
 
     /// Works on the times before `frontier` for one slice, and says whether it had to leave some.
@@ -183,14 +174,17 @@ impl Harness {
 
     /// Hands the operator the earliest changes, if it can have them yet.
     fn begin_step(&mut self, frontier: CommitTime) -> bool {
-        let Some(earliest) = self.waiting.first_entry() else { return false };
-        let (time, pace) = (*earliest.key(), self.operator.pace());
-        // Content only adds rows, so it can be taken in as it comes, and need never be held all at once.
-        let is_content = time == self.opening;
-        if !(pace == Pace::AsItComes || time < frontier || is_content && earliest.get().rows >= PIECE_ROWS) {
-            return false;
-        }
-        let (Waiting { capability, changes, rows }, began) = (earliest.remove(), Instant::now());
+        let Some(mut earliest) = self.waiting.first_entry() else { return false };
+        let (time, waiting, began) = (*earliest.key(), earliest.get_mut(), Instant::now());
+        let changes = match self.operator.pace() {
+            Pace::AsItComes => Some(waiting.take_all()),
+            Pace::InParts if time <= frontier => waiting.take_part(time < frontier),
+            Pace::InParts | Pace::WholeTimes => (time < frontier).then(|| waiting.take_all()),
+        };
+        let Some(changes) = changes else { return false };
+        let capability = if waiting.is_empty() { earliest.remove().capability } else { waiting.capability.clone() };
+
+        let (rows, is_content) = (changes.iter().flatten().map(Chunk::len).sum(), time == self.opening);
         let pieces = self.operator.step(time, changes);
         self.meter.charge(began, rows);
         self.emitting = Some((capability, if is_content { Box::new(std::iter::empty()) } else { pieces }));

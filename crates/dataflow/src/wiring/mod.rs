@@ -3,6 +3,7 @@
 mod harness;
 mod outlet;
 mod router;
+mod waiting;
 
 use deltaflow_model::Chunk;
 

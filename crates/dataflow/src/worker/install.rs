@@ -55,7 +55,8 @@ impl<'scope> Builder<'_, 'scope> {
         let formats = operators::formats(&self.worker.graph, id);
         let is_empty = !formats.is_empty() && !self.worker.restored.contains_key(&TraceId { node: id, index: 0 });
         let restore = |(index, format)| {
-            Arrangement::new(format, now, self.worker.restored.remove(&TraceId { node: id, index }).unwrap_or_default())
+            let runs = self.worker.restored.remove(&TraceId { node: id, index }).unwrap_or_default();
+            Arrangement::new(format, &self.worker.memory, now, runs)
         };
         let arrangements: Vec<_> = formats.into_iter().enumerate().map(restore).collect();
 

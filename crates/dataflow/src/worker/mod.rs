@@ -27,10 +27,10 @@ use crate::arrangement::Arrangement;
 use crate::collector::{Event, Purpose, SinkId};
 use crate::engine::Shared;
 use crate::wiring::{Outlet, Running};
-use crate::{Opening, Run, TraceId, WorkerState};
+use crate::{Memory, Opening, Run, TraceId, WorkerState};
 
-/// How often an idle worker wakes, to publish its statistics.
-const NAP: Duration = Duration::from_millis(250);
+/// How often a worker publishes its statistics, and looks for arrangements to tidy.
+const ROUNDS_EVERY: Duration = Duration::from_millis(400);
 
 /// One worker's part of a [`Command`](crate::Command).
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,6 +53,7 @@ struct Worker {
     now: CommitTime,
     /// Sends an empty chunk at every tick.
     clock: Outlet,
+    memory: Arc<Memory>,
     graph: Graph,
     nodes: BTreeMap<NodeId, Installed>,
     /// Each table's node, and what is sent to it.
@@ -79,8 +80,8 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
     let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, Some(Instant::now()));
     let (inbox, events) = leader.map(|leader| (leader.inbox, leader.events)).unzip();
     let mut mailbox = Mailbox::new(&mut timely, inbox);
-    let mut worker = Worker::new(timely, state, events);
-    let mut publisher = stats::Publisher::default();
+    let mut worker = Worker::new(timely, Arc::clone(&shared.memory), state, events);
+    let mut next_rounds = Instant::now();
 
     // The worker never steps again once it is told to stop, so no peer takes its end for the completion of all times.
     while !shared.stopping.load(Ordering::Relaxed) {
@@ -88,17 +89,27 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
             worker.obey(order);
         }
         let has_more = worker.background.work(&worker.graph, worker.timely.index(), &shared.report);
-        publisher.publish(&worker, shared);
-        worker.timely.step_or_park(Some(if has_more { Duration::ZERO } else { NAP }));
+        if Instant::now() >= next_rounds {
+            next_rounds = Instant::now() + ROUNDS_EVERY;
+            shared.publish(stats::gather(&worker));
+            worker.background.tidy(worker.nodes.values().flat_map(|node| &node.arrangements));
+        }
+        worker.timely.step_or_park(Some(if has_more { Duration::ZERO } else { ROUNDS_EVERY }));
     }
 }
 
 impl Worker {
-    fn new(timely: timely::worker::Worker, state: WorkerState, events: Option<mpsc::Sender<Event>>) -> Self {
+    fn new(
+        timely: timely::worker::Worker,
+        memory: Arc<Memory>,
+        state: WorkerState,
+        events: Option<mpsc::Sender<Event>>,
+    ) -> Self {
         Self {
             timely,
             now: CommitTime::default(),
             clock: Outlet::default(),
+            memory,
             graph: Graph::default(),
             nodes: BTreeMap::new(),
             tables: BTreeMap::new(),

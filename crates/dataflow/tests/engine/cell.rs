@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
-use deltaflow_dataflow::{Command, Engine, Report, Shape, WorkerState};
+use deltaflow_dataflow::{Command, Engine, Memory, Report, Shape, WorkerState};
 use deltaflow_model::{CommitTime, ValueRef, ViewId};
 
 use crate::recompute::Rows;
@@ -16,7 +16,7 @@ pub(crate) struct Cell {
 }
 
 impl Cell {
-    pub(crate) fn start(processes: usize, threads: usize, restored: Vec<WorkerState>) -> Self {
+    pub(crate) fn start(processes: usize, threads: usize, memory: &Arc<Memory>, restored: Vec<WorkerState>) -> Self {
         let mut peers: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         for (caller, callee) in (0..processes).flat_map(|caller| (0..caller).map(move |callee| (caller, callee))) {
@@ -26,7 +26,9 @@ impl Cell {
         let ((sender, reports), mut restored) = (mpsc::channel(), restored.into_iter());
         let start = |(process, peers)| {
             let (sender, states) = (sender.clone(), restored.by_ref().take(threads).collect());
-            Engine::start(Shape { threads, process, peers }, states, move |report| drop(sender.send(report)))
+            Engine::start(Shape { threads, memory: Arc::clone(memory), process, peers }, states, move |report| {
+                drop(sender.send(report))
+            })
         };
         Self { engines: peers.into_iter().enumerate().map(start).collect(), workers: processes * threads, reports }
     }

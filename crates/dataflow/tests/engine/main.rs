@@ -9,10 +9,10 @@ mod recompute;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deltaflow_dataflow::{Command, Opening, Report};
+use deltaflow_dataflow::{Command, Memory, Opening, Report};
 use deltaflow_model::{Chunk, CommitTime, Field, Op, SortKey, Table, TableId, Type, Value, ViewId};
 use deltaflow_plan::{Graph, Input, JoinKind, Node, NodeId, Ranking, Route, Selection, Top, ViewPlan};
-use rand::prelude::*;
+use fastrand::Rng;
 
 use self::cell::Cell;
 use self::recompute::{Rows, Tables, recompute};
@@ -66,17 +66,17 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     (graph, vec![events, keyed, multiset], views)
 }
 
-fn random_batch(random: &mut impl Rng, table: &Table, held: &Rows, now: CommitTime) -> (Op, Vec<Vec<Value>>) {
-    let count = *[0, 3, 40, 700].choose(random).unwrap();
-    if !table.append_only && random.random_ratio(1, 3) {
-        let doomed = held.keys().choose_multiple(random, count);
+fn random_batch(random: &mut Rng, table: &Table, held: &Rows, now: CommitTime) -> (Op, Vec<Vec<Value>>) {
+    let count = random.choice([0, 3, 40, 700]).unwrap();
+    if !table.append_only && (random.u32(..3) < 1) {
+        let doomed = random.choose_multiple(held.keys(), count);
         return (Op::Delete, doomed.iter().chain(doomed.iter().take(5)).map(|&row| row.clone()).collect());
     }
     let mut row = || {
-        let group = if random.random() { 0 } else { random.random_range(0..200) };
-        let number = if random.random_ratio(1, 500) { Value::Null } else { random.random_range(0..60).into() };
-        let event_time = (now.0 as i64 / 20 + random.random_range(-50..10)) * 20_000;
-        let later = event_time + random.random_range(-1..4) * 200_500;
+        let group = if random.bool() { 0 } else { random.usize(0..200) };
+        let number = if random.u32(..500) < 1 { Value::Null } else { random.i64(0..60).into() };
+        let event_time = (now.0 as i64 / 20 + random.i64(-50..10)) * 20_000;
+        let later = event_time + random.i64(-1..4) * 200_500;
         vec![
             format!("group {group:0width$}", width = group % 20).as_str().into(),
             number,
@@ -89,7 +89,9 @@ fn random_batch(random: &mut impl Rng, table: &Table, held: &Rows, now: CommitTi
 
 /// Views are added halfway, and the cell is twice replaced by one restored from a checkpoint.
 fn check(seed: u64, processes: usize, threads: usize) {
-    let mut random = SmallRng::seed_from_u64(seed);
+    let mut random = Rng::with_seed(seed);
+    let folder = tempfile::tempdir().unwrap();
+    let memory = Memory::new(if seed.is_multiple_of(2) { 1 << 20 } else { usize::MAX }, folder.path().into());
     let definitions = [table(0, &[], true), table(1, &[0], false), table(2, &[], false)];
     let (graph, tables, nodes) = plan(&definitions);
     let install = |views: &[ViewId], opening| {
@@ -102,9 +104,9 @@ fn check(seed: u64, processes: usize, threads: usize) {
     };
 
     let (mut now, mut held, mut contents) = (CommitTime(1_000_000), Tables::default(), BTreeMap::<ViewId, Rows>::new());
-    let mut cell = Cell::start(processes, threads, Vec::new());
+    let mut cell = Cell::start(processes, threads, &memory, Vec::new());
     for tick in 0..40 {
-        now = CommitTime(now.0 + random.random_range(1..100));
+        now = CommitTime(now.0 + random.u64(1..100));
         let mut batches = Vec::new();
         for table in definitions.iter().cycle().take(if tick == 0 { 0 } else { 6 }) {
             let (op, rows) = random_batch(&mut random, table, held.rows(table.id), now);
@@ -115,7 +117,7 @@ fn check(seed: u64, processes: usize, threads: usize) {
         if tick % 10 == 0 {
             let all = (0..nodes.len() as u64).map(ViewId);
             let (new, dropped): (Vec<_>, Vec<_>) =
-                all.filter(|_| random.random_ratio(2, 3)).partition(|view| !contents.contains_key(view));
+                all.filter(|_| random.u32(..3) < 2).partition(|view| !contents.contains_key(view));
             cell.await_views(now, &mut contents);
             contents.retain(|view, _| !dropped[..dropped.len() / 2].contains(view));
             cell.send(Command::Drop { tables: vec![], views: dropped[..dropped.len() / 2].into() });
@@ -133,7 +135,7 @@ fn check(seed: u64, processes: usize, threads: usize) {
         }
         if tick % 15 == 14 {
             let views: Vec<_> = contents.keys().copied().collect();
-            cell = Cell::start(processes, threads, cell.checkpoint(views.clone()));
+            cell = Cell::start(processes, threads, &memory, cell.checkpoint(views.clone()));
             cell.send(Command::Tick { time: now, batches: Vec::new() });
             cell.send(install(&views, Opening::Changes));
         }
@@ -157,7 +159,7 @@ fn several_processes_are_right_at_every_time() {
 
 #[test]
 fn a_cell_that_loses_a_process_fails_rather_than_completing() {
-    let mut cell = Cell::start(2, 1, Vec::new());
+    let mut cell = Cell::start(2, 1, &Memory::unbounded(), Vec::new());
     let (graph, tables, _) = plan(&[table(0, &[], true), table(1, &[0], false), table(2, &[], false)]);
     cell.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
     cell.send(Command::Install { graph, tables, views: Vec::new() });

@@ -1,26 +1,33 @@
 //! Replaces strings by their positions in a list of the distinct ones.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Strings;
 
-/// Returns the distinct strings, and for each of `strings` its position among them.
-pub(super) fn encode(strings: &Strings) -> (Strings, Vec<i64>) {
-    let mut distinct = Strings::default();
-    let (mut short, mut long) = (HashMap::<u128, i64>::default(), HashMap::<&[u8], i64>::default());
-    let codes = (0..strings.len()).map(|index| {
-        let add = || {
-            distinct.push_from(strings, index);
-            distinct.len() as i64 - 1
-        };
-        match strings.inline(index) {
-            Some(number) => *short.entry(number).or_insert_with(add),
-            None => *long.entry(strings.get(index)).or_insert_with(add),
+/// Returns the distinct strings among `rows`, and for each row its position among them.
+pub(super) fn encode(strings: &Strings, rows: Range<usize>) -> (Strings, Vec<i64>) {
+    let (mut distinct, mut codes) = (Strings::default(), HashMap::<&[u8], i64>::default());
+    // Most columns have a few short values, which this finds at a fraction of the map's cost.
+    let mut recent = [(u128::MAX, 0); 64];
+    let mut encoded = vec![0; rows.len()];
+    for (row, code) in rows.zip(&mut encoded) {
+        let short = strings.inline(row);
+        let slot =
+            short.map_or(0, |short| ((short >> 64) as u64 ^ short as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58);
+        let (cached, cached_code) = &mut recent[slot as usize];
+        if short != Some(*cached) {
+            *cached = short.unwrap_or(u128::MAX);
+            *cached_code = *codes.entry(strings.get(row)).or_insert_with(|| {
+                distinct.push_from(strings, row);
+                distinct.len() as i64 - 1
+            });
         }
-    });
-    let codes = codes.collect();
-    (distinct, codes)
+        *code = *cached_code;
+    }
+    (distinct, encoded)
 }
 
 impl Serialize for Strings {

@@ -7,12 +7,15 @@
 mod bits;
 mod dictionary;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use self::bits::Bits;
+pub use self::bits::PackedWords;
 use crate::column::Values;
-use crate::{Chunk, ColumnBuilder, Diff, Layout, Strings, ValueRef};
+use crate::{Chunk, Column, ColumnBuilder, Diff, Layout, Strings, ValueRef};
 
 /// An immutable, bit-packed [`Chunk`].
 #[derive(Clone, Debug)]
@@ -34,22 +37,26 @@ struct PackedColumn {
 
 impl Packed {
     pub fn new(chunk: &Chunk) -> Self {
-        let mut buffer = Vec::with_capacity(chunk.len() * (chunk.width() + 1) * 2 + bits::PADDING);
-        let pack = |column: &crate::Column| {
+        Self::of_rows(chunk, 0..chunk.len())
+    }
+
+    pub fn of_rows(chunk: &Chunk, rows: Range<usize>) -> Self {
+        let mut buffer = Vec::with_capacity(rows.len() * (chunk.width() + 1) * 4 + 2 * bits::PADDING);
+        let pack = |column: &Column| {
             let (values, dictionary) = match column.values() {
-                Values::Words(words) => (Bits::pack(words, &mut buffer), None),
+                Values::Words(words) => (Bits::pack(&words[rows.clone()], &mut buffer), None),
                 Values::Strings(strings) => {
-                    let (dictionary, codes) = dictionary::encode(strings);
+                    let (dictionary, codes) = dictionary::encode(strings, rows.clone());
                     (Bits::pack(&codes, &mut buffer), Some(Box::new(dictionary)))
                 }
             };
-            let nulls: Vec<i64> = column.nulls().unwrap_or(&[]).iter().map(|&null| null.into()).collect();
+            let nulls = column.nulls().map_or(&[][..], |nulls| &nulls[rows.clone()]);
+            let nulls: Vec<i64> = nulls.iter().map(|&null| null.into()).collect();
             PackedColumn { values, dictionary, nulls: Bits::pack(&nulls, &mut buffer) }
         };
         let columns = chunk.columns().iter().map(pack).collect();
-        let diffs = Bits::pack(chunk.diffs(), &mut buffer);
-        buffer.extend([0; bits::PADDING]);
-        Self { len: chunk.len(), columns, diffs, buffer: Bytes::copy_from_slice(&buffer) }
+        let diffs = Bits::pack(&chunk.diffs()[rows.clone()], &mut buffer);
+        Self { len: rows.len(), columns, diffs, buffer: bits::finish(buffer) }
     }
 
     pub fn len(&self) -> usize {
@@ -130,7 +137,8 @@ impl PackedColumn {
         match (&mut into.values, &self.dictionary) {
             (Values::Words(words), None) => self.values.unpack(buffer, rows.clone(), words),
             (Values::Strings(strings), Some(dictionary)) => {
-                strings.extend_from(dictionary, rows.clone().map(|row| self.values.get(buffer, row) as usize));
+                let codes = self.values;
+                strings.extend_from(dictionary, rows.clone().map(move |row| codes.get(buffer, row) as usize));
             }
             _ => panic!("chunks of different layouts were unpacked into one"),
         }

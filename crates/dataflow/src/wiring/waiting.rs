@@ -1,0 +1,73 @@
+//! The changes at one time that an operator has yet to take in.
+//!
+//! A tick's worth is taken whole. A new view's content, or what a change to a much-joined row brings, can be a
+//! thousand times that. It is taken in parts, and as it comes, so that it neither piles up nor keeps the worker.
+
+use std::collections::VecDeque;
+
+use deltaflow_model::Chunk;
+use timely::dataflow::operators::Capability;
+
+use crate::PIECE_ROWS;
+
+const PART_ROWS: usize = 2 * PIECE_ROWS;
+
+pub(super) struct Waiting {
+    pub(super) capability: Capability<u64>,
+    ports: usize,
+    /// Each with the input that it is for.
+    arrived: VecDeque<(usize, Chunk)>,
+    arrived_rows: usize,
+    /// Set aside from the parts taken so far, since the additions that they undo may be yet to come.
+    retractions: VecDeque<(usize, Chunk)>,
+}
+
+impl Waiting {
+    pub(super) fn new(capability: Capability<u64>, ports: usize) -> Self {
+        Self { capability, ports, arrived: VecDeque::new(), arrived_rows: 0, retractions: VecDeque::new() }
+    }
+
+    pub(super) fn push(&mut self, port: usize, chunks: Vec<Chunk>) {
+        self.arrived_rows += chunks.iter().map(Chunk::len).sum::<usize>();
+        self.arrived.extend(chunks.into_iter().map(|chunk| (port, chunk)));
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.arrived.is_empty() && self.retractions.is_empty()
+    }
+
+    /// By port.
+    pub(super) fn take_all(&mut self) -> Vec<Vec<Chunk>> {
+        let mut changes = vec![Vec::new(); self.ports];
+        self.arrived.drain(..).chain(self.retractions.drain(..)).for_each(|(port, chunk)| changes[port].push(chunk));
+        self.arrived_rows = 0;
+        changes
+    }
+
+    /// By port. Nothing, if there is little so far and more may come.
+    pub(super) fn take_part(&mut self, is_complete: bool) -> Option<Vec<Vec<Chunk>>> {
+        if self.arrived_rows <= 2 * PART_ROWS {
+            if !is_complete {
+                return None;
+            } else if self.retractions.is_empty() {
+                return Some(self.take_all());
+            }
+        }
+        let (mut part, mut rows) = (vec![Vec::new(); self.ports], 0);
+        while rows < PART_ROWS {
+            if let Some((port, chunk)) = self.arrived.pop_front() {
+                (self.arrived_rows, rows) = (self.arrived_rows - chunk.len(), rows + chunk.len());
+                let [additions, retractions] =
+                    [1, -1].map(|sign| chunk.filter(|row| chunk.diffs()[row].signum() == sign));
+                part[port].push(additions);
+                self.retractions.extend(Some((port, retractions)).filter(|(_, retractions)| !retractions.is_empty()));
+            } else if let Some((port, chunk)) = self.retractions.pop_front() {
+                rows += chunk.len();
+                part[port].push(chunk);
+            } else {
+                break;
+            }
+        }
+        Some(part)
+    }
+}
