@@ -23,6 +23,8 @@ pub(crate) struct Expected {
     pub(crate) answers: BTreeMap<String, BTreeMap<CommitTime, Answer>>,
 }
 
+const ROW_ERRORS: [SqlState; 2] = [SqlState::DIVISION_BY_ZERO, SqlState::CARDINALITY_VIOLATION];
+
 /// A schema of its own, in which `now()` is the commit time.
 const SETUP: &str = "
     SET client_min_messages = error; SET statement_timeout = '10 s'; SET search_path = oracle, pg_catalog;
@@ -50,6 +52,27 @@ pub(crate) fn from_postgres(client: &mut Client, script: &[Step]) -> Option<Expe
         }
     }
     Some(session.expected)
+}
+
+impl Expected {
+    /// Leaves out most of the queries whose answer is always empty. Chance writes many, and they prove little.
+    pub(crate) fn without_dull_queries(mut self) -> Self {
+        for (name, _) in self
+            .answers
+            .iter()
+            .filter(|(_, answers)| answers.values().all(|answer| *answer == Some(Vec::new())))
+            .skip(1)
+        {
+            let questions = || self.script.iter().filter_map(Step::question);
+            if !questions().any(|question| question.sql.contains(&format!("{name} "))) {
+                self.script.retain(|step| match step {
+                    Step::DropView(dropped) => dropped != name,
+                    _ => step.question().is_none_or(|question| question.name != *name),
+                });
+            }
+        }
+        self
+    }
 }
 
 struct Session<'a> {
@@ -124,7 +147,8 @@ impl<'a> Session<'a> {
         let answer = match self.client.simple_query(&question.sql) {
             Ok(messages) => Some(messages.into_iter().filter_map(row).collect()),
             Err(error)
-                if question.comparison == Comparison::MayFail && error.code() == Some(&SqlState::DIVISION_BY_ZERO) =>
+                if question.comparison == Comparison::MayFail
+                    && error.code().is_some_and(|code| ROW_ERRORS.contains(code)) =>
             {
                 None
             }

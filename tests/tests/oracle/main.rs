@@ -20,6 +20,7 @@ use std::thread;
 use deltaflow_tests::dice::{Dice, seeds};
 use deltaflow_tests::postgres::Postgres;
 use deltaflow_tests::rig::Size;
+use expected::Expected;
 use itertools::Itertools;
 use postgres::Client;
 use script::Step;
@@ -65,10 +66,7 @@ fn try_seed(client: &mut Client, seed: u64, shorten: bool) -> Result<(), String>
             (script, failure) = shorter;
         }
     }
-    let concerns_it = |step: &&Step| match step {
-        Step::CreateView { question, .. } | Step::Ask(question) => failure.contains(&format!("{} ", question.name)),
-        _ => false,
-    };
+    let concerns_it = |step: &&Step| step.question().is_some_and(|it| failure.contains(&format!("{} ", it.name)));
     let steps = script.iter().filter(|step| shorten || concerns_it(step)).join("\n");
     let replay = format!("DELTAFLOW_SEEDS={seed} cargo test -p deltaflow-tests --test oracle");
     Err(format!("\nSeed {seed}: {failure}\n{steps}\nReplay and shorten it with: {replay}\n"))
@@ -79,7 +77,7 @@ fn play(client: &mut Client, script: &[Step], seed: u64) -> Result<(), String> {
     let (processes, threads) = dice.pick(&[(1, 2), (1, 3), (1, 4), (1, 4), (2, 1), (2, 2), (1, 1)]);
     let mut stage = String::from("in PostgreSQL");
     let outcome = catch_unwind(AssertUnwindSafe(|| {
-        let Some(expected) = expected::from_postgres(client, script) else {
+        let Some(expected) = expected::from_postgres(client, script).map(Expected::without_dull_queries) else {
             return eprintln!("Seed {seed} is too slow for PostgreSQL.");
         };
         let mut run = |size, faults| {

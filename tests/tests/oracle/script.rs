@@ -53,7 +53,13 @@ pub(crate) enum Comparison {
     Ambiguous,
 }
 
-/// Scripts that are a little shorter than this one, most promising first.
+impl Step {
+    pub(crate) fn question(&self) -> Option<&Question> {
+        if let Self::CreateView { question, .. } | Self::Ask(question) = self { Some(question) } else { None }
+    }
+}
+
+/// Scripts that are a little shorter than this one at step `index`, most promising first.
 pub(crate) fn shortenings(script: &[Step], index: usize) -> Vec<Vec<Step>> {
     let with = |step: Option<Step>| [&script[..index], step.as_slice(), &script[index + 1..]].concat();
     let mut shorter = vec![with(None)];

@@ -10,7 +10,6 @@ struct Item {
     sql: String,
     columns: Vec<Term>,
     size: usize,
-    unique_first: bool,
 }
 
 impl Writer<'_> {
@@ -22,7 +21,7 @@ impl Writer<'_> {
         }
         let inner = self.over(from.columns, from.size);
         conditions.extend(inner.link(&self.outer).filter(|_| self.dice.percent(80)));
-        conditions.extend((0..self.dice.pick(&[0, 0, 0, 1, 1, 1, 1, 2])).map(|_| inner.condition()));
+        conditions.extend((0..self.dice.pick(&[0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 2])).map(|_| inner.condition()));
         (format!("FROM {}{}", from.sql, clause("WHERE", &conditions.join(" AND "))), inner, from.size)
     }
 
@@ -46,8 +45,13 @@ impl Writer<'_> {
     fn join(&self, left: Item, conditions: &mut Vec<String>) -> Item {
         let on_left = self.over(left.columns.clone(), left.size);
         let is_lateral = self.depth > 0 && self.dice.percent(12);
-        let lookup =
-            self.named_item(self.budget).filter(|item| item.unique_first && !is_lateral && self.dice.percent(70));
+        let keyed = Self {
+            sources: self.sources.iter().filter(|source| source.unique_first).cloned().collect(),
+            ..self.clone()
+        };
+        let lookup = keyed
+            .named_item(self.budget)
+            .filter(|_| !is_lateral && self.dice.percent(if self.plain { 80 } else { 25 }));
         let key = lookup.as_ref().and_then(|item| on_left.pair(&item.columns[..1]));
         let (size, right) = match lookup.filter(|_| key.is_some()) {
             Some(item) => (left.size + item.size, item),
@@ -62,6 +66,7 @@ impl Writer<'_> {
 
         let columns = [left.columns, right.columns.clone()].concat();
         let kind = match self.dice.pick(&["", "", "CROSS", "LEFT", "LEFT", "RIGHT", "FULL"]) {
+            _ if self.plain && self.dice.percent(60) => "",
             "RIGHT" | "FULL" if is_lateral || equality.is_none() => "LEFT",
             kind => kind,
         };
@@ -71,7 +76,7 @@ impl Writer<'_> {
         } else {
             on_left.link(&right.columns).filter(|_| self.dice.percent(90))
         };
-        let second = match self.dice.roll(10) {
+        let second = match self.dice.roll(if self.plain { 40 } else { 10 }) {
             0 => on_left.link(&right.columns),
             1..3 => Some(self.over(columns.clone(), size).condition()),
             _ => None,
@@ -83,7 +88,7 @@ impl Writer<'_> {
         } else {
             format!("{} {kind} JOIN {} ON {}", left.sql, right.sql, on.unwrap_or("true".into()))
         };
-        Item { sql, columns, size, unique_first: false }
+        Item { sql, columns, size }
     }
 
     /// The right side of a join, which is now and then a join itself.
@@ -106,7 +111,7 @@ impl Writer<'_> {
 
     fn named_item(&self, most_rows: usize) -> Option<Item> {
         let source = self.dice.among(self.sources.iter().filter(|source| source.size <= most_rows))?;
-        Some(Item { unique_first: source.unique_first, ..self.aliased(&source.name, &source.kinds, source.size) })
+        Some(self.aliased(&source.name, &source.kinds, source.size))
     }
 
     fn subquery_item(&self, is_lateral: bool) -> Item {
@@ -125,6 +130,6 @@ impl Writer<'_> {
     fn aliased(&self, sql: &str, kinds: &[Kind], size: usize) -> Item {
         let alias = self.alias("a");
         let columns = kinds.iter().enumerate().map(|(index, &kind)| Term { sql: format!("{alias}.c{index}"), kind });
-        Item { sql: format!("{sql} {alias}"), columns: columns.collect(), size, unique_first: false }
+        Item { sql: format!("{sql} {alias}"), columns: columns.collect(), size }
     }
 }

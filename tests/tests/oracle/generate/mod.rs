@@ -29,11 +29,11 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
         let is_large = seed % LARGE_ONE_IN == LARGE_ONE_IN - 1 && index < 2;
         author.create_table(if is_large { dice.pick(&[1500, 4000]) } else { dice.pick(&[6, 10, 16]) });
     }
-    (0..dice.within(2..=5)).for_each(|_| author.create_view());
+    (0..dice.within(4..=9)).for_each(|_| author.create_view());
     for _ in 0..dice.within(10..=16) {
         author.tick();
         match dice.roll(20) {
-            0..5 => author.create_view(),
+            0..5 => (0..2).for_each(|_| author.create_view()),
             5..8 => author.create_siblings(),
             8..10 => author.drop_view(),
             10..12 => author.ask(),
@@ -73,7 +73,7 @@ impl Author<'_> {
         let to_next_second = 1000 - self.now.0 % 1000;
         self.now.0 +=
             self.dice.pick(&[1, 500, to_next_second, to_next_second, to_next_second + 1000, to_next_second + 4000]);
-        let tables = self.dice.several(0..=5, || self.dice.roll(self.tables.len()));
+        let tables = self.dice.several(0..=2 * self.tables.len() as i64 + 1, || self.dice.roll(self.tables.len()));
         let batches = tables.into_iter().map(|table| self.tables[table].batch(self.dice, self.now)).collect();
         self.steps.push(Step::Tick(self.now, batches));
     }

@@ -53,6 +53,9 @@ pub(super) struct Writer<'a> {
     /// How many more levels of subquery there may be.
     pub(super) depth: usize,
     pub(super) budget: usize,
+    /// Whether to write as people mostly do: bare columns, joins on keys, the latest row first, filters like
+    /// `hub = 7`. Those are the shapes that the planner has shortcuts for, and chance alone rarely hits them.
+    pub(super) plain: bool,
     /// How many aliases the whole query has used.
     pub(super) aliases: Rc<Cell<usize>>,
 }
@@ -60,26 +63,49 @@ pub(super) struct Writer<'a> {
 impl<'a> Writer<'a> {
     pub(super) fn new(dice: &'a Dice, sources: Vec<Source>) -> Self {
         let depth = dice.pick(&[0, 1, 1, 1, 2, 2, 3]);
-        Self { dice, sources, columns: Vec::new(), outer: Vec::new(), depth, budget: BUDGET, aliases: Rc::default() }
+        Self {
+            dice,
+            sources,
+            columns: Vec::new(),
+            outer: Vec::new(),
+            depth,
+            budget: BUDGET,
+            plain: dice.percent(40),
+            aliases: Rc::default(),
+        }
     }
 
     pub(super) fn top_level(&self) -> (Query, Comparison) {
         let query = std::iter::repeat_with(|| self.query(None)).find(|query| query.size <= ANSWER_BUDGET);
         let query = query.expect("the attempts never end");
-        let (sql, divisor) = (&query.sql, query.kinds.iter().position(|&kind| kind == Kind::Int));
-        let (sql, comparison) = match (self.dice.roll(20), divisor) {
-            (0, _) => (format!("SELECT * FROM ({sql}) q ORDER BY 1 LIMIT 3"), Comparison::Ambiguous),
-            (1, _) => (format!("SELECT DISTINCT ON (1) * FROM ({sql}) q"), Comparison::Ambiguous),
-            (2, Some(divisor)) => {
-                let columns = (0..query.kinds.len()).map(|index| match index {
-                    _ if index == divisor => format!("12 / (c{index} - {}) AS c{index}", self.literal(Kind::Int)),
-                    _ => format!("c{index}"),
-                });
-                (format!("WITH q AS MATERIALIZED ({sql}) SELECT {} FROM q", columns.format(", ")), Comparison::MayFail)
+        let sql = &query.sql;
+        let ambiguous = |sql| (Query { sql, ..query.clone() }, Comparison::Ambiguous);
+        match self.dice.roll(20) {
+            0 => ambiguous(format!("SELECT * FROM ({sql}) q ORDER BY 1 LIMIT 3")),
+            1 => ambiguous(format!("SELECT DISTINCT ON (1) * FROM ({sql}) q")),
+            2..5 if query.kinds.contains(&Kind::Int) => (self.fallible(query), Comparison::MayFail),
+            _ => (query, Comparison::Rows),
+        }
+    }
+
+    /// Something that can fail, over the rows of a query that PostgreSQL is told to compute first.
+    fn fallible(&self, query: Query) -> Query {
+        let column = |index: usize| Term { sql: format!("q.c{index}"), kind: query.kinds[index] };
+        let [key, member] = [(); 2].map(|()| column(self.dice.roll(query.kinds.len())));
+        let divisor = query.kinds.iter().position(|&kind| kind == Kind::Int).expect("there is an integer");
+        let quotient = format!("12 / (q.c{divisor} - {})", self.literal(Kind::Int));
+        let filter = format!("WHERE {} = {}", member.sql, self.literal(member.kind));
+        let filter = if self.dice.percent(60) { &filter } else { "" };
+        let (sql, rest) = match self.dice.roll(4) {
+            0 => (format!("{}({quotient})::bigint", self.dice.pick(&["sum", "max"])), format!("{filter} GROUP BY 1")),
+            1 if query.size < 200 => {
+                let same_key = format!("{} IS NOT DISTINCT FROM {}", key.sql.replace('q', "twin"), key.sql);
+                (format!("(SELECT c{divisor} FROM q twin WHERE {same_key})"), String::new())
             }
-            _ => return (query, Comparison::Rows),
+            _ => (quotient, filter.into()),
         };
-        (Query { sql, ..query }, comparison)
+        let outer = Query::new(&[key, Term { sql, kind: Kind::Int }], &format!("FROM q {rest}"), query.size);
+        Query { sql: format!("WITH q AS MATERIALIZED ({}) {}", query.sql, outer.sql), ..outer }
     }
 
     /// A query whose columns are of the `wanted` kinds, or of any.
@@ -114,6 +140,7 @@ impl<'a> Writer<'a> {
         let (from, inner, size) = self.rows();
         let terms = match wanted {
             Some(kinds) => kinds.iter().map(|&kind| inner.term(kind)).collect(),
+            None if self.plain && self.dice.percent(50) => inner.columns.iter().take(6).cloned().collect(),
             None => self.dice.several(1..=4, || inner.any_term()),
         };
         Query::new(&terms, &from, size)
@@ -121,19 +148,38 @@ impl<'a> Writer<'a> {
 
     /// Orders by all the columns, so that rows tie only if they are equal.
     pub(super) fn total_order(&self, terms: impl IntoIterator<Item = String>) -> String {
-        let direction = || self.dice.pick(&["", "", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]);
+        let direction = || {
+            if self.plain {
+                self.dice.pick(&["", " DESC", " DESC"])
+            } else {
+                self.dice.pick(&["", "", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"])
+            }
+        };
         terms.into_iter().map(|term| term + direction()).join(", ")
     }
 
     pub(super) fn limited(&self, query: Query) -> Query {
-        let order = self.total_order(self.dice.shuffled((1..=query.kinds.len()).map(|position| position.to_string())));
-        let limit = self.dice.pick(&[0, 1, 1, 1, 2, 2, 3, 3, 5, 5, query.size / 3]);
+        let order = self.total_order(self.positions(&query, 0));
+        let limit = self.dice.pick(&[usize::from(self.dice.percent(80)), 1, 1, 2, 2, 3, 3, 5, 5, query.size / 3 + 1]);
         let (bounds, size) = match self.dice.roll(10) {
             0 => (format!("OFFSET {}", limit.min(5)), query.size),
             1..3 => (format!("LIMIT {limit} OFFSET {}", self.dice.within(1..=3)), limit),
+            3 => {
+                let ties = format!("ORDER BY {} FETCH FIRST {limit} ROWS WITH TIES", self.total_order(["1".into()]));
+                return Query { sql: format!("{} {ties}", query.sql), ..query };
+            }
             _ => (format!("LIMIT {limit}"), limit),
         };
         Query { sql: format!("{} ORDER BY {order} {bounds}", query.sql), size: size.max(1), ..query }
+    }
+
+    /// Those of all its columns. In a plain query, times come straight after the first `keys`.
+    fn positions(&self, query: &Query, keys: usize) -> Vec<String> {
+        let mut columns = self.dice.shuffled(0..query.kinds.len());
+        if self.plain && keys < columns.len() {
+            columns[keys..].sort_by_key(|&column| query.kinds[column] != Kind::Time);
+        }
+        columns.iter().map(|column| (column + 1).to_string()).collect()
     }
 
     fn distinct(&self, query: Query) -> Query {
@@ -141,8 +187,9 @@ impl<'a> Writer<'a> {
     }
 
     fn distinct_on(&self, query: Query) -> Query {
-        let positions = self.dice.shuffled((1..=query.kinds.len()).map(|position| position.to_string()));
-        let keys = positions.iter().take(self.dice.pick(&[1, 1, 2])).join(", ");
+        let key_count = self.dice.pick(&[1, 1, 2]);
+        let positions = self.positions(&query, key_count);
+        let keys = positions.iter().take(key_count).join(", ");
         let select = query.sql.replacen("SELECT", &format!("SELECT DISTINCT ON ({keys})"), 1);
         Query { sql: format!("{select} ORDER BY {}", self.total_order(positions)), ..query }
     }

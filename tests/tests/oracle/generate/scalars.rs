@@ -10,7 +10,7 @@ impl Writer<'_> {
     /// Most often just a column.
     pub(super) fn any_term(&self) -> Term {
         let column = self.dice.pick(&self.columns);
-        match self.dice.roll(10) {
+        match self.dice.roll(if self.plain { 50 } else { 10 }) {
             0 => self.term(Kind::random(self.dice)),
             1..3 => self.term(column.kind),
             _ => column,
@@ -19,7 +19,7 @@ impl Writer<'_> {
 
     pub(super) fn term(&self, kind: Kind) -> Term {
         let operand = || self.operand(kind);
-        let sql = match self.dice.roll(40) {
+        let sql = match self.dice.roll(if self.plain { 200 } else { 40 }) {
             0..3 if self.depth > 0 => self.scalar_subquery(kind),
             3 => format!("CASE WHEN {} THEN {} ELSE {} END", self.simple_condition(), operand(), operand()),
             4 => format!("CASE WHEN {} THEN {} END", self.condition(), operand()),
@@ -37,7 +37,10 @@ impl Writer<'_> {
     }
 
     pub(super) fn condition(&self) -> String {
+        let column = self.dice.pick(&self.columns);
         match self.dice.roll(20) {
+            8.. if self.plain && column.kind != Kind::Time => format!("{} = {}", column.sql, self.literal(column.kind)),
+            4.. if self.plain => self.simple_condition(),
             0..6 if self.depth > 0 => self.subquery_condition(),
             6..8 => {
                 format!("({} {} {})", self.condition(), self.dice.pick(&["OR", "OR", "AND"]), self.simple_condition())

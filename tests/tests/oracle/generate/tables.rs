@@ -19,6 +19,7 @@ pub(super) struct Table {
     append_only: bool,
     /// Rows to delete, replace or send again.
     sent: Vec<Row>,
+    deleted: usize,
 }
 
 impl Table {
@@ -27,14 +28,14 @@ impl Table {
         kinds.extend(dice.several(1..=3, || Kind::random(dice)));
         let timed = dice.percent(60);
         kinds.extend(timed.then_some(Kind::Time));
-        let (key_width, append_only) = (dice.pick(&[0, 0, 1, 1, 2]), dice.percent(30));
+        let (key_width, append_only) = (dice.pick(&[0, 0, 1, 1, 2]), dice.percent(40));
         let event_time = timed.then_some(kinds.len() - 1);
-        let retention = event_time.filter(|_| dice.percent(60)).map(|column| (column, dice.pick(&[2, 5, 10, 20])));
+        let retention = event_time.filter(|_| dice.percent(60)).map(|column| (column, dice.pick(&[3, 6, 10, 20])));
         let nullable = (0..kinds.len())
             .map(|column| column >= key_width && Some(column) != event_time && dice.percent(65))
             .collect_vec();
         let variety =
-            |column| if column == 0 && key_width > 0 { size } else { dice.pick(&[3, 5, size / 10 + 4, size]) };
+            |column| if column == 0 && key_width > 0 { size } else { dice.pick(&[3, 3, 5, size / 10 + 4, size]) };
 
         let column = |(index, kind): (usize, &Kind)| {
             format!("c{index} {}{}", kind.column_type(dice), if nullable[index] { "" } else { " NOT NULL" })
@@ -63,24 +64,35 @@ impl Table {
             nullable,
             append_only,
             sent: Vec::new(),
+            deleted: 0,
         }
     }
 
     pub(super) fn batch(&mut self, dice: &Dice, now: CommitTime) -> Batch {
-        let op = if self.append_only || self.sent.is_empty() || dice.percent(65) { Op::Upsert } else { Op::Delete };
-        let most = dice.pick(&[2, self.size / 4, self.size / 2]) as i64;
+        let op = if self.append_only || self.sent.len() < self.size / 2 || dice.percent(70) {
+            Op::Upsert
+        } else {
+            Op::Delete
+        };
+        let most = dice.pick(&[2, self.size / 3, self.size / 2, self.size]) as i64;
         let mut rows = match op {
-            Op::Delete if dice.percent(15) => self.sent.clone(),
+            Op::Delete if dice.percent(6) => self.sent.clone(),
             _ => dice.several(1..=most, || self.row(dice, op, now)),
         };
         let key_width = self.definition.key_width;
         match op {
-            Op::Upsert if self.sent.len() > 2 * self.size && key_width != 1 => rows.truncate(1),
+            Op::Upsert if key_width != 1 && self.held() > self.size => rows.truncate(1),
             Op::Delete if key_width > 0 => rows.iter_mut().for_each(|row| row[key_width..].fill(None)),
             _ => {}
         }
+        self.deleted += if op == Op::Delete { rows.len() } else { 0 };
         self.sent.extend(rows.iter().filter(|_| op == Op::Upsert).cloned());
         Batch { table: self.definition.name.clone(), op, rows }
+    }
+
+    /// A guess, since some deletes miss and some rows expire.
+    fn held(&self) -> usize {
+        self.sent.len().saturating_sub(self.deleted / 2) / if self.definition.retention.is_some() { 2 } else { 1 }
     }
 
     /// A new row, or an old one, perhaps with one value changed.

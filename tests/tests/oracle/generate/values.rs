@@ -95,7 +95,7 @@ impl Kind {
     }
 
     pub(crate) fn literal(self, dice: &Dice) -> String {
-        let value = self.value(dice, 5, START.saturating_add(std::time::Duration::from_secs(10)));
+        let value = self.value(dice, 4, START.saturating_add(std::time::Duration::from_secs(10)));
         match self {
             Self::Int | Self::Money | Self::Number => format!("({value})"),
             Self::Bool => value,
