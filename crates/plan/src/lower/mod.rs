@@ -104,7 +104,7 @@ impl Lowering<'_> {
             }
             Operator::Project { input, exprs } => self.lower(input, inline_map(&request, exprs)),
             Operator::Join { kind: JoinType::Inner, .. } => self.lower_inner_joins(relation, request),
-            Operator::Join { left, right, kind, on } => self.lower_partial_join(left, right, *kind, on, request),
+            Operator::Join { .. } => self.lower_partial_join(relation, request),
             Operator::Aggregate { input, keys, aggregates } => self.lower_aggregate(input, keys, aggregates, request),
             Operator::Distinct { input } => self.lower_distinct(input, request),
             Operator::Top { input, window, offset, limit } => self.lower_top(input, window, *offset, *limit, request),

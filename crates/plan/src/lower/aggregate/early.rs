@@ -7,18 +7,39 @@ use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
 use super::Measure;
-use crate::Relation;
-use crate::exprs::intern;
-use crate::lower::join::{Block, Part, Step};
+use crate::exprs::{conjuncts, inline_map, intern};
+use crate::lower::join::{Block, Part, Step, tighten};
 use crate::lower::{Lowering, Needed, Stream};
+use crate::{JoinType, Operator, Relation};
 
 impl Lowering<'_> {
     /// Lowers `wanted`, which ends with the argument of each measure. Its rows may each stand for many.
     pub(super) fn lower_for_grouping(&mut self, input: &Relation, wanted: Map, measures: &[Measure]) -> Stream {
-        if !self.starts_block(input) || measures.iter().any(|measure| measure.distinct.is_some()) {
+        if self.barriers.contains(input) || measures.iter().any(|measure| measure.distinct.is_some()) {
             return self.lower(input, wanted);
         }
-        let mut block = self.block(input, &wanted);
+        if let Some(tighter) = tighten(input, &wanted.filter) {
+            return self.lower_for_grouping(&tighter, wanted, measures);
+        }
+        match input.operator() {
+            Operator::Filter { input, predicate } => {
+                let filter = conjuncts(wanted.filter.into_iter().chain([predicate.clone()]));
+                self.lower_for_grouping(input, Map { filter, ..wanted }, measures)
+            }
+            Operator::Project { input, exprs } => self.lower_for_grouping(input, inline_map(&wanted, exprs), measures),
+            Operator::Join { kind: JoinType::Inner, .. } => self.join_for_grouping(input, &wanted, measures),
+            Operator::Join { kind: JoinType::Left | JoinType::Semi | JoinType::Anti, .. } => {
+                let mut partial = self.partial(input, wanted);
+                let step = partial.step();
+                self.reduce_early(&mut partial.block, &step, measures);
+                self.finish_partial(partial)
+            }
+            _ => self.lower(input, wanted),
+        }
+    }
+
+    fn join_for_grouping(&mut self, joins: &Relation, wanted: &Map, measures: &[Measure]) -> Stream {
+        let mut block = self.block(joins, wanted);
         let mut is_reduced = false;
         while let Some(step) = self.next_step(&block) {
             if !is_reduced && self.reduce_early(&mut block, &step, measures) {

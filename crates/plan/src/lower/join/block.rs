@@ -44,7 +44,7 @@ impl Lowering<'_> {
     }
 
     /// Whether `relation` is the top of a block with a join in it.
-    pub(in crate::lower) fn starts_block(&self, relation: &Relation) -> bool {
+    fn starts_block(&self, relation: &Relation) -> bool {
         !self.barriers.contains(relation)
             && match relation.operator() {
                 Operator::Filter { input, .. } | Operator::Project { input, .. } => self.starts_block(input),
@@ -62,11 +62,16 @@ impl Lowering<'_> {
             let own = first..first + input.width();
             let filter = take_filters(&mut pending, |column| own.contains(&column));
             let filter = filter.into_iter().map(|term| term.remap(|column| column - first)).collect();
-            let columns = Needed::new(columns_read(&pending).range(own).copied().collect());
-            let request = Needed(columns.0.iter().map(|column| column - first).collect()).request(&input, filter);
-            parts.push(Part { rows: self.lower(&input, request), columns });
+            parts.push(self.part(&input, first, filter, &pending));
         }
         Block { parts, pending, width: flat.width }
+    }
+
+    /// Lowers an input whose columns are numbered from `first`, with those that `pending` reads.
+    pub(super) fn part(&mut self, input: &Relation, first: usize, filter: Vec<Expr>, pending: &Map) -> Part {
+        let columns = Needed::new(columns_read(pending).range(first..first + input.width()).copied().collect());
+        let request = Needed(columns.0.iter().map(|column| column - first).collect()).request(input, filter);
+        Part { rows: self.lower(input, request), columns }
     }
 
     pub(in crate::lower) fn take_step(&mut self, block: &mut Block, step: Step) {
@@ -138,6 +143,14 @@ impl Flattened {
 }
 
 impl Part {
+    /// The keys among `terms`, each side reading its own part's stream.
+    pub(super) fn keys_to(&self, right: &Self, terms: &[Expr]) -> Vec<Key> {
+        let found = terms.iter().filter_map(|term| Key::find(term, |c| self.has(c), |c| right.has(c)));
+        found
+            .map(|key| Key { left: self.columns.relocate(&key.left), right: right.columns.relocate(&key.right), ..key })
+            .collect()
+    }
+
     pub(in crate::lower) fn has(&self, column: usize) -> bool {
         self.columns.0.contains(&column)
     }

@@ -9,6 +9,7 @@ use deltaflow_scalar::{Comparison, Expr};
 
 pub(super) use self::block::{Block, Part};
 pub(super) use self::order::Step;
+pub(super) use self::partial::tighten;
 use super::{Lowering, Stream};
 use crate::JoinKind;
 use crate::exprs::{as_equality, conjuncts, same};

@@ -71,7 +71,8 @@ impl Lowering<'_> {
     /// Decides which of the two goes on the left.
     fn step(&self, block: &Block, (a, b): (usize, usize)) -> (Step, Kind) {
         let [forth, back] = [(a, b), (b, a)].map(|(left, right)| {
-            let step = Step { left, right, keys: keys(block, &block.parts[left], &block.parts[right]) };
+            let step =
+                Step { left, right, keys: block.parts[left].keys_to(&block.parts[right], &block.pending.filter) };
             let right_key: Vec<Expr> = step.keys.iter().map(|key| key.right.clone()).collect();
             let is_lookup = self.is_unique_on(&block.parts[right].rows, &right_key);
             let rows = &block.parts[left].rows;
@@ -117,11 +118,4 @@ fn connections(block: &Block) -> BTreeSet<(usize, usize)> {
         pairs.extend(read.iter().copied().zip(read.iter().copied().skip(1)));
     }
     pairs
-}
-
-fn keys(block: &Block, left: &Part, right: &Part) -> Vec<Key> {
-    let found = block.pending.filter.iter().filter_map(|term| Key::find(term, |c| left.has(c), |c| right.has(c)));
-    found
-        .map(|key| Key { left: left.columns.relocate(&key.left), right: right.columns.relocate(&key.right), ..key })
-        .collect()
 }

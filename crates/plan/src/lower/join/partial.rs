@@ -7,23 +7,39 @@ use std::ops::Range;
 
 use deltaflow_scalar::{Expr, Map};
 
-use super::{Key, take_left_terms, take_right_terms};
+use super::{Block, Key, Step, take_left_terms, take_right_terms};
 use crate::exprs::{as_equality, columns_of, conjuncts, same, simplify};
-use crate::lower::{Lowering, Needed, Stream, columns_read};
-use crate::{JoinKind, JoinType, Relation};
+use crate::lower::{Lowering, Needed, Stream};
+use crate::{JoinKind, JoinType, Operator, Relation};
+
+/// A join whose two sides are lowered. They are the parts of `block`, whose first filters are the join's condition.
+pub(in crate::lower) struct Partial {
+    pub(in crate::lower) block: Block,
+    kind: JoinType,
+    condition_terms: usize,
+}
+
+impl Partial {
+    pub(in crate::lower) fn step(&self) -> Step {
+        let [left, right] = [0, 1].map(|at| &self.block.parts[at]);
+        Step { left: 0, right: 1, keys: left.keys_to(right, &self.block.pending.filter[..self.condition_terms]) }
+    }
+}
 
 impl Lowering<'_> {
-    pub(in crate::lower) fn lower_partial_join(
-        &mut self,
-        left: &Relation,
-        right: &Relation,
-        kind: JoinType,
-        on: &Expr,
-        mut request: Map,
-    ) -> Stream {
-        if let Some(tighter) = tighten(left, right, kind, on, &request.filter) {
+    pub(in crate::lower) fn lower_partial_join(&mut self, join: &Relation, request: Map) -> Stream {
+        if let Some(tighter) = tighten(join, &request.filter) {
             return self.lower(&tighter, request);
         }
+        let partial = self.partial(join, request);
+        self.finish_partial(partial)
+    }
+
+    /// Lowers the two sides, each with the filters that it may have and with only the columns that are read.
+    pub(in crate::lower) fn partial(&mut self, join: &Relation, mut request: Map) -> Partial {
+        let &Operator::Join { ref left, ref right, kind, ref on } = join.operator() else {
+            unreachable!("it is a join")
+        };
         let (mut terms, split) = (conjuncts([on.clone()]), left.width());
         let (mut left_filter, mut right_filter) = (Vec::new(), Vec::new());
         if kind != JoinType::Full {
@@ -33,28 +49,30 @@ impl Lowering<'_> {
         if kind == JoinType::Semi {
             left_filter.extend(take_left_terms(&mut terms, split));
         }
+        let condition_terms = terms.len();
+        let pending = Map { filter: [terms, request.filter].concat(), project: request.project };
+        let parts = vec![self.part(left, 0, left_filter, &pending), self.part(right, split, right_filter, &pending)];
+        Partial { block: Block { parts, pending, width: split + right.width() }, kind, condition_terms }
+    }
 
-        let needed = Needed::new(&columns_read(&request) | &columns_of(&terms));
-        let (of_left, of_right) = needed.0.split_at(needed.0.partition_point(|&column| column < split));
-        let left = self.lower(left, Needed(of_left.to_vec()).request(left, left_filter));
-        let of_right = Needed(of_right.iter().map(|column| column - split).collect());
-        let right = self.lower(right, of_right.request(right, right_filter));
-        let terms = self.simplify_condition(&left, &right, terms.iter().map(|term| needed.relocate(term)));
-
+    pub(in crate::lower) fn finish_partial(&mut self, Partial { block, kind, condition_terms }: Partial) -> Stream {
+        let columns = Needed(block.parts.iter().flat_map(|part| part.columns.0.clone()).collect());
+        let [left, right] = [0, 1].map(|at| block.parts[at].rows.clone());
+        let mut request = columns.relocate_map(&block.pending);
+        let terms = self.simplify_condition(&left, &right, request.filter.drain(..condition_terms));
         let branches = match kind {
             JoinType::Semi => vec![self.matching(left, right, terms, JoinKind::Semi)],
             JoinType::Anti => vec![self.matching(left, right, terms, JoinKind::Anti)],
             _ => self.outer_branches(&left, &right, &terms, kind),
         };
-        let request = needed.relocate_map(&request);
         let branches = branches.into_iter().map(|branch| self.apply(branch, request.clone())).collect();
         self.union(branches)
     }
 
     /// `NOT IN` comes with tests for nulls, which mostly cannot be there.
     fn simplify_condition(&self, left: &Stream, right: &Stream, terms: impl Iterator<Item = Expr>) -> Vec<Expr> {
-        let nullable_in = |side: &Stream| side.columns().iter().map(|column| self.is_nullable(side, column)).collect();
-        let nullable = [nullable_in(left), nullable_in(right)].map(|side: Vec<bool>| side).concat();
+        let columns = [left, right].into_iter().flat_map(|side| std::iter::repeat(side).zip(side.columns()));
+        let nullable: Vec<bool> = columns.map(|(side, column)| self.is_nullable(side, &column)).collect();
         conjuncts(terms.map(|term| simplify(term, &|column| nullable[column])))
     }
 
@@ -106,7 +124,8 @@ impl Lowering<'_> {
 }
 
 /// An outer join need not pad the rows that `filter` would then remove.
-fn tighten(left: &Relation, right: &Relation, kind: JoinType, on: &Expr, filter: &[Expr]) -> Option<Relation> {
+pub(in crate::lower) fn tighten(join: &Relation, filter: &[Expr]) -> Option<Relation> {
+    let Operator::Join { left, right, kind, on } = join.operator() else { return None };
     let (split, width) = (left.width(), left.width() + right.width());
     let needs = |side: Range<usize>| filter.iter().any(|term| term.rejects_null(&|column| side.contains(&column)));
     match kind {
