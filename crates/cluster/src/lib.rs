@@ -21,7 +21,7 @@ pub use placement::{Listeners, Topology, Worker, WorkerAddress};
 pub use stats::ProcessStats;
 
 /// A restart replays about this much of the log.
-const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 
 #[cfg(test)]
 mod tests;

@@ -84,6 +84,10 @@ fn allow_many_connections() {
 fn exit_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        // Several threads in each of a cell's processes do so at once, and their backtraces take seconds to print.
+        if panic.location().is_some_and(|location| location.file().contains("timely_communication")) {
+            return tracing::debug!("{panic}");
+        }
         report(panic);
         if thread::current().name() == Some(RUNTIME_THREAD_NAME) {
             std::process::abort();

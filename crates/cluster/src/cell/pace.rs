@@ -1,8 +1,9 @@
 //! Decides how far a cell may run ahead of its views, and which views it has stopped waiting for.
 //!
 //! Two things look alike from here. Under overload views fall behind, and the cure is to hold back input. A runaway
-//! view falls behind too, and must not hold back anything. So input waits for any view for a few seconds, and after
-//! that only for the majority. Ticks themselves never wait for a straggler: one of them may be the one that drops it.
+//! view falls behind too, and must not hold back anything. So input doesn't wait for a lone slow view, unless it has
+//! a flood of rows to excuse it; it waits for several for a few seconds; and after that only for the majority. Ticks
+//! themselves never wait for a straggler, since one of them may be the one that drops it.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -14,6 +15,10 @@ use deltaflow_model::{CommitTime, ViewId};
 const TABLES_WINDOW: Window = Window { ticks: 64, rows: 250_000 };
 /// How far they may run ahead of a view that is not straggling.
 const VIEWS_WINDOW: Window = Window { ticks: 1024, rows: 1_000_000 };
+/// A view that is behind by more than this is not slow, but swamped.
+const FLOOD: Window = Window { ticks: u64::MAX, rows: 250_000 };
+/// The slowest one in so many views counts as alone.
+const LONE_IN: usize = 100;
 /// A view that has taken this long over a tick is straggling.
 const STRAGGLING_AFTER: Duration = Duration::from_secs(10);
 /// A straggler's lag is measured this often, and it is a runaway once it has gained no ground so many times running.
@@ -69,9 +74,12 @@ impl Pacer {
     /// `views` are the times at which those that have begun are complete.
     pub(super) fn review(&mut self, now: Duration, applied: CommitTime, views: &mut [CommitTime]) -> Pace {
         let overdue = self.overdue(now);
-        let keeping_up = views.iter().copied().filter(|&complete| complete >= overdue).fold(applied, CommitTime::min);
-        let median = if views.is_empty() { applied } else { *views.select_nth_unstable(views.len() / 2).1 };
-        let done = self.at(keeping_up.min(median));
+        views.sort_unstable();
+        let or_tables = |view: Option<&CommitTime>| view.map_or(applied, |&view| view.min(applied));
+        let stragglers = views.partition_point(|&complete| complete < overdue);
+        let keeping_up = or_tables(views.get(stragglers));
+        let lone = if self.is_within(keeping_up, FLOOD) { views.len().div_ceil(LONE_IN) } else { 0 };
+        let done = self.at(or_tables(views.get(stragglers.max(lone).min(views.len() / 2))));
         let has_room = self.is_within(applied, TABLES_WINDOW) && self.is_within(keeping_up, VIEWS_WINDOW);
         while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
             self.sent.pop_front();

@@ -18,11 +18,20 @@ fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> (Pace,
 
 const PROMPT: fn(u64) -> u64 = |now| now;
 const STUCK: fn(u64) -> u64 = |now| now.min(5);
+const BEHIND: fn(u64) -> u64 = |now| now.saturating_sub(8);
 
 #[test]
-fn input_waits_for_a_view_that_is_a_little_behind() {
-    let (pace, runaways) = run(300, PROMPT, &[PROMPT, PROMPT, |now| now.saturating_sub(8)]);
+fn input_waits_for_several_views_that_are_a_little_behind_but_not_for_one() {
+    let (pace, runaways) = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, BEHIND, BEHIND]);
     assert_eq!((pace.done, runaways), (CommitTime(292), vec![]));
+    assert_eq!(run(300, PROMPT, &[PROMPT, BEHIND]).0.done, CommitTime(300));
+}
+
+#[test]
+fn input_waits_for_one_view_that_a_bulk_load_has_swamped() {
+    let mut pacer = Pacer::new(CommitTime(0), 0);
+    pacer.note_sent(Duration::ZERO, CommitTime(1), 1, 500_000);
+    assert_eq!(pacer.review(Duration::ZERO, CommitTime(1), &mut [CommitTime(1), CommitTime(0)]).done, CommitTime(0));
 }
 
 #[test]

@@ -21,7 +21,7 @@ use crate::threads::blocking;
 
 /// Syncing this often keeps each burst short, for the sake of the log's own syncs on the same disk.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
-const PARALLEL_READS: usize = 4;
+const PARALLEL_READS: usize = 16;
 
 /// A part's manifest, and then each piece that it points to, all still in their envelopes.
 pub(crate) type Pieces = BoxStream<'static, io::Result<Bytes>>;

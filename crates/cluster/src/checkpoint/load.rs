@@ -14,7 +14,7 @@ use super::{Head, Ledger, Part, PartId};
 use crate::feed::{History, Update};
 use crate::threads::blocking;
 
-const PARALLEL_DECODES: usize = 8;
+const PARALLEL_DECODES: usize = 16;
 
 /// A part whose manifest has been read, and found to be what was asked for.
 pub(crate) struct Loading {

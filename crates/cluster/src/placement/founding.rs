@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, mpsc};
 use super::protocol::{Charter, Control, Membership, Request, Response};
 use super::{Node, mesh};
 use crate::cell::{Cell, Process, Restored, restore};
-use crate::checkpoint::{CheckpointId, Incarnation, PartId, Pieces, choose};
+use crate::checkpoint::{CheckpointId, Choice, Incarnation, PartId, Pieces, choose};
 
 /// Why a cell is no more.
 enum Ending {
@@ -29,7 +29,12 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Ha
     let held = parts_held(node).await;
     passed_over.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
     let charter = Charter { start_from: choose(incarnation, &members, &held, passed_over), incarnation, members };
-    tracing::info!(members = ?charter.members, from = ?charter.start_from, "founding a cell");
+    match &charter.start_from {
+        Some(Choice { checkpoint, sources }) => {
+            tracing::info!(members = ?charter.members, ?sources, "founding a cell from {checkpoint}");
+        }
+        None => tracing::info!(members = ?charter.members, "founding a cell from the log's tables"),
+    }
 
     let parts_saved = helm.parts_saved.clone();
     let mut memberships: FuturesUnordered<_> =

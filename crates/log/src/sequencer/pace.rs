@@ -15,8 +15,12 @@ use crate::progress::Report;
 use crate::segment::Header;
 
 /// Input is held back while the fastest cell is this many ticks behind, or this many rows.
-const MAX_LAG_TICKS: u64 = 40;
+const MAX_LAG_TICKS: u64 = 14;
 const MAX_LAG_ROWS: usize = 1_000_000;
+/// For each tick that it is behind beyond the first few, ticks are spaced out by this much more, up to a limit.
+const RESPITE_AFTER_TICKS: u64 = 9;
+const RESPITE_A_TICK: Duration = Duration::from_millis(50);
+const MAX_RESPITE: Duration = Duration::from_millis(150);
 /// What one tick may admit. The segment that crosses a limit still gets in.
 const LIVE_ROWS_A_TICK: usize = 250_000;
 const BACKLOG_ROWS_A_TICK: usize = 50_000;
@@ -67,6 +71,13 @@ impl Pace {
     pub(super) fn lag(&self, next: TickIndex, now: Instant) -> u64 {
         let living = self.cells.values().filter(|(_, heard_at)| now - *heard_at < PACES_FOR);
         living.filter_map(|(report, _)| report.applied).max().map_or(0, |applied| next.saturating_sub(applied))
+    }
+
+    /// How much later than usual the next tick should come. Even an empty tick costs a cell something, so holding back
+    /// rows is not enough. And twins must see the same ticks, so this is the only place where two can become one.
+    pub(super) fn respite(&self, next: TickIndex, now: Instant) -> Duration {
+        let beyond = self.lag(next, now).saturating_sub(RESPITE_AFTER_TICKS);
+        RESPITE_A_TICK.saturating_mul(beyond.try_into().unwrap_or(u32::MAX)).min(MAX_RESPITE)
     }
 
     pub(super) fn budget(&self, next: TickIndex, now: Instant) -> Budget {

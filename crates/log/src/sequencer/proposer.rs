@@ -85,7 +85,7 @@ impl Proposer {
         } else {
             BRISK
         };
-        self.quiet_since + wait
+        self.quiet_since + wait + self.pace.respite(position.next, now)
     }
 
     /// The next tick, unless nobody can say what time it is.

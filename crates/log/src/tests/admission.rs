@@ -73,6 +73,21 @@ async fn input_is_refused_only_while_even_the_fastest_living_cell_lags() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cell_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_input() {
+    let server = Server::with(scans()).await;
+    let (mut reader, progress) =
+        (server.log.read_after(server.writer.latest()), Progress::start(server.sequencer.link()));
+    let _cell = spawn(async move {
+        while let Ok(tick) = reader.next().await {
+            sleep(Duration::from_millis(120)).await;
+            progress.applied(tick.position.next);
+        }
+    });
+    sleep(Duration::from_secs(30)).await;
+    assert!(server.stamp(1, Duration::ZERO).await.unwrap() <= Duration::from_millis(250));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_steps_in_at_once_and_not_before() {
     let (log, clock) = (Memory::default().log(), RuntimeClock::from(START));
     let (leader, _standby) = (Sequencer::start(log.clone(), clock.clone(), 0), Sequencer::start(log.clone(), clock, 1));
