@@ -14,11 +14,12 @@ use crate::TickIndex;
 use crate::progress::Report;
 use crate::segment::Header;
 
-/// Input is held back while the fastest cell is this many ticks behind, or this many rows.
-const MAX_LAG_TICKS: u64 = 14;
+/// Input is held back while the fastest cell is this far behind, by any measure.
+const MAX_LAG: Duration = Duration::from_secs(2);
+const MAX_LAG_TICKS: u64 = 40;
 const MAX_LAG_ROWS: usize = 1_000_000;
 /// For each tick that it is behind beyond the first few, ticks are spaced out by this much more, up to a limit.
-const RESPITE_AFTER_TICKS: u64 = 9;
+const RESPITE_AFTER_TICKS: u64 = 6;
 const RESPITE_A_TICK: Duration = Duration::from_millis(50);
 const MAX_RESPITE: Duration = Duration::from_millis(150);
 /// What one tick may admit. The segment that crosses a limit still gets in.
@@ -40,6 +41,7 @@ pub(super) struct Pace {
 
 struct Load {
     index: TickIndex,
+    at: Instant,
     rows: usize,
     has_backlog: bool,
 }
@@ -62,7 +64,12 @@ impl Pace {
 
     pub(super) fn record(&mut self, index: TickIndex, headers: &[Arc<Header>], now: Instant) {
         let rows = headers.iter().map(|header| header.rows()).sum();
-        self.loads.push_back(Load { index, rows, has_backlog: headers.iter().any(|header| header.is_backlog()) });
+        self.loads.push_back(Load {
+            index,
+            at: now,
+            rows,
+            has_backlog: headers.iter().any(|header| header.is_backlog()),
+        });
         self.loads.pop_front_if(|oldest| oldest.index + MAX_LAG_TICKS < index);
         self.cells.retain(|_, (_, heard_at)| now - *heard_at < PINS_FOR);
     }
@@ -76,18 +83,28 @@ impl Pace {
     /// How much later than usual the next tick should come. Even an empty tick costs a cell something, so holding back
     /// rows is not enough. And twins must see the same ticks, so this is the only place where two can become one.
     pub(super) fn respite(&self, next: TickIndex, now: Instant) -> Duration {
-        let beyond = self.lag(next, now).saturating_sub(RESPITE_AFTER_TICKS);
+        let lag = self.lag(next, now);
+        // A backlog stalls a cell by design, and for a moment only.
+        if self.undigested(next, lag).any(|load| load.has_backlog) {
+            return Duration::ZERO;
+        }
+        let beyond = lag.saturating_sub(RESPITE_AFTER_TICKS);
         RESPITE_A_TICK.saturating_mul(beyond.try_into().unwrap_or(u32::MAX)).min(MAX_RESPITE)
     }
 
     pub(super) fn budget(&self, next: TickIndex, now: Instant) -> Budget {
         let lag = self.lag(next, now);
-        let undigested = || self.loads.iter().filter(|load| load.index + lag >= next);
-        if lag >= MAX_LAG_TICKS || undigested().map(|load| load.rows).sum::<usize>() >= MAX_LAG_ROWS {
+        let undigested = || self.undigested(next, lag);
+        let is_stale = undigested().next().is_some_and(|oldest| now - oldest.at >= MAX_LAG);
+        if is_stale || lag >= MAX_LAG_TICKS || undigested().map(|load| load.rows).sum::<usize>() >= MAX_LAG_ROWS {
             return Budget::default();
         }
         let backlog_rows = if undigested().any(|load| load.has_backlog) { 0 } else { BACKLOG_ROWS_A_TICK };
         Budget { live_rows: LIVE_ROWS_A_TICK, backlog_rows }
+    }
+
+    fn undigested(&self, next: TickIndex, lag: u64) -> impl Iterator<Item = &Load> {
+        self.loads.iter().filter(move |load| load.index + lag >= next)
     }
 
     /// The first tick that some cell may need. Until every cell has had time to speak, that could be any.
