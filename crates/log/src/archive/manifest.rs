@@ -25,6 +25,8 @@ pub(super) const MEMORY_FORMAT: Format = Format::new("receipts", 1);
 const BASE_AGE: Duration = Duration::from_secs(60);
 /// It is kept for one more fold, which gives a cell that has just chosen it the time to pin it.
 const KEPT_AGE: Duration = BASE_AGE.saturating_add(FOLD_EVERY);
+/// Even a living cell, if it is stuck, loses its pin in the end. It can always start again from a base.
+const MAX_PINNED_AGE: Duration = Duration::from_hours(2);
 
 /// The default stands for the start of the log.
 #[derive(Default, Serialize, Deserialize)]
@@ -65,8 +67,10 @@ impl Manifest {
         pinned_from: Option<TickIndex>,
     ) -> Self {
         let mut earlier: Vec<Mark> = self.earlier.iter().cloned().chain([self.mark()]).collect();
-        let can_start_at =
-            |mark: &Mark| mark.running + KEPT_AGE <= position.running && pinned_from.is_none_or(|pin| mark.next <= pin);
+        let can_start_at = |mark: &Mark| {
+            let age = position.running - mark.running;
+            age >= KEPT_AGE && (pinned_from.is_none_or(|pin| mark.next <= pin) || age >= MAX_PINNED_AGE)
+        };
         earlier.drain(..earlier.iter().rposition(can_start_at).unwrap_or(0));
 
         let (generation, memory, script) = (self.generation + 1, Some(memory), Some(script));

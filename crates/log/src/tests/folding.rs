@@ -132,6 +132,15 @@ async fn a_cell_pins_the_log_only_while_it_lives() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cell_that_is_stuck_loses_its_pin() {
+    let server = Server::with(scans()).await;
+    let progress = Progress::start(server.sequencer.link());
+    progress.keep_from(0);
+    sleep(Duration::from_hours(2) + UNTIL_FOLDED).await;
+    assert_eq!(server.ids().await.unwrap_err().code, Code::HistoryGone);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dropped_table_leaves_no_files() {
     let (stores, server) = start(scans()).await;
     server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
