@@ -7,7 +7,9 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use deltaflow_dataflow::{Changes, Command, Engine, Opening, Page, Report, Run, Shape, WorkerState, WorkerStats};
+use deltaflow_dataflow::{
+    Changes, Command, Engine, Memory, Opening, Page, Report, Run, Shape, WorkerState, WorkerStats,
+};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, Type, Value, ViewId};
 use deltaflow_plan::{Catalog, CatalogChange, Item, Migration, Planner};
 use deltaflow_scalar::text;
@@ -38,6 +40,14 @@ pub struct Size {
     pub processes: usize,
     /// In each process.
     pub threads: usize,
+    /// For all the processes together. The rest of their state goes to disk.
+    pub memory_bytes: usize,
+}
+
+impl Size {
+    pub fn one_process(threads: usize) -> Self {
+        Self { processes: 1, threads, memory_bytes: usize::MAX }
+    }
 }
 
 /// Rows for a table, as text.
@@ -153,7 +163,7 @@ impl Rig {
         });
 
         self.engines.clear();
-        (self.engines, self.reports) = start_engines(self.size, states.into_values().map(through_bytes).collect());
+        (self.engines, self.reports) = start_engines(self.size, states.into_values().collect());
         (self.position, self.running, self.applied) = (position, BTreeSet::new(), CommitTime(0));
         self.tick(self.time(), &[]);
         self.migrate(self.position.planner.everything(), &self.history.keys().copied().collect_vec());
@@ -232,6 +242,7 @@ impl Rig {
                 drop(self.checkpoint.as_mut().expect(ASKED).states.insert(worker, state))
             }
             Report::CheckpointAbandoned { .. } => self.checkpoint.as_mut().expect(ASKED).abandoned += 1,
+            Report::Overflowed(views) => panic!("{views:?} changed by more than a view may at one time"),
             Report::Failed(reason) => panic!("the engine failed: {reason}"),
         }
     }
@@ -253,7 +264,7 @@ impl Batch {
 
 /// The processes of a cell, though all in this one, joined by real sockets.
 fn start_engines(
-    Size { processes, threads }: Size,
+    Size { processes, threads, memory_bytes }: Size,
     restored: Vec<WorkerState>,
 ) -> (Vec<Engine>, mpsc::Receiver<Report>) {
     let mut peers: Vec<Vec<Option<TcpStream>>> =
@@ -263,20 +274,26 @@ fn start_engines(
         peers[this][that] = Some(listener.local_addr().and_then(TcpStream::connect).expect("it is listening"));
         peers[that][this] = Some(listener.accept().expect("we have just connected").0);
     }
-    let ((sender, reports), mut restored) = (mpsc::channel(), restored.into_iter());
+    let memory = Memory::new(memory_bytes, std::env::temp_dir());
+    let ((sender, reports), mut restored) =
+        (mpsc::channel(), restored.into_iter().map(|state| through_bytes(state, &memory)));
     let start = |(process, peers)| {
         let (sender, states) = (sender.clone(), restored.by_ref().take(threads).collect());
-        Engine::start(Shape { threads, process, peers }, states, move |report| drop(sender.send(report)))
+        Engine::start(Shape { threads, memory: Arc::clone(&memory), process, peers }, states, move |report| {
+            drop(sender.send(report))
+        })
     };
     (peers.into_iter().enumerate().map(start).collect(), reports)
 }
 
 /// A state as it would come back from a disk.
-fn through_bytes(mut state: WorkerState) -> WorkerState {
+fn through_bytes(mut state: WorkerState, memory: &Arc<Memory>) -> WorkerState {
     let reread =
         |page: &Arc<Page>| postcard::from_bytes(&postcard::to_stdvec(page).expect("it encodes")).expect("it decodes");
     for run in state.traces.iter_mut().flat_map(|(_, runs)| runs) {
-        *run = Arc::new(Run::from_pages(run.pages().iter().map(reread).collect()));
+        let mut copy = Run::new(memory, run.bytes());
+        run.pages().iter().for_each(|page| copy.push_page(reread(page)));
+        *run = Arc::new(copy);
     }
     state
 }

@@ -39,7 +39,7 @@ fn a_late_batch_costs_the_same_however_much_is_held() {
 }
 
 fn updates_for_late_batch(threads: usize, held: u32) -> u64 {
-    let mut rig = Rig::start(Size { processes: 1, threads }, NOON);
+    let mut rig = Rig::start(Size::one_process(threads), NOON);
     rig.define(SCHEMA).unwrap();
     let others = LATE_PARCELS.end..held;
     let parcels = batch("parcels", 0..held, |parcel| [parcel.to_string(), (parcel % 7).to_string(), "500".into()]);

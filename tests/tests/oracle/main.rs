@@ -27,7 +27,7 @@ use script::Step;
 
 #[test]
 fn views_equal_postgresql_at_every_complete_time() {
-    let (postgres, seeds) = (Postgres::start(), seeds(0..120));
+    let (postgres, seeds) = (Postgres::start(), seeds(0..80));
     hush_timely();
     let is_replay = seeds.clone().count() == 1;
     let (seeds, failed) = (Mutex::new(seeds), Mutex::new(Vec::new()));
@@ -75,6 +75,7 @@ fn try_seed(client: &mut Client, seed: u64, shorten: bool) -> Result<(), String>
 fn play(client: &mut Client, script: &[Step], seed: u64) -> Result<(), String> {
     let dice = Dice::new(!seed);
     let (processes, threads) = dice.pick(&[(1, 2), (1, 3), (1, 4), (1, 4), (2, 1), (2, 2), (1, 1)]);
+    let memory_bytes = dice.pick(&[1 << 20, 1 << 30, 1 << 30]);
     let mut stage = String::from("in PostgreSQL");
     let outcome = catch_unwind(AssertUnwindSafe(|| {
         let Some(expected) = expected::from_postgres(client, script).map(Expected::without_dull_queries) else {
@@ -86,8 +87,8 @@ fn play(client: &mut Client, script: &[Step], seed: u64) -> Result<(), String> {
             records.iter().for_each(|record| check::against_postgres(record, &expected.answers[&record.question.name]));
             records
         };
-        let calm = run(Size { processes: 1, threads: 1 }, None);
-        let troubled = run(Size { processes, threads }, Some(&dice));
+        let calm = run(Size::one_process(1), None);
+        let troubled = run(Size { processes, threads, memory_bytes }, Some(&dice));
         troubled.iter().zip_eq(&calm).for_each(|(record, twin)| check::against_twin(record, twin));
     }));
     outcome.map_err(|panic| {

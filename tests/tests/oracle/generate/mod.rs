@@ -18,19 +18,21 @@ pub(crate) use values::{Kind, START};
 
 use crate::script::{Comparison, Step};
 
-/// One seed in so many has tables of several pages.
-const LARGE_ONE_IN: u64 = 8;
-
 pub(crate) fn script(seed: u64) -> Vec<Step> {
     let dice = Dice::new(seed);
+    let (large_tables, views, ticks) = match seed % 40 {
+        // So many rows that an operator takes one tick's changes in parts.
+        3 => (vec![60_000], 4, 3),
+        // Tables of several pages.
+        7 | 15 | 23 | 31 | 39 => (vec![4000, dice.pick(&[1500, 4000])], 8, 12),
+        _ => (Vec::new(), dice.within(4..=9), dice.within(10..=16)),
+    };
     let mut author =
         Author { dice: &dice, now: START, tables: Vec::new(), views: Vec::new(), names: 0, steps: Vec::new() };
-    for index in 0..dice.within(2..=4) {
-        let is_large = seed % LARGE_ONE_IN == LARGE_ONE_IN - 1 && index < 2;
-        author.create_table(if is_large { dice.pick(&[1500, 4000]) } else { dice.pick(&[6, 10, 16]) });
-    }
-    (0..dice.within(4..=9)).for_each(|_| author.create_view());
-    for _ in 0..dice.within(10..=16) {
+    let small_tables = dice.several(2..=4, || dice.pick(&[6, 10, 16])).into_iter().skip(large_tables.len());
+    large_tables.into_iter().chain(small_tables).for_each(|size| author.create_table(size));
+    (0..views).for_each(|_| author.create_view());
+    for _ in 0..ticks {
         author.tick();
         match dice.roll(20) {
             0..5 => (0..2).for_each(|_| author.create_view()),

@@ -14,7 +14,7 @@ use crate::script::{Comparison, Question};
 
 /// About the most rows, or pairs of rows, that any step of a query may handle.
 const BUDGET: usize = 40_000;
-/// About the most rows that an answer may have.
+/// About the most rows that an answer may have. Both budgets grow to suit the largest table.
 const ANSWER_BUDGET: usize = 5000;
 
 #[derive(Clone)]
@@ -62,6 +62,7 @@ pub(super) struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     pub(super) fn new(dice: &'a Dice, sources: Vec<Source>) -> Self {
+        let budget = sources.iter().map(|source| source.size + source.size / 2).fold(BUDGET, usize::max);
         let depth = dice.pick(&[0, 1, 1, 1, 2, 2, 3]);
         Self {
             dice,
@@ -69,14 +70,15 @@ impl<'a> Writer<'a> {
             columns: Vec::new(),
             outer: Vec::new(),
             depth,
-            budget: BUDGET,
+            budget,
             plain: dice.percent(40),
             aliases: Rc::default(),
         }
     }
 
     pub(super) fn top_level(&self) -> (Query, Comparison) {
-        let query = std::iter::repeat_with(|| self.query(None)).find(|query| query.size <= ANSWER_BUDGET);
+        let most_rows = if self.budget > BUDGET { self.budget } else { ANSWER_BUDGET };
+        let query = std::iter::repeat_with(|| self.query(None)).find(|query| query.size <= most_rows);
         let query = query.expect("the attempts never end");
         let sql = &query.sql;
         let ambiguous = |sql| (Query { sql, ..query.clone() }, Comparison::Ambiguous);

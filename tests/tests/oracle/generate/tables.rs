@@ -77,6 +77,9 @@ impl Table {
         let most = dice.pick(&[2, self.size / 3, self.size / 2, self.size]) as i64;
         let mut rows = match op {
             Op::Delete if dice.percent(6) => self.sent.clone(),
+            _ if self.sent.is_empty() => {
+                dice.several(self.size as i64 / 2..=self.size as i64, || self.row(dice, op, now))
+            }
             _ => dice.several(1..=most, || self.row(dice, op, now)),
         };
         let key_width = self.definition.key_width;
