@@ -14,11 +14,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use deltaflow_quorum::etcd;
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
-use rustix::process::Signal;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::health::{self, CaughtUp};
@@ -27,10 +26,11 @@ use crate::{Address, ListedNode, Listing, NodeName, Process, Role, Roster, Shape
 
 const ROSTER_FILE: &str = "cluster.toml";
 const POLL_EVERY: Duration = Duration::from_millis(100);
-const REPORT_EVERY: Duration = Duration::from_secs(10);
+const REPORT_EVERY: Duration = Duration::from_secs(15);
 const STATUS_PATIENCE: Duration = Duration::from_secs(3);
 /// A member that had to start from its disk exits on learning that the disk is out of date. Its next start mends that.
-const ETCD_RESTARTS: usize = 3;
+const ETCD_RESTARTS: usize = 5;
+const RESTART_AFTER: Duration = Duration::from_millis(500);
 
 pub struct LocalCluster {
     folder: PathBuf,
@@ -117,11 +117,7 @@ impl LocalCluster {
     /// Kills every node, which is safe since whatever was acknowledged is on disk, and removes the namespaces.
     pub async fn stop(&self) -> Result<()> {
         let _lock = self.lock()?;
-        let processes = self.listing()?.nodes.into_iter().map(|node| node.process).collect_vec();
-        processes.iter().for_each(|process| process.signal(Signal::KILL));
-        while processes.iter().any(|process| process.is_alive()) {
-            sleep(POLL_EVERY).await;
-        }
+        join_all(self.listing()?.nodes.iter().map(|node| node.process.kill())).await;
         self.network.as_ref().map_or(Ok(()), |network| network.remove(&self.roster))
     }
 
@@ -129,22 +125,35 @@ impl LocalCluster {
         let mut restarts = if name.role == Role::Etcd { ETCD_RESTARTS } else { 0 };
         let mut report_at = Instant::now() + REPORT_EVERY;
         while let Err(why_not) = health::ask(&self.roster, name).await {
-            if !self.listing()?.is_alive(name) {
-                if restarts == 0 {
-                    let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
-                    let last_words = log.lines().tail(5).join("\n");
-                    bail!("{name} has exited. {} ends:\n{last_words}", self.log_file(name).display());
-                }
-                restarts -= 1;
+            let process = self.listing()?.node(name).with_context(|| format!("{name} was never started"))?.process;
+            if !process.is_alive() {
+                restarts = restarts.checked_sub(1).with_context(|| self.last_words(name))?;
+                sleep(RESTART_AFTER).await;
                 self.start(&[name], None)?;
-            }
-            if Instant::now() > report_at {
+                report_at = Instant::now() + REPORT_EVERY;
+            } else if Instant::now() > report_at {
                 eprintln!("waiting for {name}: {why_not}");
+                if name.role == Role::Etcd && !process.is_paused() && self.is_left_out_of_etcd(name).await {
+                    eprintln!("{name} does not follow the other members, so it will join them anew");
+                    process.kill().await;
+                }
                 report_at = Instant::now() + REPORT_EVERY;
             }
             sleep(POLL_EVERY).await;
         }
         Ok(())
+    }
+
+    /// A member that was out of touch while the others forgot part of their log never follows them again.
+    async fn is_left_out_of_etcd(&self, name: NodeName) -> bool {
+        let members = self.names().into_iter().filter(|member| member.role == Role::Etcd);
+        let as_feared = async |member| health::ask(&self.roster, member).await.is_err() == (member == name);
+        !join_all(members.map(as_feared)).await.contains(&false)
+    }
+
+    fn last_words(&self, name: NodeName) -> String {
+        let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
+        format!("{name} has exited. {} ends:\n{}", self.log_file(name).display(), log.lines().tail(5).join("\n"))
     }
 
     fn spawn(&self, name: NodeName, token: Option<&str>) -> Result<ListedNode> {

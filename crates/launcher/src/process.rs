@@ -1,6 +1,7 @@
 //! A process that outlives the command that started it.
 
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ pub struct Process {
 /// What we need of `/proc/PID/stat`.
 struct Stat {
     has_exited: bool,
+    is_paused: bool,
     started: u64,
 }
 
@@ -27,6 +29,18 @@ impl Process {
     /// A paused process is alive. One that has exited is not, even if nobody has waited for it.
     pub fn is_alive(self) -> bool {
         stat(self.pid).is_some_and(|stat| stat.started == self.started && !stat.has_exited)
+    }
+
+    pub(crate) fn is_paused(self) -> bool {
+        stat(self.pid).is_some_and(|stat| stat.is_paused)
+    }
+
+    /// Returns once it has gone.
+    pub async fn kill(self) {
+        self.signal(Signal::KILL);
+        while self.is_alive() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 
     /// Does nothing to a process that has gone.
@@ -44,5 +58,6 @@ fn stat(pid: u32) -> Option<Stat> {
     let field = |number: usize| fields.get(number - 3).copied();
     let (state, threads) = (field(3)?, field(20)?);
     // Its ports and files are released only when the last thread has gone.
-    Some(Stat { has_exited: matches!(state, "Z" | "X") && threads == "1", started: field(22)?.parse().ok()? })
+    let has_exited = matches!(state, "Z" | "X") && threads == "1";
+    Some(Stat { has_exited, is_paused: state == "T", started: field(22)?.parse().ok()? })
 }

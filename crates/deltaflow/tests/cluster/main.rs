@@ -115,6 +115,28 @@ async fn etcd_may_forget() {
 }
 
 #[tokio::test]
+async fn an_etcd_member_that_slept_while_the_others_forgot_is_put_back_to_work() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let load = Load::start(&cluster).await;
+    cluster.kill(&["etcd-0", "etcd-1", "etcd-2"]).await;
+    let old_disk = cluster.copy_disk("etcd-0");
+    tokio::join!(cluster.start("etcd-0"), cluster.start("etcd-2"));
+    load.carries_on().await;
+
+    cluster.signal("etcd-2", Signal::STOP);
+    cluster.kill(&["etcd-0"]).await;
+    cluster.restore_disk("etcd-0", old_disk);
+    tokio::join!(cluster.start("etcd-0"), cluster.start("etcd-1"));
+    load.carries_on().await;
+    cluster.signal("etcd-2", Signal::CONT);
+    cluster.start("etcd-2").await;
+
+    cluster.kill(&["etcd-0"]).await;
+    load.carries_on().await;
+    load.finish().await;
+}
+
+#[tokio::test]
 async fn a_bucket_can_stand_in_for_the_stores() {
     let s3 = S3Server::start("deltaflow").await;
     let cluster = Cluster::up("--bucket s3://deltaflow/log", &s3.variables()).await;

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::process::Command;
 use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// Only a test that has failed waits this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
@@ -66,8 +66,8 @@ impl Cluster {
 
     pub(crate) async fn kill(&self, nodes: &[&str]) {
         nodes.iter().for_each(|node| self.signal(node, Signal::KILL));
-        while nodes.iter().any(|node| self.node(node).process.is_alive()) {
-            sleep(Duration::from_millis(10)).await;
+        for node in nodes {
+            self.node(node).process.kill().await;
         }
     }
 

@@ -3,6 +3,9 @@
 //! Invariant: if the other members have a quorum, this one discards its disk and joins under a new identity. It can't
 //! tell an old disk from a good one, and with an old one etcd either panics or votes against what it once confirmed.
 //! Only when there is no quorum does it start from its disk, and then the witnesses guard against a shortened log.
+//!
+//! Members that start together take turns, so that just two start from their disks. Their leader then has the longer
+//! log of the two. A third with a longer log still would refuse to follow it, for good.
 
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -32,6 +35,8 @@ const UPKEEP: [&str; 3] =
 const CALL_PATIENCE: Duration = Duration::from_secs(1);
 /// How long members that are running get to elect a leader, before we conclude that they need our vote.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
+/// Time enough for the member before us to start etcd.
+const TURN: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// Each is `host:port`.
@@ -78,6 +83,7 @@ impl Member {
     ///
     /// With `refound`, a member with an empty disk and no quorum to join founds etcd anew, as in a new cluster.
     pub async fn prepare(&self, witnesses: &Witnesses, refound: bool) -> io::Result<Command> {
+        let our_turn = Instant::now() + TURN * self.number as u32;
         let mut is_first_try = true;
         loop {
             if self.others_have_quorum().await {
@@ -86,8 +92,10 @@ impl Member {
                     Err(error) => tracing::warn!("cannot rejoin etcd yet: {error}"),
                 }
             } else if self.folder.join("member/wal").try_exists()? {
-                tracing::info!("the other members have no quorum, so this one starts from its disk");
-                return Ok(self.command("existing"));
+                if Instant::now() >= our_turn {
+                    tracing::info!("the other members have no quorum, so this one starts from its disk");
+                    return Ok(self.command("existing"));
+                }
             } else if refound || witnesses.know_no_ticks().await.unwrap_or(false) {
                 return Ok(self.command("new"));
             } else if std::mem::take(&mut is_first_try) {
