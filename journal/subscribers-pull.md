@@ -17,3 +17,18 @@ position in it. Live and resuming subscribers run the same code.
 not resume. So one that has lost ground for 20 s is ended, and the kernel closes a connection that takes nothing for 30 s.
 Losing ground is judged by our own clock and not by lag alone, since one that resumes after 59 s starts far behind, and
 commit time jumps after an outage.
+
+**Measured.** `experiments/crowd.py subscribers`: 190,000 rows a second into 600 views, each row changing one group. One
+subscriber follows them all and the others three each. Release build, one run each, on a shared 32-core machine at a load
+of 65 to 80. The cores are those of the async threads, so they include taking the rows in and writing the log.
+
+| subscribers | sent | cores | acknowledgement, p50 and p99 |
+| --- | --- | --- | --- |
+| 1 | 22 MB/s | 0.44 | 25 and 46 ms |
+| 2,000 | 240 MB/s | 0.93 | 58 and 140 ms |
+
+Eleven times the bytes cost about twice the CPU. In profiles of the two, writing rows as JSON took much the same time (126 and
+149 samples in 5 s), which is the sharing at work. What grows is a write to each socket at each tick.
+
+**What is left.** All 2,000 wake at once, on the threads that also acknowledge batches. That is probably why the p99 triples,
+though the script's one thread shares the blame. If it matters, give producers and dashboards different gateways; no code needs to change for that.

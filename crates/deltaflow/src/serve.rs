@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::process;
 
-/// Beyond this, workers spend more on telling each other of their progress than they gain.
+/// Each worker pays for every tick, however little it brings, so more than this must be asked for.
 const MOST_DEFAULT_WORKERS: usize = 8;
 const READY_POLL: Duration = Duration::from_millis(10);
 

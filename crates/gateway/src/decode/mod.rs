@@ -1,7 +1,7 @@
 //! Turns the body of a batch into rows of its table.
 //!
 //! Invariant: no body makes this panic, or hold much more memory than [`MOST_BYTES`]. A fault in one row is reported
-//! against that row, and only a fault in the body as a whole is an error.
+//! against that row, and only a fault in the body as a whole is an error. See `journal/gateway-input-cost.md`.
 
 mod arrow;
 mod csv;

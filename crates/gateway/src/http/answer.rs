@@ -1,4 +1,4 @@
-//! Writes `{"time": T, "columns": [...], "rows": [...]}`, a piece at a time, so that a large answer is never held twice.
+//! Writes `{"time": T, "columns": [...], "rows": [...]}`, in pieces, so that a large answer is never held twice.
 
 use std::convert::Infallible;
 

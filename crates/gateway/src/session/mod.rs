@@ -1,8 +1,8 @@
 //! Carries out one client's statements, for either protocol.
 //!
 //! Invariant: what a transaction defines and inserts is held here, unseen by others, until it commits. Outside `BEGIN`
-//! and `COMMIT`, a run of such statements is a transaction too, which commits at the next read or at [`Session::finish`].
-//! Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED` does.
+//! and `COMMIT`, a run of such statements is a transaction too, which commits at the next read or at
+//! [`Session::finish`]. Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED` does.
 //! See `journal/transactions-held-in-the-gateway.md`.
 
 mod overlay;
@@ -169,11 +169,12 @@ impl Session {
         let (mut cancelled, timeout) = (self.cancelled.subscribe(), self.settings.statement_timeout());
         let cancel = |why| Err(Error::new(Code::Cancelled, format!("canceling statement due to {why}")));
         async move {
+            let expiry = tokio::time::sleep(timeout.unwrap_or_default());
             tokio::select! {
                 biased;
                 Ok(_) = cancelled.wait_for(|&cancelled| cancelled) => cancel("user request"),
                 outcome = read => outcome,
-                () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => cancel("statement timeout"),
+                () = expiry, if timeout.is_some() => cancel("statement timeout"),
             }
         }
     }
