@@ -10,20 +10,22 @@ use std::sync::mpsc;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Layout, Value, ValueRef, ViewId};
 use deltaflow_plan::NodeId;
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::{Changes, Opening, Report};
 
-/// What the first worker has done or seen, in the order in which it did.
+/// What a worker has done. The first worker announces each order before any other's word of its effects can come.
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Event {
     Tick(CommitTime),
     SinkAdded(SinkId),
     Installed { view: ViewId, layouts: Vec<Layout>, opening: Opening, watches: Vec<Watch> },
     Dropped { views: Vec<ViewId>, sinks: Vec<SinkId> },
-    Rows { sink: SinkId, time: CommitTime, rows: Vec<Chunk> },
-    Advanced { sink: SinkId, frontier: CommitTime },
+    Rows { sink: SinkId, time: CommitTime, rows: Chunk },
+    Advanced { sink: SinkId, worker: usize, frontier: CommitTime },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SinkId {
     pub(crate) node: NodeId,
     /// How many of the node's columns say which member of a family a row belongs to.
@@ -31,17 +33,18 @@ pub(crate) struct SinkId {
     pub(crate) purpose: Purpose,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// The node's changes.
     Changes,
-    /// The node's content, for the views that were installed with this dataflow.
-    Content { dataflow: usize },
+    /// The node's content, for the views that came with this one of the installs.
+    Content { install: u64 },
     /// No rows, just how far a table has got.
     Pacing,
 }
 
 /// A view's interest in a sink.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Watch {
     pub(crate) sink: SinkId,
     pub(crate) member: Vec<Value>,
@@ -50,6 +53,7 @@ pub(crate) struct Watch {
 
 #[derive(Default)]
 struct Collector {
+    workers: usize,
     /// From the earliest that some view has yet to be reported at.
     ticks: BTreeSet<CommitTime>,
     applied: Option<CommitTime>,
@@ -64,7 +68,9 @@ struct Collector {
 
 #[derive(Default)]
 struct Sink {
+    /// The least of the workers'.
     frontier: CommitTime,
+    frontiers: Vec<CommitTime>,
     incomplete: BTreeMap<CommitTime, Vec<Chunk>>,
     incomplete_bytes: usize,
     /// If so it has lost changes, and so must never advance.
@@ -88,12 +94,12 @@ struct View {
     unreported: BTreeMap<CommitTime, [Vec<Chunk>; 2]>,
 }
 
-pub(crate) fn run(events: &mpsc::Receiver<Event>, budget_bytes: usize, report: &dyn Fn(Report)) {
+pub(crate) fn run(events: &mpsc::Receiver<Vec<Event>>, workers: usize, budget_bytes: usize, report: &dyn Fn(Report)) {
     /// Events come in bursts, and one report serves for a whole burst.
-    const BURST: usize = 4096;
-    let mut collector = Collector { most_bytes: (budget_bytes / 16).max(256 << 20), ..Collector::default() };
-    while let Ok(event) = events.recv() {
-        [event].into_iter().chain(events.try_iter().take(BURST)).for_each(|event| collector.absorb(event));
+    const BURST: usize = 64;
+    let mut collector = Collector { workers, most_bytes: (budget_bytes / 16).max(256 << 20), ..Collector::default() };
+    while let Ok(first) = events.recv() {
+        [first].into_iter().chain(events.try_iter().take(BURST)).flatten().for_each(|event| collector.absorb(event));
         collector.report_views(report);
         collector.report_tables(report);
         if !collector.overflowed.is_empty() {
@@ -110,14 +116,17 @@ impl Collector {
                 self.ticks = self.ticks.split_off(&oldest.unwrap_or_default());
                 self.ticks.insert(time);
             }
-            Event::SinkAdded(sink) => drop(self.sinks.insert(sink, Sink::default())),
+            Event::SinkAdded(sink) => {
+                self.sinks
+                    .insert(sink, Sink { frontiers: vec![CommitTime::default(); self.workers], ..Sink::default() });
+            }
             Event::Installed { view, layouts, opening, watches } => self.install(view, &layouts, opening, watches),
             Event::Dropped { views, sinks } => {
                 views.into_iter().for_each(|view| self.remove(view));
                 sinks.iter().for_each(|sink| drop(self.sinks.remove(sink)));
             }
             Event::Rows { sink, time, rows } => self.hold(sink, time, rows),
-            Event::Advanced { sink, frontier } => self.advance(sink, frontier),
+            Event::Advanced { sink, worker, frontier } => self.advance(sink, worker, frontier),
         }
     }
 
@@ -149,20 +158,27 @@ impl Collector {
     }
 
     /// A join that explodes can fill any memory within one time, long before its view could be seen to lag.
-    fn hold(&mut self, id: SinkId, time: CommitTime, rows: Vec<Chunk>) {
+    fn hold(&mut self, id: SinkId, time: CommitTime, rows: Chunk) {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| !sink.has_overflowed) else { return };
-        sink.incomplete_bytes += rows.iter().map(Chunk::heap_bytes).sum::<usize>();
-        sink.incomplete.entry(time).or_default().extend(rows);
+        sink.incomplete_bytes += rows.heap_bytes();
+        sink.incomplete.entry(time).or_default().push(rows);
         if sink.incomplete_bytes > self.most_bytes {
             (sink.has_overflowed, sink.incomplete) = (true, BTreeMap::new());
             self.overflowed.extend(sink.readers.values().flatten().map(|reader| reader.view));
         }
     }
 
-    /// Hands the rows of each time before `frontier` to the views that they belong to.
-    fn advance(&mut self, id: SinkId, frontier: CommitTime) {
+    /// Hands the rows of each time that every worker has now passed to the views that they belong to.
+    ///
+    /// Word may still come from a sink that was dropped. If it has been added again since, that word is of times before
+    /// its readers began, and does no harm.
+    fn advance(&mut self, id: SinkId, worker: usize, frontier: CommitTime) {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| !sink.has_overflowed) else { return };
-        sink.frontier = frontier;
+        sink.frontiers[worker] = frontier;
+        let frontier = *sink.frontiers.iter().min().expect("there is a worker");
+        if frontier == std::mem::replace(&mut sink.frontier, frontier) {
+            return;
+        }
         self.stirred.extend(sink.readers.values().flatten().map(|reader| reader.view));
         for (time, rows) in sink.incomplete.extract_if(..frontier, |_, _| true) {
             sink.incomplete_bytes -= rows.iter().map(Chunk::heap_bytes).sum::<usize>();

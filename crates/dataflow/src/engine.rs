@@ -158,8 +158,9 @@ impl Engine {
     /// Starts the collector, and makes the first worker's ties to it and to this engine.
     fn lead(&mut self) -> Leader {
         let ((orders, inbox), (events, outbox)) = (mpsc::channel(), mpsc::channel());
-        let shared = Arc::clone(&self.shared);
-        let collect = move || shared.guard(|| collector::run(&outbox, shared.memory.budget_bytes(), &shared.report));
+        let (shared, workers) = (Arc::clone(&self.shared), self.workers);
+        let collect =
+            move || shared.guard(|| collector::run(&outbox, workers, shared.memory.budget_bytes(), &shared.report));
         let collector = thread::Builder::new().name("collector".into()).spawn(collect);
         (self.orders, self.collector) = (Some(orders), Some(collector.expect("the system has threads to spare")));
         Leader { inbox, events }

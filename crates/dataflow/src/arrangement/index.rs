@@ -57,11 +57,18 @@ impl Index {
         Self { first, last, shift, blocks: blocks.into(), offsets, repeats }
     }
 
-    /// Whether `rank`, which must not be past the last, is worth a [`find`](Self::find).
+    /// Whether `rank`, which must not be past the last, is worth looking for.
     #[inline]
     pub(super) fn may_hold(&self, rank: Rank) -> bool {
         let place = locate(rank.saturating_sub(self.first), self.shift);
         self.blocks[place.block] & place.bit != 0
+    }
+
+    /// Loads what [`find`](Self::find) will need. It has no branches, so in a loop the cache misses overlap.
+    #[inline]
+    pub(super) fn warm(&self, rank: Rank) -> i64 {
+        let index = self.first_candidate(&locate(rank.saturating_sub(self.first), self.shift));
+        self.offsets.get(index) ^ self.repeats.get(index)
     }
 
     /// The rows of `rank`, which must not be past the last. If there are none, the range says where they would be.
@@ -69,8 +76,7 @@ impl Index {
     pub(super) fn find(&self, rank: Rank) -> Range<usize> {
         let Some(distance) = rank.checked_sub(self.first) else { return 0..0 };
         let place = locate(distance, self.shift);
-        let (block, end) = (self.blocks[place.block], ranks_before(self.blocks[place.block + 1]));
-        let mut index = ranks_before(block) + (block & (place.bit - 1)).count_ones() as usize;
+        let (mut index, end) = (self.first_candidate(&place), ranks_before(self.blocks[place.block + 1]));
         while index < end && self.offsets.get(index) < place.offset {
             index += 1;
         }
@@ -87,6 +93,13 @@ impl Index {
 
     pub(super) fn heap_bytes(&self) -> usize {
         size_of_val(&*self.blocks) + self.offsets.heap_bytes() + self.repeats.heap_bytes()
+    }
+
+    /// Each occupied slot before `place` holds at least one rank.
+    #[inline]
+    fn first_candidate(&self, place: &Place) -> usize {
+        let block = self.blocks[place.block];
+        ranks_before(block) + (block & (place.bit - 1)).count_ones() as usize
     }
 
     #[inline]

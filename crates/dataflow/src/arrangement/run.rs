@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -73,29 +74,44 @@ impl Run {
 
     /// Calls `found` with the index of each of the rising `ranks` that is here, its page, and its rows in that page.
     /// A rank that spans several pages is found in each.
+    ///
+    /// Nearly all of the cost is cache misses, so each kind of load has a loop of its own, in which they overlap.
     #[inline]
     pub(super) fn locate<'a>(&'a self, ranks: &[Rank], mut found: impl FnMut(usize, &'a Page, Range<usize>)) {
-        let (mut next, mut page, mut likely) = (0, 0, vec![0; ranks.len()]);
-        while let Some(&rank) = ranks.get(next) {
-            if self.last_ranks.get(page).is_some_and(|&last| last < rank) {
-                page += self.last_ranks[page..].partition_point(|&last| last < rank);
-            }
-            let Some(&last) = self.last_ranks.get(page) else { return };
-            let (within, mut count) = (&*self.pages[page], 0);
-            for (index, &rank) in ranks.iter().enumerate().skip(next).take_while(|&(_, &rank)| rank <= last) {
-                likely[count] = index;
-                count += usize::from(within.index.may_hold(rank));
-                // The page's last rank may go on in the next, so it is looked for again.
-                next += usize::from(rank < last);
-            }
-            for &index in &likely[..count] {
-                let rows = within.index.find(ranks[index]);
+        let mut probes = self.pages_for(ranks);
+        let mut likely = 0;
+        for probe in 0..probes.len() {
+            let (index, page) = probes[probe];
+            probes[likely] = (index, page);
+            likely += usize::from(self.pages[page as usize].index.may_hold(ranks[index as usize]));
+        }
+        let likely = probes[..likely].iter().map(|&(index, page)| (index as usize, page as usize));
+        black_box(likely.clone().fold(0, |sum, (index, page)| sum ^ self.pages[page].index.warm(ranks[index])));
+        for (index, first_page) in likely {
+            for (page, &last) in self.pages[first_page..].iter().zip(&self.last_ranks[first_page..]) {
+                let rows = page.index.find(ranks[index]);
                 if !rows.is_empty() {
-                    found(index, within, rows);
+                    found(index, page, rows);
+                }
+                if last > ranks[index] {
+                    break;
                 }
             }
-            page += 1;
         }
+    }
+
+    /// The index of each of the rising `ranks` that isn't past the end, and the first page that could hold it.
+    fn pages_for(&self, ranks: &[Rank]) -> Vec<(u32, u32)> {
+        let ranks = &ranks[..ranks.partition_point(|rank| Some(rank) <= self.last_ranks.last())];
+        let mut page = 0;
+        let probe = |(index, &rank): (u32, &Rank)| {
+            page += usize::from(self.last_ranks[page] < rank);
+            if self.last_ranks[page] < rank {
+                page += self.last_ranks[page..].partition_point(|&last| last < rank);
+            }
+            (index, page as u32)
+        };
+        (0..).zip(ranks).map(probe).collect()
     }
 
     /// The first of `positions` whose row's comparison with `mark` is not `before`.

@@ -1,7 +1,8 @@
 //! The operators of a plan, as one worker runs them on its share of the rows.
 //!
 //! Each is told what changed at a time, and answers with what changes in turn. Its work follows the rows that change,
-//! never the rows that it holds. It holds them in [`Arrangement`]s and nowhere else, and knows nothing of timely.
+//! never the rows that it holds. It holds them in [`Arrangement`]s and nowhere else, and knows nothing of the other
+//! workers.
 
 mod arrange;
 mod distinct;

@@ -1,18 +1,36 @@
-//! Puts operators into timely dataflows, and carries rows between workers and between dataflows.
+//! Connects operators: directly on one worker, and through timely where rows change workers.
+//!
+//! ```text
+//! operator ─▶ outlet ─▶ operator ─▶ outlet ─▶ exchange ══ timely ══▶ outlet ─▶ operator
+//! ```
+//!
+//! A worker's share of a time is complete as soon as its own inputs' shares are, unless rows come from the others. So
+//! only exchanges are timely operators, and only there do workers wait for each other. With every operator in timely,
+//! tracking their progress cost a core even when idle: see `journal/progress-tracking.md`.
 
+mod agenda;
+mod exchange;
 mod harness;
 mod outlet;
-mod router;
 mod waiting;
 
-use deltaflow_model::Chunk;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
-pub(crate) use self::harness::{Inlet, Meter, Running, launch};
+pub(crate) use self::agenda::{Agenda, Running};
+pub(crate) use self::exchange::{Scope, exchange, partition};
+pub(crate) use self::harness::{Harness, Inlet};
 pub(crate) use self::outlet::{Outlet, Subscription};
-pub(crate) use self::router::partition;
 
-/// A dataflow whose times are commit times.
-pub(crate) type Scope<'scope> = timely::dataflow::Scope<'scope, u64>;
+/// The work done for one operator on one worker.
+#[derive(Default)]
+pub(crate) struct Meter {
+    pub(crate) busy: Cell<Duration>,
+    pub(crate) updates: Cell<u64>,
+}
 
-/// A collection's changes. Each happens at the time of the message that carries it.
-pub(crate) type Rows<'scope> = timely::dataflow::Stream<'scope, u64, Vec<Chunk>>;
+impl Meter {
+    fn charge(&self, began: Instant) {
+        self.busy.set(self.busy.get() + began.elapsed());
+    }
+}

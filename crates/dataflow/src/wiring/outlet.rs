@@ -1,18 +1,10 @@
-//! Lets a dataflow read a collection that is made outside it, on the same worker.
-//!
-//! A timely dataflow can't be changed once it is built. So each change to the catalog builds a new one, which
-//! subscribes to the nodes that older ones already run.
+//! Hands this worker's share of a collection's changes to any number of readers, who may come and go.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
 use deltaflow_model::{Chunk, CommitTime};
-use timely::dataflow::operators::generic::source;
-use timely::scheduling::Activator;
 
-use super::{Rows, Scope};
-
-/// This worker's share of a collection's changes, and how far it has got.
 #[derive(Default)]
 pub(crate) struct Outlet {
     /// No more changes will come before this time.
@@ -20,12 +12,12 @@ pub(crate) struct Outlet {
     subscriptions: RefCell<Vec<Weak<Subscription>>>,
 }
 
-/// Keeps a subscription's stream open until it is dropped.
+/// Gathers an outlet's changes from some time on, until it is dropped.
 pub(crate) struct Subscription {
     from: CommitTime,
     frontier: Cell<CommitTime>,
-    waiting: RefCell<Vec<(CommitTime, Chunk)>>,
-    activator: Activator,
+    changes: RefCell<Vec<(CommitTime, Chunk)>>,
+    wake: OnceCell<Box<dyn Fn()>>,
 }
 
 impl Outlet {
@@ -34,9 +26,10 @@ impl Outlet {
     }
 
     pub(crate) fn send(&self, time: CommitTime, changes: &Chunk) {
+        assert!(time >= self.frontier(), "changes at {time} came after the frontier {}", self.frontier());
         self.notify(|subscription| {
             if time >= subscription.from {
-                subscription.waiting.borrow_mut().push((time, changes.clone()));
+                subscription.changes.borrow_mut().push((time, changes.clone()));
             }
         });
     }
@@ -49,44 +42,37 @@ impl Outlet {
     }
 
     /// The changes at `from` and later, none of which may have been sent yet.
-    pub(crate) fn subscribe<'scope>(&self, scope: Scope<'scope>, from: CommitTime) -> (Rows<'scope>, Rc<Subscription>) {
+    pub(crate) fn subscribe(&self, from: CommitTime) -> Rc<Subscription> {
         assert!(self.frontier() <= from, "a subscription from {from} came after {}", self.frontier());
-        let mut handle = None;
-        let rows =
-            source::<_, timely::container::NoopBuilder<Vec<Chunk>>, _, _>(scope, "Outlet", |capability, info| {
-                let activator = scope.activator_for(info.address);
-                let new = Subscription { from, frontier: Cell::new(from), waiting: RefCell::default(), activator };
-                let (subscription, mut capability) = (Rc::downgrade(handle.insert(Rc::new(new))), Some(capability));
-                move |output| {
-                    let (Some(subscription), Some(held)) = (subscription.upgrade(), &mut capability) else {
-                        return capability = None;
-                    };
-                    for (time, changes) in subscription.waiting.take() {
-                        output.session_with_builder(&held.delayed(&time.0)).give_container(&mut vec![changes]);
-                    }
-                    match subscription.frontier.get() {
-                        CommitTime::END => capability = None,
-                        frontier => held.downgrade(&frontier.0),
-                    }
-                }
-            });
-        let handle = handle.expect("a source is constructed at once");
-        self.subscriptions.borrow_mut().push(Rc::downgrade(&handle));
-        (rows, handle)
+        let subscription =
+            Subscription { from, frontier: from.into(), changes: RefCell::default(), wake: OnceCell::new() };
+        let subscription = Rc::new(subscription);
+        self.subscriptions.borrow_mut().push(Rc::downgrade(&subscription));
+        subscription
     }
 
     fn notify(&self, tell: impl Fn(&Subscription)) {
         self.subscriptions.borrow_mut().retain(|subscription| {
             let Some(subscription) = subscription.upgrade() else { return false };
             tell(&subscription);
-            subscription.activator.activate();
+            subscription.wake.get().inspect(|wake| wake());
             true
         });
     }
 }
 
-impl Drop for Subscription {
-    fn drop(&mut self) {
-        self.activator.activate();
+impl Subscription {
+    /// Has `wake` called whenever changes come or the frontier moves.
+    pub(super) fn on_news(&self, wake: impl Fn() + 'static) {
+        assert!(self.wake.set(Box::new(wake)).is_ok(), "a subscription has one reader");
+    }
+
+    pub(super) fn frontier(&self) -> CommitTime {
+        self.frontier.get()
+    }
+
+    /// Passes on the changes that have come since the last call.
+    pub(super) fn drain(&self, mut take: impl FnMut(CommitTime, Chunk)) {
+        self.changes.borrow_mut().drain(..).for_each(|(time, changes)| take(time, changes));
     }
 }

@@ -6,14 +6,12 @@
 use std::collections::VecDeque;
 
 use deltaflow_model::Chunk;
-use timely::dataflow::operators::Capability;
 
 use crate::PIECE_ROWS;
 
 const PART_ROWS: usize = 2 * PIECE_ROWS;
 
 pub(super) struct Waiting {
-    pub(super) capability: Capability<u64>,
     ports: usize,
     /// Each with the input that it is for.
     arrived: VecDeque<(usize, Chunk)>,
@@ -23,13 +21,13 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
-    pub(super) fn new(capability: Capability<u64>, ports: usize) -> Self {
-        Self { capability, ports, arrived: VecDeque::new(), arrived_rows: 0, retractions: VecDeque::new() }
+    pub(super) fn new(ports: usize) -> Self {
+        Self { ports, arrived: VecDeque::new(), arrived_rows: 0, retractions: VecDeque::new() }
     }
 
-    pub(super) fn push(&mut self, port: usize, chunks: Vec<Chunk>) {
-        self.arrived_rows += chunks.iter().map(Chunk::len).sum::<usize>();
-        self.arrived.extend(chunks.into_iter().map(|chunk| (port, chunk)));
+    pub(super) fn push(&mut self, port: usize, changes: Chunk) {
+        self.arrived_rows += changes.len();
+        self.arrived.push_back((port, changes));
     }
 
     pub(super) fn is_empty(&self) -> bool {

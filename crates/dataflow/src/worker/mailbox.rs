@@ -1,44 +1,61 @@
-//! Carries orders from the first worker to the others, over timely's own channels.
+//! Carries orders from the first worker to the others, and their events back, over timely's channels.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::Rc;
-use std::sync::mpsc;
 
+use timely::Bincode;
+use timely::communication::{Pull, Push};
 use timely::dataflow::InputHandleVec;
-use timely::dataflow::channels::pact::Exchange;
-use timely::dataflow::operators::Operator;
 
-use super::Order;
+use super::{Leader, Order};
+use crate::collector::Event;
 
 pub(super) struct Mailbox {
-    /// At the first worker: an order for each worker, itself included.
-    inbox: Option<mpsc::Receiver<Vec<Order>>>,
-    outgoing: InputHandleVec<u64, (u64, Order)>,
-    arrived: Rc<RefCell<VecDeque<Order>>>,
+    /// In the first worker.
+    leader: Option<Leader>,
+    orders: Channel<Order>,
+    events: Channel<Vec<Event>>,
+    /// Timely wakes a worker only for a channel that belongs to a dataflow. This keeps an empty one alive for that.
+    _dataflow: InputHandleVec<u64, ()>,
 }
 
+/// To each worker, and from them all.
+type Channel<Message> = (Vec<Box<dyn Push<Bincode<Message>>>>, Box<dyn Pull<Bincode<Message>>>);
+
 impl Mailbox {
-    pub(super) fn new(timely: &mut timely::worker::Worker, inbox: Option<mpsc::Receiver<Vec<Order>>>) -> Self {
-        let (mut outgoing, arrived) = (InputHandleVec::new(), Rc::new(RefCell::new(VecDeque::new())));
+    pub(super) fn new(timely: &mut timely::worker::Worker, leader: Option<Leader>) -> Self {
         timely.dataflow(|scope| {
-            let arrived = Rc::clone(&arrived);
-            let to_addressee = Exchange::new(|(worker, _): &(u64, Order)| *worker);
-            outgoing.to_stream(scope).sink(to_addressee, "Orders", move |(input, _)| {
-                input.for_each(|_, orders| arrived.borrow_mut().extend(orders.drain(..).map(|(_, order)| order)));
-            });
-        });
-        Self { inbox, outgoing, arrived }
+            let (worker, mut keep_alive) = (scope.worker(), InputHandleVec::new());
+            keep_alive.to_stream(scope);
+            let orders = worker.allocate(worker.new_identifier(), scope.addr());
+            let events = worker.allocate(worker.new_identifier(), scope.addr());
+            Self { leader, orders, events, _dataflow: keep_alive }
+        })
     }
 
     /// This worker's next order. The first worker gets its own here before any other can have acted on theirs.
     pub(super) fn next(&mut self) -> Option<Order> {
-        let Some(inbox) = &self.inbox else { return self.arrived.borrow_mut().pop_front() };
-        let mut orders = (0..).zip(inbox.try_recv().ok()?);
-        let own = orders.next().map(|(_, order)| order);
-        orders.for_each(|addressed| self.outgoing.send(addressed));
-        // The exchange holds on to what it has until its time is over.
-        self.outgoing.advance_to(self.outgoing.time() + 1);
+        let (workers, incoming) = &mut self.orders;
+        let Some(leader) = &self.leader else { return incoming.recv().map(|order| order.payload) };
+        let mut orders = VecDeque::from(leader.inbox.try_recv().ok()?);
+        let own = orders.pop_front();
+        workers[1..].iter_mut().zip(orders).for_each(|(worker, order)| send(worker, order));
         own
     }
+
+    /// Sends this worker's `events` on their way to the collector. The first worker sends the others' after its own.
+    pub(super) fn post(&mut self, mut events: Vec<Event>) {
+        let (workers, incoming) = &mut self.events;
+        events.extend(std::iter::from_fn(|| incoming.recv()).flat_map(|events| events.payload));
+        match &self.leader {
+            _ if events.is_empty() => {}
+            // If the collector is gone, that has been reported.
+            Some(leader) => drop(leader.events.send(events)),
+            None => send(&mut workers[0], events),
+        }
+    }
+}
+
+fn send<Message>(worker: &mut Box<dyn Push<Bincode<Message>>>, message: Message) {
+    worker.send(message.into());
+    worker.done();
 }

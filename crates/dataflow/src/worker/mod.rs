@@ -8,6 +8,7 @@ mod mailbox;
 mod sink;
 mod stats;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
@@ -26,8 +27,8 @@ use self::sink::Sink;
 use crate::arrangement::Arrangement;
 use crate::collector::{Event, Purpose, SinkId};
 use crate::engine::Shared;
-use crate::wiring::{Outlet, Running};
-use crate::{Memory, Opening, Run, TraceId, WorkerState};
+use crate::wiring::{Agenda, Outlet, Running};
+use crate::{Memory, Opening, Report, Run, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy.
 const ROUNDS_EVERY: Duration = Duration::from_millis(400);
@@ -44,7 +45,7 @@ pub(crate) enum Order {
 /// The first worker's ties to the outside.
 pub(crate) struct Leader {
     pub(crate) inbox: mpsc::Receiver<Vec<Order>>,
-    pub(crate) events: mpsc::Sender<Event>,
+    pub(crate) events: mpsc::Sender<Vec<Event>>,
 }
 
 struct Worker {
@@ -60,11 +61,13 @@ struct Worker {
     tables: BTreeMap<TableId, (NodeId, Outlet)>,
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
     sinks: BTreeMap<SinkId, Sink>,
+    agenda: Agenda,
     background: Background,
     /// State from a checkpoint, until the first install claims it.
     restored: BTreeMap<TraceId, Vec<Arc<Run>>>,
-    /// To the collector, from the first worker.
-    events: Option<mpsc::Sender<Event>>,
+    installs: u64,
+    /// For the collector, until the mailbox takes them.
+    events: Rc<RefCell<Vec<Event>>>,
     /// The updates that nodes took in before they were dropped.
     retired_updates: u64,
 }
@@ -78,9 +81,8 @@ struct Installed {
 
 pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &Shared) {
     let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, Some(Instant::now()));
-    let (inbox, events) = leader.map(|leader| (leader.inbox, leader.events)).unzip();
-    let mut mailbox = Mailbox::new(&mut timely, inbox);
-    let mut worker = Worker::new(timely, Arc::clone(&shared.memory), state, events);
+    let mut mailbox = Mailbox::new(&mut timely, leader);
+    let mut worker = Worker::new(timely, Arc::clone(&shared.memory), state);
     let mut next_rounds = Instant::now();
 
     // The worker never steps again once it is told to stop, so no peer takes its end for the completion of all times.
@@ -88,7 +90,8 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
         while let Some(order) = mailbox.next() {
             worker.obey(order);
         }
-        let has_more = worker.background.work(&worker.graph, worker.timely.index(), &shared.report);
+        let has_more = worker.work(&shared.report);
+        mailbox.post(worker.events.take());
         if Instant::now() >= next_rounds {
             next_rounds = Instant::now() + ROUNDS_EVERY;
             shared.publish(stats::gather(&worker));
@@ -99,12 +102,7 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
 }
 
 impl Worker {
-    fn new(
-        timely: timely::worker::Worker,
-        memory: Arc<Memory>,
-        state: WorkerState,
-        events: Option<mpsc::Sender<Event>>,
-    ) -> Self {
+    fn new(timely: timely::worker::Worker, memory: Arc<Memory>, state: WorkerState) -> Self {
         Self {
             timely,
             now: CommitTime::default(),
@@ -117,9 +115,18 @@ impl Worker {
             sinks: BTreeMap::new(),
             background: Background::default(),
             restored: state.traces.into_iter().collect(),
-            events,
+            installs: 0,
+            events: Rc::default(),
+            agenda: Agenda::default(),
             retired_updates: 0,
         }
+    }
+
+    /// Says whether there is more to do at once.
+    fn work(&mut self, report: &dyn Fn(Report)) -> bool {
+        self.agenda.sweep(self.now);
+        let has_more = self.background.work(&self.graph, self.timely.index(), report);
+        has_more || self.agenda.has_work()
     }
 
     fn obey(&mut self, order: Order) {
@@ -138,7 +145,7 @@ impl Worker {
     fn tick(&mut self, time: CommitTime, mut rows: BTreeMap<TableId, Chunk>) {
         assert!(time >= self.clock.frontier(), "a tick at {time} came after one at {}", self.now);
         self.now = time;
-        self.tell(|| Event::Tick(time));
+        self.announce(Event::Tick(time));
         self.clock.send(time, &Chunk::empty(&[]));
         self.clock.advance_to(time.next());
         for (table, (node, sent)) in &self.tables {
@@ -163,7 +170,7 @@ impl Worker {
             Purpose::Changes | Purpose::Content { .. } => sink.is_idle(),
         });
         let sinks = unused.map(|(id, _)| id).collect();
-        self.tell(|| Event::Dropped { views, sinks });
+        self.announce(Event::Dropped { views, sinks });
         for (_, node) in self.nodes.extract_if(.., |&id, _| !self.graph.contains(id)) {
             self.retired_updates += node.running.meter.updates.get();
         }
@@ -175,9 +182,11 @@ impl Worker {
         self.tables.values().map(|(node, _)| *node).chain(selected).collect()
     }
 
-    fn tell(&self, event: impl FnOnce() -> Event) {
-        // If the collector is gone, that has been reported.
-        let _ = self.events.as_ref().map(|events| events.send(event()));
+    /// Tells the collector of something that every worker does.
+    fn announce(&self, event: Event) {
+        if self.timely.index() == 0 {
+            self.events.borrow_mut().push(event);
+        }
     }
 }
 

@@ -1,17 +1,16 @@
-//! Where a node's rows leave the dataflow: those that some view selects go to the first worker, and from it to the
-//! collector, along with word of how far the node has got on all workers.
+//! Where a node's rows leave the dataflow: each worker tells the collector of those that some view selects, and of how
+//! far it has got.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::mpsc;
 
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
 use foldhash::HashMap;
 
 use crate::collector::{Event, SinkId};
-use crate::operators::{Operator, Pace, Pieces, Preparation};
-use crate::wiring::{Inlet, Running, Scope, launch};
+use crate::operators::{Operator, Pace, Pieces};
+use crate::wiring::{Agenda, Harness, Inlet, Running, Subscription};
 
 /// Serves all the views that select from one node, however many they are.
 pub(super) struct Sink {
@@ -28,23 +27,26 @@ struct Members {
 
 struct Forward {
     id: SinkId,
+    worker: usize,
     members: Rc<RefCell<Members>>,
-    events: Option<mpsc::Sender<Event>>,
+    events: Rc<RefCell<Vec<Event>>>,
     frontier: CommitTime,
 }
 
 impl Sink {
-    pub(super) fn launch<'scope>(
-        scope: Scope<'scope>,
+    pub(super) fn launch(
+        agenda: &mut Agenda,
         id: SinkId,
-        inlet: Inlet<'scope>,
-        events: Option<mpsc::Sender<Event>>,
+        worker: usize,
+        rows: Rc<Subscription>,
+        events: Rc<RefCell<Vec<Event>>>,
     ) -> Self {
         let members = Rc::default();
-        let forward = Forward { id, members: Rc::clone(&members), events, frontier: CommitTime::default() };
+        let forward = Forward { id, worker, members: Rc::clone(&members), events, frontier: CommitTime::default() };
         // It emits nothing, so its opening time is of no account.
-        let (_, running) = launch(scope, Box::new(forward), vec![inlet], CommitTime::default());
-        Self { members, _running: running }
+        let harness =
+            Harness::new(Box::new(forward), vec![Inlet::new(0, rows, None)], CommitTime::default(), Rc::default());
+        Self { members, _running: agenda.launch(harness) }
     }
 
     pub(super) fn add(&self, view: ViewId, layouts: &[Layout], member: &[Value]) {
@@ -69,36 +71,31 @@ impl Sink {
 
 impl Operator for Forward {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        self.tell(Event::Rows { sink: self.id, time, rows: changes.concat() });
+        let wanted = changes.into_iter().flatten().filter_map(|rows| self.wanted(rows));
+        self.events.borrow_mut().extend(wanted.map(|rows| Event::Rows { sink: self.id, time, rows }));
         Box::new(std::iter::empty())
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {
         if frontier > std::mem::replace(&mut self.frontier, frontier) {
-            self.tell(Event::Advanced { sink: self.id, frontier });
+            self.events.borrow_mut().push(Event::Advanced { sink: self.id, worker: self.worker, frontier });
         }
     }
 
     fn pace(&self) -> Pace {
         Pace::AsItComes
     }
-
-    fn preparation(&self) -> Preparation {
-        let (members, width) = (Rc::clone(&self.members), self.id.member_width);
-        Box::new(move |rows| match &members.borrow().views_by_hash {
-            wanted if wanted.is_empty() => rows.slice(0..0),
-            _ if width == 0 => rows,
-            wanted => {
-                let hashes = rows.hashes(0..width);
-                rows.filter(|row| wanted.contains_key(&hashes[row]))
-            }
-        })
-    }
 }
 
 impl Forward {
-    fn tell(&self, event: Event) {
-        // If the collector is gone, that has been reported.
-        let _ = self.events.as_ref().map(|events| events.send(event));
+    fn wanted(&self, rows: Chunk) -> Option<Chunk> {
+        match &self.members.borrow().views_by_hash {
+            wanted if wanted.is_empty() => None,
+            _ if self.id.member_width == 0 => Some(rows),
+            wanted => {
+                let hashes = rows.hashes(0..self.id.member_width);
+                Some(rows.filter(|row| wanted.contains_key(&hashes[row]))).filter(|rows| !rows.is_empty())
+            }
+        }
     }
 }
