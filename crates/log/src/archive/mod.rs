@@ -28,27 +28,35 @@ use self::tables::Tables;
 use crate::entry::Archive;
 use crate::sequencer::Ledger;
 use crate::tasks::{Task, offload, spawn};
-use crate::{BlobName, Log, TickIndex};
+use crate::{BlobName, Log, Position, TickIndex};
 
 pub(crate) const SNAPSHOTS: &str = "snapshots";
+pub(crate) const MANIFEST_EXTENSION: &str = "manifest";
 const TABLES: &str = "tables";
 
 /// In running time. It is also about as much of the log as a starting sequencer or gateway has to read.
 const FOLD_EVERY: Duration = Duration::from_secs(10);
-const RETRY_AFTER: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 /// Follows the log like any other reader, so nothing waits for it. Stops when dropped.
 pub(crate) struct Archivist {
-    pin: watch::Sender<Option<TickIndex>>,
+    outlook: watch::Sender<Outlook>,
     offers: mpsc::Receiver<Archive>,
     _task: Task,
 }
 
+/// What the sequencer knows of the present, which the archivist may be far behind.
+pub(crate) struct Outlook {
+    pub head: Position,
+    /// The first tick that a cell still needs.
+    pub pinned_from: Option<TickIndex>,
+}
+
 impl Archivist {
-    pub(crate) fn start(log: Log) -> Self {
-        let (pin, pinned_from) = watch::channel(Some(0));
+    pub(crate) fn start(log: Log, outlook: Outlook) -> Self {
+        let (outlook, latest) = watch::channel(outlook);
         let (offer, offers) = mpsc::channel(1);
-        let folding = Folding { log, pinned_from, offer };
+        let folding = Folding { log, outlook: latest, offer };
         let task = spawn(async move {
             loop {
                 if let Err(error) = folding.run().await {
@@ -60,12 +68,11 @@ impl Archivist {
                 }
             }
         });
-        Self { pin, offers, _task: task }
+        Self { outlook, offers, _task: task }
     }
 
-    /// Says which is the first tick that a cell still needs.
-    pub(crate) fn pin(&self, from: Option<TickIndex>) {
-        self.pin.send_replace(from);
+    pub(crate) fn update(&self, outlook: Outlook) {
+        self.outlook.send_replace(outlook);
     }
 
     /// The next finished fold, for a tick to publish. Cancel safe.
@@ -76,19 +83,24 @@ impl Archivist {
 
 struct Folding {
     log: Log,
-    pinned_from: watch::Receiver<Option<TickIndex>>,
+    outlook: watch::Receiver<Outlook>,
     offer: mpsc::Sender<Archive>,
 }
 
 impl Folding {
-    /// Builds on the last published fold, until one is published that we didn't make.
     async fn run(&self) -> Result<()> {
-        let (mut published, mut ledger) = self.log.last_fold().await?;
-        let mut offered: Option<Manifest> = None;
-        let mut tables = Tables::new(self.log.clone(), &published);
-        let mut ticks = self.log.fetched(ledger.position.next).boxed();
+        let (published, ledger) = self.log.last_fold().await?;
         sweep::sweep(&self.log, &published).await;
+        let mut tables = Tables::new(self.log.clone(), &published, self.outlook.borrow().head.clone());
+        let outcome = self.build_on(published, ledger, &mut tables).await;
+        tables.abandon().await;
+        outcome
+    }
 
+    /// Makes one fold after another, until one is published that we didn't make.
+    async fn build_on(&self, mut published: Manifest, mut ledger: Ledger, tables: &mut Tables) -> Result<()> {
+        let mut offered: Option<Manifest> = None;
+        let mut ticks = self.log.fetched(ledger.position.next).boxed();
         while let Some(tick) = ticks.try_next().await? {
             tables.add(tick.batches, &ledger.position).await?;
             ledger.apply(&tick.entry, &tick.headers);
@@ -97,9 +109,11 @@ impl Folding {
                 published = ours;
                 sweep::sweep(&self.log, &published).await;
             }
-            if offered.is_none() && ledger.position.running >= published.position.running + FOLD_EVERY {
+            let is_due = ledger.position.running >= published.position.running + FOLD_EVERY;
+            if is_due && offered.is_none() && tables.can_finish(&ledger.position) {
                 let manifest;
-                (manifest, ledger) = self.fold(&published, &mut tables, ledger).await?;
+                (manifest, ledger) = self.fold(&published, tables, ledger).await?;
+                tables.next_generation();
                 self.offer.send(manifest.archive()).await.ok();
                 offered = Some(manifest);
             }
@@ -118,9 +132,9 @@ impl Folding {
         let memory = save("receipts", memory).await?;
         let script = save("sql", duckdb::script(&files, &ledger.position).into()).await?;
 
-        let pinned_from = *self.pinned_from.borrow();
+        let pinned_from = self.outlook.borrow().pinned_from;
         let mut manifest = parent.succeed(ledger.position.clone(), files, memory, script, pinned_from);
-        manifest.name = Some(save("manifest", manifest.encode()).await?);
+        manifest.name = Some(save(MANIFEST_EXTENSION, manifest.encode()).await?);
         Ok((manifest, ledger))
     }
 }

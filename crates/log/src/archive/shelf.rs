@@ -8,7 +8,7 @@ use deltaflow_wire::Format;
 
 use super::{Manifest, TABLES, parquet};
 use crate::log::{damaged, unreadable};
-use crate::tasks::offload;
+use crate::tasks::{offload, unique_id};
 use crate::{BlobName, Log, TickIndex};
 
 const CHANGES_FORMAT: Format = Format::new("table changes", 1);
@@ -19,13 +19,17 @@ pub(super) struct Shelf {
     /// The tick after the manifest whose files we started with.
     needed_by: TickIndex,
     generation: u64,
-    written: u64,
+    /// Keeps our blobs apart from those of a rival, who may write the very same bytes.
+    author: u64,
+    /// For this generation, which has not been offered yet.
+    written: Vec<BlobName>,
 }
 
 impl Shelf {
     /// Reads this manifest's files, and writes those of the next.
     pub(super) fn new(log: Log, manifest: &Manifest) -> Self {
-        Self { log, needed_by: manifest.position.next, generation: manifest.generation + 1, written: 0 }
+        let (needed_by, generation) = (manifest.position.next, manifest.generation + 1);
+        Self { log, needed_by, generation, author: unique_id(), written: Vec::new() }
     }
 
     pub(super) fn generation(&self) -> u64 {
@@ -33,7 +37,15 @@ impl Shelf {
     }
 
     pub(super) fn next_generation(&mut self) {
-        (self.generation, self.written) = (self.generation + 1, 0);
+        self.generation += 1;
+        self.written.clear();
+    }
+
+    /// No sweep takes these until another fold has been published, and that may need the room.
+    pub(super) async fn abandon(self) {
+        if let Err(error) = self.log.blobs.delete(&self.written).await {
+            tracing::debug!("an unfinished fold is left for the sweep: {error}");
+        }
     }
 
     pub(super) async fn write_rows(&mut self, table: &Arc<Table>, rows: Chunk) -> Result<BlobName> {
@@ -61,8 +73,10 @@ impl Shelf {
     }
 
     async fn put(&mut self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
-        self.written += 1;
-        let path = format!("{TABLES}/{}/{:010}-{}", table.id.0, self.generation, self.written);
-        self.log.put(BlobName::new(&path, extension, &bytes), bytes).await
+        let Self { generation, author, written, .. } = self;
+        let path = format!("{TABLES}/{}/{generation:010}-{author:016x}-{}", table.id.0, written.len());
+        let name = BlobName::new(&path, extension, &bytes);
+        written.push(name.clone());
+        self.log.put(name, bytes).await
     }
 }

@@ -66,7 +66,7 @@ impl TableFiles {
         self.files.iter().map(|file| &file.blob)
     }
 
-    /// Takes in some changes, none of them later than `now`, and lets go of what had expired by then.
+    /// Takes in some changes, and lets go of what has expired by `now`.
     pub(super) async fn absorb(
         &mut self,
         table: &Arc<Table>,

@@ -1,4 +1,7 @@
 //! Every table's files, and the rows that have been read from the log since they were written.
+//!
+//! An archivist that starts behind folds all the way to the head at once, and leaves out whatever has been dropped or has
+//! expired by then. So a disk too full to fold on is cured by dropping a table, or by waiting.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +20,8 @@ const MAX_HELD_BYTES: usize = 32 << 20;
 
 pub(super) struct Tables {
     shelf: Shelf,
+    /// No fold will be made before this.
+    horizon: Position,
     files: BTreeMap<TableId, TableFiles>,
     held: BTreeMap<TableId, Held>,
 }
@@ -29,14 +34,16 @@ struct Held {
 }
 
 impl Tables {
-    pub(super) fn new(log: Log, published: &Manifest) -> Self {
-        Self { shelf: Shelf::new(log, published), files: published.tables.clone(), held: BTreeMap::new() }
+    pub(super) fn new(log: Log, published: &Manifest, horizon: Position) -> Self {
+        Self { shelf: Shelf::new(log, published), horizon, files: published.tables.clone(), held: BTreeMap::new() }
     }
 
     /// Takes the batches of the tick that follows `position`.
     pub(super) async fn add(&mut self, batches: Vec<Write>, position: &Position) -> Result<()> {
         self.held.retain(|&id, _| position.catalog.table(id).is_some());
-        for (id, op, rows) in batches {
+        let catalog = &self.horizon.catalog;
+        let is_doomed = |id: TableId| id.0 < catalog.next_id() && catalog.table(id).is_none();
+        for (id, op, rows) in batches.into_iter().filter(|&(id, ..)| !is_doomed(id)) {
             let held = self.held.entry(id).or_default();
             held.bytes += rows.heap_bytes();
             held.changes.push(if op == Op::Delete { rows.negate() } else { rows });
@@ -50,14 +57,26 @@ impl Tables {
         Ok(())
     }
 
-    /// The files that hold the tables at `position`. Whatever is written after this belongs to the next generation.
+    pub(super) fn can_finish(&self, position: &Position) -> bool {
+        position.next >= self.horizon.next
+    }
+
+    /// The files that hold the tables at `position`.
     pub(super) async fn finish(&mut self, position: &Position) -> Result<BTreeMap<TableId, TableFiles>> {
         self.files.retain(|&id, _| position.catalog.table(id).is_some());
         for table in position.catalog.tables() {
             self.write_out(table, position).await?;
         }
-        self.shelf.next_generation();
         Ok(self.files.clone())
+    }
+
+    /// To be called before a fold is offered. What has been written so far is then no longer ours to delete.
+    pub(super) fn next_generation(&mut self) {
+        self.shelf.next_generation();
+    }
+
+    pub(super) async fn abandon(self) {
+        self.shelf.abandon().await;
     }
 
     async fn write_out(&mut self, table: &Arc<Table>, position: &Position) -> Result<()> {
@@ -65,6 +84,7 @@ impl Tables {
             Some(held) => offload(move || Chunk::concat(&held.changes)).await,
             None => Chunk::empty(&table.layouts()),
         };
-        self.files.entry(table.id).or_default().absorb(table, changes, position.time, &mut self.shelf).await
+        let now = position.time.max(self.horizon.time);
+        self.files.entry(table.id).or_default().absorb(table, changes, now, &mut self.shelf).await
     }
 }

@@ -14,13 +14,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_model::Result;
 
-use super::{create_folder, failed, sync_folder, write_whole};
+use super::{check_room, create_folder, failed, sync_folder, write_whole};
+use crate::archive::MANIFEST_EXTENSION;
 use crate::segment::holds_rows;
 use crate::tasks::offload;
 use crate::{BlobName, BlobStore};
 
-/// The room that is kept: this much, or an eighth of a small disk.
-const RESERVE_BYTES: u64 = 256 << 20;
 /// Where files are until they are whole.
 const SCRATCH: &str = ".partial";
 
@@ -31,6 +30,8 @@ pub struct Folder(Arc<Files>);
 struct Files {
     root: PathBuf,
     scratch_files: AtomicU64,
+    /// The rows that have come since the last fold, for which the next will need as much room again.
+    unfolded_bytes: AtomicU64,
     /// The folders known to be durable. One that merely exists may be a moment old, or left by a process that was killed.
     durable_folders: Mutex<BTreeSet<PathBuf>>,
 }
@@ -42,7 +43,12 @@ impl Folder {
         create_folder(&scratch).map_err(failed("create", &scratch))?;
         let clear = || fs::read_dir(&scratch)?.try_for_each(|file| fs::remove_file(file?.path()));
         clear().map_err(failed("clear", &scratch))?;
-        Ok(Self(Arc::new(Files { root: root.into(), scratch_files: 0.into(), durable_folders: Mutex::default() })))
+        Ok(Self(Arc::new(Files {
+            root: root.into(),
+            scratch_files: 0.into(),
+            unfolded_bytes: 0.into(),
+            durable_folders: Mutex::default(),
+        })))
     }
 }
 
@@ -84,19 +90,16 @@ impl Files {
     }
 
     fn put(&self, name: &BlobName, bytes: &[u8]) -> io::Result<()> {
-        if holds_rows(name) && self.room_bytes()? < bytes.len() as u64 {
-            return Err(ErrorKind::StorageFull.into());
+        if holds_rows(name) {
+            check_room(&self.root, 2 * bytes.len() as u64 + self.unfolded_bytes.load(Ordering::Relaxed))?;
+            self.unfolded_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        } else if name.extension() == MANIFEST_EXTENSION {
+            self.unfolded_bytes.store(0, Ordering::Relaxed);
         }
         let path = self.path(name);
         self.prepare(path.parent().expect("a blob is in a folder"))?;
         let scratch = self.root.join(SCRATCH).join(self.scratch_files.fetch_add(1, Ordering::Relaxed).to_string());
         write_whole(&scratch, &path, bytes)
-    }
-
-    fn room_bytes(&self) -> io::Result<u64> {
-        let disk = rustix::fs::statvfs(&self.root)?;
-        let (size, free) = (disk.f_blocks.saturating_mul(disk.f_frsize), disk.f_bavail.saturating_mul(disk.f_frsize));
-        Ok(free.saturating_sub(RESERVE_BYTES.min(size / 8)))
     }
 
     fn prepare(&self, folder: &Path) -> io::Result<()> {

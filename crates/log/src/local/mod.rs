@@ -23,6 +23,9 @@ pub use self::folder::Folder;
 use self::tick_files::TickFiles;
 use crate::Log;
 
+/// The room on a disk that is kept for the log's own upkeep: this much, or an eighth of a small disk.
+const RESERVE_BYTES: u64 = 256 << 20;
+
 impl Log {
     /// Opens or creates a log in a local folder, which no other process may be using.
     pub fn open(folder: &Path) -> Result<Self> {
@@ -56,6 +59,13 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
     create_folder(parent)?;
     fs::create_dir_all(&path)?;
     sync_folder(parent)
+}
+
+/// Fails as a full disk would, if writing this much under `folder` would eat into the log's reserve.
+pub fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
+    let disk = rustix::fs::statvfs(folder)?;
+    let (size, free) = (disk.f_blocks.saturating_mul(disk.f_frsize), disk.f_bavail.saturating_mul(disk.f_frsize));
+    if free.saturating_sub(RESERVE_BYTES.min(size / 8)) < bytes { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
 }
 
 fn sync_folder(path: &Path) -> io::Result<()> {

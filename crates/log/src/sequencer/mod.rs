@@ -138,11 +138,13 @@ impl Shell {
     /// Only the leader folds, since only it could publish the result.
     fn appoint(&self, archivist: &mut Option<Archivist>, proposer: &Proposer) {
         if proposer.is_leading() {
-            let appoint = || {
+            let outlook = proposer.outlook(Instant::now());
+            if let Some(archivist) = archivist {
+                archivist.update(outlook);
+            } else {
                 tracing::info!("this sequencer now leads");
-                Archivist::start(self.log.clone())
-            };
-            archivist.get_or_insert_with(appoint).pin(proposer.pinned_from(Instant::now()));
+                *archivist = Some(Archivist::start(self.log.clone(), outlook));
+            }
         } else if archivist.take().is_some() {
             tracing::info!("another sequencer now leads");
         }

@@ -13,10 +13,11 @@ use tokio::time::Instant;
 use super::ledger::Ledger;
 use super::pace::Pace;
 use super::receipts::Receipts;
+use crate::BlobName;
+use crate::archive::Outlook;
 use crate::entry::{Admission, Archive, Entry, Stamp};
 use crate::link::Message;
 use crate::segment::{Header, Notice};
-use crate::{BlobName, TickIndex};
 
 /// The time between ticks while input waits and the cells keep up,
 const BRISK: Duration = Duration::from_millis(25);
@@ -133,8 +134,8 @@ impl Proposer {
         self.leading
     }
 
-    pub(super) fn pinned_from(&self, now: Instant) -> Option<TickIndex> {
-        self.pace.pinned_from(now)
+    pub(super) fn outlook(&self, now: Instant) -> Outlook {
+        Outlook { head: self.ledger.position.clone(), pinned_from: self.pace.pinned_from(now) }
     }
 
     fn admissible(&self, time: CommitTime) -> impl Iterator<Item = &Notice> {

@@ -194,3 +194,43 @@ async fn a_full_disk_refuses_input_loses_nothing_and_recovers() {
     assert!(!server.writer.submit(now(2)).await.unwrap().duplicate);
     assert_eq!(server.ids().await.unwrap(), [1, 2]);
 }
+
+/// Writes rows that don't compress, until they are refused.
+async fn fill(server: &Server) {
+    let mut random = fastrand::Rng::with_seed(0);
+    let refusal = loop {
+        if let Err(error) = server.writer.submit(batch(rows((0..9_000).map(|_| (random.i64(..), START))))).await {
+            break error;
+        }
+    };
+    assert_eq!(refusal.code, Code::DiskFull);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_rows_have_filled_empties_as_they_expire() {
+    let Some(disk) = SmallDisk::mount() else { return eprintln!("skipped: cannot mount a small disk") };
+    let server = Server::start(Log::open(disk.0.path()).unwrap(), RuntimeClock::from(START));
+    server.create(Table { lateness: None, retention: Some(Duration::from_secs(200)), ..scans() }).await;
+    fill(&server).await;
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(server.log.blobs.list("segments").await.unwrap(), [], "there was room left to fold them");
+    fill(&server).await;
+    sleep(Duration::from_secs(200)).await;
+    assert_eq!(server.log.blobs.list("tables").await.unwrap(), []);
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_too_full_to_fold_on_is_cured_by_dropping_a_table() {
+    let Some(disk) = SmallDisk::mount() else { return eprintln!("skipped: cannot mount a small disk") };
+    let server = Server::start(Log::open(disk.0.path()).unwrap(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    fill(&server).await;
+    fs::write(disk.0.path().join("ballast"), vec![0; 3 << 20]).unwrap();
+    sleep(Duration::from_secs(100)).await;
+    assert_ne!(server.log.blobs.list("segments").await.unwrap(), []);
+
+    server.edit(Edit::Drop("scans".into())).await;
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(server.log.blobs.list("segments").await.unwrap(), []);
+}

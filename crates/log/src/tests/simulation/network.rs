@@ -130,7 +130,7 @@ impl BlobStore for Machine {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
         let (stores, blob) = (self.stores.clone(), name.clone());
         self.change(async move { stores.put(&blob, bytes).await }).await?;
-        if name.extension() == "manifest" {
+        if name.extension() == crate::archive::MANIFEST_EXTENSION {
             self.ambush();
         }
         Ok(())
