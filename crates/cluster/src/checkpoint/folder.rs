@@ -38,6 +38,7 @@ pub(crate) struct Folder {
 /// A data file being written.
 pub(super) struct DataFile {
     id: FileId,
+    folder: PathBuf,
     file: File,
     bytes: u64,
     synced_bytes: u64,
@@ -88,7 +89,8 @@ impl Folder {
     pub(super) fn create(&self) -> io::Result<DataFile> {
         fs::create_dir_all(&self.path)?;
         let id = FileId(super::nonce());
-        Ok(DataFile { id, file: File::create_new(self.path.join(id.name()))?, bytes: 0, synced_bytes: 0 })
+        let file = File::create_new(self.path.join(id.name()))?;
+        Ok(DataFile { id, folder: self.path.clone(), file, bytes: 0, synced_bytes: 0 })
     }
 
     /// Makes a part exist. Its data files must have been finished.
@@ -127,6 +129,8 @@ impl Folder {
 impl DataFile {
     pub(super) fn append(&mut self, bytes: &[u8]) -> io::Result<Extent> {
         let extent = Extent { file: self.id, offset: self.bytes, bytes: bytes.len() };
+        // A checkpoint can be done without, so it leaves the last of the disk to the log.
+        deltaflow_log::local::check_room(&self.folder, bytes.len() as u64)?;
         self.file.write_all(bytes)?;
         self.bytes += bytes.len() as u64;
         if self.bytes - self.synced_bytes >= SYNC_EVERY_BYTES {
