@@ -46,7 +46,8 @@ impl TestServer {
 
     fn start_in(folder: TempDir, workers: usize, clock: Arc<dyn Clock>, deadline: Instant) -> Result<Self> {
         let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
-        let options = Options { data: folder.path().into(), http: any_port, pg: any_port, token: None, workers };
+        let options =
+            Options { data: folder.path().into(), http: any_port, pg: any_port, token: None, workers, memory: None };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let server = runtime.block_on(async {
             loop {

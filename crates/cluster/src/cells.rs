@@ -1,23 +1,20 @@
 //! What a gateway sees of the computation, whether that runs in its own process or on other machines.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use deltaflow_dataflow::Shape;
-use deltaflow_log::{Link, Log};
 use deltaflow_model::{CommitTime, Error, Result};
 use deltaflow_plan::Relation;
-use deltaflow_wire::ClusterId;
 
-use crate::cell::{Cell, Host, Restored, restore};
-use crate::checkpoint::{Folder, Incarnation, PartId, choose};
+use crate::cell::{Cell, Restored, restore};
+use crate::checkpoint::{Incarnation, PartId, choose};
 use crate::mirror::Mirror;
 use crate::stats::Vitals;
 use crate::threads::Task;
-use crate::{CHECKPOINT_EVERY, Content, Feed, ProcessStats, Topology};
+use crate::{Content, Feed, Host, ProcessStats, Topology};
 
-/// What a lone process is called, in metrics and in its checkpoints.
+/// What a lone process is called in metrics.
 const LOCAL: &str = "local";
 
 /// A handle on the cells. Clones share it, and what it started stops when the last is dropped.
@@ -30,18 +27,14 @@ enum Place {
 }
 
 impl Cells {
-    /// Starts one cell in this process, on the current Tokio runtime. It keeps its checkpoints in `folder`.
-    pub fn local(log: Log, link: Link, folder: impl Into<PathBuf>, threads: usize) -> Self {
-        let folder = Folder::new(folder.into(), ClusterId::named(LOCAL));
-        Self::local_on(Host { log, link, folder, checkpoint_every: CHECKPOINT_EVERY }, threads)
-    }
-
-    pub(crate) fn local_on(host: Host, threads: usize) -> Self {
+    /// Starts one cell in this process, on the current Tokio runtime.
+    pub fn local(host: Host, threads: usize) -> Self {
         let (cell, helm) = Cell::new(Vitals::default());
         let task = Task::spawn(async move {
             let incarnation = Incarnation::new(1, threads);
             let restored = restore_best(&host, incarnation).await;
-            helm.lead(&host, incarnation, Shape::alone(threads), restored).await
+            let shape = Shape { memory: host.memory.clone(), ..Shape::alone(threads) };
+            helm.lead(&host, incarnation, shape, restored).await
         });
         Self(Arc::new(Place::Local(cell, task)))
     }

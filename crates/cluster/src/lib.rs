@@ -7,21 +7,18 @@ mod cell;
 mod cells;
 mod checkpoint;
 mod feed;
+mod host;
 mod mirror;
 mod placement;
 mod stats;
 mod threads;
 
-use std::time::Duration;
-
 pub use cells::Cells;
 pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
 pub use feed::{Advance, Content, Feed, Subscription, Update, View};
+pub use host::Host;
 pub use placement::{Listeners, Topology, Worker, WorkerAddress};
 pub use stats::ProcessStats;
-
-/// A restart replays about this much of the log.
-const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 
 #[cfg(test)]
 mod tests;

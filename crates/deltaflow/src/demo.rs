@@ -31,7 +31,7 @@ pub struct Options {
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let folder = TempDir::with_prefix("deltaflow-demo-").context("cannot make a temporary folder")?;
     let (http, pg, workers) = (usual_or_any(7070), usual_or_any(7432), serve::default_workers());
-    let engine = serve::Options { data: folder.path().into(), http, pg, token: None, workers };
+    let engine = serve::Options { data: folder.path().into(), http, pg, token: None, workers, memory: None };
     let server = Server::start(&engine, Arc::new(SystemClock))?;
 
     let length = options.seconds.map(Duration::from_secs);

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_cluster::Cells;
+use deltaflow_cluster::{Cells, Host};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
 use tokio_util::task::AbortOnDropHandle;
@@ -36,6 +37,9 @@ pub struct Options {
     /// How many threads maintain the views.
     #[arg(long, value_name = "N", default_value_t = default_workers())]
     pub workers: usize,
+    /// How much of the views' state is kept in memory, such as 4GiB. The rest goes to disk [default: half the machine's].
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
 }
 
 /// A running engine. Dropping it stops every part, with no more ceremony than a crash.
@@ -71,7 +75,8 @@ impl Server {
         let (http, pg) = (listen(options.http)?, listen(options.pg)?);
 
         let sequencer = Sequencer::start(log.clone(), clock, 0);
-        let cells = Cells::local(log.clone(), sequencer.link(), options.data.join("checkpoints"), options.workers);
+        let host = Host::new(log.clone(), sequencer.link(), &options.data, memory_bytes(options.memory));
+        let cells = Cells::local(host, options.workers);
         let gateway = Gateway::new(Writer::start(log, sequencer.link()), cells.clone(), options.token.as_deref());
         Ok(Self {
             http: http.address()?,
@@ -108,4 +113,9 @@ impl Server {
 /// Half the cores, which leaves the rest to the gateway and the log.
 pub fn default_workers() -> usize {
     (process::cores() / 2).clamp(1, MOST_DEFAULT_WORKERS)
+}
+
+/// The budget for the views' state, given what the operator `asked` for.
+pub fn memory_bytes(asked: Option<ByteSize>) -> usize {
+    asked.unwrap_or_else(deltaflow_launcher::usual_memory).0.try_into().unwrap_or(usize::MAX)
 }

@@ -8,6 +8,7 @@
 pub mod health;
 mod listing;
 mod local;
+mod machine;
 mod network;
 mod process;
 mod roster;
@@ -15,6 +16,7 @@ mod shape;
 
 pub use listing::{ListedNode, Listing};
 pub use local::LocalCluster;
+pub use machine::usual_memory;
 pub use process::Process;
 pub use roster::{Address, NodeName, Role, Roster};
 pub use shape::Shape;

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use clap::ValueEnum;
 use deltaflow_quorum::Witnesses;
 use deltaflow_quorum::etcd::MemberAddress;
@@ -46,6 +47,10 @@ pub struct Roster {
     /// How many threads each worker runs. Set it if their machines differ [default: by the machine's cores].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
+    /// How much of the views' state each worker keeps in memory. The rest goes to disk [default: half its machine's].
+    #[arg(long, value_name = "SIZE")]
+    #[serde(serialize_with = "in_bytes")]
+    pub memory: Option<ByteSize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -237,3 +242,8 @@ macro_rules! stored_as_text {
 }
 
 stored_as_text!(Address, NodeName);
+
+/// A size would otherwise be written rounded.
+fn in_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.0).serialize(serializer)
+}

@@ -1,8 +1,10 @@
 //! Divides a number of processes among the roles, so that the cluster can lose any one of them.
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use deltaflow_quorum::Witnesses;
 
+use crate::machine::usual_memory;
 use crate::roster::MOST_PROCESSES_PER_CELL;
 use crate::{Address, Roster};
 
@@ -33,6 +35,9 @@ pub struct Shape {
     /// How many threads each worker runs [default: so that each cell has a quarter of the cores].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
+    /// How much of the views' state each worker keeps in memory [default: so that the cells have half the machine's].
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
     /// The client URLs of an etcd that you run yourself, in place of three nodes.
     #[arg(long, value_delimiter = ',', value_name = "URLS")]
     pub etcd_urls: Vec<String>,
@@ -62,6 +67,7 @@ impl Shape {
         let workers = nodes - others;
         let per_cell = self.processes_per_cell.unwrap_or(((workers - 1) / PAIR).clamp(1, MOST_PROCESSES_PER_CELL));
         let threads = self.threads.unwrap_or(((cores / 4).min(MOST_THREADS_PER_CELL) / per_cell.max(1)).max(1));
+        let memory = self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / (PAIR * per_cell.max(1)) as u64));
 
         let ports = u16::try_from(nodes).ok().and_then(|nodes| nodes.checked_mul(Address::PORTS));
         ports.and_then(|ports| self.base_port.checked_add(ports)).context("the nodes' ports would run past 65535")?;
@@ -79,6 +85,7 @@ impl Shape {
             bucket: self.bucket.clone(),
             processes_per_cell: Some(per_cell),
             threads: Some(threads),
+            memory: Some(memory),
         };
         roster.check().map(|()| roster)
     }

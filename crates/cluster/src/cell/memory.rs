@@ -5,18 +5,6 @@ use std::collections::HashMap;
 use deltaflow_model::ViewId;
 use deltaflow_plan::{Graph, Node, NodeId, ViewPlan};
 
-/// The arrangements may take this share of the memory that the process may use. The rest is for merges and feeds.
-const BUDGET_PERCENT: usize = 60;
-
-/// What a process's arrangements may take. Unbounded where the system won't say what there is.
-pub(super) fn budget_bytes() -> usize {
-    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
-    let machine_kib = read("/proc/meminfo").split_whitespace().nth(1).and_then(|total| total.parse::<usize>().ok());
-    let container = read("/sys/fs/cgroup/memory.max").trim().parse::<usize>().ok();
-    let limit = machine_kib.map(|kib| kib << 10).into_iter().chain(container).min();
-    limit.map_or(usize::MAX, |bytes| bytes / 100 * BUDGET_PERCENT)
-}
-
 /// The nodes that a view keeps alive. Tables would be there without it.
 pub(super) fn footprint(graph: &Graph, plan: &ViewPlan) -> Vec<NodeId> {
     let mut nodes = graph.reachable(plan.selections().map(|selection| selection.node));

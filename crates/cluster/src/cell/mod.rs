@@ -21,10 +21,9 @@ mod queries;
 mod suspension;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use deltaflow_dataflow::Shape;
-use deltaflow_log::{Link, Log, Progress, Writer};
+use deltaflow_log::{Progress, Writer};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_plan::Relation;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -34,21 +33,13 @@ pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::Process;
 use self::publisher::Publisher;
 use self::queries::Query;
-use crate::checkpoint::{Folder, Incarnation};
+use crate::Host;
+use crate::checkpoint::Incarnation;
 use crate::feed::{Content, Feed};
 use crate::stats::Vitals;
 
 /// Further one-off queries wait for their turn.
 const QUERIES_AT_ONCE: usize = 32;
-
-/// What a node gives to each cell that it takes part in.
-#[derive(Clone)]
-pub(crate) struct Host {
-    pub(crate) log: Log,
-    pub(crate) link: Link,
-    pub(crate) folder: Arc<Folder>,
-    pub(crate) checkpoint_every: Duration,
-}
 
 /// A handle on a cell, in its first process.
 #[derive(Clone)]
@@ -107,7 +98,8 @@ impl Helm {
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_after(position.clone());
         let saving = checkpoints::keep_saving(&cell, saver, &parts_saved, &progress, position.clone());
-        let driver = Driver::new(process, publisher, position, planner, writer.clone(), cell.vitals.clone());
+        let driver =
+            Driver::new(process, publisher, position, planner, host.clone(), writer.clone(), cell.vitals.clone());
         tokio::select! {
             error = driver.run(reader, requests, &progress, done) => error,
             error = saving => error,

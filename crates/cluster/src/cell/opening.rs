@@ -8,9 +8,10 @@ use deltaflow_log::{Base, Log, Position, Progress};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::Planner;
 
+use super::Process;
 use super::checkpoints::keep_log_for;
 use super::publisher::Publisher;
-use super::{Host, Process};
+use crate::Host;
 use crate::checkpoint::{Head, Ledger, Loading, Part, PartId, Pieces};
 use crate::feed::News;
 use crate::threads::blocking;
@@ -29,12 +30,12 @@ pub(crate) struct Restored {
 
 /// Loads a part of a checkpoint. An error says why the checkpoint must be passed over.
 pub(crate) async fn restore(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
-    let loading = Loading::begin(pieces, id, &host.folder).await?;
+    let loading = Loading::begin(pieces, id).await?;
     let progress = match loading.position().cloned() {
         Some(position) => Some(hold_log(host, position).await?),
         None => None,
     };
-    let (part, ledger) = loading.finish().await?;
+    let (part, ledger) = loading.finish(host.memory.clone()).await?;
     Ok(Restored { part, ledger, progress })
 }
 

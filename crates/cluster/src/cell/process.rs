@@ -8,7 +8,7 @@ use deltaflow_dataflow::{Command, Engine, Report, Shape, WorkerState};
 use deltaflow_model::{Code, CommitTime, Error};
 use tokio::sync::mpsc;
 
-use super::Host;
+use crate::Host;
 use crate::checkpoint::{CheckpointId, Folder, Head, Incarnation, Ledger, Part, PartId};
 use crate::stats::Vitals;
 use crate::threads::blocking;

@@ -18,6 +18,7 @@ pub(super) struct Publisher {
     /// The time through which the tables have applied their input.
     pub(super) applied: watch::Receiver<CommitTime>,
     sinks: Arc<Mutex<HashMap<ViewId, Sink>>>,
+    overflowed: Arc<Mutex<Vec<ViewId>>>,
 }
 
 /// Where a view's next report goes.
@@ -31,14 +32,15 @@ impl Publisher {
     /// Also returns the function that takes the reports.
     pub(super) fn new(feed: Feed) -> (Self, impl Fn(Report) + Send + Sync + 'static) {
         let (note_applied, applied) = watch::channel(CommitTime::default());
-        let publisher = Self { feed: feed.clone(), applied, sinks: Arc::default() };
-        let sinks = publisher.sinks.clone();
+        let publisher = Self { feed: feed.clone(), applied, sinks: Arc::default(), overflowed: Arc::default() };
+        let (sinks, overflowed) = (publisher.sinks.clone(), publisher.overflowed.clone());
         let publish = move |report| match report {
             Report::Applied(time) => drop(note_applied.send_replace(time)),
             Report::Completed { time, views } => {
                 views.into_iter().for_each(|(view, changes)| deliver(&sinks, view, time, changes));
                 feed.pulse();
             }
+            Report::Overflowed(views) => overflowed.lock().extend(views),
             _ => unreachable!("the process keeps all other reports"),
         };
         (publisher, publish)
@@ -69,6 +71,11 @@ impl Publisher {
             Command::Install { graph, tables, views: views.collect() },
             Command::Drop { tables: dropped_tables, views: dropped_views },
         ]
+    }
+
+    /// The views and queries that the engine has given up on since the last call.
+    pub(super) fn take_overflowed(&self) -> Vec<ViewId> {
+        std::mem::take(&mut self.overflowed.lock())
     }
 
     pub(super) fn expect_answer(&self, query: ViewId, answer: oneshot::Sender<Result<Content>>) {

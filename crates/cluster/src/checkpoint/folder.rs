@@ -11,7 +11,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_wire::ClusterId;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -30,7 +29,6 @@ type OpenExtent = (Arc<File>, Extent);
 
 pub(crate) struct Folder {
     path: PathBuf,
-    pub(super) cluster: ClusterId,
     /// A cell's last save may outlive it, and overlap with the next cell's first.
     writer: Mutex<()>,
 }
@@ -45,8 +43,8 @@ pub(super) struct DataFile {
 }
 
 impl Folder {
-    pub(crate) fn new(path: PathBuf, cluster: ClusterId) -> Arc<Self> {
-        Arc::new(Self { path, cluster, writer: Mutex::new(()) })
+    pub(crate) fn new(path: PathBuf) -> Arc<Self> {
+        Arc::new(Self { path, writer: Mutex::new(()) })
     }
 
     /// The parts that seem to be here.

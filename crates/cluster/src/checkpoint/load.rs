@@ -3,12 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use deltaflow_dataflow::{Memory, Run, STATE_VERSION, WorkerState};
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
 use futures::{StreamExt, TryStreamExt};
+use tokio::sync::mpsc;
 
-use super::folder::{Folder, Pieces};
+use super::folder::Pieces;
 use super::manifest::{MANIFEST, Manifest, PIECE, Piece, Stored, StoredView};
 use super::{Head, Ledger, Part, PartId};
 use crate::feed::{History, Update};
@@ -24,21 +26,21 @@ pub(crate) struct Loading {
 
 /// Puts decoded pieces together, in the order of [`Manifest::extents`].
 struct Assembly {
-    pieces: std::vec::IntoIter<Piece>,
+    decoded: mpsc::Receiver<io::Result<Piece>>,
+    memory: Arc<Memory>,
     ledger: Ledger,
 }
 
 impl Loading {
-    /// `home` is this node's own folder, wherever the pieces come from.
-    pub(crate) async fn begin(mut pieces: Pieces, part: PartId, home: &Folder) -> io::Result<Self> {
+    pub(crate) async fn begin(mut pieces: Pieces, part: PartId) -> io::Result<Self> {
         let sealed = pieces.try_next().await?.ok_or_else(cut_short)?;
         let manifest: Manifest = blocking(move || MANIFEST.decode(&sealed)).await.map_err(io::Error::other)?;
         if manifest.state_version != STATE_VERSION {
             let found = manifest.state_version;
             return Err(io::Error::other(format!("its state is of version {found}, not {STATE_VERSION}")));
         }
-        if manifest.cluster != home.cluster || manifest.part != part {
-            return Err(io::Error::other("it belongs to another cluster or cell"));
+        if manifest.part != part {
+            return Err(io::Error::other("it is not what its name says"));
         }
         Ok(Self { manifest, pieces })
     }
@@ -48,11 +50,19 @@ impl Loading {
         self.manifest.head.as_ref().map(|(position, _)| position)
     }
 
-    pub(crate) async fn finish(self) -> io::Result<(Part, Ledger)> {
+    /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there.
+    pub(crate) async fn finish(self, memory: Arc<Memory>) -> io::Result<(Part, Ledger)> {
         let Self { manifest, pieces } = self;
-        let decoded = pieces.map(|sealed| blocking(move || PIECE.decode(&sealed?).map_err(io::Error::other)));
-        let pieces: Vec<Piece> = decoded.buffered(PARALLEL_DECODES).try_collect().await?;
-        blocking(move || Assembly { pieces: pieces.into_iter(), ledger: Ledger::default() }.part(manifest)).await
+        let (pass_on, decoded) = mpsc::channel(PARALLEL_DECODES);
+        let decoding = async move {
+            let decode = |sealed: io::Result<Bytes>| blocking(move || PIECE.decode(&sealed?).map_err(io::Error::other));
+            let mut pieces = pieces.map(decode).buffered(PARALLEL_DECODES);
+            while let Some(piece) = pieces.next().await
+                && pass_on.send(piece).await.is_ok()
+            {}
+        };
+        let assembly = Assembly { decoded, memory, ledger: Ledger::default() };
+        tokio::join!(decoding, blocking(move || assembly.part(manifest))).1
     }
 }
 
@@ -71,9 +81,9 @@ impl Assembly {
     }
 
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
-        let mut run = Run::new(&Memory::unbounded(), stored.iter().map(|extent| extent.bytes).sum());
+        let mut run = Run::new(&self.memory, stored.iter().map(|extent| extent.bytes).sum());
         for _ in stored {
-            let Some(Piece::Pages(pages)) = self.pieces.next() else { return Err(cut_short()) };
+            let Piece::Pages(pages) = self.piece()? else { return Err(cut_short()) };
             pages.into_iter().for_each(|page| run.push_page(page));
         }
         let run = Arc::new(run);
@@ -89,9 +99,13 @@ impl Assembly {
     }
 
     fn updates(&mut self, stored: &Stored) -> io::Result<Vec<Arc<Update>>> {
-        let Some(Piece::Updates(updates)) = self.pieces.next() else { return Err(cut_short()) };
+        let Piece::Updates(updates) = self.piece()? else { return Err(cut_short()) };
         self.ledger.note(updates.last().ok_or_else(cut_short)?, stored);
         Ok(updates)
+    }
+
+    fn piece(&mut self) -> io::Result<Piece> {
+        self.decoded.blocking_recv().ok_or_else(cut_short)?
     }
 }
 

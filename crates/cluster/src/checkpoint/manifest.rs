@@ -7,19 +7,18 @@ use deltaflow_dataflow::{Page, TraceId};
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::Planner;
-use deltaflow_wire::{ClusterId, Format};
+use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, Incarnation, PartId};
 use crate::feed::{Outline, Update};
 
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 1);
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 2);
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 1);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub(super) state_version: u32,
-    pub(super) cluster: ClusterId,
     pub(super) part: PartId,
     /// For each worker, each trace's runs.
     pub(super) workers: Vec<Vec<(TraceId, Vec<Stored>)>>,

@@ -82,7 +82,6 @@ impl Saving<'_> {
         let (head, views) = part.head.map(|head| ((head.position, head.planner), head.views)).unzip();
         let manifest = Manifest {
             state_version: STATE_VERSION,
-            cluster: self.folder.cluster,
             part: id,
             workers: part.workers.into_iter().map(|state| self.worker(state)).collect::<io::Result<_>>()?,
             head,

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use deltaflow_wire::ClusterId;
+use deltaflow_dataflow::Memory;
 use tempfile::TempDir;
 
 use super::*;
@@ -24,7 +24,7 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let (directory, (feed, mut views)) = (TempDir::new().unwrap(), counters(1));
-        let folder = Folder::new(directory.path().join("checkpoints"), ClusterId::named("test"));
+        let folder = Folder::new(directory.path().join("checkpoints"));
         Self { directory, folder, ledger: Ledger::default(), view: views.remove(0), _feed: feed }
     }
 
@@ -37,8 +37,8 @@ impl Bench {
     }
 
     async fn load(&self, id: PartId) -> io::Result<History> {
-        let loading = Loading::begin(self.folder.read(id).await?, id, &self.folder).await?;
-        Ok(loading.finish().await?.0.head.unwrap().views.remove(0).1)
+        let loading = Loading::begin(self.folder.read(id).await?, id).await?;
+        Ok(loading.finish(Memory::unbounded()).await?.0.head.unwrap().views.remove(0).1)
     }
 
     fn path(&self) -> PathBuf {
@@ -94,14 +94,6 @@ async fn a_file_that_is_altered_cut_short_or_missing_is_noticed() {
         fs::write(&file, whole).unwrap();
     }
     assert!(bench.load(id).await.is_ok());
-}
-
-#[tokio::test]
-async fn another_clusters_checkpoint_is_refused() {
-    let mut bench = Bench::new();
-    let id = bench.run_and_save().unwrap();
-    bench.folder = Folder::new(bench.path(), ClusterId::named("another"));
-    assert!(bench.load(id).await.is_err());
 }
 
 #[tokio::test]

@@ -15,11 +15,9 @@ mod protocol;
 mod service;
 
 use std::collections::HashSet;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_log::{Link, Log};
 use deltaflow_model::{Code, Error};
 use deltaflow_wire::{Client, ClusterId};
 use parking_lot::Mutex;
@@ -29,9 +27,8 @@ use tokio::sync::{Semaphore, watch};
 
 use self::census::{Census, Standing};
 pub(crate) use self::protocol::{Control, Request, Response};
-use crate::CHECKPOINT_EVERY;
-use crate::cell::{Cell, Host};
-use crate::checkpoint::Folder;
+use crate::Host;
+use crate::cell::Cell;
 use crate::stats::Vitals;
 use crate::threads::Task;
 
@@ -93,20 +90,8 @@ struct Node {
 }
 
 impl Worker {
-    /// Starts worker `index` of the topology, on the current Tokio runtime. It keeps its checkpoints in `folder`.
-    pub fn start(
-        topology: Topology,
-        index: usize,
-        listeners: Listeners,
-        log: Log,
-        link: Link,
-        folder: PathBuf,
-    ) -> Self {
-        let folder = Folder::new(folder, topology.cluster);
-        Self::start_on(Host { log, link, folder, checkpoint_every: CHECKPOINT_EVERY }, topology, index, listeners)
-    }
-
-    pub(crate) fn start_on(host: Host, topology: Topology, index: usize, listeners: Listeners) -> Self {
+    /// Starts worker `index` of the topology, on the current Tokio runtime.
+    pub fn start(host: Host, topology: Topology, index: usize, listeners: Listeners) -> Self {
         let node = Arc::new(Node {
             peers: topology.workers.iter().map(|worker| Client::new(&worker.control, topology.cluster)).collect(),
             topology,

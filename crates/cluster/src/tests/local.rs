@@ -9,7 +9,7 @@ use deltaflow_plan::Edit;
 use super::*;
 
 fn start(world: &World, folder: &str, threads: usize) -> Cells {
-    Cells::local_on(world.host(folder), threads)
+    Cells::local(world.host(folder), threads)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -82,8 +82,8 @@ async fn a_cell_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_checkpoi
 
     for round in 0..8 {
         let name = format!("copy-{round}");
-        let copy = world.directory.path().join(&name);
-        copy_folder(&world.directory.path().join("original"), &copy);
+        let copy = world.checkpoints(&name);
+        copy_folder(&world.checkpoints("original"), &copy);
         if let Some(victim) = fs::read_dir(&copy).unwrap().nth(round) {
             fs::write(victim.unwrap().path(), "rot").unwrap();
         }
@@ -103,7 +103,7 @@ async fn a_checkpoint_from_another_log_is_passed_over() {
     let ticks_of_other = other.writer.latest().next;
 
     let mut world = World::new().await;
-    copy_folder(&other.directory.path().join("cell"), &world.directory.path().join("cell"));
+    copy_folder(&other.checkpoints("cell"), &world.checkpoints("cell"));
     until(async || world.writer.latest().next > ticks_of_other).await;
     let cells = start(&world, "cell", 1);
     Auditor::open(&world, &cells).await.audit(&mut world).await;
@@ -157,4 +157,19 @@ async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables
     let content = patiently(loads.read_as_of(stamp)).await.unwrap();
     assert_eq!(add(Rows::new(), &content.rows), world.loads_at(stamp));
     Auditor::open(&world, &cells).await.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
+    const TRIPLES: &str = "SELECT a.id AS a, b.id AS b, c.id AS c FROM parcels a, parcels b, parcels c";
+    let mut world = World::new().await;
+    let cells = start(&world, "cell", 2);
+    let mut auditor = Auditor::open(&world, &cells).await;
+    let stamp = auditor.audit(&mut world).await;
+    assert_eq!(patiently(cells.query(world.bind(TRIPLES), stamp)).await.unwrap_err().code, Code::TooLarge);
+
+    world.define(&format!("CREATE MATERIALIZED VIEW triples AS {TRIPLES}")).await;
+    let triples = world.view(&cells, "triples").await.unwrap();
+    assert_eq!(patiently(triples.read(stamp)).await.unwrap_err().code, Code::ViewSuspended);
+    auditor.audit(&mut world).await;
 }

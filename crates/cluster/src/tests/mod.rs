@@ -5,7 +5,7 @@ mod local;
 mod twins;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,16 +13,15 @@ use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
 use deltaflow_model::{Chunk, CommitTime, Layout, Op, Result, Value};
 use deltaflow_plan::{CatalogChange, Relation};
 use deltaflow_sql::{Source, Statement};
-use deltaflow_wire::ClusterId;
 use tempfile::TempDir;
 
-use crate::cell::Host;
-use crate::checkpoint::Folder;
-use crate::{Cells, Subscription, View, WorkerStats};
+use crate::{Cells, Host, Subscription, View, WorkerStats};
 
 const SCHEMA: &str = "
     CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
     CREATE MATERIALIZED VIEW loads AS SELECT hub, count(*) FROM parcels GROUP BY hub;";
+/// So little that some state spills to disk.
+const MEMORY_BYTES: usize = 256 << 10;
 /// Only so that a test that would hang fails instead.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -60,13 +59,14 @@ impl World {
     }
 
     fn host(&self, name: &str) -> Host {
-        let folder = Folder::new(self.directory.path().join(name), ClusterId::named("test"));
-        Host {
-            log: self.log.clone(),
-            link: self.sequencer.link(),
-            folder,
-            checkpoint_every: Duration::from_millis(100),
-        }
+        let mut host =
+            Host::new(self.log.clone(), self.sequencer.link(), &self.directory.path().join(name), MEMORY_BYTES);
+        host.checkpoint_every = Duration::from_millis(100);
+        host
+    }
+
+    fn checkpoints(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name).join("checkpoints")
     }
 
     async fn define(&self, script: &str) -> CommitTime {

@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::sync::mpsc;
 
+use deltaflow_wire::ClusterId;
 use tokio::runtime::{Builder, Runtime};
 
 use super::*;
@@ -44,7 +45,7 @@ impl Cluster {
             tokio::net::TcpListener::from_std(port.try_clone().unwrap()).unwrap()
         });
         let host = world.host(&self.topology.workers[index].name);
-        let worker = Worker::start_on(host, self.topology.clone(), index, Listeners { control, exchange });
+        let worker = Worker::start(host, self.topology.clone(), index, Listeners { control, exchange });
         self.nodes[index] = Some(Node { worker, runtime: Some(runtime) });
     }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use deltaflow_cluster::{Cells, Listeners, Topology, Worker, WorkerAddress};
+use deltaflow_cluster::{Cells, Host, Listeners, Topology, Worker, WorkerAddress};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_launcher::health::{self, CaughtUp};
 use deltaflow_launcher::{Address, Role, Roster};
@@ -17,7 +17,7 @@ use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, Witness, Witne
 use tokio::net::{TcpListener, lookup_host};
 
 use crate::process::explain;
-use crate::serve::default_workers;
+use crate::serve::{default_workers, memory_bytes};
 
 pub(super) struct Node {
     /// Its place among those of its role.
@@ -75,8 +75,8 @@ impl Node {
 
     pub(super) async fn run_worker(self) -> Result<()> {
         let (control, exchange) = (listen(self.address.first()).await?, listen(self.address.second()).await?);
-        let (listeners, folder) = (Listeners { control, exchange }, self.data.join("checkpoints"));
-        let worker = Worker::start(self.topology(), self.number, listeners, self.log().await?, self.link(), folder);
+        let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(self.roster.memory));
+        let worker = Worker::start(host, self.topology(), self.number, Listeners { control, exchange });
         let worker = Arc::new(worker);
         let check = {
             let worker = worker.clone();

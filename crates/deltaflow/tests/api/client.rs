@@ -31,6 +31,7 @@ impl Engine {
             pg: any_port,
             token: token.map(Into::into),
             workers: 2,
+            memory: None,
         };
         let clock = Arc::new(ScriptedClock::new(NOON));
         let server = Server::start(&options, clock.clone()).unwrap();

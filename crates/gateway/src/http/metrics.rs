@@ -33,6 +33,9 @@ fn workers(page: &mut Page, processes: &[ProcessStats]) {
     family("updates_processed_total", "Updates that a worker's operators have taken in.", |it| it.updates as f64);
     family("arrangement_rows", "Rows that a worker holds.", |it| it.nodes.iter().map(|n| n.rows).sum::<usize>() as f64);
     family("arrangement_bytes", "Memory for those rows.", |it| it.nodes.iter().map(|n| n.bytes).sum::<usize>() as f64);
+    family("arrangement_spilled_bytes", "Disk for those that memory has no room for.", |it| {
+        it.nodes.iter().map(|node| node.spilled_bytes).sum::<usize>() as f64
+    });
     family("compaction_lag_seconds", "The most history that any of a worker's arrangements keeps.", |it| {
         it.nodes.iter().map(|node| node.compaction_lag).max().unwrap_or_default().as_secs_f64()
     });

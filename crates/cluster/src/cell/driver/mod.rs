@@ -13,11 +13,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
-use super::memory;
 use super::pace::{Pace, Pacer};
 use super::process::{Process, STATS_EVERY};
 use super::publisher::Publisher;
 use super::queries::{Queries, Query};
+use crate::Host;
 use crate::stats::Vitals;
 use crate::threads::blocking;
 
@@ -42,7 +42,7 @@ pub(super) struct Driver {
     woke: Instant,
     queries: Queries,
     suspending: JoinSet<()>,
-    memory_budget_bytes: usize,
+    host: Host,
     writer: Writer,
     vitals: Vitals,
 }
@@ -53,6 +53,7 @@ impl Driver {
         publisher: Publisher,
         position: Position,
         planner: Arc<Planner>,
+        host: Host,
         writer: Writer,
         vitals: Vitals,
     ) -> Self {
@@ -66,7 +67,7 @@ impl Driver {
             woke: Instant::now(),
             queries: Queries::default(),
             suspending: JoinSet::new(),
-            memory_budget_bytes: memory::budget_bytes(),
+            host,
             writer,
             vitals,
         }

@@ -12,16 +12,22 @@ use crate::cell::{memory, suspension};
 impl Driver {
     pub(super) fn make_rounds(&mut self, done: CommitTime) {
         self.process.note_stats();
-        let (mut bytes, mut absorbed) = (HashMap::new(), HashMap::new());
+        let (mut bytes, mut absorbed, mut spilled_bytes) = (HashMap::new(), HashMap::new(), 0);
         for stats in self.vitals.lock().workers.iter().flat_map(|worker| &worker.nodes) {
-            *bytes.entry(stats.node).or_default() += stats.bytes;
+            *bytes.entry(stats.node).or_default() += stats.bytes + stats.spilled_bytes;
+            spilled_bytes += stats.spilled_bytes;
             *absorbed.entry(stats.node).or_default() += stats.catching_up.unwrap_or(0);
         }
         self.note_progress(done, &absorbed);
+        for view in self.publisher.take_overflowed() {
+            self.stop(view, "it changed by more at one time than memory has room for".into());
+        }
         while self.suspending.try_join_next().is_some() {}
         if self.suspending.is_empty() {
             self.enforce_time_budget();
-            self.enforce_memory_budget(&bytes);
+            if let Some(resource) = self.host.shortage(spilled_bytes) {
+                self.stop_hog(&bytes, resource);
+            }
         }
     }
 
@@ -40,27 +46,25 @@ impl Driver {
         let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
         let applied = *self.publisher.applied.borrow();
         for view in self.pacer.runaways(self.running, applied, &views) {
-            let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
-            self.suspending.spawn(suspension::suspend(self.writer.clone(), view, reason));
+            self.stop(view, format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs()));
         }
     }
 
-    fn enforce_memory_budget(&mut self, bytes: &HashMap<NodeId, usize>) {
-        if bytes.values().sum::<usize>() <= self.memory_budget_bytes {
-            return;
-        }
+    fn stop_hog(&mut self, bytes: &HashMap<NodeId, usize>, resource: &str) {
         let views = self.position.catalog.materialized_views();
         let views = views.filter_map(|view| Some((view.id, self.view_footprint(view.id)?)));
-        let Some((hog, held)) = memory::hog(bytes, &views.chain(self.queries.footprints.clone()).collect::<Vec<_>>())
-        else {
-            return;
-        };
-        let reason =
-            format!("it holds {} MiB on a node whose budget is {} MiB", held >> 20, self.memory_budget_bytes >> 20);
-        if self.queries.footprints.contains_key(&hog) {
-            self.end_query(hog, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
+        if let Some((hog, held)) = memory::hog(bytes, &views.chain(self.queries.footprints.clone()).collect::<Vec<_>>())
+        {
+            self.stop(hog, format!("it holds {} MiB on a node that is running out of {resource}", held >> 20));
+        }
+    }
+
+    /// Ends a one-off query, or has a view suspended.
+    fn stop(&mut self, id: ViewId, reason: String) {
+        if self.position.catalog.view(id).is_some() {
+            self.suspending.spawn(suspension::suspend(self.writer.clone(), id, reason));
         } else {
-            self.suspending.spawn(suspension::suspend(self.writer.clone(), hog, reason));
+            self.end_query(id, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
         }
     }
 

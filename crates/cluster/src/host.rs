@@ -1,0 +1,48 @@
+//! What a node gives to each cell that it takes part in.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_dataflow::Memory;
+use deltaflow_log::{Link, Log};
+
+use crate::checkpoint::Folder;
+
+/// A restart replays about this much of the log, and that is most of what it costs.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
+/// Indexes never spill, so they alone can pass the budget. By half of it, or by this much, that is borne.
+const LEAST_GRACE_BYTES: usize = 256 << 20;
+
+/// A node's way to the log, its disk and its memory.
+#[derive(Clone)]
+pub struct Host {
+    pub(crate) log: Log,
+    pub(crate) link: Link,
+    pub(crate) folder: Arc<Folder>,
+    pub(crate) checkpoint_every: Duration,
+    pub(crate) memory: Arc<Memory>,
+    spill_folder: PathBuf,
+}
+
+impl Host {
+    /// Checkpoints go in `data`, and so does whatever state doesn't fit in `memory_bytes`. Nothing there is precious.
+    pub fn new(log: Log, link: Link, data: &Path, memory_bytes: usize) -> Self {
+        let spill_folder = data.join("spill");
+        if let Err(error) = std::fs::create_dir_all(&spill_folder) {
+            tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
+        }
+        let (folder, memory) = (Folder::new(data.join("checkpoints")), Memory::new(memory_bytes, spill_folder.clone()));
+        Self { log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
+    }
+
+    /// What the state is about to run out of, if anything, now that so much of it has spilled.
+    pub(crate) fn shortage(&self, spilled_bytes: usize) -> Option<&'static str> {
+        let (used, budget) = (self.memory.used_bytes(), self.memory.budget_bytes());
+        if used.saturating_sub(budget) > LEAST_GRACE_BYTES.max(budget / 2) {
+            return Some("memory");
+        }
+        let disk = rustix::fs::statvfs(&self.spill_folder).ok()?;
+        (spilled_bytes as u64 > disk.f_bavail.saturating_mul(disk.f_frsize)).then_some("disk")
+    }
+}
