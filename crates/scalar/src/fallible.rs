@@ -3,7 +3,7 @@
 //! Invariant: an expression that is said not to never does, for the planner then keeps no track of its errors. Saying
 //! so as often as possible matters too, since errors cost a second evaluation and stand in the way of sharing.
 
-use deltaflow_model::{Type, Value};
+use deltaflow_model::{Layout, Type, Value};
 
 use crate::calendar::{self, Unit};
 use crate::numeric::{Numeric, scale_of, whole_digits_of};
@@ -83,8 +83,13 @@ fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
 fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
     use TextFunction::*;
     match function {
-        Length | OctetLength | Lower | Upper | Initcap | Reverse | Ascii | Append | ConcatWs | Left | Right => true,
+        Length | OctetLength | Lower | Upper | Initcap | Reverse | Ascii | Left | Right => true,
         Strpos | StartsWith | Btrim | Ltrim | Rtrim | Translate => true,
+        Append => grows_little(arguments.iter()),
+        ConcatWs => {
+            most_bytes(&arguments[0]).is_some()
+                && grows_little(arguments[1..].iter().flat_map(|part| [&arguments[0], part]))
+        }
         Substring => arguments.get(2).is_none_or(|length| Bounds::of(length).least >= 0),
         SplitPart => !Bounds::of(&arguments[2]).include_zero(),
         Lpad | Rpad => Bounds::of(&arguments[1]).fit(Type::Int2),
@@ -93,6 +98,26 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
         }
         Like | Ilike | Matches | MatchesAnyCase => eval::is_valid_pattern(function, arguments),
         Chr | Repeat => false,
+    }
+}
+
+/// Whether all but at most one of the parts of a string are sure to be short.
+fn grows_little<'a>(parts: impl Iterator<Item = &'a Expr>) -> bool {
+    let lengths: Vec<Option<usize>> = parts.map(most_bytes).collect();
+    lengths.iter().filter(|length| length.is_none()).count() <= 1
+        && lengths.iter().flatten().sum::<usize>() <= eval::MAX_GROWTH_BYTES
+}
+
+fn most_bytes(expr: &Expr) -> Option<usize> {
+    /// No number, date or timestamp prints longer.
+    const WORD_BYTES: usize = 40;
+    match (expr, expr.ty()) {
+        (Expr::Literal(Value::Bytes(text), _), _) => Some(text.len()),
+        (Expr::Call(Function::Cast, from, _), Type::Text) => {
+            most_bytes(&from[0]).filter(|_| from[0].ty().layout() == Layout::Word)
+        }
+        (_, Type::Varchar(Some(characters))) => Some(characters as usize * char::MAX_LEN_UTF8),
+        (_, ty) => (ty.layout() == Layout::Word).then_some(WORD_BYTES),
     }
 }
 

@@ -48,6 +48,7 @@ fn everyday_expressions_cannot_fail() {
         call("date_bin", [literal("5 min", Type::Interval), AT, literal("epoch", Type::TimestampTz)]),
         call("/", [call("*", [price.clone(), X]), call("nullif", [price, int(0)])]),
         call("like", [Expr::Column(0, Type::Text), literal("a%", Type::Text)]),
+        call("||", [call("||", [Expr::Column(0, Type::Text), literal("-", Type::Text)]), X]),
         hour,
     ] {
         assert!(!expr.can_fail(), "{expr}");
@@ -68,15 +69,27 @@ fn ordinary_intervals_fit_in_the_headroom() {
 #[test]
 fn results_are_bounded() {
     let huge = literal("1e100000", NUMERIC);
+    let long = call("repeat", [literal("ab", Type::Text), int(40_000)]);
+    let longer = call("||", [long.clone(), long]);
     let unbounded = |expr: Expr| call("/", [expr, int(1)]);
     for expr in [
         call("repeat", [literal("ab", Type::Text), int(i32::MAX)]),
+        call("||", [longer.clone(), longer.clone()]),
+        call("concat", [longer.clone(), longer]),
         call("lpad", [literal("ab", Type::Text), int(i32::MAX)]),
         call("*", [unbounded(huge.clone()), unbounded(huge.clone())]),
         call("^", [huge.clone(), huge]),
     ] {
-        assert!(expr.evaluate_constant().is_err());
+        assert!(expr.can_fail() && expr.evaluate_constant().is_err());
     }
+    assert!(Expr::parse("1e9223372036854775807", NUMERIC).is_err());
+}
+
+#[test]
+fn nested_lists_do_not_double() {
+    let flag = Expr::Column(0, Type::Bool);
+    let nested = (0..60).fold(flag.clone(), |value, _| call("in", [value, flag.clone(), flag.clone()]));
+    assert!(nested.to_string().len() < 2000);
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod time;
 use deltaflow_model::{Chunk, Column, Error, Result, Value};
 pub(crate) use failures::Failures;
 pub(crate) use pattern::is_valid_pattern;
+pub(crate) use text::MAX_GROWTH_BYTES;
 pub(crate) use time::stride;
 
 use crate::{Expr, Function};

@@ -5,10 +5,12 @@ use deltaflow_model::{Code, Error, Result, Type};
 use super::call::{Call, written};
 use super::{Evaluated, pattern};
 use crate::text::{self, first_chars};
+use crate::types::Family;
 use crate::{TextFunction, errors};
 
-/// How much longer than its input a function may make a string. A whole chunk of results is held at once.
-const MAX_GROWTH_BYTES: usize = 128 << 10;
+/// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
+/// a few stacked views that each double a string would otherwise exhaust any memory.
+pub(crate) const MAX_GROWTH_BYTES: usize = 128 << 10;
 
 pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
     use TextFunction::*;
@@ -23,8 +25,14 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         Reverse => call.map(|text: &str| text.chars().rev().collect::<String>()),
         Ascii => call.map(|text: &str| text.chars().next().map_or(0, |first| first as i64)),
         Chr => call.map(character),
-        Append => call.map2(|a: &[u8], b: &[u8]| written(move |out| [a, b].iter().for_each(|part| out.extend(*part)))),
-        ConcatWs => call.leniently(|row| (!subject.is_null(row)).then(|| written(move |out| concat(call, row, out)))),
+        Append => call.map2(|a: &[u8], b: &[u8]| {
+            check_growth(a.len().min(b.len()))
+                .map(|()| written(move |out| [a, b].iter().for_each(|part| out.extend(*part))))
+        }),
+        ConcatWs => call.leniently(|row| {
+            (!subject.is_null(row))
+                .then(|| check_growth(concat_growth(call, row)).map(|()| written(move |out| concat(call, row, out))))
+        }),
         Substring => call.strictly(|row| substring(subject.read(row), call.reader(1).read(row), call.optional(2, row))),
         Left => call.map2(|text, count| first_chars(text, counted(text, count))),
         Right => {
@@ -84,6 +92,14 @@ fn concat(call: &Call<'_>, row: usize, out: &mut Vec<u8>) {
         }
         text::print(call.reader(argument).read(row), call.type_of(argument), out);
     }
+}
+
+fn concat_growth(call: &Call<'_>, row: usize) -> usize {
+    let length = |argument| {
+        if call.family_of(argument) == Family::Text { call.reader(argument).read::<&[u8]>(row).len() } else { 0 }
+    };
+    let parts = (1..call.columns.len()).map(length);
+    parts.len() * length(0) + parts.clone().sum::<usize>() - parts.max().unwrap_or(0)
 }
 
 fn substring(text: &str, start: i64, length: Option<i64>) -> Result<&str> {

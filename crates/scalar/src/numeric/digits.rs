@@ -18,9 +18,9 @@ impl Numeric {
         let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
         let digits = || whole.bytes().chain(fraction.bytes());
         let well_formed = digits().next().is_some() && digits().all(|digit| digit.is_ascii_digit());
-        let exponent = exponent.parse::<i64>().ok().filter(|_| well_formed).ok_or_else(|| unreadable(text))?;
+        let exponent = exponent.parse::<i32>().ok().filter(|_| well_formed).ok_or_else(|| unreadable(text))?;
 
-        let scale = (fraction.len() as i64).saturating_sub(exponent);
+        let scale = fraction.len() as i64 - i64::from(exponent);
         let significant = digits().skip_while(|&digit| digit == b'0').count() as i64;
         if scale > MAX_SCALE.into() || significant - scale > MAX_WHOLE_DIGITS.into() {
             return Err(errors::numeric_overflow());

@@ -149,19 +149,22 @@ fn in_parameters(value: Option<Type>, items: &[Option<Type>]) -> Result<Vec<Type
     Ok(all.into_iter().map(|ty| ty.unwrap_or(common)).collect())
 }
 
-/// Two or more constants are one list, of one type with the value. Any other item is compared on its own.
+/// Two or more constants are one list, of one type with the value. Any other item is compared on its own, with a copy
+/// of the value. A large value is not copied, since nested lists would then double it at every level.
 fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
-    let value = arguments.remove(0);
-    let (mut constants, mut others): (Vec<Expr>, Vec<Expr>) =
-        arguments.into_iter().map(Expr::fold).partition(Expr::is_literal);
+    const MOST_PARTS_COPIED: usize = 32;
+    let (value, mut parts) = (arguments.remove(0), 0);
+    value.visit(&mut |_| parts += 1);
+    let (mut listed, mut others): (Vec<Expr>, Vec<Expr>) =
+        arguments.into_iter().map(Expr::fold).partition(|item| item.is_literal() || parts > MOST_PARTS_COPIED);
     let mut terms = Vec::new();
-    if constants.len() > 1 {
-        constants.insert(0, value.clone());
-        let ty = common_type("IN", &types_of(&constants))?;
+    if listed.len() > 1 {
+        listed.insert(0, value.clone());
+        let ty = common_type("IN", &types_of(&listed))?;
         let adapt = |argument| if Family::of(ty) == Family::Integer { argument } else { adapt(argument, ty) };
-        terms.push(equality(Function::In, constants.into_iter().map(adapt).collect()));
+        terms.push(equality(Function::In, listed.into_iter().map(adapt).collect()));
     } else {
-        others.append(&mut constants);
+        others.append(&mut listed);
     }
     for item in others {
         terms.push(Expr::call("=", vec![value.clone(), item])?);
