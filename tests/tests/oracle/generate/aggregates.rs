@@ -16,7 +16,9 @@ impl Writer<'_> {
         // An aggregate of outer columns alone would belong to the outer query.
         let local = Self { outer: Vec::new(), ..inner.clone() };
         let width = wanted.map_or(keys + self.dice.within(i64::from(keys == 0)..=3) as usize, <[Kind]>::len);
-        let column_kind = || self.dice.pick(&inner.columns).kind;
+        let is_timed = inner.columns.iter().any(|column| column.kind == Kind::Time);
+        let column_kind =
+            || if is_timed && self.dice.percent(30) { Kind::Time } else { self.dice.pick(&inner.columns).kind };
         let term = |index: usize| match (wanted.map(|kinds| kinds[index]), index < keys) {
             (Some(kind), true) => inner.term(kind),
             (None, true) => inner.any_term(),

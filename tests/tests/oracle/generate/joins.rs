@@ -16,7 +16,9 @@ impl Writer<'_> {
     /// The two clauses, a writer for expressions over their rows, and about how many rows there are at most.
     pub(super) fn rows(&self) -> (String, Self, usize) {
         let (mut from, mut conditions) = (self.item(), Vec::new());
-        for _ in 0..self.dice.pick(&[0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3]) {
+        for _ in
+            0..self.dice.pick(if self.plain { &[0, 0, 0, 0, 1, 1, 2] } else { &[0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3] })
+        {
             from = self.join(from, &mut conditions);
         }
         let inner = self.over(from.columns, from.size);

@@ -22,9 +22,11 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
     let dice = Dice::new(seed);
     let (large_tables, views, ticks) = match seed % 40 {
         // So many rows that an operator takes one tick's changes in parts.
-        3 => (vec![60_000], 4, 3),
+        3 => (vec![60_000], 8, 3),
         // Tables of several pages.
         7 | 15 | 23 | 31 | 39 => (vec![4000, dice.pick(&[1500, 4000])], 8, 12),
+        // Groups large enough for long runs of ties.
+        seed if seed % 4 == 1 => (vec![dice.pick(&[60, 150]); 2], 10, 12),
         _ => (Vec::new(), dice.within(4..=9), dice.within(10..=16)),
     };
     let mut author =

@@ -71,7 +71,7 @@ impl<'a> Writer<'a> {
             outer: Vec::new(),
             depth,
             budget,
-            plain: dice.percent(40),
+            plain: dice.percent(50),
             aliases: Rc::default(),
         }
     }
@@ -115,7 +115,7 @@ impl<'a> Writer<'a> {
         match self.dice.roll(20) {
             0..2 if self.depth > 0 => self.set_operation(wanted),
             2 if self.depth > 0 => self.with(wanted),
-            3..5 if wanted.is_none() => self.first_places(self.ranked()),
+            3..5 | 16 if wanted.is_none() => self.first_places(self.ranked()),
             5..7 => self.distinct_on(self.select(wanted)),
             7..10 => self.limited(if self.dice.percent(50) { self.aggregate(wanted) } else { self.select(wanted) }),
             10..15 => self.aggregate(wanted),
@@ -152,7 +152,7 @@ impl<'a> Writer<'a> {
     pub(super) fn total_order(&self, terms: impl IntoIterator<Item = String>) -> String {
         let direction = || {
             if self.plain {
-                self.dice.pick(&["", " DESC", " DESC"])
+                self.dice.pick(&["", " DESC"])
             } else {
                 self.dice.pick(&["", "", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"])
             }
@@ -200,10 +200,11 @@ impl<'a> Writer<'a> {
     pub(super) fn ranked(&self) -> Query {
         let (from, inner, size) = self.rows();
         let mut terms = self.dice.shuffled(inner.columns.clone());
-        terms.truncate(self.dice.within(1..=4) as usize);
+        terms.truncate(self.dice.within(2..=5) as usize);
         let (partition, order) = terms.split_at(self.dice.roll(terms.len().min(3)));
-        let function = self.dice.pick(&["row_number", "row_number", "rank", "dense_rank"]);
-        let order = if function == "row_number" { order } else { &order[..1 + self.dice.roll(order.len())] };
+        let function = self.dice.pick(&["row_number", "rank", "dense_rank"]);
+        let order =
+            if function == "row_number" { order } else { &order[..self.dice.pick(&[1, 1, order.len().min(2)])] };
         let order = self.total_order(order.iter().map(|term| term.sql.clone()));
         let partition = clause("PARTITION BY", &partition.iter().map(|term| &term.sql).join(", "));
         terms.push(Term { sql: format!("{function}() OVER ({partition} ORDER BY {order})"), kind: Kind::Int });

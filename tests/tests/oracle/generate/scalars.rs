@@ -39,8 +39,9 @@ impl Writer<'_> {
     pub(super) fn condition(&self) -> String {
         let column = self.dice.pick(&self.columns);
         match self.dice.roll(20) {
-            8.. if self.plain && column.kind != Kind::Time => format!("{} = {}", column.sql, self.literal(column.kind)),
-            4.. if self.plain => self.simple_condition(),
+            0..5 if self.plain && self.dice.percent(70) => self.plain_membership(column),
+            9.. if self.plain && column.kind != Kind::Time => format!("{} = {}", column.sql, self.literal(column.kind)),
+            5.. if self.plain => self.simple_condition(),
             0..6 if self.depth > 0 => self.subquery_condition(),
             6..8 => {
                 format!("({} {} {})", self.condition(), self.dice.pick(&["OR", "OR", "AND"]), self.simple_condition())
@@ -138,6 +139,18 @@ impl Writer<'_> {
             12 => format!("{} {order} now()::date", self.operand(Kind::Date)),
             _ => format!("{time} {order} {}", self.moment()),
         }
+    }
+
+    /// A semijoin or an antijoin with one column of a table or a view.
+    fn plain_membership(&self, Term { sql, kind }: Term) -> String {
+        let columns = self.sources.iter().flat_map(|source| {
+            source.kinds.iter().positions(|other| other.meets(kind)).map(move |column| (source, column))
+        });
+        let Some((source, column)) = self.dice.among(columns.filter(|(source, _)| source.size <= self.budget)) else {
+            return self.simple_condition();
+        };
+        let (alias, not) = (self.alias("m"), self.dice.pick(&["", "NOT "]));
+        format!("{not}EXISTS (SELECT FROM {} {alias} WHERE {alias}.c{column} = {sql})", source.name)
     }
 
     fn subquery_condition(&self) -> String {

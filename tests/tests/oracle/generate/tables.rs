@@ -26,11 +26,14 @@ impl Table {
     pub(super) fn random(dice: &Dice, name: String, size: usize) -> Self {
         let mut kinds = vec![dice.pick(&[Kind::Int, Kind::Int, Kind::Text]), Kind::Int];
         kinds.extend(dice.several(1..=3, || Kind::random(dice)));
-        let timed = dice.percent(60);
+        // Rows that leave only by expiring let the planner keep less, so such tables get more than their share.
+        let is_events = dice.percent(35);
+        let timed = is_events || dice.percent(50);
         kinds.extend(timed.then_some(Kind::Time));
-        let (key_width, append_only) = (dice.pick(&[0, 0, 1, 1, 2]), dice.percent(40));
+        let (key_width, append_only) =
+            if is_events { (0, true) } else { (dice.pick(&[0, 0, 1, 1, 1, 2]), dice.percent(30)) };
         let event_time = timed.then_some(kinds.len() - 1);
-        let retention = event_time.filter(|_| dice.percent(60)).map(|column| (column, dice.pick(&[3, 6, 10, 20])));
+        let retention = event_time.filter(|_| dice.percent(70)).map(|column| (column, dice.pick(&[3, 6, 10, 20])));
         let nullable = (0..kinds.len())
             .map(|column| column >= key_width && Some(column) != event_time && dice.percent(65))
             .collect_vec();
