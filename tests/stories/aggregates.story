@@ -78,3 +78,9 @@ SELECT item % 2 AS odd, (item % 2) * 10 + count(*) FROM prices GROUP BY odd ORDE
 odd integer, ?column? bigint
 (0, 1)
 (1, 12)
+
+# DISTINCT takes 1.50 and 1.5 for one value, and the sum still has the scale of its inputs.
+SELECT sum(DISTINCT x) FROM (VALUES (1.50), (1.5), (2.5)) AS t (x)
+---
+sum numeric
+(4.00)

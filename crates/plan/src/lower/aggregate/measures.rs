@@ -58,6 +58,7 @@ impl Builder<'_> {
             Some(filter) => case(filter.clone(), call.argument.clone(), Expr::null(call.argument.ty())),
             None => call.argument.clone(),
         };
+        let original = value.clone();
         if call.distinct && matches!(call.function, Count | Sum | Avg) {
             let distinct = self.distinct.insert(value.canonical());
             value = Expr::Column(0, distinct.ty());
@@ -66,13 +67,16 @@ impl Builder<'_> {
             (Some(filter), None) => Expr::and([filter.clone(), !call.argument.clone().test_null()]),
             _ => !value.clone().test_null(),
         };
+        let is_numeric = matches!(value.ty(), Type::Numeric(_));
         let result = match call.function {
             Count => return self.count(is_present),
             Min => return self.measure(Kind::Least, value),
             Max => return self.measure(Kind::Greatest, value),
             BoolAnd => !self.any(!value),
             BoolOr => self.any(value),
+            Sum if is_numeric => self.numeric_sum(value, original),
             Sum => self.total(value, call.ty()),
+            Avg if is_numeric => self.numeric_sum(value, original).mean(self.count(is_present.clone())),
             Avg if matches!(value.ty(), Type::Float4 | Type::Float8) => {
                 self.total(value, Type::Float8).mean(self.count(is_present.clone()))
             }
@@ -86,13 +90,6 @@ impl Builder<'_> {
     fn total(&mut self, value: Expr, ty: Type) -> Expr {
         match value.ty() {
             Type::Int8 => self.wide_sum(value),
-            Type::Numeric(fixed) => {
-                let scale = match fixed {
-                    Some((_, scale)) => Expr::Literal(i64::from(scale).into(), Type::Int4),
-                    None => self.measure(Kind::Greatest, call("scale", [value.clone()])),
-                };
-                self.measure(Kind::Sum, value).with_scale(scale)
-            }
             Type::Float4 | Type::Float8 => self.float_sum(value, ty),
             Type::Interval => {
                 let [months, days, micros] = value.split_interval();
@@ -104,6 +101,18 @@ impl Builder<'_> {
             }
             _ => cast(self.measure(Kind::Sum, value), ty),
         }
+    }
+
+    /// A sum has the greatest scale among the `original` values, which those made canonical for `DISTINCT` have lost.
+    fn numeric_sum(&mut self, value: Expr, original: Expr) -> Expr {
+        let scale = match original.ty() {
+            Type::Numeric(Some((_, scale))) => Expr::Literal(i64::from(scale).into(), Type::Int4),
+            _ => {
+                let mut every_row = Builder { measures: self.measures, keys: self.keys, distinct: None };
+                every_row.measure(Kind::Greatest, call("scale", [original]))
+            }
+        };
+        self.measure(Kind::Sum, value).with_scale(scale)
     }
 
     fn wide_sum(&mut self, value: Expr) -> Expr {
