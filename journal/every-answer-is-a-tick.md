@@ -29,14 +29,14 @@ include making the rows.
 
 12 ms has nearly all of the saving, and in a cluster each segment is also three writes and a read by each cell.
 
-**At full size**, 100 s each, same machine and load, folding included:
+**At full size**, 400,000 rows a second for 100 s on a quiet 8-core VM, folding included, one run each:
 
 | load | receipt p50, ms | p99 | worst | cores | a sequencer starts in |
 | --- | --- | --- | --- | --- | --- |
-| 200 batches a second of 2,000 rows | 36 | 69 | 129 | 0.27 | 0.12 s |
-| 40,000 of 10 rows, from 39,000 producers | 46 | 88 | 136 | 1.27 | 1.0 s |
+| 200 batches a second of 2,000 rows | 24 | 42 | 85 | 0.30 | 0.11 s |
+| 40,000 of 10 rows, from 39,000 producers | 30 | 74 | 293 | 1.17 | 0.89 s |
 
-Replay ran at 28 to 40 million rows a second, since a segment's batches are packed together, not one by one.
+Replay ran at 89 and 72 million rows a second. The two are close because a segment's batches are packed together.
 
 **Wrong guesses.**
 - The second load first failed with 429. The queue into the writer refused when full, and 16,384 places are 0.4 s of it,

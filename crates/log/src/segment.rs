@@ -110,7 +110,7 @@ impl Header {
         self.judged_at.saturating_add(ADMISSION_WINDOW)
     }
 
-    /// Whether a tick at `time` may admit it. Once this is false of a time later than `judged_at`, it is false for good.
+    /// Whether a tick at `time` may admit it. Once false of a time after `judged_at`, this is false for good.
     pub(crate) fn is_admissible(&self, time: CommitTime, catalog: &Catalog) -> bool {
         let fits = match &self.cargo {
             Cargo::Batches { tables, .. } => tables.iter().all(|&table| catalog.table(table).is_some()),

@@ -3,6 +3,8 @@
 //! Invariant: a fold only writes new blobs, and counts for nothing until a tick names its [`Manifest`]. A tick does so
 //! only if the fold was built on the manifest before. So a kill at any instant leaves mere garbage, and of two
 //! archivists that both think they are in charge, one just wastes its effort.
+//!
+//! See `journal/folding-into-parquet.md`.
 
 mod base;
 mod duckdb;

@@ -10,7 +10,7 @@ pub(super) struct Net {
     /// The columns that say which row a change is about.
     identity: Vec<usize>,
     changes: Chunk,
-    /// For each row to remove, by rising hash: that hash, one of the changes to it, and how many copies are still to be removed.
+    /// For each row to remove, by rising hash: that hash, one of the changes to it, and how many copies have yet to go.
     wanted: Vec<(u64, u32, Diff)>,
     pub added: Chunk,
 }

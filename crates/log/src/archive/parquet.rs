@@ -1,7 +1,7 @@
 //! Rows as a Parquet file, and back again exactly.
 //!
 //! Integers and times are bit-packed as differences, which needs no sorting and no compressor. Text goes through a
-//! dictionary. Parquet has no type that can hold every `numeric` or every `interval`, so those are stored as they print.
+//! dictionary. Parquet has no type for every `numeric` or every `interval`, so those are stored as they print.
 
 use std::sync::Arc;
 

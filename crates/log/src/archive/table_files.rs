@@ -1,6 +1,6 @@
 //! One table's files, and how changes get into them.
 //!
-//! Invariant: the Parquet files hold plain rows, with no tombstones and no old versions, so any tool reads them rightly.
+//! Invariant: the Parquet files hold plain rows, with no tombstones or old versions, so any tool can read them.
 //!
 //! Each covers a short span of event time, so expiry deletes whole files and rewrites none. An upsert or a delete does
 //! mean rewriting the file that it hits. Where that would cost far more than the changes themselves, they are set aside

@@ -1,7 +1,7 @@
 //! Every table's files, and the rows that have been read from the log since they were written.
 //!
-//! An archivist that starts behind folds all the way to the head at once, and leaves out whatever has been dropped or has
-//! expired by then. So a disk too full to fold on is cured by dropping a table, or by waiting.
+//! An archivist that starts behind folds all the way to the head at once, and leaves out whatever has been dropped or
+//! has expired by then. So a disk too full to fold on is cured by dropping a table, or by waiting.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

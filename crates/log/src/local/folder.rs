@@ -32,7 +32,7 @@ struct Files {
     scratch_files: AtomicU64,
     /// The rows that have come since the last fold, for which the next will need as much room again.
     unfolded_bytes: AtomicU64,
-    /// The folders known to be durable. One that merely exists may be a moment old, or left by a process that was killed.
+    /// The folders known to be durable. One that merely exists may be a moment old, or left by a killed process.
     durable_folders: Mutex<BTreeSet<PathBuf>>,
 }
 

@@ -1,8 +1,8 @@
 //! Ticks in a series of files, each named for its first.
 //!
-//! Invariant: a torn tail is dropped, and any other damage is reported. The last record alone can't say which of the two
-//! it has suffered, so after each sync, and before anyone hears of the tick, the count of ticks goes into a file of its
-//! own. That file is not synced, so after a loss of power it may be a few seconds low, but it is never high.
+//! Invariant: a torn tail is dropped, and any other damage is reported. The last record alone can't say which of the
+//! two it has suffered, so after each sync, and before anyone hears of the tick, the count of ticks goes into a file of
+//! its own. That file is not synced, so after a loss of power it may be a few seconds low, but it is never high.
 //!
 //! A file is filled with zeros when it is made. Appending then syncs no metadata, and goes on working on a full disk.
 //!

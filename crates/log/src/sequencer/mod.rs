@@ -3,6 +3,8 @@
 //! Invariant: a new tick is later than every tick before it, even after a restart or a change of leader. There is no
 //! election. Every sequencer hears the same notices and follows the same log; whichever wrote the last tick writes the
 //! next, the others do when it is overdue, and the tick store's compare-and-swap settles any race.
+//!
+//! `journal/every-answer-is-a-tick.md` has the reasons and the figures.
 
 mod ledger;
 mod pace;
@@ -105,8 +107,8 @@ impl Shell {
                 }
                 () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
                     if let Some(entry) = proposer.propose(self.clock.now(), Instant::now()) {
-                        let ticks = self.log.ticks.clone();
-                        appending = async move { ticks.append(entry.index, Entry::FORMAT.encode(&entry)).await }.boxed().fuse();
+                        let (ticks, tick) = (self.log.ticks.clone(), Entry::FORMAT.encode(&entry));
+                        appending = async move { ticks.append(entry.index, tick).await }.boxed().fuse();
                     }
                 }
                 Some(message) = self.messages.recv() => proposer.hear(message, Instant::now()),

@@ -1,8 +1,10 @@
 //! How many rows the cells can take, judged by how far behind the fastest of them is.
 //!
-//! A stamp is a promise of work, so this is the last place where input can be held back. Backlogs are let in one helping
-//! at a time, each once the last has been digested: as fast as the cells can go, with no rate to tune, and no live row
-//! ever queues behind more than one.
+//! A stamp is a promise of work, so this is the last place where input can be held back. Backlogs are let in one
+//! helping at a time, each once the last has been digested: as fast as the cells can go, with no rate to tune, and no
+//! live row ever queues behind more than one.
+//!
+//! See `journal/backlogs-are-paced-by-the-cells.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -1,8 +1,8 @@
 //! Decides when the next tick is due and what is in it. No socket, disk or clock in here.
 //!
-//! Invariant: a proposal changes nothing. State moves only when a tick is read back from the log, whoever wrote it. So a
-//! lost swap, an append in doubt and a leader that wakes from a pause all need no handling: each is a proposal that may
-//! turn up as a tick, and is right if it does, since it can only stand directly after the ticks it was decided on.
+//! Invariant: a proposal changes nothing. State moves only when a tick is read back from the log, whoever wrote it. So
+//! a lost swap, an append in doubt and a leader that wakes from a pause all need no handling: each is a proposal that
+//! may turn up as a tick, and is right if it does, since it can only stand directly after the ticks it was decided on.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,6 +1,7 @@
 //! Learns where the log ends, once for all who are waiting.
 //!
-//! Invariant: nobody is given the result of a read that began before they asked. Those who come during one share the next.
+//! Invariant: nobody is given the result of a read that began before they asked. Those who come during one share the
+//! next.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -68,7 +68,7 @@ impl Shell {
                 Some(tick) = ticks.next() => {
                     let (entry, position) = tick?;
                     silence.as_mut().reset(Instant::now() + SILENCE_LIMIT);
-                    // Before anyone is answered, so that a client's next statement sees the table that it has just made.
+                    // Before anyone is answered, so that a client's next statement sees the table it just made.
                     self.latest.send_replace(position.clone());
                     Event::Tick(entry, position)
                 }
@@ -81,7 +81,7 @@ impl Shell {
                 }
                 () = sleep_until(due.unwrap_or(silence.deadline())), if due.is_some() => Event::Due,
                 () = &mut silence => {
-                    // If it was this process that was paused, ticks are about to pour in. Anyone told so just resends.
+                    // Those who come while it lasts are not kept waiting so long.
                     silence.as_mut().reset(Instant::now() + SILENCE_LIMIT / 5);
                     Event::LostTrack
                 }
