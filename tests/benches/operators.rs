@@ -12,7 +12,7 @@ use clap::Parser;
 use deltaflow_dataflow::{Command, Engine, Opening, Report, Shape, WorkerStats};
 use deltaflow_marrow::{Schema, rehearsal};
 use deltaflow_model::{Chunk, Column, CommitTime, Field, Op, Strings, TableId, Type, ValueRef};
-use deltaflow_plan::{Catalog, Item, NodeId, Planner};
+use deltaflow_plan::{Catalog, Item, NodeId, Planner, choose_plans};
 use deltaflow_sql::Statement;
 use itertools::Itertools;
 
@@ -153,6 +153,7 @@ fn bind(script: &str) -> Catalog {
         };
         edits.iter().for_each(|edit| catalog.edit(edit).expect("it was bound against this catalog"));
     }
+    choose_plans(&mut catalog);
     catalog
 }
 

@@ -11,7 +11,7 @@ use deltaflow_dataflow::{
     Changes, Command, Engine, Memory, Opening, Page, Report, Run, Shape, WorkerState, WorkerStats,
 };
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, Type, Value, ViewId};
-use deltaflow_plan::{Catalog, CatalogChange, Item, Migration, Planner};
+use deltaflow_plan::{Catalog, CatalogChange, Item, Migration, Planner, choose_plans};
 use deltaflow_scalar::text;
 use deltaflow_sql::{Source, Statement};
 use itertools::Itertools;
@@ -104,6 +104,7 @@ impl Rig {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             change.edits.extend(edits);
         }
+        change.edits.extend(choose_plans(&mut draft));
         self.position.catalog.apply(&change)?;
         let migration = self.position.planner.follow(&self.position.catalog);
         self.migrate(migration, &[]);

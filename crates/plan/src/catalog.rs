@@ -10,7 +10,7 @@ use std::time::Duration;
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::Relation;
+use crate::{Choice, Relation};
 
 /// A snapshot, which is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,8 +19,9 @@ pub struct Catalog {
     next_id: u64,
     items: Arc<BTreeMap<u64, Item>>,
     ids: Arc<BTreeMap<Arc<str>, u64>>,
-    /// For each item, the version that the change which made it was bound against.
-    births: Arc<BTreeMap<u64, u64>>,
+    /// What `next_id` was when this version began. Later items are a draft's.
+    first_draft_id: u64,
+    choices: Arc<Vec<Arc<Choice>>>,
     suspensions: Arc<BTreeMap<ViewId, String>>,
 }
 
@@ -62,6 +63,8 @@ pub enum Edit {
     Create(Item),
     /// Drops the item with this name, on which nothing depends.
     Drop(String),
+    /// From [`choose_plans`](crate::choose_plans).
+    Plan(Arc<Choice>),
     /// Stops maintaining a view, if it still exists, and with it every view that reads it.
     Suspend { view: ViewId, reason: String },
 }
@@ -102,9 +105,15 @@ impl Catalog {
         self.items().filter_map(Item::as_view).filter(|view| view.materialized)
     }
 
-    /// Whether one change made both views.
-    pub(crate) fn were_made_together(&self, this: ViewId, that: ViewId) -> bool {
-        self.births[&this.0] == self.births[&that.0]
+    /// Each has a view that still exists.
+    pub(crate) fn choices(&self) -> impl Iterator<Item = &Arc<Choice>> {
+        self.choices.iter()
+    }
+
+    /// The materialized views that this draft has gained, and made no choice for.
+    pub(crate) fn unplanned_views(&self) -> impl Iterator<Item = &Arc<View>> {
+        let planned: BTreeSet<ViewId> = self.choices().flat_map(|choice| choice.views()).collect();
+        self.materialized_views().filter(move |view| view.id.0 >= self.first_draft_id && !planned.contains(&view.id))
     }
 
     /// Why the view is no longer maintained, if it isn't.
@@ -139,20 +148,19 @@ impl Catalog {
         }
         let mut next = self.clone();
         change.edits.iter().try_for_each(|edit| next.edit(edit))?;
-        *self = Self { version: self.version + 1, ..next };
+        *self = Self { version: self.version + 1, first_draft_id: next.next_id, ..next };
         Ok(())
     }
 
     /// Applies one edit and keeps the version, so that a script's later statements can be bound against a draft.
     pub fn edit(&mut self, edit: &Edit) -> Result<()> {
         match edit {
-            Edit::Create(item) => self.create(item),
-            Edit::Drop(name) => self.remove(name),
-            Edit::Suspend { view, reason } => {
-                self.suspend(*view, reason);
-                Ok(())
-            }
+            Edit::Create(item) => self.create(item)?,
+            Edit::Drop(name) => self.remove(name)?,
+            Edit::Plan(choice) => Arc::make_mut(&mut self.choices).push(choice.clone()),
+            Edit::Suspend { view, reason } => self.suspend(*view, reason),
         }
+        Ok(())
     }
 
     fn create(&mut self, item: &Item) -> Result<()> {
@@ -166,7 +174,6 @@ impl Catalog {
         assert_eq!(item.id(), self.next_id, "\"{name}\" was bound against another catalog");
         Arc::make_mut(&mut self.ids).insert(name.into(), self.next_id);
         Arc::make_mut(&mut self.items).insert(self.next_id, item.clone());
-        Arc::make_mut(&mut self.births).insert(self.next_id, self.version);
         self.next_id += 1;
         Ok(())
     }
@@ -181,7 +188,7 @@ impl Catalog {
         let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
         let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
         Arc::make_mut(&mut self.items).remove(&id);
-        Arc::make_mut(&mut self.births).remove(&id);
+        Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
         Ok(())
     }

@@ -2,12 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
-use deltaflow_model::{SortKey, Value};
+use deltaflow_model::{Code, CommitTime, Error, Result, SortKey, Value, ViewId};
 use deltaflow_scalar::Map;
 use itertools::Itertools;
 
-use crate::{Graph, JoinKind, Node, NodeId, Ranking, Route, Selection, ViewPlan};
+use crate::family::Template;
+use crate::prepare::{check_maintainable, prepare};
+use crate::{
+    Catalog, Edit, Graph, Item, JoinKind, Node, NodeId, Planner, Ranking, Relation, Route, Selection, View, ViewPlan,
+    choose_plans,
+};
 
 /// More views than this are counted rather than named.
 const MOST_NAMES: usize = 3;
@@ -23,7 +29,45 @@ struct Drawing<'a> {
     text: String,
 }
 
-pub(crate) fn explain<'a>(
+/// The plan that `relation` has or would have as a materialized view, and what it shares with which views. With
+/// `verbose`, each node shows its id, by which the metrics know it.
+pub fn explain(catalog: &Catalog, relation: &Relation, verbose: bool) -> Result<String> {
+    let (mut draft, mut planner) = (catalog.clone(), Planner::default());
+    let id = find_or_create(&mut draft, relation)?;
+    choose_plans(&mut draft);
+    planner.follow(&draft);
+    let plan = planner.plan(id).ok_or_else(|| Error::new(Code::ViewSuspended, "the view is suspended"))?;
+    let others = catalog.materialized_views().filter(|view| view.id != id);
+    let others = others.filter_map(|view| Some((view.name.as_str(), planner.plan(view.id)?)));
+    Ok(draw(planner.graph(), plan, others, verbose))
+}
+
+fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
+    let template = Template::of(&prepare(relation, None));
+    let is_it = |(id, other): &&(ViewId, Template)| *other == template && draft.view(*id).is_some();
+    if let Some((id, _)) = draft.choices().flat_map(|choice| &choice.members).find(is_it) {
+        return Ok(*id);
+    }
+    let view = View {
+        id: ViewId(draft.next_id()),
+        name: String::new(),
+        materialized: true,
+        sql: String::new(),
+        // What cannot be maintained can still be asked once.
+        relation: match check_maintainable(relation) {
+            Ok(()) => relation.clone(),
+            Err(_) => prepare(relation, Some(CommitTime::default())),
+        },
+        fields: Vec::new(),
+        order: Vec::new(),
+        dependencies: relation.views().filter_map(|read| Some(draft.view(read)?.name.clone())).collect(),
+    };
+    let id = view.id;
+    draft.edit(&Edit::Create(Item::View(Arc::new(view))))?;
+    Ok(id)
+}
+
+fn draw<'a>(
     graph: &'a Graph,
     plan: &ViewPlan,
     others: impl Iterator<Item = (&'a str, &'a ViewPlan)>,

@@ -6,11 +6,12 @@
 //!                                columns                or narrow         come from
 //! ```
 //!
-//! Start reading at [`Planner::follow`]. Nothing here does I/O or reads a clock, so every copy of the planner that
-//! follows the same catalogs comes to the same nodes.
+//! Start reading at [`Planner::follow`]. What depends on other views is settled beforehand by [`choose_plans`], and
+//! kept in the catalog. Nothing here does I/O or reads a clock, so one catalog always comes to the same nodes.
 
 mod aggregate;
 mod catalog;
+mod choice;
 mod clock;
 mod explain;
 mod exprs;
@@ -25,6 +26,8 @@ mod relation;
 
 pub use aggregate::{Aggregate, AggregateFunction};
 pub use catalog::{Catalog, CatalogChange, Edit, Item, View};
+pub use choice::{Choice, choose_plans};
+pub use explain::explain;
 pub use node::{Graph, Input, JoinKind, Node, NodeId, Ranking, Route, Selection, Top, ViewPlan};
 pub use planner::{Migration, Planner};
 pub use prepare::check_maintainable;

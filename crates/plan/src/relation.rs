@@ -169,6 +169,14 @@ impl Relation {
         Operator::Distinct { input: self }.into()
     }
 
+    /// The materialized views that it reads.
+    pub(crate) fn views(&self) -> impl Iterator<Item = ViewId> {
+        self.parts().into_iter().filter_map(|part| match part.operator() {
+            Operator::View { id, .. } => Some(*id),
+            _ => None,
+        })
+    }
+
     /// Equal for equal relations, and in practice for no others.
     pub(crate) fn digest(&self) -> u128 {
         self.0.digest

@@ -1,7 +1,7 @@
 //! However a statement nests or repeats, it is planned or refused, on the small stack that a test thread has.
 
 use deltaflow_model::{Code, CommitTime, Result};
-use deltaflow_plan::{Catalog, Planner};
+use deltaflow_plan::{Catalog, Planner, choose_plans};
 use deltaflow_sql::{Statement, parse};
 use itertools::Itertools;
 
@@ -19,6 +19,7 @@ fn plan(script: &str) -> Result<()> {
             edits.iter().try_for_each(|edit| catalog.edit(edit))?;
         }
     }
+    choose_plans(&mut catalog);
     Planner::default().follow(&catalog);
     Ok(())
 }

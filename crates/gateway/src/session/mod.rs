@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result, TableId, Type, Value, ViewId};
-use deltaflow_plan::{Planner, View};
+use deltaflow_plan::{View, explain};
 use deltaflow_sql::{Description, Parsed, Session as Control, Source, Statement};
 use tokio::sync::watch;
 
@@ -114,12 +114,8 @@ impl Session {
             Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
             Statement::Explain { relation, verbose } => {
                 let catalog = self.transaction.catalog().clone();
-                let plan = offload(move || {
-                    let mut planner = Planner::default();
-                    planner.follow(&catalog);
-                    planner.explain(&relation, verbose)
-                });
-                Ok(Outcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.await.trim_end())))
+                let plan = offload(move || explain(&catalog, &relation, verbose)).await?;
+                Ok(Outcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
         }
     }

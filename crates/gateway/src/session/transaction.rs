@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use deltaflow_log::{Position, Writer};
 use deltaflow_model::{Chunk, Code, Error, Op, Result, Table, ValueRef};
-use deltaflow_plan::{Catalog, CatalogChange, Edit, Item};
+use deltaflow_plan::{Catalog, CatalogChange, Edit, Item, choose_plans};
 use deltaflow_sql::Statement;
 
 use super::Call;
@@ -155,7 +155,9 @@ impl Transaction {
             if self.edits.is_empty() {
                 return Ok(());
             }
-            let change = CatalogChange { version: self.catalog.version(), edits: self.edits.clone() };
+            let mut draft = self.catalog.clone();
+            let plans = offload(move || choose_plans(&mut draft)).await;
+            let change = CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), plans].concat() };
             if let Some(after) = self.writer.change_catalog(change).await? {
                 self.head = after;
                 return Ok(());

@@ -5,10 +5,11 @@
 
 mod lift;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use deltaflow_model::Value;
 use deltaflow_scalar::{Comparison, Expr, Function};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::exprs::intern;
@@ -23,6 +24,10 @@ pub(crate) struct Template {
     pub(crate) shape: u128,
     literals: Vec<Value>,
 }
+
+/// For each literal of a shape, the parameter that takes its place, if one does.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Parameters(Vec<Option<usize>>);
 
 /// One query that answers for several.
 pub(crate) struct Family {
@@ -56,31 +61,43 @@ impl Template {
     }
 }
 
+impl Parameters {
+    /// For all the views of one shape, if there are enough of them. A literal that never varies stays a filter, and
+    /// those that always vary together are one parameter.
+    pub(crate) fn of(everyone: &[&Template]) -> Option<Self> {
+        if everyone.iter().map(|template| &template.literals).unique().count() < FEWEST_MEMBERS {
+            return None;
+        }
+        let mut parameters = Vec::new();
+        let parameter = |at: usize| {
+            let values: Vec<&Value> = everyone.iter().map(|template| &template.literals[at]).collect();
+            (!values.iter().all_equal()).then(|| intern(&mut parameters, values))
+        };
+        Some(Self((0..everyone[0].literals.len()).map(parameter).collect()))
+    }
+
+    fn values(&self, member: &Template) -> Vec<Value> {
+        let bound = self.0.iter().zip(&member.literals).filter_map(|(&parameter, value)| Some((parameter?, value)));
+        bound.collect::<BTreeMap<_, _>>().into_values().cloned().collect()
+    }
+}
+
 impl Family {
     pub(crate) fn alone(relation: Relation) -> Self {
         Self { relation, members: vec![Vec::new()] }
     }
 
-    /// The family of `members`, whose `relatives` exist already. All have one shape, and `relation` is a member's.
-    pub(crate) fn of(relation: &Relation, members: &[&Template], relatives: &[&Template]) -> Option<Self> {
-        let everyone = [members, relatives].concat();
-        let mut distinct: Vec<&[Value]> = everyone.iter().map(|template| &template.literals[..]).collect();
-        distinct.sort();
-        distinct.dedup();
-        if distinct.len() < FEWEST_MEMBERS {
-            return None;
-        }
-        // A literal that never varies stays a filter, and those that always vary together are one parameter.
-        let (mut parameters, mut sites): (Vec<Vec<&Value>>, HashMap<Site, usize>) = Default::default();
-        for (at, site) in self::sites(relation).enumerate() {
-            let values: Vec<&Value> = everyone.iter().map(|template| &template.literals[at]).collect();
-            if values.iter().any(|value| *value != values[0]) {
-                sites.insert(site, intern(&mut parameters, values));
-            }
-        }
-        let values_of = |member: usize| parameters.iter().map(|values| values[member].clone()).collect();
-        let members: Vec<Vec<Value>> = (0..members.len()).map(values_of).collect();
-        Some(Self { relation: lift::lift(relation, &sites, &members)?, members })
+    /// `relation` is any member's. `None` if the parameters cannot be lifted out of it.
+    pub(crate) fn new<'a>(
+        relation: &Relation,
+        parameters: &Parameters,
+        members: impl Iterator<Item = &'a Template>,
+    ) -> Option<Self> {
+        let members: Vec<Vec<Value>> = members.map(|member| parameters.values(member)).collect();
+        let lifted = sites(relation).zip(&parameters.0).filter_map(|(site, &parameter)| Some((site, parameter?)));
+        let lifted: HashMap<Site, usize> = lifted.collect();
+        let relation = if lifted.is_empty() { relation.clone() } else { lift::lift(relation, &lifted, &members)? };
+        Some(Self { relation, members })
     }
 }
 

@@ -7,54 +7,66 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
-use super::{Lowering, Stream};
-use crate::NodeId;
+use super::{Lowered, Lowering, Stream};
 use crate::exprs::{columns_of, selectivity};
+use crate::{Graph, NodeId};
 
-/// The whole nodes that a query could use, and what doing without each would cost it, as a fraction of that node.
-pub(crate) type Wishes = BTreeMap<NodeId, f64>;
+/// The whole nodes that a query could use, and what doing without each would cost it, in thousandths of that node.
+pub(crate) type Wishes = BTreeMap<NodeId, u32>;
 
-/// The wishes of all standing queries: by node, and then by the digest of the query, so that a family wishes once.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Demand(BTreeMap<NodeId, BTreeMap<u128, f64>>);
+const WHOLE: u32 = 1000;
 
+/// The wishes of all standing queries, added up.
+pub(crate) struct Demand(Wishes);
+
+/// Which nodes to take whole, besides those that a query needs all of.
 #[derive(Clone, Copy)]
 pub(crate) enum Sharing<'a> {
-    /// Takes everything whole, to learn what the query wishes for.
+    /// All, to learn what the query wishes for.
     Survey,
+    /// Those that are wanted enough. This is how a choice is made.
     By(&'a Demand),
+    /// Those that were chosen.
+    These(&'a BTreeSet<NodeId>),
+    /// Those that are there, for a query that will soon be gone.
+    Existing(&'a Graph),
 }
 
 impl Demand {
-    pub(crate) fn record(&mut self, query: u128, wishes: Wishes) {
-        for (node, fraction) in wishes {
-            self.0.entry(node).or_default().insert(query, fraction);
+    pub(crate) fn of<'a>(queries: impl Iterator<Item = &'a Wishes>) -> Self {
+        let mut totals = Wishes::new();
+        for (&node, cost) in queries.flatten() {
+            *totals.entry(node).or_default() += cost;
         }
+        Self(totals)
     }
 
-    pub(crate) fn retain(&mut self, queries: &BTreeSet<u128>) {
-        self.0.retain(|_, wishes| {
-            wishes.retain(|query, _| queries.contains(query));
-            !wishes.is_empty()
-        });
+    /// Notes that these are built, and so cost nothing more.
+    pub(crate) fn fulfil<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeId>) {
+        self.0.extend(nodes.into_iter().map(|&node| (node, WHOLE)));
     }
+}
 
-    fn total(&self, node: NodeId) -> f64 {
-        self.0.get(&node).map_or(0.0, |wishes| wishes.values().sum())
+impl Lowered {
+    /// The nodes that might have been narrow, and are whole.
+    pub(crate) fn whole_nodes(&self) -> BTreeSet<NodeId> {
+        self.graph.reachable([self.root]).into_iter().filter(|node| self.wishes.contains_key(node)).collect()
     }
 }
 
 impl Lowering<'_> {
     /// Whether to use `whole`, rather than a narrow copy that costs `fraction` of it.
     pub(super) fn shares(&mut self, whole: NodeId, fraction: f64) -> bool {
+        let cost = (fraction * f64::from(WHOLE)) as u32;
         let wish = self.wishes.entry(whole).or_default();
-        *wish = wish.max(fraction);
-        match self.surroundings.sharing {
-            Sharing::Survey => true,
-            Sharing::By(demand) => self.surroundings.graph.contains(whole) || demand.total(whole).max(fraction) >= 1.0,
-        }
+        *wish = cost.max(*wish);
+        cost >= WHOLE
+            || match self.surroundings.sharing {
+                Sharing::Survey => true,
+                Sharing::By(demand) => demand.0.get(&whole).is_some_and(|&total| total >= WHOLE),
+                Sharing::These(nodes) => nodes.contains(&whole),
+                Sharing::Existing(graph) => graph.contains(whole),
+            }
     }
 
     /// What it costs to store the stream, as a fraction of what its node costs. Half the cost of a row is for its

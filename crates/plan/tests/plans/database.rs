@@ -1,7 +1,7 @@
 //! A catalog and a planner that follows it, driven by SQL.
 
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{Catalog, CatalogChange, Migration, Planner};
+use deltaflow_plan::{Catalog, CatalogChange, Migration, Planner, choose_plans, explain};
 use deltaflow_sql::{Statement, parse};
 
 #[derive(Default)]
@@ -27,13 +27,14 @@ impl Database {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             all.extend(edits);
         }
+        all.extend(choose_plans(&mut draft));
         self.catalog.apply(&CatalogChange { version: self.catalog.version(), edits: all })?;
         Ok(self.planner.follow(&self.catalog))
     }
 
     pub(crate) fn explain(&self, statement: &str) -> Result<String> {
         match parse(statement)?[0].bind(&self.catalog, &[], CommitTime(0))? {
-            Statement::Explain { relation, verbose } => Ok(self.planner.explain(&relation, verbose)),
+            Statement::Explain { relation, verbose } => explain(&self.catalog, &relation, verbose),
             other => panic!("not an EXPLAIN: {other:?}"),
         }
     }

@@ -2,6 +2,8 @@
 
 use deltaflow_plan::{Node, Planner};
 use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::database::Database;
 
@@ -66,11 +68,26 @@ fn the_tallest_query_that_the_binder_allows_fits_the_stack() {
 }
 
 #[test]
-fn a_planner_that_starts_late_comes_to_the_same_plans() {
-    let mut database = Database::with(TABLE);
-    for b in 0..5 {
-        let query = format!("SELECT x.a FROM t x JOIN t y ON x.b = y.a WHERE y.b = {b}");
-        database.define(&format!("CREATE MATERIALIZED VIEW v{b} AS {query}")).unwrap();
+fn a_planner_that_starts_late_comes_to_the_same_plans_whatever_was_dropped() {
+    let templates = [
+        "SELECT x.a, 6 / y.b FROM t x JOIN t y ON x.b = y.a WHERE y.b = $",
+        "SELECT y.b FROM t x JOIN t y ON x.b = y.a WHERE x.a <> $",
+        "SELECT count(*) FROM t WHERE b = $",
+    ];
+    let (mut database, mut random) = (Database::with(TABLE), StdRng::seed_from_u64(1));
+    for _ in 0..200 {
+        let statement = |_| match (random.random_range(0..12), random.random_range(0..=templates.len())) {
+            (name, 0) => format!("CREATE MATERIALIZED VIEW over{name} AS TABLE v{name};"),
+            (name, template) => {
+                let query = templates[template - 1].replace('$', &name.to_string());
+                format!(
+                    "DROP MATERIALIZED VIEW IF EXISTS v{name} CASCADE; CREATE MATERIALIZED VIEW v{name} AS {query};"
+                )
+            }
+        };
+        // Some scripts name a view that isn't there, or one that is, and are refused.
+        database.define(&(0..2).map(statement).join("")).ok();
+        let catalog = postcard::from_bytes(&postcard::to_stdvec(&database.catalog).unwrap()).unwrap();
+        assert_eq!(Planner::default().follow(&catalog).views, database.planner.everything().views);
     }
-    assert_eq!(Planner::default().follow(&database.catalog).views, database.planner.everything().views);
 }

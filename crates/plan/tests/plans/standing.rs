@@ -166,13 +166,7 @@ impl Run {
         for (view, query) in catalog.materialized_views().zip(&queries) {
             let (asked, standing) = (self.contents.remove(query).unwrap(), &self.contents[&view.id]);
             let [asked, standing] = [&asked, standing].map(answer);
-            assert_eq!(
-                standing,
-                asked,
-                "at {time}: {}\n{}",
-                view.sql,
-                self.database.planner.explain(&view.relation, false)
-            );
+            assert_eq!(standing, asked, "at {time}: {}", view.sql);
         }
         self.engine.send(Command::Drop { tables: Vec::new(), views: queries });
     }
