@@ -1,0 +1,103 @@
+//! Every answer is the right answer: it becomes a claim about a view's content, which SQLite must bear out.
+
+use std::ops::RangeInclusive;
+
+use anyhow::Result;
+use serde_json::Value;
+
+use super::oracle::{self, Content};
+use super::writes::Applied;
+use super::{Place, SLACK, Verdict};
+use crate::record::{Event, Exchange, Line, Millis, Promise, Reading};
+use crate::schema::{FALLIBLE, ORDERED, VIEWS, View};
+
+#[derive(Default)]
+pub(super) struct Answers {
+    pub claims: Vec<Claim>,
+}
+
+/// What a client was led to believe of one view throughout some times.
+pub(super) struct Claim {
+    pub line: Line,
+    pub view: usize,
+    pub times: RangeInclusive<Millis>,
+    pub belief: Belief,
+}
+
+pub(super) enum Belief {
+    Holds(Content),
+    /// It differs by this from what it held at that time.
+    HasChanged {
+        since: Millis,
+        by: Content,
+    },
+    IsBroken,
+}
+
+impl Answers {
+    pub(super) fn see(&mut self, event: &Event, here: &mut Place) {
+        let Event::Read { view, how, exchange } = event else { return };
+        let index = View::index_of(view);
+        let mut claim =
+            |time, belief| self.claims.push(Claim { line: here.line, view: index, times: time..=time, belief });
+        let is_broken = VIEWS[index].name == FALLIBLE && exchange.code() == "division_by_zero";
+        match (exchange.time(), exchange.body["rows"].as_array(), *how) {
+            (Some(time), _, Reading::AsOf(asked)) if time != asked => {
+                here.violated(Promise::History, format!("asked for {asked}, and was answered at {time}"));
+            }
+            (Some(time), Some(rows), _) => {
+                claim(time, Belief::Holds(Content::of(rows)));
+                here.count("reads");
+                if VIEWS[index].name == ORDERED && !rows.is_sorted_by(|a, b| a[1].as_i64() >= b[1].as_i64()) {
+                    here.violated(Promise::RightAnswer, format!("{view} is out of order"));
+                }
+            }
+            (_, _, Reading::AsOf(time)) if is_broken => claim(time, Belief::IsBroken),
+            _ if is_broken => {}
+            (_, _, Reading::AsOf(time)) => check_failure(exchange, Some(time), here),
+            _ => check_failure(exchange, None, here),
+        }
+    }
+
+    pub(super) fn compare(&self, applied: &[Applied], times: &[Millis], verdict: &mut Verdict) -> Result<()> {
+        let places = |range: &RangeInclusive<Millis>| {
+            times.partition_point(|time| time < range.start())..times.partition_point(|time| time <= range.end())
+        };
+        let mut wanted = vec![[false; VIEWS.len()]; times.len()];
+        for claim in &self.claims {
+            wanted[places(&claim.times)].iter_mut().for_each(|views| views[claim.view] = true);
+            if let Belief::HasChanged { since, .. } = claim.belief {
+                wanted[places(&(since..=since))].iter_mut().for_each(|views| views[claim.view] = true);
+            }
+        }
+        let truth = oracle::contents(applied, times, &wanted)?;
+        for claim in &self.claims {
+            let is_right = |content: Content| match claim.belief {
+                Belief::Holds(believed) => content == believed,
+                Belief::HasChanged { since, by } => content == truth[places(&(since..=since)).start][claim.view] + by,
+                Belief::IsBroken => content.errors > 0,
+            };
+            if let Some(place) = places(&claim.times).find(|&place| !is_right(truth[place][claim.view])) {
+                let what = format!("{} is wrong at {}", VIEWS[claim.view].name, times[place]);
+                verdict.violated(Promise::RightAnswer, claim.line, what);
+            }
+        }
+        verdict.counts.insert("answers recomputed".into(), wanted.iter().flatten().filter(|&&is| is).count());
+        Ok(())
+    }
+}
+
+/// A read or a subscription may fail for now, and for a time over a minute ago. Nothing else is an excuse, since the
+/// clients ask only for modest views that exist.
+pub(super) fn check_failure(exchange: &Exchange, past: Option<Millis>, here: &mut Place) {
+    match (exchange.status, past.map(|time| here.clock - time)) {
+        _ if exchange.is_in_doubt() => here.count("failed reads"),
+        (Some(410), Some(age)) if age + SLACK >= 60_000 => {}
+        (Some(410), Some(age)) => here.violated(Promise::History, format!("{age} ms ago is gone: {}", exchange.body)),
+        _ => here.violated(excuse_breaks(&exchange.body), format!("a good request was answered {}", exchange.body)),
+    }
+}
+
+fn excuse_breaks(body: &Value) -> Promise {
+    if body["error"]["code"] == "undefined_table" { Promise::Catalog } else { Promise::Progress }
+}

@@ -1,0 +1,84 @@
+//! Faults that clients cause.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use itertools::Itertools;
+
+use super::Nemesis;
+use crate::record::{Promise, Violation, clock};
+
+pub(super) fn overload(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.announce(&[]);
+    Ok(nemesis.load.overload()?)
+}
+
+/// Subscribes to megabytes, on every gateway, and reads none of it.
+pub(super) fn stop_reading(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.announce(&[]);
+    let view = format!("torrent_{}", clock());
+    let query = "SELECT *, repeat('x', 100) AS padding FROM flood";
+    execute(nemesis, &format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}"))?;
+    let mut connections = Vec::new();
+    for gateway in nemesis.load.gateways().iter().flat_map(|gateway| [gateway; 3]) {
+        let mut connection = TcpStream::connect(gateway)?;
+        write!(connection, "GET /v1/subscribe?views={view},roll,tills HTTP/1.1\r\nHost: {gateway}\r\n\r\n")?;
+        connections.push(connection);
+    }
+    nemesis.sleep(2_000..3_000);
+    nemesis.load.await_progress("while a subscriber reads nothing")?;
+    execute(nemesis, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}"))
+}
+
+/// Joins 4,000 rows with themselves twice over, which makes 64 billion.
+pub(super) fn explode(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.announce(&[]);
+    let (table, view) = (format!("fuse_{}", clock()), format!("blast_{}", clock()));
+    let columns = ["a.n, b.n AS m, c.n AS o", "count(DISTINCT a.n * b.n + c.n)"][nemesis.rng.usize(..2)];
+    let query = format!("SELECT {columns} FROM {table} a JOIN {table} b USING (k) JOIN {table} c USING (k)");
+    let define = format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}");
+    let insert = format!("INSERT INTO {table} VALUES {}", (0..4_000).map(|n| format!("(1, {n})")).join(", "));
+    let mut scripts = [define, insert];
+    nemesis.rng.shuffle(&mut scripts);
+    nemesis.note(format!("{:.60}, then {:.60}, of {columns}", scripts[0], scripts[1]));
+    execute(nemesis, &format!("CREATE TABLE IF NOT EXISTS {table} (k int, n bigint PRIMARY KEY)"))?;
+    scripts.iter().try_for_each(|script| execute(nemesis, script))?;
+
+    let restart = |nemesis: &mut Nemesis| {
+        nemesis.note("everything is restarted".into());
+        nemesis.kill(&nemesis.everyone());
+        nemesis.recover()
+    };
+    if nemesis.rng.bool() {
+        nemesis.sleep(0..1_000);
+        restart(nemesis)?;
+    }
+    await_suspension(nemesis, &view)?;
+    restart(nemesis)?;
+    await_suspension(nemesis, &view)?;
+    execute(nemesis, &format!("DROP TABLE IF EXISTS {table} CASCADE"))
+}
+
+fn await_suspension(nemesis: &Nemesis, view: &str) -> Result<()> {
+    let answer = nemesis.load.within_patience("an exploding view to be suspended", async |mut client| {
+        loop {
+            let answer = client.get(&format!("/v1/views/{view}")).await;
+            if !answer.is_in_doubt() {
+                return answer;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })?;
+    let what = format!("an exploding view answered {:.300}", answer.body.to_string());
+    ensure!(answer.status == Some(409), Violation { promise: Promise::RightAnswer, what });
+    Ok(nemesis.load.await_progress("while a view is suspended")?)
+}
+
+fn execute(nemesis: &Nemesis, script: &str) -> Result<()> {
+    let (answer, _) = nemesis.load.within_patience("a script", async |mut client| client.insist(script).await)?;
+    let what = format!("{script:.60} was answered {}", answer.body);
+    ensure!(answer.succeeded(), Violation { promise: Promise::Catalog, what });
+    Ok(())
+}

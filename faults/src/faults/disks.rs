@@ -1,0 +1,181 @@
+//! Faults of disks.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use itertools::Itertools;
+use rustix::process::Signal;
+
+use super::{ANY_ROLE, Nemesis};
+use crate::system::disk::{self, Damage, SmallDisk};
+use crate::system::shim::Switch;
+
+/// The roles whose disks hold something, stores twice over since theirs hold the data.
+const KEEPERS: &[&str] = &["store", "store", "etcd", "worker"];
+
+/// A lone server loses only its checkpoints, which are said to save nothing but time.
+pub(super) fn empty(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(&[KEEPERS, ANY_ROLE].concat());
+    nemesis.kill(&[node]);
+    let data = &nemesis.node(node).data;
+    disk::empty(&if nemesis.is_cluster() { data.clone() } else { data.join("checkpoints") })
+}
+
+pub(super) fn old(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(KEEPERS);
+    let backup = some_backup(nemesis, node)?;
+    nemesis.kill(&[node]);
+    disk::copy(&backup, &nemesis.node(node).data)
+}
+
+/// Of three etcd members or stores, one lags, one goes back to an old disk, and the only one that knows better is
+/// down. The first two are a majority, and agree on a past that lacks acknowledged batches.
+pub(super) fn forgetful_majority(nemesis: &mut Nemesis) -> Result<()> {
+    let mut nodes = nemesis.system.with_role(if nemesis.rng.bool() { "etcd" } else { "store" });
+    nemesis.rng.shuffle(&mut nodes);
+    nemesis.announce(&nodes);
+    let (forgetful, lagging, knowing) = (nodes[0], nodes[1], nodes[2]);
+    let backup = take_backup(nemesis, forgetful)?;
+    nemesis.kill(&[lagging]);
+    nemesis.endure()?;
+    nemesis.kill(&[forgetful, knowing]);
+    disk::copy(&backup, &nemesis.node(forgetful).data)?;
+    let mut restarted = vec![forgetful, lagging];
+    if nemesis.rng.bool() {
+        nemesis.note("everyone else is restarted too, so that nobody remembers".into());
+        let others = nemesis.everyone().into_iter().filter(|node| !nodes.contains(node)).collect_vec();
+        nemesis.kill(&others);
+        restarted.extend(others);
+    }
+    restarted.iter().try_for_each(|&node| nemesis.system.launch(node))?;
+    nemesis.sleep(2_000..4_000);
+    Ok(())
+}
+
+pub(super) fn kill_all_and_lose_one(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(KEEPERS);
+    let backup = if nemesis.rng.bool() { Some(some_backup(nemesis, node)?) } else { None };
+    nemesis.kill(&nemesis.everyone());
+    let data = &nemesis.node(node).data;
+    backup.map_or_else(|| disk::empty(data), |backup| disk::copy(&backup, data))
+}
+
+pub(super) fn roll_back_all(nemesis: &mut Nemesis) -> Result<()> {
+    let nodes = nemesis.everyone();
+    nemesis.announce(&nodes);
+    let backups: Vec<_> = nodes.iter().map(|&node| take_backup(nemesis, node)).try_collect()?;
+    nemesis.sleep(1_000..2_000);
+    nemesis.load.await_progress("before the rollback")?;
+    nemesis.kill(&nodes);
+    nodes.iter().zip(backups).try_for_each(|(&node, backup)| disk::copy(&backup, &nemesis.node(node).data))
+}
+
+pub(super) fn flip_bits(nemesis: &mut Nemesis) -> Result<()> {
+    damage(nemesis, Damage::FlipBit)
+}
+
+pub(super) fn truncate(nemesis: &mut Nemesis) -> Result<()> {
+    damage(nemesis, Damage::Truncate)
+}
+
+pub(super) fn slow(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(&["store", "store", "worker"]);
+    let millis = nemesis.rng.i64(50..1_500);
+    with_switch(nemesis, node, Switch::SyncDelayMs, millis)
+}
+
+pub(super) fn fail_syncs(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(&["store", "store", "worker"]);
+    nemesis.excuse(&[node]);
+    with_switch(nemesis, node, Switch::SyncsFail, 1)
+}
+
+pub(super) fn fail_writes(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(KEEPERS);
+    nemesis.excuse(&[node]);
+    if nemesis.node(node).role != "etcd" {
+        return with_switch(nemesis, node, Switch::WritesFail, 1);
+    }
+    nemesis.node(node).forbid_writes()?;
+    nemesis.endure()?;
+    nemesis.kill(&[node]);
+    Ok(())
+}
+
+pub(super) fn fill(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(KEEPERS);
+    let scratch = nemesis.system.scratch("moving");
+    nemesis.kill(&[node]);
+    let small = SmallDisk::mount(&nemesis.node(node).data, &scratch)?;
+    nemesis.recover()?;
+    nemesis.excuse(&[node]);
+    for _ in 0..3 {
+        small.fill()?;
+        nemesis.endure()?;
+    }
+    small.make_room()?;
+    nemesis.recover()?;
+    nemesis.kill(&[node]);
+    small.unmount(&scratch)
+}
+
+fn with_switch(nemesis: &mut Nemesis, node: usize, switch: Switch, value: i64) -> Result<()> {
+    nemesis.system.shim.set(nemesis.node(node), switch, value)?;
+    nemesis.sleep(300..1_000);
+    nemesis.endure()?;
+    nemesis.system.shim.set(nemesis.node(node), switch, 0)?;
+    // A node that has just met the error must have time to exit, or it would seem to die for no reason later.
+    nemesis.sleep(500..501);
+    Ok(())
+}
+
+/// Damages a few files of each folder, since the files that matter most are the fewest.
+fn damage(nemesis: &mut Nemesis, how: Damage) -> Result<()> {
+    let node = nemesis.victim(KEEPERS);
+    nemesis.kill(&[node]);
+    let data = nemesis.node(node).data.clone();
+    // A lone server's last tick can't be told from one that was being written, as `docs/log.md` admits.
+    let files = disk::files(&data).into_iter().filter(|file| !file.starts_with(data.join("ticks")));
+    let folders = files.into_group_map_by(|file| file.parent().map(PathBuf::from));
+    let mut originals = Vec::new();
+    for (_, files) in folders.into_iter().sorted() {
+        let is_hit = nemesis.rng.u8(..3) > 0 && files[0].parent() != Some(&data) || nemesis.rng.u8(..8) == 0;
+        for file in nemesis.rng.choose_multiple(files, if is_hit { 4 } else { 0 }) {
+            originals.push((file.clone(), fs::read(&file)?));
+            let place = disk::damage(&file, how, &mut nemesis.rng)?;
+            nemesis.note(format!("{} is damaged at byte {place}", file.display()));
+        }
+    }
+    if nemesis.is_cluster() {
+        nemesis.damaged = Some(node);
+        return Ok(());
+    }
+    // With no second copy it need only not lie. Then the files come back, as if from a backup.
+    nemesis.system.launch(node)?;
+    nemesis.sleep(1_000..2_000);
+    nemesis.kill(&[node]);
+    Ok(originals.into_iter().filter(|(file, _)| file.exists()).try_for_each(|(file, bytes)| fs::write(file, bytes))?)
+}
+
+/// A copy of the node's disk from a moment ago, or from whenever the last was taken, which may be minutes.
+fn some_backup(nemesis: &mut Nemesis, node: usize) -> Result<PathBuf> {
+    let backup = backup_folder(nemesis, node);
+    if nemesis.rng.u8(..3) == 0 || !backup.exists() {
+        take_backup(nemesis, node)?;
+        nemesis.sleep(200..1_200);
+    }
+    Ok(backup)
+}
+
+fn take_backup(nemesis: &Nemesis, node: usize) -> Result<PathBuf> {
+    let backup = backup_folder(nemesis, node);
+    nemesis.node(node).pause();
+    disk::copy(&nemesis.node(node).data, &backup)?;
+    nemesis.node(node).signal(Signal::CONT);
+    Ok(backup)
+}
+
+fn backup_folder(nemesis: &Nemesis, node: usize) -> PathBuf {
+    nemesis.system.scratch("backups").join(&nemesis.node(node).name)
+}

@@ -1,0 +1,97 @@
+//! Faults of the network. Unless it says otherwise, clients still reach every gateway, and may be told stale things.
+
+use anyhow::Result;
+use itertools::Itertools;
+
+use super::{ANY_ROLE, Nemesis};
+use crate::system::network;
+
+pub(super) fn cut(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(ANY_ROLE);
+    split(nemesis, &[node])?;
+    if nemesis.rng.u8(..4) == 0 {
+        nemesis.note("clients can't reach it either".into());
+        network::lose(nemesis.node(node), 100)?;
+    }
+    nemesis.endure()?;
+    mend(nemesis)
+}
+
+pub(super) fn cut_one_way(nemesis: &mut Nemesis) -> Result<()> {
+    let node = [nemesis.victim(ANY_ROLE)];
+    let others = others(nemesis, &node);
+    if nemesis.rng.bool() { deafen(nemesis, &node, &others) } else { deafen(nemesis, &others, &node) }?;
+    nemesis.endure()?;
+    mend(nemesis)
+}
+
+/// One node of each role, which could pass for a cluster. The rest have all that they need.
+pub(super) fn cut_minority(nemesis: &mut Nemesis) -> Result<()> {
+    let minority = ANY_ROLE.iter().map(|role| nemesis.pick(&[role])).collect_vec();
+    nemesis.announce(&minority);
+    split(nemesis, &minority)?;
+    nemesis.endure()?;
+    mend(nemesis)
+}
+
+/// Two sides drawn by lot, or a scatter of broken links on which no two nodes agree.
+pub(super) fn cut_at_random(nemesis: &mut Nemesis) -> Result<()> {
+    let mut nodes = nemesis.everyone();
+    nemesis.rng.shuffle(&mut nodes);
+    let side = &nodes[..nemesis.rng.usize(2..=nodes.len() / 2)];
+    nemesis.announce(side);
+    if nemesis.rng.bool() {
+        split(nemesis, side)?;
+    } else {
+        for &node in side {
+            let senders = nemesis.rng.choose_multiple(others(nemesis, &[node]), 3);
+            nemesis.note(format!("{} is deaf to nodes {senders:?}", nemesis.node(node).name));
+            deafen(nemesis, &[node], &senders)?;
+        }
+    }
+    nemesis.sleep(500..2_500);
+    mend(nemesis)
+}
+
+pub(super) fn flap(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(ANY_ROLE);
+    for _ in 0..6 {
+        network::lose(nemesis.node(node), 100)?;
+        nemesis.sleep(30..400);
+        network::mend(nemesis.node(node))?;
+        nemesis.sleep(0..200);
+    }
+    Ok(())
+}
+
+/// TCP turns loss into delays, which differ by connection and so reorder messages.
+pub(super) fn lose_packets(nemesis: &mut Nemesis) -> Result<()> {
+    let (nodes, percent) =
+        if nemesis.rng.bool() { (vec![nemesis.pick(ANY_ROLE)], 30) } else { (nemesis.everyone(), 5) };
+    nemesis.announce(&nodes);
+    nodes.iter().try_for_each(|&node| network::lose(nemesis.node(node), percent))?;
+    if nodes.len() == 1 {
+        nemesis.endure()?;
+    }
+    nemesis.sleep(500..2_000);
+    mend(nemesis)
+}
+
+fn split(nemesis: &Nemesis, side: &[usize]) -> Result<()> {
+    let others = others(nemesis, side);
+    deafen(nemesis, side, &others)?;
+    deafen(nemesis, &others, side)
+}
+
+fn deafen(nemesis: &Nemesis, hearers: &[usize], senders: &[usize]) -> Result<()> {
+    let senders = || senders.iter().map(|&sender| nemesis.node(sender));
+    hearers.iter().try_for_each(|&hearer| network::deafen(nemesis.node(hearer), senders()))
+}
+
+fn mend(nemesis: &Nemesis) -> Result<()> {
+    nemesis.system.nodes.iter().try_for_each(network::mend)
+}
+
+fn others(nemesis: &Nemesis, side: &[usize]) -> Vec<usize> {
+    nemesis.everyone().into_iter().filter(|node| !side.contains(node)).collect()
+}

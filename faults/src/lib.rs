@@ -1,0 +1,128 @@
+//! Breaks a running DeltaFlow, and checks what its clients saw against what its documents promise.
+//!
+//! Invariant: it knows the engine only from outside, by its commands, its HTTP API and its folders. It shares no code
+//! with it, and takes the right answers from SQLite. `docs/faults.md` lists the promises, the faults and the checks.
+//!
+//! ```text
+//! faults ──▶ system ◀── load ──▶ record ──▶ check
+//! ```
+
+mod batch;
+mod check;
+mod faults;
+mod load;
+mod record;
+mod schema;
+mod system;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::builder::PossibleValuesParser;
+use fastrand::Rng;
+
+pub use crate::check::{Verdict, check, expected_rows};
+use crate::faults::{FAULTS, Nemesis};
+use crate::load::Load;
+use crate::record::{Event, Recorder};
+pub use crate::record::{Promise, Violation};
+pub use crate::system::Shape;
+use crate::system::System;
+
+/// How long anything may take before it counts as never. Speed is the benchmark's business.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// One run of the suite.
+#[derive(clap::Args, Clone)]
+pub struct Options {
+    /// The `deltaflow` program to start and break
+    #[arg(long, value_name = "PATH", required_unless_present = "http")]
+    pub bin: Option<PathBuf>,
+    /// The gateways of an engine that someone else runs and breaks. The suite's tables there are dropped first
+    #[arg(long, value_name = "ADDRS", value_delimiter = ',', conflicts_with_all = ["bin", "shape", "isolate", "faults"])]
+    pub http: Vec<String>,
+    /// That engine's token
+    #[arg(long, conflicts_with = "bin")]
+    pub token: Option<String>,
+    #[arg(long, value_enum, default_value = "cluster")]
+    pub shape: Shape,
+    /// Adds the faults that need root: those of the network, with `ip` and `nft`, and a disk that really fills
+    #[arg(long)]
+    pub isolate: bool,
+    /// Only these faults [default: all that apply, but for lose-every-disk]
+    #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(FAULTS.iter().map(|fault| fault.name)))]
+    pub faults: Vec<String>,
+    /// Decides the faults, their victims and the rows, though not the timing
+    #[arg(long, default_value_t = fastrand::u32(..).into(), hide_default_value = true)]
+    pub seed: u64,
+    /// For how long to start new faults
+    #[arg(long, default_value_t = 120)]
+    pub seconds: u64,
+    /// Rows of bulk a second, besides about a hundred small batches
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// The first of the 50 ports that a run uses
+    #[arg(long, default_value_t = 9_000)]
+    pub base_port: u16,
+    /// Where to make the run's folder, which is kept if the run fails
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    pub out: PathBuf,
+}
+
+/// Runs the load and the faults, and checks the record. An error means that the suite itself could not go on.
+pub fn run(options: &Options) -> Result<Verdict> {
+    fs::create_dir_all(&options.out)?;
+    let prefix = format!("faults-{}-", options.seed);
+    let folder = tempfile::Builder::new().prefix(&prefix).tempdir_in(options.out.canonicalize()?)?.keep();
+    let record = folder.join("record.jsonl");
+    let evidence =
+        format!("seed {} on {:?}: the record and the logs are in {}", options.seed, options.shape, folder.display());
+    eprintln!("{evidence}");
+
+    let recorder = Arc::new(Recorder::create(&record)?);
+    if let Err(error) = drive(options, &folder, &recorder) {
+        recorder.add(Event::Breach(error.downcast().with_context(|| evidence.clone())?));
+    }
+    let verdict = check(&record)?;
+    if verdict.violations.is_empty() {
+        fs::remove_dir_all(&folder)?;
+    } else {
+        fs::write(folder.join("verdict.txt"), format!("{verdict}\n"))?;
+        eprintln!("FAILED with {evidence}");
+    }
+    Ok(verdict)
+}
+
+fn drive(options: &Options, folder: &Path, recorder: &Arc<Recorder>) -> Result<()> {
+    let (mut rng, duration) = (Rng::with_seed(options.seed), Duration::from_secs(options.seconds));
+    let start = |binary| System::start(binary, folder, options.shape, options.isolate, options.base_port);
+    let mut system = options.bin.as_deref().map(start).transpose()?;
+    let gateways = system.as_ref().map_or(&options.http, |system| &system.gateways).clone();
+    let load = Load::start(gateways, options.token.clone(), recorder.clone(), rng.fork(), options.rate)?;
+    match &mut system {
+        Some(system) => Nemesis::new(system, &load, recorder, rng).run(&options.faults, duration)?,
+        None => thread::sleep(duration),
+    }
+    load.await_progress("at the end")?;
+    Ok(load.finish()?)
+}
+
+/// Tells whether the condition came true in time.
+fn wait_until(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let began = Instant::now();
+    while !condition() {
+        if began.elapsed() > limit {
+            return false;
+        }
+        thread::sleep(Duration::from_millis(5));
+    }
+    true
+}
+
+fn stalled(what: &str) -> Violation {
+    Violation { promise: Promise::Progress, what: format!("waited {} s for {what}", PATIENCE.as_secs()) }
+}

@@ -1,0 +1,123 @@
+//! One client's way of calling the gateways: it wanders among them, and leaves one that fails it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use reqwest::{Method, RequestBuilder, Response};
+use serde_json::Value;
+use tokio::time::timeout;
+
+use super::{Shared, nap};
+use crate::record::Exchange;
+
+pub(crate) struct Client {
+    pub(super) shared: Arc<Shared>,
+    pub(super) rng: Rng,
+    pub(super) gateway: usize,
+    http: reqwest::Client,
+    /// In a row. Each makes the client wait longer, so that an engine that is only slow gets to answer.
+    timeouts: u32,
+}
+
+impl Client {
+    pub(super) fn new(shared: Arc<Shared>, mut rng: Rng) -> Self {
+        let http = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs no set-up");
+        Self { gateway: rng.usize(..shared.gateways.len()), shared, rng, http, timeouts: 0 }
+    }
+
+    /// A second client, at the next gateway.
+    pub(super) fn fork(&mut self) -> Self {
+        let (shared, http) = (self.shared.clone(), self.http.clone());
+        let mut other = Self { shared, http, rng: self.rng.fork(), gateway: self.gateway, timeouts: self.timeouts };
+        other.move_on();
+        other
+    }
+
+    pub(super) fn move_on(&mut self) {
+        self.gateway = (self.gateway + 1) % self.shared.gateways.len();
+    }
+
+    pub(super) fn time_limit(&self) -> Duration {
+        Duration::from_millis(700) * 2u32.pow((self.timeouts / 2).min(5))
+    }
+
+    pub(super) fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("http://{}{path}", self.shared.gateways[self.gateway]));
+        self.shared.token.iter().fold(request, RequestBuilder::bearer_auth)
+    }
+
+    pub(crate) async fn get(&mut self, path: &str) -> Exchange {
+        self.call(self.request(Method::GET, path), self.time_limit()).await
+    }
+
+    pub(super) async fn sql(&mut self, script: &str) -> Exchange {
+        self.call(self.request(Method::POST, "/v1/sql").body(script.to_owned()), self.time_limit()).await
+    }
+
+    /// Repeats a script until it is answered, and tells whether that took more than one request.
+    pub(crate) async fn insist(&mut self, script: &str) -> (Exchange, bool) {
+        let mut in_doubt = false;
+        loop {
+            let exchange = self.sql(script).await;
+            if !exchange.is_in_doubt() {
+                return (exchange, in_doubt);
+            }
+            in_doubt = true;
+            nap(50).await;
+        }
+    }
+
+    pub(super) async fn call(&mut self, request: RequestBuilder, limit: Duration) -> Exchange {
+        let mut exchange = self.begin();
+        let answer = timeout(limit, async { answer(request.send().await.ok()?).await }).await;
+        self.timeouts = if answer.is_ok() { 0 } else { self.timeouts + 1 };
+        if let Ok(Some((status, body))) = answer {
+            (exchange.status, exchange.body) = (Some(status), body);
+        }
+        if exchange.is_in_doubt() || self.rng.u8(..10) == 0 {
+            self.move_on();
+        }
+        exchange
+    }
+
+    /// As `get`, but a successful answer's body is left to the caller.
+    pub(super) async fn stream(&mut self, path: &str) -> (Exchange, Option<Response>) {
+        let mut exchange = self.begin();
+        let response = timeout(self.time_limit(), self.request(Method::GET, path).send()).await;
+        match response {
+            Ok(Ok(response)) if response.status() == 200 => {
+                return (Exchange { status: Some(200), ..exchange }, Some(response));
+            }
+            Ok(Ok(response)) => {
+                if let Ok(Some((status, body))) = timeout(self.time_limit(), answer(response)).await {
+                    (exchange.status, exchange.body) = (Some(status), body);
+                }
+            }
+            Ok(Err(_)) => {}
+            Err(_) => self.timeouts += 1,
+        }
+        (exchange, None)
+    }
+
+    /// The next piece of a stream, or `None` if it has ended or gone silent.
+    pub(super) async fn next_chunk(&mut self, response: &mut Response) -> Option<Vec<u8>> {
+        let chunk = timeout(self.time_limit(), response.chunk()).await;
+        self.timeouts = if chunk.is_ok() { 0 } else { self.timeouts + 1 };
+        Some(chunk.ok()?.ok()??.into())
+    }
+
+    fn begin(&self) -> Exchange {
+        let gateway = self.shared.gateways[self.gateway].clone();
+        Exchange { gateway, began_after: self.shared.recorder.last_line(), status: None, body: Value::Null }
+    }
+}
+
+async fn answer(response: Response) -> Option<(u16, Value)> {
+    Some((response.status().as_u16(), json_or_text(&response.bytes().await.ok()?)))
+}
+
+/// What isn't JSON is kept as a string, for the checks to find.
+pub(super) fn json_or_text(bytes: &[u8]) -> Value {
+    serde_json::from_slice(bytes).unwrap_or_else(|_| String::from_utf8_lossy(bytes).into())
+}

@@ -1,0 +1,158 @@
+//! The clients. They do what the documents tell a client to do, and record it. They judge nothing.
+
+mod catalog;
+mod client;
+mod producer;
+mod reader;
+mod subscriber;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use anyhow::Result;
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+pub(crate) use self::client::Client;
+use self::subscriber::Habit;
+use crate::record::{Event, Millis, Recorder, Violation, clock};
+use crate::{PATIENCE, stalled, wait_until};
+
+const PRODUCERS: usize = 6;
+/// How far back the clients ask. It passes the promised minute, to see the history end honestly.
+const MEMORY: Millis = 70_000;
+
+pub(crate) struct Load {
+    runtime: Runtime,
+    shared: Arc<Shared>,
+    rng: Mutex<Rng>,
+    /// The clients that must see their last request through.
+    finishing: TaskTracker,
+}
+
+struct Shared {
+    gateways: Vec<String>,
+    token: Option<String>,
+    recorder: Arc<Recorder>,
+    stop: CancellationToken,
+    /// Starts at the clock, so that a second run on one cluster reuses no name.
+    next_number: AtomicU64,
+    /// When the latest acknowledged batch was first sent, and its stamp.
+    acknowledged: Mutex<(Millis, Millis)>,
+    /// The latest time that a subscription to all the standing views declared.
+    complete: AtomicI64,
+    recently_complete: Mutex<VecDeque<Millis>>,
+}
+
+impl Load {
+    /// Makes the tables and views, then starts the clients.
+    pub(crate) fn start(
+        gateways: Vec<String>,
+        token: Option<String>,
+        recorder: Arc<Recorder>,
+        rng: Rng,
+        rows_per_second: u32,
+    ) -> Result<Self> {
+        let shared = Arc::new(Shared {
+            gateways,
+            token,
+            recorder,
+            stop: CancellationToken::new(),
+            next_number: AtomicU64::new(clock() as u64 * 1_000),
+            acknowledged: Mutex::default(),
+            complete: AtomicI64::new(0),
+            recently_complete: Mutex::default(),
+        });
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        let load = Self { runtime, shared, rng: Mutex::new(rng), finishing: TaskTracker::new() };
+        load.within_patience("making the tables", catalog::set_up)??;
+        for _ in 0..PRODUCERS {
+            load.finishing.spawn_on(producer::produce(load.client()), load.runtime.handle());
+        }
+        load.finishing.spawn_on(producer::pour(load.client(), rows_per_second), load.runtime.handle());
+        load.runtime.spawn(producer::transfer(load.client()));
+        load.runtime.spawn(catalog::churn(load.client()));
+        load.runtime.spawn(catalog::list(load.client()));
+        for _ in 0..3 {
+            load.runtime.spawn(reader::read(load.client()));
+        }
+        for habit in [Habit::Faithful, Habit::Faithful, Habit::Fresh, Habit::Rewinding, Habit::Sleepy] {
+            load.runtime.spawn(subscriber::subscribe(load.client(), habit));
+        }
+        Ok(load)
+    }
+
+    pub(crate) fn gateways(&self) -> &[String] {
+        &self.shared.gateways
+    }
+
+    /// Waits for a batch that is sent from now on to be acknowledged, and then declared complete.
+    pub(crate) fn await_progress(&self, when: &str) -> Result<(), Violation> {
+        let now = clock();
+        if !wait_until(PATIENCE, || self.shared.acknowledged.lock().0 > now) {
+            return Err(stalled(&format!("an acknowledgement {when}")));
+        }
+        self.await_complete(when)
+    }
+
+    /// Offers three times what the engine has just been seen to take, and waits until it has taken it all.
+    pub(crate) fn overload(&self) -> Result<(), Violation> {
+        self.within_patience("taking a flood", producer::overload)
+    }
+
+    /// Runs one more client to its end.
+    pub(crate) fn within_patience<T>(&self, what: &str, work: impl AsyncFnOnce(Client) -> T) -> Result<T, Violation> {
+        let client = self.client();
+        self.runtime.block_on(async { tokio::time::timeout(PATIENCE, work(client)).await }).map_err(|_| stalled(what))
+    }
+
+    /// Learns the fate of every batch, and reads everything once more from every gateway.
+    pub(crate) fn finish(&self) -> Result<(), Violation> {
+        self.shared.stop.cancel();
+        self.finishing.close();
+        self.within_patience("settling the last batches", async |_| self.finishing.wait().await)?;
+        self.await_complete("at the end")?;
+        self.within_patience("reading every view from every gateway", reader::read_everything)
+    }
+
+    fn await_complete(&self, when: &str) -> Result<(), Violation> {
+        let stamp = self.shared.acknowledged.lock().1;
+        let is_complete = wait_until(PATIENCE, || self.shared.complete.load(SeqCst) >= stamp);
+        if is_complete { Ok(()) } else { Err(stalled(&format!("stamp {stamp} to be complete {when}"))) }
+    }
+
+    fn client(&self) -> Client {
+        Client::new(self.shared.clone(), self.rng.lock().fork())
+    }
+}
+
+impl Shared {
+    fn record(&self, event: Event) {
+        self.recorder.add(event);
+    }
+
+    fn fresh_number(&self) -> u64 {
+        self.next_number.fetch_add(1, SeqCst)
+    }
+
+    fn note_complete(&self, time: Millis) {
+        let mut times = self.recently_complete.lock();
+        if self.complete.fetch_max(time, SeqCst) < time {
+            times.push_back(time);
+        }
+        while times.pop_front_if(|oldest| *oldest < time - MEMORY).is_some() {}
+    }
+
+    fn some_complete_time(&self, rng: &mut Rng) -> Option<Millis> {
+        rng.choice(self.recently_complete.lock().iter()).copied()
+    }
+}
+
+async fn nap(millis: u64) {
+    tokio::time::sleep(Duration::from_millis(millis)).await;
+}

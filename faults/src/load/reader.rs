@@ -1,0 +1,47 @@
+//! The clients that read a view once, in each of the ways there are.
+
+use super::{Client, nap};
+use crate::record::{Event, Reading};
+use crate::schema::{STANDING, VIEWS, View};
+
+pub(super) async fn read(mut client: Client) {
+    loop {
+        let past = client.shared.some_complete_time(&mut client.rng);
+        let (how, views) = match (client.rng.u8(..10), past) {
+            (0, _) => (Reading::Query, VIEWS),
+            (1, _) => (Reading::Select, STANDING),
+            (2..5, Some(time)) => (Reading::AsOf(time), STANDING),
+            _ => (Reading::Latest, STANDING),
+        };
+        let view = views[client.rng.usize(..views.len())].name;
+        read_once(&mut client, view, how).await;
+        nap(client.rng.u64(..60)).await;
+    }
+}
+
+/// The one-off queries see the tables themselves, which a view that is kept in memory might outlive.
+pub(super) async fn read_everything(mut client: Client) {
+    let ways = || STANDING.iter().flat_map(|view| [(view.name, Reading::Latest), (view.name, Reading::Query)]);
+    for gateway in 0..client.shared.gateways.len() {
+        for (view, how) in ways() {
+            client.gateway = gateway;
+            while !read_once(&mut client, view, how).await {
+                client.gateway = gateway;
+                nap(100).await;
+            }
+        }
+    }
+}
+
+/// Tells whether there was a definite answer.
+pub(super) async fn read_once(client: &mut Client, view: &str, how: Reading) -> bool {
+    let exchange = match how {
+        Reading::Latest => client.get(&format!("/v1/views/{view}")).await,
+        Reading::AsOf(time) => client.get(&format!("/v1/views/{view}?as_of={time}")).await,
+        Reading::Select => client.sql(&format!("SELECT * FROM {view}")).await,
+        Reading::Query => client.sql(VIEWS[View::index_of(view)].sql).await,
+    };
+    let is_definite = !exchange.is_in_doubt();
+    client.shared.record(Event::Read { view: view.to_owned(), how, exchange });
+    is_definite
+}

@@ -1,0 +1,79 @@
+//! The clients that subscribe.
+
+use std::mem::take;
+use std::time::{Duration, Instant};
+
+use super::client::json_or_text;
+use super::{Client, nap};
+use crate::record::{Event, Millis};
+use crate::schema::STANDING;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Habit {
+    /// Follows every view, and resumes where it left off.
+    Faithful,
+    /// Keeps opening new subscriptions to a few views.
+    Fresh,
+    /// Resumes after times that others were told, up to a minute ago and more.
+    Rewinding,
+    /// Stops reading, at times for longer than a gateway will wait.
+    Sleepy,
+}
+
+pub(super) async fn subscribe(mut client: Client, habit: Habit) {
+    let all: Vec<String> = STANDING.iter().map(|view| view.name.to_owned()).collect();
+    let mut position = None;
+    loop {
+        let some = client.rng.choose_multiple(all.iter().cloned(), 3);
+        let (views, after, millis) = match habit {
+            Habit::Faithful => (&all, position, client.rng.u64(..20_000)),
+            Habit::Fresh => (&some, None, client.rng.u64(..500)),
+            Habit::Rewinding => (&some, client.shared.some_complete_time(&mut client.rng), client.rng.u64(..3_000)),
+            Habit::Sleepy => (&all, position, 60_000),
+        };
+        position = listen(&mut client, views, after, Duration::from_millis(millis), habit == Habit::Sleepy).await;
+        client.move_on();
+        nap(if habit == Habit::Rewinding { 1_000 } else { 30 }).await;
+    }
+}
+
+/// Follows one subscription for a while, and returns the time to resume after, if it can be resumed.
+pub(super) async fn listen(
+    client: &mut Client,
+    views: &[String],
+    after: Option<Millis>,
+    duration: Duration,
+    is_sleepy: bool,
+) -> Option<Millis> {
+    let resumption = after.map(|time| format!("&after={time}")).unwrap_or_default();
+    let (exchange, response) = client.stream(&format!("/v1/subscribe?views={}{resumption}", views.join(","))).await;
+    let (subscription, is_gone) = (client.shared.fresh_number(), exchange.status == Some(410));
+    client.shared.record(Event::Subscribed { subscription, views: views.to_vec(), after, exchange });
+    let Some(mut response) = response else { return after.filter(|_| !is_gone) };
+
+    let (opened, mut position) = (Instant::now(), after);
+    let (mut unread, mut lines) = (Vec::new(), Vec::new());
+    while let Some(chunk) = client.next_chunk(&mut response).await {
+        unread.extend(chunk);
+        let whole = unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+        for line in unread[..whole].split_inclusive(|&byte| byte == b'\n').map(json_or_text) {
+            let (complete, is_change) = (line["complete"].as_i64(), line["view"].is_string());
+            lines.push(line);
+            if !is_change {
+                client.shared.record(Event::Heard { subscription, lines: take(&mut lines) });
+            }
+            position = complete.or(position);
+            if let Some(time) = complete.filter(|_| views.len() == STANDING.len()) {
+                client.shared.note_complete(time);
+            }
+        }
+        unread.drain(..whole);
+        if position != after && opened.elapsed() > duration {
+            break;
+        }
+        if is_sleepy && client.rng.u8(..100) == 0 {
+            nap(client.rng.u64(..45_000)).await;
+        }
+    }
+    position
+}

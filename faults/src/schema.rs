@@ -1,0 +1,175 @@
+//! The shop that the suite runs: its tables, and its views in both engines' dialects.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::Millis;
+
+pub(crate) const LATENESS: Millis = 10_000;
+pub(crate) const SALES_RETENTION: Millis = 14_000;
+pub(crate) const FLOOD_RETENTION: Millis = 8_000;
+/// A row of `flood` in the record, and in SQLite, stands for this many in the engine, with `n` counting up from 0.
+pub(crate) const FLOOD_ROWS: usize = 5_000;
+
+pub(crate) const TABLES: &str = "
+    CREATE TABLE IF NOT EXISTS members (name text PRIMARY KEY, club text NOT NULL, credit int NOT NULL);
+    CREATE TABLE IF NOT EXISTS stock (item text NOT NULL, shelf int);
+    CREATE TABLE IF NOT EXISTS sales (member text NOT NULL, item text NOT NULL, amount int NOT NULL, at timestamptz)
+      WITH (append_only = true, partition_by = 'item', event_time = 'at',
+            lateness = '10 seconds', retention = '14 seconds');
+    CREATE TABLE IF NOT EXISTS takings (till int NOT NULL, amount int NOT NULL) WITH (append_only = true);
+    CREATE TABLE IF NOT EXISTS flood (n int NOT NULL, wave bigint NOT NULL, at timestamptz)
+      WITH (append_only = true, event_time = 'at', retention = '8 seconds');
+    CREATE TABLE IF NOT EXISTS debits (transfer bigint NOT NULL);
+    CREATE TABLE IF NOT EXISTS refunds (transfer bigint NOT NULL);";
+
+pub(crate) const DROP_TABLES: &str =
+    "DROP TABLE IF EXISTS members, stock, sales, takings, flood, debits, refunds CASCADE";
+
+pub(crate) const SQLITE_TABLES: &str = "
+    CREATE TABLE members (name text PRIMARY KEY, club text, credit int);
+    CREATE TABLE stock (item text, shelf int);
+    CREATE TABLE sales (member text, item text, amount int, at int);
+    CREATE TABLE takings (till int, amount int);
+    CREATE TABLE flood (wave int, at int);
+    CREATE TABLE clock (now int);
+    CREATE INDEX stock_by_item ON stock (item, shelf);
+    CREATE INDEX sales_by_member ON sales (member, at, amount);
+    CREATE INDEX sales_by_time ON sales (at, amount);
+    CREATE INDEX takings_by_till ON takings (till, amount);
+    INSERT INTO clock VALUES (0);";
+
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Table {
+    /// Upserts and deletes by a text key.
+    Members,
+    /// A multiset, with nulls and deletes.
+    Stock,
+    /// Lateness and retention.
+    Sales,
+    /// Never forgets a row, so a batch that is lost stays missed.
+    Takings,
+    /// Bulk, for load.
+    Flood,
+}
+
+impl Table {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Members => "members",
+            Self::Stock => "stock",
+            Self::Sales => "sales",
+            Self::Takings => "takings",
+            Self::Flood => "flood",
+        }
+    }
+
+    pub(crate) fn columns(self) -> &'static [&'static str] {
+        match self {
+            Self::Members => &["name", "club", "credit"],
+            Self::Stock => &["item", "shelf"],
+            Self::Sales => &["member", "item", "amount", "at"],
+            Self::Takings => &["till", "amount"],
+            Self::Flood => &["wave", "at"],
+        }
+    }
+}
+
+pub(crate) struct View {
+    pub name: &'static str,
+    pub sql: &'static str,
+    /// Here times are milliseconds, and a row of nothing but nulls stands for an error.
+    pub sqlite: &'static str,
+}
+
+impl View {
+    pub(crate) fn reads(&self, table: Table) -> bool {
+        self.sqlite.split_whitespace().any(|word| word == table.name())
+    }
+
+    /// Finds a view by its name, or by that of a copy such as `ranks__7a`.
+    pub(crate) fn index_of(name: &str) -> usize {
+        let original = name.split("__").next().unwrap_or(name);
+        VIEWS.iter().position(|view| view.name == original).expect("the clients ask only for these views")
+    }
+}
+
+const fn portable(name: &'static str, sql: &'static str) -> View {
+    View { name, sql, sqlite: sql }
+}
+
+/// The views that exist throughout. The others exist only as short-lived copies, which need operators of their own.
+pub(crate) const STANDING: &[View] = VIEWS.split_at(13).0;
+
+/// The view that a row can break.
+pub(crate) const FALLIBLE: &str = "shares";
+/// The view that is ordered, by its second column, descending.
+pub(crate) const ORDERED: &str = "spenders";
+
+pub(crate) const VIEWS: &[View] = &[
+    portable("roll", "SELECT name, club, credit FROM members"),
+    portable("shelves", "SELECT item, shelf FROM stock"),
+    portable("tills", "SELECT till, count(*) AS sold, sum(amount) AS total FROM takings GROUP BY till"),
+    portable(
+        "clubs",
+        "SELECT club, count(*) AS sold, sum(amount) AS total, max(amount) AS largest
+         FROM members JOIN sales ON member = name GROUP BY club",
+    ),
+    portable(
+        "spenders",
+        "SELECT member, sum(amount) AS total FROM sales GROUP BY member ORDER BY total DESC, member LIMIT 5",
+    ),
+    portable(
+        "richest",
+        "SELECT club, name, place FROM (
+           SELECT club, name, row_number() OVER (PARTITION BY club ORDER BY credit DESC, name) AS place FROM members
+         ) ranked WHERE place <= 2",
+    ),
+    portable(
+        "stocked",
+        "SELECT name, count(item) AS items, count(DISTINCT item) AS kinds
+         FROM members LEFT JOIN stock ON shelf = credit GROUP BY name",
+    ),
+    View {
+        name: "quiet",
+        sql: "SELECT name FROM members WHERE NOT EXISTS (
+                SELECT 1 FROM sales WHERE member = name AND at + interval '1 second' > now())",
+        sqlite: "SELECT name FROM members WHERE NOT EXISTS (
+                   SELECT 1 FROM sales WHERE member = name AND at > (SELECT now FROM clock) - 1000)",
+    },
+    View {
+        name: "seconds",
+        sql: "SELECT date_trunc('second', at) AS began, count(*) AS sold, sum(amount) AS total FROM sales GROUP BY 1",
+        sqlite: "SELECT strftime('%Y-%m-%dT%H:%M:%SZ', at / 1000, 'unixepoch'), count(*), sum(amount)
+                 FROM sales GROUP BY at / 1000",
+    },
+    View {
+        name: "shares",
+        sql: "SELECT name, 1000 / credit AS share FROM members WHERE club <> 'chess'",
+        sqlite: "SELECT iif(credit = 0, NULL, name), 1000 / credit FROM members WHERE club <> 'chess'",
+    },
+    View {
+        name: "busiest",
+        sql: "SELECT max(sold) AS most, count(*) AS clubs FROM clubs",
+        sqlite: "SELECT max(sold), count(*)
+                 FROM (SELECT count(*) AS sold FROM members JOIN sales ON member = name GROUP BY club)",
+    },
+    View {
+        name: "waves",
+        sql: "SELECT wave, count(DISTINCT n) AS different, sum(n) AS total FROM flood GROUP BY wave",
+        sqlite: "SELECT wave, 5000, 5000 * 4999 / 2 FROM flood",
+    },
+    // Each transaction inserts its number into both tables.
+    View {
+        name: "torn",
+        sql: "(TABLE debits EXCEPT ALL TABLE refunds) UNION ALL (TABLE refunds EXCEPT ALL TABLE debits)",
+        sqlite: "SELECT 1 WHERE false",
+    },
+    portable("unsold", "SELECT item FROM stock EXCEPT SELECT item FROM sales WHERE amount > 95"),
+    portable(
+        "rivals",
+        "SELECT a.name, b.name AS rival FROM members a JOIN members b USING (credit) WHERE a.club < b.club",
+    ),
+    portable("extremes", "SELECT till % 3 AS line, min(amount) AS low, max(amount) AS high FROM takings GROUP BY 1"),
+    portable("dearest", "SELECT item, max(amount) AS price, count(*) AS sold FROM sales GROUP BY item"),
+];

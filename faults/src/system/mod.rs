@@ -1,0 +1,170 @@
+//! The processes under test, started and stopped by the commands that an operator would use.
+//!
+//! Invariant: it signals only processes that it started, and they are all gone once it is dropped.
+
+pub(crate) mod disk;
+pub(crate) mod network;
+mod process;
+pub(crate) mod shim;
+
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use anyhow::{Result, bail, ensure};
+use serde::Deserialize;
+
+pub(crate) use self::process::Node;
+use self::shim::Shim;
+use crate::{PATIENCE, stalled, wait_until};
+
+/// Which processes to run.
+#[derive(Clone, Copy, PartialEq, Debug, clap::ValueEnum)]
+pub enum Shape {
+    /// `deltaflow serve`.
+    Serve,
+    /// The smallest cluster: twelve nodes, in which a cell is one process.
+    Cluster,
+    /// Fifteen nodes: cells of two processes, and a spare.
+    WideCluster,
+}
+
+pub(crate) struct System {
+    binary: PathBuf,
+    folder: PathBuf,
+    base_port: u16,
+    server: Option<Child>,
+    pub shape: Shape,
+    pub is_isolated: bool,
+    pub shim: Shim,
+    pub nodes: Vec<Node>,
+    pub gateways: Vec<String>,
+}
+
+/// The parts of `cluster.json` that we need.
+#[derive(Deserialize)]
+struct Listing {
+    http: Vec<String>,
+    nodes: Vec<Node>,
+}
+
+impl System {
+    pub(crate) fn start(binary: &Path, folder: &Path, shape: Shape, is_isolated: bool, base_port: u16) -> Result<Self> {
+        let mut system = Self {
+            binary: binary.canonicalize()?,
+            folder: folder.to_owned(),
+            base_port,
+            server: None,
+            shape,
+            is_isolated,
+            shim: Shim::install(folder)?,
+            nodes: Vec::new(),
+            gateways: Vec::new(),
+        };
+        ensure!(system.bring_up()?, "it did not start; see the logs in {}", folder.display());
+        Ok(system)
+    }
+
+    /// Starts every node that isn't running and waits for all to catch up. `false` if one exited instead.
+    pub(crate) fn bring_up(&mut self) -> Result<bool> {
+        if self.shape == Shape::Serve {
+            self.launch_server()?;
+            let (node, address) = (&self.nodes[0], &self.gateways[0]);
+            if !wait_until(PATIENCE, || !node.is_alive() || TcpStream::connect(address).is_ok()) {
+                bail!(stalled("the server to listen"));
+            }
+            return Ok(node.is_alive());
+        }
+        let mut up = self.cluster_command("up")?;
+        if self.nodes.is_empty() {
+            let (nodes, per_cell) = if self.shape == Shape::Cluster { ("12", "1") } else { ("15", "2") };
+            up.args(["--nodes", nodes, "--processes-per-cell", per_cell, "--threads", "2"]);
+            up.args(["--base-port", &self.base_port.to_string()]).args(self.is_isolated.then_some("--isolate"));
+        }
+        let mut up = up.spawn()?;
+        let has_ended = wait_until(PATIENCE, || !matches!(up.try_wait(), Ok(None)));
+        up.kill()?;
+        let status = up.wait()?;
+        self.reread_listing()?;
+        ensure!(has_ended, stalled("`cluster up` to return"));
+        Ok(status.success())
+    }
+
+    /// Starts one node, and doesn't wait for it to catch up.
+    pub(crate) fn launch(&mut self, node: usize) -> Result<()> {
+        if self.shape == Shape::Serve {
+            return self.launch_server();
+        }
+        let old_pid = self.nodes[node].pid;
+        let mut start = self.cluster_command("start")?.arg(&self.nodes[node].name).spawn()?;
+        wait_until(PATIENCE, || {
+            let has_ended = !matches!(start.try_wait(), Ok(None));
+            (self.reread_listing().is_ok() && self.nodes[node].pid != old_pid) || has_ended
+        });
+        start.kill()?;
+        start.wait()?;
+        Ok(())
+    }
+
+    pub(crate) fn with_role(&self, role: &str) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| self.nodes[node].role == role).collect()
+    }
+
+    /// A folder for the suite's own files.
+    pub(crate) fn scratch(&self, name: &str) -> PathBuf {
+        self.folder.join(name)
+    }
+
+    fn launch_server(&mut self) -> Result<()> {
+        if self.nodes.first().is_some_and(Node::is_alive) {
+            return Ok(());
+        }
+        self.server.take().map(|mut dead| dead.wait()).transpose()?;
+        let (data, http) = (self.folder.join("serve"), format!("127.0.0.1:{}", self.base_port));
+        let mut serve = self.command("serve.log")?;
+        serve.args(["serve", "--workers", "3", "--http", &http, "--pg", "127.0.0.1:0", "--data"]).arg(&data);
+        let pid = self.server.insert(serve.spawn()?).id();
+        (self.nodes, self.gateways) = (vec![Node::server(pid, data)], vec![http]);
+        Ok(())
+    }
+
+    fn reread_listing(&mut self) -> Result<()> {
+        let listing: Listing = serde_json::from_slice(&fs::read(self.folder.join("cluster/cluster.json"))?)?;
+        (self.nodes, self.gateways) = (listing.nodes, listing.http);
+        Ok(())
+    }
+
+    fn cluster_command(&self, verb: &str) -> Result<Command> {
+        let mut command = self.command("launcher.log")?;
+        command.args(["cluster", verb]).arg(self.folder.join("cluster"));
+        Ok(command)
+    }
+
+    fn command(&self, log: &str) -> Result<Command> {
+        let log = File::options().create(true).append(true).open(self.folder.join(log))?;
+        let mut command = Command::new(&self.binary);
+        command.envs(self.shim.environment()).env_remove("DELTAFLOW_TOKEN").stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+}
+
+impl Drop for System {
+    fn drop(&mut self) {
+        self.nodes.iter().for_each(Node::kill);
+        let ended = match self.server.take() {
+            Some(mut server) => server.wait().map_err(Into::into),
+            None => self.cluster_command("down").and_then(|mut down| Ok(down.status()?)),
+        };
+        if let Err(error) = ended {
+            eprintln!("could not clean up {}: {error}", self.folder.display());
+        }
+    }
+}
+
+/// Runs a system tool to its end.
+fn run(command: &mut Command) -> Result<()> {
+    let output = command.output()?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}

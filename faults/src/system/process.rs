@@ -1,0 +1,73 @@
+//! One node's process, and the signals that it can be sent.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use serde::Deserialize;
+
+use crate::{PATIENCE, wait_until};
+
+#[derive(Deserialize, Clone)]
+pub(crate) struct Node {
+    pub name: String,
+    pub role: String,
+    pub pid: Option<u32>,
+    pub data: PathBuf,
+    pub address: String,
+    pub netns: Option<String>,
+}
+
+impl Node {
+    pub(super) fn server(pid: u32, data: PathBuf) -> Self {
+        let (name, role, address) = ("serve".into(), "serve".into(), "127.0.0.1".into());
+        Self { name, role, pid: Some(pid), data, address, netns: None }
+    }
+
+    /// A process is dead, and has let go of its ports and locks, once it is a zombie with no other threads.
+    pub(crate) fn is_alive(&self) -> bool {
+        self.thread_states().iter().any(|state| !"ZX".contains(*state))
+    }
+
+    pub(crate) fn kill(&self) {
+        self.signal(Signal::KILL);
+        wait_until(PATIENCE, || !self.is_alive());
+    }
+
+    pub(crate) fn pause(&self) {
+        self.signal(Signal::STOP);
+        wait_until(PATIENCE, || self.thread_states().iter().all(|state| "TZX".contains(*state)));
+    }
+
+    pub(crate) fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.pid().filter(|_| self.is_alive()) {
+            // It can only fail if the process has just died by itself, which is noticed elsewhere.
+            kill_process(pid, signal).ok();
+        }
+    }
+
+    /// Makes every write to a file fail. This reaches etcd, which makes its system calls without the C library.
+    pub(crate) fn forbid_writes(&self) -> Result<()> {
+        prlimit(self.pid(), Resource::Fsize, Rlimit { current: Some(0), maximum: None })?;
+        Ok(())
+    }
+
+    /// The last lines of its log.
+    pub(crate) fn last_words(&self) -> String {
+        let log = fs::read(self.data.with_extension("log")).unwrap_or_default();
+        String::from_utf8_lossy(&log[log.len().saturating_sub(700)..]).into_owned()
+    }
+
+    fn pid(&self) -> Option<Pid> {
+        Pid::from_raw(self.pid? as i32)
+    }
+
+    fn thread_states(&self) -> Vec<char> {
+        let threads = self.pid.and_then(|pid| fs::read_dir(format!("/proc/{pid}/task")).ok());
+        let state = |thread: fs::DirEntry| {
+            fs::read_to_string(thread.path().join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
+        };
+        threads.into_iter().flatten().flatten().filter_map(state).collect()
+    }
+}
