@@ -25,6 +25,9 @@ use crate::network::Network;
 use crate::{Address, ListedNode, Listing, NodeName, Process, Role, Roster, Shape};
 
 const ROSTER_FILE: &str = "cluster.toml";
+const GATEWAYS_HOST: &str = "127.0.0.1";
+/// Connections within a machine all come from 127.0.0.1, so none can take a port at this address while its node is down.
+const OTHERS_HOST: &str = "127.0.0.2";
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(15);
 const STATUS_PATIENCE: Duration = Duration::from_secs(3);
@@ -52,7 +55,11 @@ impl LocalCluster {
         if !folder.join(ROSTER_FILE).exists() {
             let name = format!("deltaflow-{:08x}", RandomState::new().hash_one(folder) as u32);
             let network = shape.isolate.then(|| Network::unused(&name)).transpose()?;
-            let host = |node| network.as_ref().map_or("127.0.0.1".into(), |network| network.host(node));
+            let host = |node| match &network {
+                Some(network) => network.host(node),
+                None if node < shape.gateways => GATEWAYS_HOST.into(),
+                None => OTHERS_HOST.into(),
+            };
             let roster = shape.roster(name, cores, host)?;
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
             fs::write(folder.join(ROSTER_FILE), toml::to_string_pretty(&roster)?)?;

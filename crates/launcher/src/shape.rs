@@ -47,7 +47,7 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// `host` gives the address of each node in turn.
+    /// `host` gives the address of each node in turn, gateways first.
     pub(crate) fn roster(&self, name: String, cores: usize, host: impl Fn(usize) -> String) -> Result<Roster> {
         let etcd = if self.etcd_urls.is_empty() { ETCD_MEMBERS } else { 0 };
         let (stores, sequencers) = if self.bucket.is_none() { (STORES, PAIR) } else { (0, Witnesses::COUNT) };

@@ -49,7 +49,7 @@ impl Ticks {
                 Swap::Taken(Some(chosen)) => break self.witnesses.offer(index, chosen),
                 Swap::Taken(None) => break,
                 Swap::Behind(shortened) => {
-                    // Unless the tick before ours stands, it is we who are ahead.
+                    // We skip etcd's head forward only over ticks that stand.
                     if self.witnesses.read(index - 1).await.is_err() {
                         break;
                     }
