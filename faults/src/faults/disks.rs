@@ -14,12 +14,23 @@ use crate::system::shim::Switch;
 /// The roles whose disks hold something, stores twice over since theirs hold the data.
 const KEEPERS: &[&str] = &["store", "store", "etcd", "worker"];
 
-/// A lone server loses only its checkpoints, which are said to save nothing but time.
 pub(super) fn empty(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(&[KEEPERS, ANY_ROLE].concat());
-    nemesis.kill(&[node]);
-    let data = &nemesis.node(node).data;
-    disk::empty(&if nemesis.is_cluster() { data.clone() } else { data.join("checkpoints") })
+    wipe(nemesis, node)
+}
+
+/// Takes each at its word that it has caught up.
+pub(super) fn empty_each_in_turn(nemesis: &mut Nemesis) -> Result<()> {
+    let nodes = nemesis.system.with_role(KEEPERS[nemesis.rng.usize(..KEEPERS.len())]);
+    nemesis.announce(&nodes);
+    nodes.into_iter().try_for_each(|node| wipe(nemesis, node).and_then(|()| nemesis.restart_the_dead()))
+}
+
+pub(super) fn empty_all_workers(nemesis: &mut Nemesis) -> Result<()> {
+    let workers = nemesis.workers();
+    nemesis.announce(&workers);
+    nemesis.kill(&workers);
+    workers.into_iter().try_for_each(|worker| wipe(nemesis, worker))
 }
 
 pub(super) fn old(nemesis: &mut Nemesis) -> Result<()> {
@@ -118,6 +129,13 @@ pub(super) fn fill(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.recover()?;
     nemesis.kill(&[node]);
     small.unmount(&scratch)
+}
+
+/// A lone server loses only its checkpoints, which are said to save nothing but time.
+fn wipe(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+    nemesis.kill(&[node]);
+    let data = &nemesis.node(node).data;
+    disk::empty(&if nemesis.is_cluster() { data.clone() } else { data.join("checkpoints") })
 }
 
 fn with_switch(nemesis: &mut Nemesis, node: usize, switch: Switch, value: i64) -> Result<()> {

@@ -62,6 +62,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("flap", Needs::Isolation, 2, networks::flap),
     fault("lose-packets", Needs::Isolation, 2, networks::lose_packets),
     fault("empty-disk", Needs::Nothing, 4, disks::empty),
+    fault("empty-each-in-turn", Needs::Cluster, 1, disks::empty_each_in_turn),
+    fault("empty-all-workers", Needs::Cluster, 2, disks::empty_all_workers),
     fault("old-disk", Needs::Cluster, 4, disks::old),
     fault("forgetful-majority", Needs::Cluster, 2, disks::forgetful_majority),
     fault("kill-all-lose-disk", Needs::Cluster, 2, disks::kill_all_and_lose_one),
@@ -124,10 +126,18 @@ impl<'a> Nemesis<'a> {
                 (fault.inject)(self)?;
                 self.recover()?;
                 if self.began.elapsed() > duration {
-                    return Ok(());
+                    return self.forget_all_but_the_log();
                 }
             }
         }
+    }
+
+    /// A view in memory would hide that its rows are gone from the disks, so the last answers must come from those.
+    fn forget_all_but_the_log(&mut self) -> Result<()> {
+        self.kind = "empty-all-workers";
+        self.kill(&self.everyone());
+        disks::empty_all_workers(self)?;
+        self.recover()
     }
 
     fn can_meet(&self, needs: Needs) -> bool {
@@ -139,8 +149,15 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// Restarts what is dead, as a service manager would, and waits until all is well.
     fn recover(&mut self) -> Result<()> {
+        self.restart_the_dead()?;
+        self.load.await_progress(&format!("after {}", self.kind))?;
+        self.damaged = None;
+        Ok(())
+    }
+
+    /// Does as a service manager would, and waits until every node says that it has caught up.
+    fn restart_the_dead(&mut self) -> Result<()> {
         for attempt in 0..4 {
             self.account_for_deaths();
             if let Some(node) = self.damaged.filter(|&node| attempt > 1 && !self.node(node).is_alive()) {
@@ -149,8 +166,6 @@ impl<'a> Nemesis<'a> {
             }
             if self.system.bring_up()? {
                 self.may_be_dead.clear();
-                self.load.await_progress(&format!("after {}", self.kind))?;
-                self.damaged = None;
                 return Ok(());
             }
         }
@@ -184,6 +199,10 @@ impl<'a> Nemesis<'a> {
 
     fn everyone(&self) -> Vec<usize> {
         (0..self.system.nodes.len()).collect()
+    }
+
+    fn workers(&self) -> Vec<usize> {
+        self.system.with_role(if self.is_cluster() { "worker" } else { "serve" })
     }
 
     /// Picks a node with one of these roles, or the lone server.

@@ -78,8 +78,7 @@ pub(super) fn crash_while_recovering(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 pub(super) fn crash_while_checkpointing(nemesis: &mut Nemesis) -> Result<()> {
-    let workers = if nemesis.is_cluster() { nemesis.system.with_role("worker") } else { vec![0] };
-    let writer = await_new_file(nemesis, &workers, "checkpoints/");
+    let writer = await_new_file(nemesis, &nemesis.workers(), "checkpoints/");
     crash(nemesis, &[writer])
 }
 
