@@ -71,7 +71,7 @@ impl Cursor {
         let extents = self.lanes.iter().flat_map(|lane| lane.run.extents(lane.start..lane.passed));
         let extents: Vec<_> = extents.map(|(page, rows)| (page.rows(), rows)).collect();
         let parts = extents.iter().map(|(page, rows)| (&**page, rows.clone()));
-        let piece = Packed::gather(&self.format.layouts, self.passed_rows(), parts);
+        let piece = Packed::gather(self.format.layouts.iter().copied().enumerate(), self.passed_rows(), parts);
         self.lanes.iter_mut().for_each(|lane| lane.start = lane.passed);
         piece
     }

@@ -78,6 +78,12 @@ impl Format {
         self.sort_ranked(rows, &self.ranks(rows))
     }
 
+    /// For `rows` that are sorted and consolidated already.
+    pub(crate) fn as_sorted(&self, rows: Chunk) -> Sorted {
+        debug_assert!(self.sort(&rows).rows == rows, "rows were taken for sorted that are not");
+        Sorted { ranks: self.ranks(&rows), rows }
+    }
+
     /// Sorts and consolidates by `ranks`, in place of the rows' own.
     pub(crate) fn sort_ranked(&self, rows: &Chunk, ranks: &[Rank]) -> Sorted {
         let mut entries: Vec<u64> = ranks.iter().zip(0..).map(|(&rank, row)| u64::from(rank) << 32 | row).collect();

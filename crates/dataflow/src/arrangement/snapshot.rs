@@ -56,12 +56,12 @@ impl Snapshot {
 
     /// All the rows under the keys of `groups`: consolidated, group by group, and in order within each.
     pub(crate) fn lookup(&self, groups: &Groups) -> Found {
-        self.in_order(&self.find(groups))
+        self.in_order(&self.find(groups, &self.every_column()))
     }
 
     /// How many rows there are under each key of `groups`.
     pub(crate) fn count(&self, groups: &Groups) -> Vec<Diff> {
-        let found = self.find(groups);
+        let found = self.find(groups, &self.format.key);
         let mut counts = vec![0; groups.len()];
         found.groups.iter().zip(found.rows.diffs()).for_each(|(&group, diff)| counts[group as usize] += diff);
         counts
@@ -81,7 +81,7 @@ impl Snapshot {
                 let (start, end) = waiting.pop()?;
                 let hits = self.locate(&groups, (start as u32..end as u32).collect(), self.format.is_unique);
                 if hits.iter().map(|hit| hit.rows.len()).sum::<usize>() <= 4 * PIECE_ROWS {
-                    let found = self.resolve(&groups, &hits);
+                    let found = self.resolve(&groups, &hits, &self.every_column());
                     let cancels = found.rows.diffs().iter().any(|&diff| diff < 0);
                     return Some(if cancels { self.in_order(&found) } else { found });
                 } else if end - start > 1 {
@@ -104,9 +104,9 @@ impl Snapshot {
         Mark { rank: groups.ranks[group], values }
     }
 
-    /// The rows under the keys of `groups`, some of which may cancel.
-    fn find(&self, groups: &Groups) -> Found {
-        self.resolve(groups, &self.locate(groups, (0..groups.len() as u32).collect(), self.format.is_unique))
+    /// Some `columns`, the key's among them, of the rows under the keys of `groups`. Some of the rows may cancel.
+    fn find(&self, groups: &Groups, columns: &[usize]) -> Found {
+        self.resolve(groups, &self.locate(groups, (0..groups.len() as u32).collect(), self.format.is_unique), columns)
     }
 
     /// Where the rows with the ranks of the `wanted` groups are: in every run, or only in the newest that has any.
@@ -133,8 +133,8 @@ impl Snapshot {
     }
 
     /// The rows at `hits`, which [`locate`](Self::locate) gave as suits this format.
-    fn resolve(&self, groups: &Groups, hits: &[Hit<'_>]) -> Found {
-        let (found, collided) = self.read(groups, hits);
+    fn resolve(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> Found {
+        let (found, collided) = self.read(groups, hits, columns);
         if !self.format.is_unique {
             return found;
         }
@@ -146,14 +146,17 @@ impl Snapshot {
         if collided.is_empty() {
             return current;
         }
-        let (rest, _) = self.read(groups, &self.locate(groups, collided, false));
+        let (rest, _) = self.read(groups, &self.locate(groups, collided, false), &self.every_column());
         let rest = self.in_order(&rest);
-        Found { rows: Chunk::concat(&[current.rows, rest.rows]), groups: [current.groups, rest.groups].concat() }
+        Found {
+            rows: Chunk::concat(&[current.rows, rest.rows.project(columns.to_vec())]),
+            groups: [current.groups, rest.groups].concat(),
+        }
     }
 
     /// Unpacks the hits column by column, so that the cache misses overlap. Rows that have a group's rank but another
     /// key are left out, and those groups are listed.
-    fn read(&self, groups: &Groups, hits: &[Hit<'_>]) -> (Found, Vec<u32>) {
+    fn read(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> (Found, Vec<u32>) {
         let by_page = || hits.chunk_by(|left, right| std::ptr::eq(left.page, right.page));
         by_page().for_each(|hits| hits[0].page.prefetch());
         let (mut rows, mut owners) = (Vec::with_capacity(hits.len()), Vec::with_capacity(hits.len()));
@@ -169,14 +172,27 @@ impl Snapshot {
             pages.push((hits[0].page.rows(), start..rows.len()));
         }
         let parts = pages.iter().map(|(page, range)| (&**page, rows[range.clone()].iter().map(|&row| row as usize)));
-        let found = Found { rows: Packed::gather(&self.format.layouts, rows.len(), parts), groups: owners };
+        let found = Found {
+            rows: Packed::gather(
+                columns.iter().map(|&column| (column, self.format.layouts[column])),
+                rows.len(),
+                parts,
+            ),
+            groups: owners,
+        };
 
-        let (held, wanted) = (found.rows.project(self.format.key.clone()), groups.rows.project(groups.key.clone()));
+        let key =
+            self.format.key.iter().map(|key| columns.iter().position(|column| column == key).expect("the key is read"));
+        let (held, wanted) = (found.rows.project(key), groups.rows.project(groups.key.clone()));
         let keys = RowOrder::by_columns(&held, &wanted, 0..held.width());
         let matches = |row: usize| keys.equal(row, groups.rows_of(found.groups[row] as usize).start);
         let strangers = (0..found.rows.len()).filter(|&row| !matches(row));
         let collided: Vec<u32> = strangers.map(|row| found.groups[row]).sorted().dedup().collect();
         (if collided.is_empty() { found } else { found.filter(matches) }, collided)
+    }
+
+    fn every_column(&self) -> Vec<usize> {
+        (0..self.format.layouts.len()).collect()
     }
 
     fn in_order(&self, found: &Found) -> Found {

@@ -28,12 +28,14 @@ impl Operator for Join {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let [left, right]: [Vec<Chunk>; 2] = changes.try_into().expect("a join has two inputs");
         let (left_then, right_now, kind) = (self.left.before(time), self.right.before(time.next()), self.kind);
-        let (left_format, right_format) = (Rc::clone(left_then.format()), Rc::clone(right_now.format()));
-        let from_left =
-            left.into_iter().flat_map(move |rows| left_changed(by_key(&left_format, &rows), right_now.clone(), kind));
-        let from_right = right
-            .into_iter()
-            .flat_map(move |rows| right_changed(by_key(&right_format, &rows), left_then.clone(), kind));
+        // A node that a join can read emits its changes just as it inserts them.
+        let grouped = |side: &Snapshot| {
+            let format = Rc::clone(side.format());
+            move |rows| format.groups(format.as_sorted(rows))
+        };
+        let (left, right) = (left.into_iter().map(grouped(&left_then)), right.into_iter().map(grouped(&right_now)));
+        let from_left = left.flat_map(move |changes| left_changed(changes, right_now.clone(), kind));
+        let from_right = right.flat_map(move |changes| right_changed(changes, left_then.clone(), kind));
         Box::new(from_left.chain(from_right))
     }
 

@@ -43,7 +43,7 @@ impl Operator for Top {
 
         let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
         let contest = Contest::new(self, &rows);
-        let (mut settled, mut output) = (Picks::with_capacity(rows.len()), Vec::new());
+        let (mut settled, mut filled) = (Picks::with_capacity(rows.len()), Vec::new());
         for (group, winners) in old.by_group(changes.len()).enumerate() {
             let changed = changes.rows_of(group);
             let changed = old.rows.len() + changed.start..old.rows.len() + changed.end;
@@ -55,12 +55,18 @@ impl Operator for Top {
                 && places.next_untied() <= self.limit
             {
                 settled.truncate(settled_before);
-                output.push(rows.slice(winners.clone()).negate());
-                output.push(contest.fill(winners.chain(changed), horizon, everyone, &changes, group));
+                filled.push(rows.slice(winners.clone()).negate());
+                filled.push(contest.fill(winners.chain(changed), horizon, everyone, &changes, group));
             }
         }
-        output.push(settled.gather(&rows));
-        one(self.winners.apply(time, &Chunk::concat(&output)))
+        let settled = settled.gather(&rows);
+        let output = if filled.is_empty() {
+            format.as_sorted(settled)
+        } else {
+            format.sort(&Chunk::concat(&[filled, vec![settled]].concat()))
+        };
+        self.winners.insert(time, &output);
+        one(output.rows)
     }
 
     /// A row is often replaced by one that differs only in columns that are gone by now. Those two need not be sorted.

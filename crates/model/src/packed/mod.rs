@@ -72,24 +72,29 @@ impl Packed {
     }
 
     pub fn unpack(&self) -> Chunk {
-        Self::gather(&self.layouts(), self.len, [(self, 0..self.len)].into_iter())
+        Self::gather(
+            self.columns.iter().map(PackedColumn::layout).enumerate(),
+            self.len,
+            [(self, 0..self.len)].into_iter(),
+        )
     }
 
-    /// Unpacks some rows from each of several chunks that have these `layouts`, into one chunk of about `len` rows.
+    /// Unpacks some rows from each of several chunks into one of about `len` rows. It has these `columns` of
+    /// theirs, each given by its position and layout.
     pub fn gather<'a, Rows>(
-        layouts: &[Layout],
+        columns: impl Iterator<Item = (usize, Layout)>,
         len: usize,
         parts: impl Iterator<Item = (&'a Self, Rows)> + Clone,
     ) -> Chunk
     where
         Rows: Iterator<Item = usize> + Clone,
     {
-        let column = |(index, &layout): (usize, &Layout)| {
+        let column = |(index, layout): (usize, Layout)| {
             let mut builder = ColumnBuilder::new(layout, len);
             parts.clone().for_each(|(part, rows)| part.columns[index].unpack(&part.buffer, rows, &mut builder));
             builder.finish()
         };
-        let columns = layouts.iter().enumerate().map(column).collect();
+        let columns = columns.map(column).collect();
         let mut diffs = Vec::with_capacity(len);
         parts.for_each(|(part, rows)| part.diffs.unpack(&part.buffer, rows, &mut diffs));
         Chunk::new(columns, diffs)
