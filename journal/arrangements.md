@@ -1,0 +1,51 @@
+# What an arrangement is made of
+
+**Problem.** Stock differential kept 4.0 to 4.5 cores busy on five of Marrow's queries with native Rust types, and grew by
+32 bytes a scan for one index of the scans. Byte rows, which SQL needs, arranged at a third to two thirds of that speed. We
+have fifty shapes, ten large indexes, and a goal of 8 cores and 48 bytes a scan in all. State must also be checkpointed
+incrementally and go to disk, so its form had to serve all three from the start.
+
+**How we knew.** Earlier measurements (on a 32-core Xeon): 28% of stock time went to seeking keys through cursors in every
+batch of a spine. A hand-written hash map was 2 to 3 times faster, but stalled 650 ms when it doubled, and has nothing
+immutable to checkpoint or spill.
+
+**Options.**
+
+| option | why, or why not |
+| --- | --- |
+| stock `OrdValBatch` over byte rows | 54 to 94 bytes a row and 0.5 to 0.8 M rows/s a worker (earlier findings) |
+| differential's columnar trace | slower still, and its spill is no index (earlier findings) |
+| hash maps updated in place | fastest for small state; a checkpoint must copy them, and they can't spill |
+| differential's spine and agents, over batches of our own (chosen) | below |
+
+A run is sorted by a hash of the key and then by the other columns, and cut into pages of 1,024 rows. A page's columns are
+bit-packed, and it has an exact index of the hashes that it holds. Operators look up a tick's keys at once and unpack the
+matches a column at a time. One structure serves joins, sums, distinct, top-k (rows under a key are in `ORDER BY` order) and
+rows waiting to expire (no key, ordered by due time).
+
+We don't use differential's `join` and `reduce`. They need a time on every update, yield only after a million results, and
+re-read a whole group on each change; restoring them from a checkpoint also takes a seeded trace through a thread-local.
+
+**Measured.** `cargo bench --bench operators`: 400,000 scans a second of commit time, 18 M scans held, 4 workers on an 8-core
+VM, single runs. Every version gives the same checksum of all output.
+
+| version | cores | state, MB |
+| --- | --- | --- |
+| merge by twos; a 9-byte index entry a key | 8.29 | 1,412 |
+| merge 4 or 8 runs at once where little cancels; unique keys read from their newest run only; a 3-byte index; strides | 6.83 | 1,193 |
+| only exchanges in timely (see below) | 6.22 | 1,193 |
+| the same, built for x86-64-v3 and sorting less (the flag was not kept) | 6.05 | 1,193 |
+
+**What failed, and wrong guesses.**
+- On paper a merge cost 35 ns a row and level. It was nearer 100: the first merger copied each row seven times (unpack,
+  concatenate, gather, concatenate, slice, find the range, pack). Now it is a cursor's piece, sorted: three copies, and no
+  code of its own for comparing rows.
+- Small, hot state looked free, and was the dearest by the update (1.1 µs for the customers' sums): every run held a −old
+  and a +new for each hot key, and a lookup read them all. Hence stopping at the newest run.
+- Timestamps truncated to the hour took 35 bits. A common stride makes that 3, and halved the largest arrangement (278 MB
+  to 135, with the smaller index).
+- We blamed page faults for the time that was missing. Keeping freed memory (`MIMALLOC_PURGE_DELAY=-1`) gained nothing
+  measurable; the time was cache misses in the index, and progress tracking (`journal/progress-tracking.md`).
+
+**Not tried.** Packing rows side by side, not column after column, would make a match cost one or two cache misses in place
+of one a column. From the profile that is worth about 5%.
