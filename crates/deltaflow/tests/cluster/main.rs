@@ -4,7 +4,7 @@
 
 mod load;
 mod rig;
-mod s3;
+mod servers;
 
 use std::fs;
 
@@ -12,7 +12,7 @@ use rustix::process::Signal;
 
 use self::load::Load;
 use self::rig::{Cluster, deltaflow};
-use self::s3::S3Server;
+use self::servers::Server;
 
 /// Kills, pauses, empties and rolls back each node in turn. Input must be accepted and counted while it is out.
 async fn strike_each(cluster: &Cluster, load: &Load, nodes: &[&str]) {
@@ -138,8 +138,8 @@ async fn an_etcd_member_that_slept_while_the_others_forgot_is_put_back_to_work()
 
 #[tokio::test]
 async fn a_bucket_can_stand_in_for_the_stores() {
-    let s3 = S3Server::start("deltaflow").await;
-    let cluster = Cluster::up("--bucket s3://deltaflow/log", &s3.variables()).await;
+    let s3 = Server::s3("deltaflow").await;
+    let cluster = Cluster::up("--bucket s3://deltaflow/log", &s3.aws_variables()).await;
     let load = Load::start(&cluster).await;
     strike_each(&cluster, &load, &["sequencer-0"]).await;
 
@@ -150,6 +150,12 @@ async fn a_bucket_can_stand_in_for_the_stores() {
     cluster.run("up", &[]).await;
     load.carries_on().await;
     load.finish().await;
+}
+
+#[tokio::test]
+async fn a_users_own_etcd_can_stand_in_for_ours() {
+    let etcd = Server::etcd().await;
+    survives_losing_each(&format!("--etcd-urls {}", etcd.url()), &["sequencer-0"]).await;
 }
 
 #[tokio::test]

@@ -50,9 +50,13 @@ impl Rig {
 
     /// Starts them all at once, and waits until they have caught up.
     async fn start_members(&mut self, numbers: &[usize]) {
+        self.start_members_with(numbers, false).await;
+    }
+
+    async fn start_members_with(&mut self, numbers: &[usize], refound: bool) {
         let prepare = async |&number: &usize| {
             let (members, folder) = (self.members.clone(), self.path("etcd", number));
-            Member { members, number, folder, cluster_name: "test".into() }.prepare(&self.witnesses, false).await
+            Member { members, number, folder, cluster_name: "test".into() }.prepare(&self.witnesses, refound).await
         };
         let commands = join_all(numbers.iter().map(prepare)).await;
         for (&number, command) in numbers.iter().zip(commands) {
@@ -136,6 +140,19 @@ async fn each_member_in_turn_comes_back_empty_and_then_all_restart() {
     rig.start_members(&[0, 1, 2]).await;
     rig.append_all(30..40).await;
     rig.assert_holds(0..40).await;
+}
+
+#[tokio::test]
+async fn etcd_can_be_founded_anew_when_all_its_disks_are_lost() {
+    let mut rig = Rig::new().await;
+    rig.append_all(0..10).await;
+    for number in 0..3 {
+        rig.stop_member(number).await;
+        fs::remove_dir_all(rig.path("etcd", number)).unwrap();
+    }
+    rig.start_members_with(&[0, 1, 2], true).await;
+    rig.append_all(10..20).await;
+    rig.assert_holds(0..20).await;
 }
 
 #[tokio::test]
