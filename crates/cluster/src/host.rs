@@ -36,6 +36,11 @@ impl Host {
         Self { log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
     }
 
+    /// The most that one view's content may take, packed. It can't spill, and a read unpacks it to several times that.
+    pub(crate) fn most_content_bytes(&self) -> usize {
+        LEAST_GRACE_BYTES.max(self.memory.budget_bytes() / 8)
+    }
+
     /// What the state is about to run out of, if anything, now that so much of it has spilled.
     pub(crate) fn shortage(&self, spilled_bytes: usize) -> Option<&'static str> {
         let (used, budget) = (self.memory.used_bytes(), self.memory.budget_bytes());

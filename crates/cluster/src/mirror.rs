@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use crate::feed::{Content, Feed};
+use crate::feed::{Bulletin, Content, Feed};
 use crate::placement::{Control, Request, Response, Topology};
 use crate::stats::ProcessStats;
 
@@ -128,11 +128,19 @@ impl Source {
         // Positions given any earlier would be stale by the time there was a cell to use them.
         self.client.call(&Request::AwaitLeading).await?;
         let mut bulletins = self.client.stream(&Request::Follow(feed.positions())).await?;
-        while let Some(Response::Bulletin { bulletin, caught_up }) = bulletins.next().await? {
-            *self.heard.lock() = Some(Heard { at: Instant::now(), listed: bulletin.listed, caught_up });
-            feed.hear(bulletin);
+        let mut encoded = Vec::new();
+        loop {
+            match bulletins.next().await? {
+                Some(Response::Piece(piece)) => encoded.extend_from_slice(&piece),
+                Some(Response::Bulletin { end, caught_up }) => {
+                    encoded.extend_from_slice(&end);
+                    let bulletin = Bulletin::decode(std::mem::take(&mut encoded)).await?;
+                    *self.heard.lock() = Some(Heard { at: Instant::now(), listed: bulletin.listed, caught_up });
+                    feed.hear(bulletin);
+                }
+                _ => return Ok(()),
+            }
         }
-        Ok(())
     }
 
     async fn keep_asking_stats(self: Arc<Self>) {

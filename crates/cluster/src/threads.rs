@@ -1,4 +1,4 @@
-//! The three ways in which this crate hands off work. In each, a panic is as fatal as it would have been in place.
+//! The ways in which this crate hands off work. In each, a panic is as fatal as it would have been in place.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
@@ -33,6 +33,11 @@ pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send 
         Err(Ok(panic)) => resume_unwind(panic),
         Err(Err(_cancelled)) => std::future::pending().await,
     }
+}
+
+/// For work that is usually too slight to be worth another thread.
+pub(crate) async fn blocking_if<T: Send + 'static>(is_heavy: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if is_heavy { blocking(work).await } else { work() }
 }
 
 /// Starts a thread without which the process would go on looking healthy, and answer nothing.

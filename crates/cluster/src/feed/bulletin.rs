@@ -6,12 +6,16 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::{Feed, Listing, News, Roster, View};
+use crate::threads::blocking_if;
 
+const FORMAT: Format = Format::new("bulletin", 1);
 /// A bulletin stops growing at this size, so that a newcomer's first few don't hog the sender.
 const BULLETIN_BYTES: usize = 2 << 20;
 
@@ -33,6 +37,17 @@ pub(crate) struct Follower {
     roster_told: Option<Arc<BTreeMap<ViewId, Arc<View>>>>,
     /// Where the next bulletin begins, so that views take turns when not all fit.
     resume_at: ViewId,
+}
+
+impl Bulletin {
+    pub(crate) async fn encode(self) -> Bytes {
+        let bytes: usize = self.news.iter().map(|(_, news)| news.bytes()).sum();
+        blocking_if(bytes > BULLETIN_BYTES, move || FORMAT.encode(&self)).await
+    }
+
+    pub(crate) async fn decode(encoded: Vec<u8>) -> Result<Self, FormatError> {
+        blocking_if(encoded.len() > BULLETIN_BYTES, move || FORMAT.decode(&encoded)).await
+    }
 }
 
 impl Follower {

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 
 use super::history::{Content, History, Recipe};
 use super::update::Update;
-use crate::threads::blocking;
+use crate::threads::blocking_if;
 
 /// How long an update's encodings are kept for other subscribers.
 const ENCODINGS_KEPT: Duration = Duration::from_secs(1);
@@ -81,7 +81,7 @@ impl View {
     pub async fn read_as_of(&self, time: CommitTime) -> Result<Content> {
         self.reach(time).await?;
         let recipe = self.with_history(time, |history| history.recipe(time))?;
-        Ok(if recipe.rows() <= INLINE_ROWS { recipe.cook() } else { blocking(|| recipe.cook()).await })
+        Ok(blocking_if(recipe.rows() > INLINE_ROWS, || recipe.cook()).await)
     }
 
     /// Why the view will declare nothing further, if that is so.
@@ -100,6 +100,11 @@ impl View {
             State::CatchingUp => Err(Error::new(Code::Unavailable, "the view is still catching up")),
             State::Ended(reason) => Err(reason.clone()),
         }
+    }
+
+    /// The size of the content, packed, as of when it was last summed up.
+    pub(crate) fn content_bytes(&self) -> usize {
+        self.with_history(CommitTime(u64::MAX), |history| history.base.bytes()).unwrap_or(0)
     }
 
     pub(crate) fn history(&self) -> Option<History> {

@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use super::census::Standing;
 use crate::checkpoint::{Choice, Incarnation, PartId};
-use crate::feed::{Bulletin, Content, Positions};
+use crate::feed::{Content, Positions};
 use crate::stats::ProcessStats;
 
 pub(crate) struct Control;
 
 impl Protocol for Control {
-    const FORMAT: Format = Format::new("worker conversation", 1);
+    const FORMAT: Format = Format::new("worker conversation", 2);
     /// Giving up on a member costs its whole cell a restart, and while we wait the twin is doing the work.
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
@@ -55,7 +55,11 @@ pub(crate) enum Response {
     Piece(Bytes),
     Membership(Membership),
     Leading,
-    Bulletin { bulletin: Bulletin, caught_up: bool },
+    /// The end of an encoded bulletin. A view may be larger than any message, so pieces of it may have come before.
+    Bulletin {
+        end: Bytes,
+        caught_up: bool,
+    },
     Answer(Result<Content>),
 }
 

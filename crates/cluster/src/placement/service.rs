@@ -15,6 +15,7 @@ use crate::feed::{Follower, Positions};
 
 /// A checkpoint is drawn from the twin that is doing all the serving, so it gets only so much of its disk and network.
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
+const PIECE_BYTES: usize = 1 << 20;
 
 pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<Control>) {
     let response = match request {
@@ -47,11 +48,16 @@ async fn while_leading<F: Future>(node: &Node, work: impl FnOnce(Cell) -> F) -> 
     }
 }
 
-async fn send_feed(cell: Cell, known: Positions, replies: &Replies<Control>) {
+async fn send_feed(cell: Cell, known: Positions, replies: &Replies<Control>) -> Result<(), deltaflow_wire::Error> {
     let mut follower = Follower::new(&cell.feed, known);
-    while let Some(bulletin) = follower.next().await
-        && replies.send(&Response::Bulletin { bulletin, caught_up: cell.is_caught_up() }).await.is_ok()
-    {}
+    while let Some(bulletin) = follower.next().await {
+        let mut rest = bulletin.encode().await;
+        while rest.len() > PIECE_BYTES {
+            replies.send(&Response::Piece(rest.split_to(PIECE_BYTES))).await?;
+        }
+        replies.send(&Response::Bulletin { end: rest, caught_up: cell.is_caught_up() }).await?;
+    }
+    Ok(())
 }
 
 /// Stops at a piece that can't be read. The receiver checks for itself that it has them all.

@@ -164,3 +164,16 @@ async fn a_worker_with_an_empty_disk_starts_from_its_twins_checkpoint() {
     cluster.kill(0);
     Auditor::open(&world, &gateway).await.audit(&mut world).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
+    let mut world = World::new().await;
+    world.churn().await;
+    let wide = "SELECT a.id * 1000003 * b.id AS a, a.id AS b, b.id * 999983 AS c FROM parcels a, parcels b";
+    world.define(&format!("CREATE MATERIALIZED VIEW wide AS {wide}")).await;
+    let cluster = Cluster::start(&world, 2, 1).await;
+    world.churn().await;
+    let (stamp, gateway) = (world.churn().await, Cells::remote(&cluster.topology));
+    let content = patiently(world.view(&gateway, "wide").await.unwrap().read(stamp)).await.unwrap();
+    assert_eq!(content.rows.len(), world.truth[&stamp].len().pow(2));
+}

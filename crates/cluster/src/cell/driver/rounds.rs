@@ -25,6 +25,7 @@ impl Driver {
         while self.suspending.try_join_next().is_some() {}
         if self.suspending.is_empty() {
             self.enforce_time_budget();
+            self.enforce_content_budget();
             if let Some(resource) = self.host.shortage(spilled_bytes) {
                 self.stop_hog(&bytes, resource);
             }
@@ -47,6 +48,13 @@ impl Driver {
         let applied = *self.publisher.applied.borrow();
         for view in self.pacer.runaways(self.running, applied, &views) {
             self.stop(view, format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs()));
+        }
+    }
+
+    fn enforce_content_budget(&mut self) {
+        let most_bytes = self.host.most_content_bytes();
+        for view in self.publisher.feed.listing().views.values().filter(|view| view.content_bytes() > most_bytes) {
+            self.stop(view.id(), format!("its rows take more than {} MiB", most_bytes >> 20));
         }
     }
 
