@@ -47,12 +47,12 @@ pub(super) fn keep_log_for(checkpoint: &Position, progress: &Progress) {
 async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
     let (answer, answered) = oneshot::channel();
     cell.requests.send(Request::Checkpoint(answer)).await.ok()?;
-    let (position, planner) = answered.await.ok()?;
+    let position = answered.await.ok()?;
     let (time, workers) = saver.collect().await;
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");
     let mut saved = false;
     if let Some(workers) = workers {
-        let head = Head { position: position.clone(), planner, views: histories(&cell.feed, time).await };
+        let head = Head { position: position.clone(), views: histories(&cell.feed, time).await };
         saved = saver.save(time, workers, Some(head)).await;
     }
     parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use deltaflow_dataflow::Command;
 use deltaflow_log::{Base, Log, Position, Progress};
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::Planner;
+use deltaflow_plan::{Migration, Planner};
 
 use super::Process;
 use super::checkpoints::keep_log_for;
@@ -56,9 +56,15 @@ pub(super) async fn open(
     process: &mut Process,
     publisher: &Publisher,
 ) -> Result<(Position, Arc<Planner>)> {
-    let Head { position, planner, views } = match head {
-        Some(head) => head,
-        None => load_tables(log.base().await?, progress, process, publisher).await?,
+    let (position, planner, views) = match head {
+        Some(Head { position, views }) => (position.clone(), plan(&position).await, views),
+        None => {
+            let base = log.base().await?;
+            progress.keep_from(base.position.next);
+            let (position, planner) = (base.position.clone(), plan(&base.position).await);
+            load_tables(base, planner.everything(), process, publisher).await?;
+            (position, planner, Vec::new())
+        }
     };
     publisher.list(position.time, &position.catalog);
     let listed = publisher.feed.listing().views;
@@ -73,30 +79,32 @@ pub(super) async fn open(
     Ok((position, planner))
 }
 
+async fn plan(position: &Position) -> Arc<Planner> {
+    let catalog = position.catalog.clone();
+    blocking(move || {
+        let mut planner = Planner::default();
+        planner.follow(&catalog);
+        Arc::new(planner)
+    })
+    .await
+}
+
 /// Fills the tables at made-up times, long before the base's own, which no view is there to see.
-async fn load_tables(
-    mut base: Base,
-    progress: &Progress,
-    process: &mut Process,
-    publisher: &Publisher,
-) -> Result<Head> {
-    let position = base.position.clone();
-    progress.keep_from(position.next);
-    let (mut planner, catalog) = (Planner::default(), position.catalog.clone());
-    let (migration, planner) = blocking(move || (planner.follow(&catalog), Arc::new(planner))).await;
-    if !migration.tables.is_empty() {
-        tracing::info!("building the views from the log's tables as of {}", position.time);
-        let (mut time, mut applied) = (CommitTime::default(), publisher.applied.clone());
-        process.send(Command::Tick { time, batches: Vec::new() });
-        process.send(Command::Install { graph: migration.graph, tables: migration.tables, views: Vec::new() });
-        while let Some(batch) = base.next().await? {
-            time = time.next();
-            process.send(Command::Tick { time, batches: vec![batch] });
-            tokio::select! {
-                _ = applied.wait_for(|applied| applied.0 + BATCHES_IN_FLIGHT > time.0) => {}
-                error = process.failed() => return Err(error),
-            }
+async fn load_tables(mut base: Base, plans: Migration, process: &mut Process, publisher: &Publisher) -> Result<()> {
+    if plans.tables.is_empty() {
+        return Ok(());
+    }
+    tracing::info!("building the views from the log's tables as of {}", base.position.time);
+    let (mut time, mut applied) = (CommitTime::default(), publisher.applied.clone());
+    process.send(Command::Tick { time, batches: Vec::new() });
+    process.send(Command::Install { graph: plans.graph, tables: plans.tables, views: Vec::new() });
+    while let Some(batch) = base.next().await? {
+        time = time.next();
+        process.send(Command::Tick { time, batches: vec![batch] });
+        tokio::select! {
+            _ = applied.wait_for(|applied| applied.0 + BATCHES_IN_FLIGHT > time.0) => {}
+            error = process.failed() => return Err(error),
         }
     }
-    Ok(Head { position, planner, views: Vec::new() })
+    Ok(())
 }

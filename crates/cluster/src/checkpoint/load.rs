@@ -47,7 +47,7 @@ impl Loading {
 
     /// Where the log must be read from, if this is the first process's part.
     pub(crate) fn position(&self) -> Option<&Position> {
-        self.manifest.head.as_ref().map(|(position, _)| position)
+        self.manifest.position.as_ref()
     }
 
     /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there.
@@ -76,7 +76,7 @@ impl Assembly {
             workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()? });
         }
         let views = manifest.views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
-        let head = manifest.head.map(|(position, planner)| Head { position, planner, views });
+        let head = manifest.position.map(|position| Head { position, views });
         Ok((Part { workers, head }, self.ledger))
     }
 

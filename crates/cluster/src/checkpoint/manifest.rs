@@ -6,14 +6,13 @@ use std::sync::Arc;
 use deltaflow_dataflow::{Page, TraceId};
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
-use deltaflow_plan::Planner;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, Incarnation, PartId};
 use crate::feed::{Outline, Update};
 
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 2);
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 3);
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 1);
 
 #[derive(Serialize, Deserialize)]
@@ -22,7 +21,7 @@ pub(super) struct Manifest {
     pub(super) part: PartId,
     /// For each worker, each trace's runs.
     pub(super) workers: Vec<Vec<(TraceId, Vec<Stored>)>>,
-    pub(super) head: Option<(Position, Arc<Planner>)>,
+    pub(super) position: Option<Position>,
     pub(super) views: Vec<StoredView>,
 }
 

@@ -13,12 +13,10 @@ mod manifest;
 mod save;
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
 
 use deltaflow_dataflow::WorkerState;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
-use deltaflow_plan::Planner;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::choice::{Choice, choose};
@@ -56,10 +54,9 @@ pub(crate) struct Part {
     pub(crate) head: Option<Head>,
 }
 
-/// What a cell holds outside its dataflow.
+/// What a cell holds outside its dataflow. Its plans follow from the position's catalog.
 pub(crate) struct Head {
     pub(crate) position: Position,
-    pub(crate) planner: Arc<Planner>,
     /// Each is complete at the position, or later. A view that was not is left out, and begins afresh.
     pub(crate) views: Vec<(ViewId, History)>,
 }

@@ -79,12 +79,12 @@ impl Ledger {
 
 impl Saving<'_> {
     fn write(mut self, id: PartId, part: Part) -> io::Result<Ledger> {
-        let (head, views) = part.head.map(|head| ((head.position, head.planner), head.views)).unzip();
+        let (position, views) = part.head.map(|head| (head.position, head.views)).unzip();
         let manifest = Manifest {
             state_version: STATE_VERSION,
             part: id,
             workers: part.workers.into_iter().map(|state| self.worker(state)).collect::<io::Result<_>>()?,
-            head,
+            position,
             views: views
                 .into_iter()
                 .flatten()

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use deltaflow_dataflow::Memory;
@@ -32,7 +33,7 @@ impl Bench {
         count(&self.view, 10);
         let id = part(self.view.complete().unwrap().0, CELL, 0);
         let views = vec![(self.view.id(), self.view.history().unwrap())];
-        let head = Head { position: Position::default(), planner: Arc::default(), views };
+        let head = Head { position: Position::default(), views };
         self.ledger.save(&self.folder, id, Part { workers: Vec::new(), head: Some(head) }).map(|()| id)
     }
 

@@ -27,7 +27,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 pub(super) enum Request {
     Query(Query),
     /// Answered with what the checkpoint will be as of.
-    Checkpoint(oneshot::Sender<(Position, Arc<Planner>)>),
+    Checkpoint(oneshot::Sender<Position>),
 }
 
 pub(super) struct Driver {
@@ -138,11 +138,11 @@ impl Driver {
     }
 
     /// The workers wait for each view that they are to save, so stragglers are left to be recomputed.
-    fn begin_checkpoint(&mut self) -> (Position, Arc<Planner>) {
+    fn begin_checkpoint(&mut self) -> Position {
         let mut views = self.publisher.feed.positions();
         views.retain(|_, complete| *complete >= self.pacer.overdue(self.running));
         self.process.send(Command::Checkpoint { views: views.into_keys().collect() });
-        (self.position.clone(), self.planner.clone())
+        self.position.clone()
     }
 
     fn end_query(&mut self, id: ViewId, reason: Error) {
