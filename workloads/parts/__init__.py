@@ -1,0 +1,1 @@
+"""What the workloads beside this folder share."""
