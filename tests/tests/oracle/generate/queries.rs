@@ -166,7 +166,8 @@ impl<'a> Writer<'a> {
         let (bounds, size) = match self.dice.roll(10) {
             0 => (format!("OFFSET {}", limit.min(5)), query.size),
             1..3 => (format!("LIMIT {limit} OFFSET {}", self.dice.within(1..=3)), limit),
-            3 => {
+            // PostgreSQL 15 lets WITH TIES leak into the LIMIT 1 by which it may compute a min or a max, and then fails.
+            3 if !["min(", "max(", "bool_"].iter().any(|call| query.sql.contains(call)) => {
                 let ties = format!("ORDER BY {} FETCH FIRST {limit} ROWS WITH TIES", self.total_order(["1".into()]));
                 return Query { sql: format!("{} {ties}", query.sql), ..query };
             }
