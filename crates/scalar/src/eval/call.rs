@@ -62,27 +62,44 @@ impl<'a> Call<'a> {
     /// Computes the rows that have no null argument. The others are null.
     #[inline]
     pub(super) fn strictly<O: Output>(&self, compute: impl Fn(usize) -> O) -> Evaluated {
-        let mut sink = Sink::new(self.ty.layout(), self.len);
-        for nulls in self.columns.iter().filter_map(Column::nulls) {
-            sink.nulls.resize(self.len, false);
-            match nulls {
-                [_] => sink.nulls.fill(true),
-                _ => sink.nulls.iter_mut().zip(nulls).for_each(|(any, null)| *any |= null),
-            }
-        }
-        sink.fill(compute)
+        Sink::new(self.ty.layout(), self.len, self.nulls()).fill(compute)
+    }
+
+    /// As [`Self::strictly`], for a test that is so cheap that the null rows may as well take it too. With no branch
+    /// left in it, the loop runs on several rows at once.
+    #[inline]
+    pub(super) fn tested(&self, outcomes: impl Iterator<Item = bool>) -> Evaluated {
+        with_nulls(outcomes.map(i64::from).collect::<Vec<_>>().into(), &self.nulls()).into()
     }
 
     /// Computes every row, null arguments or not.
     #[inline]
     pub(super) fn leniently<O: Output>(&self, compute: impl Fn(usize) -> O) -> Evaluated {
-        Sink::new(self.ty.layout(), self.len).fill(compute)
+        Sink::new(self.ty.layout(), self.len, Vec::new()).fill(compute)
     }
 
     /// The first argument, as it is.
     pub(super) fn unchanged(&self) -> Evaluated {
         Evaluated::from(self.columns[0].clone()).spread(self.len)
     }
+
+    /// Which rows have a null argument. Empty if none has.
+    fn nulls(&self) -> Vec<bool> {
+        let mut any = Vec::new();
+        for nulls in self.columns.iter().filter_map(Column::nulls) {
+            any.resize(self.len, false);
+            match nulls {
+                [_] => any.fill(true),
+                _ => any.iter_mut().zip(nulls).for_each(|(any, null)| *any |= null),
+            }
+        }
+        any
+    }
+}
+
+/// An empty mask stands for no nulls.
+pub(super) fn with_nulls(column: Column, nulls: &[bool]) -> Column {
+    if nulls.is_empty() { column } else { column.with_nulls(nulls) }
 }
 
 /// Reads a column by row. A column of one value answers for every row.
@@ -154,28 +171,27 @@ pub(super) struct Sink {
 }
 
 impl Sink {
-    pub(super) fn new(layout: Layout, len: usize) -> Self {
+    fn new(layout: Layout, len: usize, nulls: Vec<bool>) -> Self {
         let (words, strings) = match layout {
             Layout::Word => (vec![0; len], Strings::default()),
             Layout::Bytes => (Vec::new(), Strings::with_capacity(len)),
         };
-        Self { layout, len, words, strings, nulls: Vec::new(), failures: Failures::default(), scratch: Vec::new() }
+        Self { layout, len, words, strings, nulls, failures: Failures::default(), scratch: Vec::new() }
     }
 
     /// Computes each row that isn't yet known to be null.
     #[inline]
-    pub(super) fn fill<O: Output>(mut self, compute: impl Fn(usize) -> O) -> Evaluated {
+    fn fill<O: Output>(mut self, compute: impl Fn(usize) -> O) -> Evaluated {
+        let has_nulls = !self.nulls.is_empty();
         for row in 0..self.len {
-            match self.nulls.get(row) {
-                Some(true) => self.write_null(row),
-                _ => compute(row).write(&mut self, row),
+            if has_nulls && self.nulls[row] {
+                self.write_null(row);
+            } else {
+                compute(row).write(&mut self, row);
             }
         }
         let column = if self.layout == Layout::Word { Column::from(self.words) } else { Column::from(self.strings) };
-        Evaluated {
-            column: if self.nulls.is_empty() { column } else { column.with_nulls(&self.nulls) },
-            failures: self.failures,
-        }
+        Evaluated { column: with_nulls(column, &self.nulls), failures: self.failures }
     }
 
     fn write_null(&mut self, row: usize) {

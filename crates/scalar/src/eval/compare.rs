@@ -11,6 +11,35 @@ use crate::types::Family;
 use crate::{Comparison, Expr, interval};
 
 pub(super) fn compare(comparison: Comparison, call: &Call<'_>) -> Evaluated {
+    let with_constant = match call.columns {
+        [column, constant] if column.len() == call.len && constant.len() == 1 => {
+            quickly(column, comparison, constant, call)
+        }
+        [constant, column] if column.len() == call.len && constant.len() == 1 => {
+            quickly(column, comparison.flipped(), constant, call)
+        }
+        _ => None,
+    };
+    with_constant.unwrap_or_else(|| generally(comparison, call))
+}
+
+/// Most filters compare a word with a constant, or test for a short text. Either is one comparison of numbers a row.
+fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Call<'_>) -> Option<Evaluated> {
+    use Comparison::*;
+    let negated = matches!(comparison, Ne | Ge | Gt);
+    Some(match (constant.get(0), comparison) {
+        (ValueRef::Word(word), Eq | Ne) => call.tested(column.words().iter().map(|&each| (each == word) != negated)),
+        (ValueRef::Word(word), Lt | Ge) => call.tested(column.words().iter().map(|&each| (each < word) != negated)),
+        (ValueRef::Word(word), Le | Gt) => call.tested(column.words().iter().map(|&each| (each <= word) != negated)),
+        (ValueRef::Bytes(_), Eq | Ne) if call.family_of(0) == Family::Text => {
+            let (strings, short) = (column.strings(), constant.strings().inline(0)?);
+            call.tested((0..strings.len()).map(|row| (strings.inline(row) == Some(short)) != negated))
+        }
+        _ => return None,
+    })
+}
+
+fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
     match Family::of(ty) {
         Family::Text => {

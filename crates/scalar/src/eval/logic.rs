@@ -2,7 +2,7 @@
 
 use deltaflow_model::{Column, Layout, Strings};
 
-use super::call::Reader;
+use super::call::{Reader, with_nulls};
 use super::{Evaluated, Failures};
 
 /// `OR` if the `decisive` value is true, and `AND` if it is false.
@@ -25,7 +25,7 @@ pub(super) fn connect(decisive: bool, terms: impl Iterator<Item = Evaluated>, le
     failures.retain(|row| decided[row as usize] == 0);
     unknown.iter_mut().zip(&decided).for_each(|(unknown, &decided)| *unknown &= decided == 0);
     let column = Column::from(decided.into_iter().map(|decided| decided ^ decisive ^ 1).collect::<Vec<_>>());
-    Evaluated { column: if unknown.is_empty() { column } else { column.with_nulls(&unknown) }, failures }
+    Evaluated { column: with_nulls(column, &unknown), failures }
 }
 
 /// There is one more result than there are conditions.

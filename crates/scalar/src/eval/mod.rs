@@ -61,10 +61,13 @@ impl<'a> Rows<'a> {
         // Writing each one, and moving on only if it is wanted, spares a branch that can't be predicted.
         let (mut kept, mut count) = (vec![0; booleans.len()], 0);
         for (row, &boolean) in (0..).zip(booleans) {
-            kept[count] = self.position(row);
+            kept[count] = row;
             count += usize::from(boolean != 0);
         }
         kept.truncate(count);
+        if let Some(positions) = &self.positions {
+            kept.iter_mut().for_each(|row| *row = positions[*row as usize]);
+        }
         kept
     }
 

@@ -41,7 +41,7 @@ impl Writer<'_> {
         match self.dice.roll(20) {
             0..5 if self.plain && self.dice.percent(70) => self.plain_membership(column),
             9.. if self.plain && column.kind != Kind::Time => format!("{} = {}", column.sql, self.literal(column.kind)),
-            5.. if self.plain => self.simple_condition(),
+            6.. if self.plain => self.simple_condition(),
             0..6 if self.depth > 0 => self.subquery_condition(),
             6..8 => {
                 format!("({} {} {})", self.condition(), self.dice.pick(&["OR", "OR", "AND"]), self.simple_condition())
