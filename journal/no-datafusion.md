@@ -42,6 +42,6 @@ crates. Stripped, it is 131 MB. The whole of `deltaflow`, which has Arrow and Pa
 gave 2.6, 7.5 and 9.7 for the three filters in chunks of 8,000. Comparison with a constant now has a loop of its own, with no branch. We also
 expected DataFusion to differ on more of the everyday expressions than it does.
 
-**Choice.** Our own: [how it works](scalars.md). It costs some 4,000 lines, and has far fewer functions, no arrays or JSON, and no time zone
+**Choice.** Our own: [how it works](scalars.md). It costs some 5,000 lines, and has far fewer functions, no arrays or JSON, and no time zone
 but UTC. Fencing DataFusion in would have meant replacing its arithmetic, its casts, its numerics and its intervals, and retrying each
 failed batch a row at a time. Look again if users need many functions that we lack, or if filters over large chunks lead a profile.

@@ -167,6 +167,8 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
                 || is_our_limit(error)
                 || state == "22015"
         }
+        // PostgreSQL makes a date of much that is not in ISO 8601, such as two texts that chance has run together.
+        (Err(error), None) if agreement == Agreement::Nested && error.code == Code::InvalidDatetime => true,
         (Err(error), None) => is_our_limit(error),
         (Ok(_), Some(_)) => false,
         (Ok(ours), None) if ours == theirs => true,
@@ -181,7 +183,9 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
         (Ok(ours), None) if matches!(ty, Type::Float4 | Type::Float8) => {
             close(ours.parse().unwrap_or(f64::NAN), theirs.parse().unwrap_or(f64::NAN))
         }
-        (Ok(ours), None) => ty == Type::Text && ours.replace("-0", "0") == theirs.replace("-0", "0"),
+        (Ok(ours), None) => {
+            matches!(ty, Type::Text | Type::Varchar(_)) && ours.replace("-0", "0") == theirs.replace("-0", "0")
+        }
     }
 }
 
