@@ -5,7 +5,7 @@ mod term;
 mod values;
 
 use deltaflow_model::{Type, Value};
-use deltaflow_scalar::{binary, text};
+use deltaflow_scalar::{Expr, binary, text};
 use deltaflow_tests::dice::{Dice, seeds};
 use deltaflow_tests::postgres::Postgres;
 use itertools::{Itertools, iproduct};
@@ -90,8 +90,7 @@ fn values_have_postgresqls_order_and_binary_form() {
             client.query(&query, &[&values::of(ty)]).unwrap().iter().map(|row| row.get(0)).collect();
         let parse = |text| text::parse(text, ty, &mut Vec::new()).unwrap().to_value();
         let ours: Vec<Value> = values::of(ty).into_iter().map(parse).sorted().collect();
-        let canonical =
-            |value: &Value| deltaflow_scalar::Expr::Literal(value.clone(), ty).canonical().evaluate_constant();
+        let canonical = |value: &Value| Expr::Literal(value.clone(), ty).canonical().evaluate_constant();
 
         for (ours, theirs) in ours.iter().zip_eq(&theirs) {
             let (read, mut printed) = (binary::parse(theirs, ty).unwrap(), Vec::new());
@@ -149,5 +148,13 @@ fn random_term(dice: &Dice, depth: usize) -> Term {
             Term::call(name, &(0..count).map(|_| part()).collect_vec())
         }
     };
-    std::iter::repeat_with(attempt).find(|term| term.expr().is_ok()).expect("the attempts never end")
+    std::iter::repeat_with(attempt)
+        .find(|term| term.expr().is_ok_and(|expr| !expr.any(&prints_a_float)))
+        .expect("the attempts never end")
+}
+
+/// A computed float may be a negative zero in PostgreSQL, and as text that would spread to all that reads it.
+fn prints_a_float(expr: &Expr) -> bool {
+    let is_float = |part: &Expr| matches!(part.ty(), Type::Float4 | Type::Float8);
+    matches!(expr.ty(), Type::Text | Type::Varchar(_)) && expr.children().any(is_float)
 }

@@ -183,9 +183,7 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
         (Ok(ours), None) if matches!(ty, Type::Float4 | Type::Float8) => {
             close(ours.parse().unwrap_or(f64::NAN), theirs.parse().unwrap_or(f64::NAN))
         }
-        (Ok(ours), None) => {
-            matches!(ty, Type::Text | Type::Varchar(_)) && ours.replace("-0", "0") == theirs.replace("-0", "0")
-        }
+        (Ok(_), None) => false,
     }
 }
 
