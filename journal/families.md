@@ -32,4 +32,4 @@ The details that keep it from doing harm:
   finished graph: follow the member's columns down from the root, and key the errors of each expression that can fail by those that
   reach it.
 
-A test compares 24 templates, at every tick, with each member's own query asked once.
+A test compares 27 templates, at every tick, with each member's own query asked once.

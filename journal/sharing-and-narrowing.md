@@ -40,6 +40,5 @@ makes one probe and is never stored under another key.
 - At first an expression that can fail was computed before a narrow arrangement but after a whole one, so what was shared could
   change a view's errors. Now it waits for the join either way.
 
-**What it doesn't do.** A join of two large tables sends both by key, so one hot key lands on one worker. Only the running
-engine can see that. Aggregates are not moved below a join when their arguments can fail, as `price * quantity` can, and of
-several outer joins in a row they pass only the last.
+**What it doesn't do.** Aggregates are not moved below a join when their arguments can fail, as `price * quantity` can, and of several
+outer joins in a row they pass only the last.

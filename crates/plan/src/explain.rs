@@ -189,6 +189,8 @@ fn route(route: &Route) -> String {
         Route::Stay => String::new(),
         Route::Hash(by) if by.is_empty() => ", sent to one worker".to_owned(),
         Route::Hash(by) => format!(", sent by {}", columns(by)),
+        Route::Scatter(by) => format!(", sent to one of a few workers by {}", columns(by)),
+        Route::Cover(by) => format!(", sent to each of a few workers by {}", columns(by)),
         Route::All => ", sent to all workers".to_owned(),
     }
 }

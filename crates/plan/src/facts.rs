@@ -32,6 +32,7 @@ pub(crate) enum Placement {
     /// As [`Route::Hash`] of these columns would place them.
     Hashed(Vec<usize>),
     Anywhere,
+    /// Copied to every worker where the other side of a join may need it.
     Everywhere,
 }
 
@@ -145,7 +146,8 @@ impl Facts {
         let placement = match route {
             Route::Stay => self.placement.clone(),
             Route::Hash(columns) => Placement::Hashed(columns.clone()),
-            Route::All => Placement::Everywhere,
+            Route::Scatter(_) => Placement::Anywhere,
+            Route::Cover(_) | Route::All => Placement::Everywhere,
         };
         Self { placement, ..self.clone() }
     }

@@ -62,6 +62,11 @@ pub enum Route {
     Stay,
     /// Rows go where a hash of these columns, in this order, says. With no columns, they all go to one worker.
     Hash(Vec<usize>),
+    /// Each row goes to one of a few workers that these columns name, by a hash of the whole row. So a hot key's rows
+    /// are shared among them.
+    Scatter(Vec<usize>),
+    /// Each of the workers that [`Route::Scatter`] may choose gets a copy, to be the other side of its join.
+    Cover(Vec<usize>),
     /// Every worker gets a copy of each row, so the node is only fit to be one side of a join.
     All,
 }

@@ -9,7 +9,7 @@ use deltaflow_model::Value;
 use deltaflow_scalar::{Comparison, Expr};
 
 use super::{Site, as_site};
-use crate::exprs::same;
+use crate::exprs::{as_equality, same};
 use crate::{Aggregate, AggregateFunction, JoinType, Operator, Relation, Window};
 
 /// The part's own columns, followed by one for each of `parameters`.
@@ -101,6 +101,11 @@ impl Lifter<'_> {
         if kind != JoinType::Inner && !covers(left, right) || kind == JoinType::Full && !covers(right, left) {
             return None;
         }
+        // Matching by more than keys reads the left side apart from its parameters, so its errors would be everyone's.
+        let is_keyed = on.clone().conjuncts().iter().all(|term| as_equality(term).is_some());
+        if kind != JoinType::Inner && !is_keyed && !covers(right, left) && can_fail(&left.relation) {
+            return None;
+        }
         // Each row of the other side would otherwise be paired with every value, and not just with the members'.
         let [left, right] = [(left, right), (right, left)].map(|(this, that)| {
             if this.is_multiplied && !covers(that, this) && kind == JoinType::Inner {
@@ -185,4 +190,8 @@ impl Lifted {
 fn rotate(relation: Relation, count: usize) -> Relation {
     let width = relation.width();
     relation.select((count..width).chain(0..count))
+}
+
+fn can_fail(relation: &Relation) -> bool {
+    relation.parts().into_iter().any(|part| part.operator().clone().exprs_mut().into_iter().any(|expr| expr.can_fail()))
 }

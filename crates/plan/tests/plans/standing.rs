@@ -105,14 +105,16 @@ fn families() {
         "SELECT v FROM t WHERE k = $ UNION SELECT v FROM u WHERE k = $",
         "SELECT v FROM t WHERE k = $ EXCEPT ALL SELECT v FROM u WHERE k = $",
         "SELECT v FROM t WHERE k = $ INTERSECT SELECT v FROM u",
+        "SELECT id FROM t WHERE k = $ AND 6 / v > 2 AND EXISTS (SELECT FROM u WHERE u.v = t.v AND u.id < t.id)",
+        "SELECT * FROM (SELECT DISTINCT id, 6 / v AS q FROM t WHERE k = $) x WHERE EXISTS (SELECT FROM u WHERE u.id > q)",
+        "SELECT x.id FROM (SELECT DISTINCT ON (id) id, v, 6 / v FROM log WHERE k = $ ORDER BY 1, 3) x JOIN u ON u.id = x.v",
         "SELECT v FROM t GROUP BY v HAVING count(*) = $",
     ];
     check(30, templates.iter().flat_map(|query| (0..4).map(|value| query.replace('$', &value.to_string()))).collect());
 }
 
 fn check(ticks: usize, queries: Vec<String>) {
-    let views = queries.iter().enumerate().map(|(at, query)| format!("CREATE MATERIALIZED VIEW v{at} AS {query};"));
-    let mut run = Run::start(Database::with(&format!("{TABLES} {}", views.format(""))));
+    let mut run = Run::start(&queries);
     let mut random = StdRng::seed_from_u64(1);
     for _ in 0..ticks {
         let time = CommitTime(run.time.0 + random.random_range(1..=10) * 3 * HOUR_MS);
@@ -144,7 +146,9 @@ struct Run {
 }
 
 impl Run {
-    fn start(database: Database) -> Self {
+    fn start(queries: &[String]) -> Self {
+        let views = queries.iter().enumerate().map(|(at, query)| format!("CREATE MATERIALIZED VIEW v{at} AS {query};"));
+        let database = Database::with(&format!("{TABLES} {}", views.format("")));
         let (sender, reports) = channel();
         let mut engine = Engine::start(Shape::alone(2), Vec::new(), move |report| drop(sender.send(report)));
         engine.send(Command::Tick { time: START, batches: Vec::new() });

@@ -13,6 +13,9 @@ use crate::{Input, JoinKind, Node, NodeId, Route};
 /// A filter that passes fewer rows than this saves more in probes than a copy of those rows costs.
 const SELECTIVE: f64 = 0.5;
 
+/// The rate of a table of things, if most of its rows pass the filter.
+const BUSY: f64 = 50.0;
+
 struct Side {
     rows: Stream,
     /// Over the columns of the stream's node.
@@ -119,7 +122,7 @@ impl Lowering<'_> {
         })
     }
 
-    /// Moves as few rows as it can. `Hash` names positions in the key.
+    /// Moves as few rows as it can. The routes name positions in the key.
     fn routes(&self, [left, right]: &[Side; 2], kind: JoinKind) -> [Route; 2] {
         let placed = |side: &Side| -> Option<Vec<usize>> {
             let Placement::Hashed(by) = &self.facts(&side.rows).placement else { return None };
@@ -132,12 +135,20 @@ impl Lowering<'_> {
             _ if self.facts(&left.rows).small && kind == JoinKind::Inner => [Route::All, Route::Stay],
             _ if whole_key.is_empty() => [Route::Stay, Route::All],
             (Some(by), _) if !by.is_empty() => [Route::Stay, Route::Hash(by)],
+            _ if self.may_have_hot_keys(left) => [Route::Scatter(whole_key.clone()), Route::Cover(whole_key)],
             // Part of the key would spread the faster side worse than all of it, to save moving the slower one.
             (_, Some(by)) if by.len() == whole_key.len() || self.is_table_by_key(right) => {
                 [Route::Hash(by), Route::Stay]
             }
             _ => [Route::Hash(whole_key.clone()), Route::Hash(whole_key)],
         }
+    }
+
+    /// Guarding against them costs a few copies of the other side, so it is only for a busy side. See
+    /// `journal/hot-keys-in-joins.md`.
+    fn may_have_hot_keys(&self, Side { rows, key, .. }: &Side) -> bool {
+        let is_busy = self.facts(rows).rate * selectivity(&rows.map.filter) >= BUSY;
+        is_busy && !self.facts(rows).is_unique_on(&key.iter().filter_map(as_column).collect::<Vec<_>>())
     }
 
     fn is_table_by_key(&self, side: &Side) -> bool {
@@ -175,9 +186,12 @@ impl Lowering<'_> {
     }
 
     fn arrange(&mut self, node: NodeId, key: Vec<usize>, route: &Route) -> NodeId {
+        let columns = |positions: &[usize]| positions.iter().map(|&at| key[at]).collect();
         let route = match route {
             Route::Stay if self.graph.arranged_by(node).as_ref() == Some(&key) => return node,
-            Route::Hash(positions) => Route::Hash(positions.iter().map(|&at| key[at]).collect()),
+            Route::Hash(positions) => Route::Hash(columns(positions)),
+            Route::Scatter(positions) => Route::Scatter(columns(positions)),
+            Route::Cover(positions) => Route::Cover(columns(positions)),
             other => other.clone(),
         };
         self.add(Node::Arrange { input: Input { node, route }, key })
