@@ -35,5 +35,5 @@ a key that turns hot must find its rows again, so every fact is stored twice and
 planner uses it only where a busy side has to be sent and isn't unique on the key, which none of Marrow's joins is.
 
 It buys balance, and not yet speed. At 30% the busiest worker's own time is no less than before (0.79 s and 0.89 s for the two halves, against 0.70 s
-and 0.87 s), and the join costs about 30% more CPU whether or not a key is hot. At 70% that worker gains a sixth. Look again if cores matter more
+and 0.87 s), and the join costs about 30% more CPU whether or not a key is hot. At 70% that worker gains 12 to 17%. Look again if cores matter more
 than balance for such joins: `may_have_hot_keys` is the one switch.

@@ -82,14 +82,14 @@ EXPLAIN SELECT hub, (SELECT count(*) FROM scans WHERE hub = h.hub) FROM hubs h
 ---
 Rows
   Union
-    Map (#0, 0)
-      Anti join
+    Map (#0, #3)
+      Join
         Table hubs
         [1] Sum by (#0), sent by (#0)
           Map (#1)
             Table scans
-    Map (#0, #3)
-      Join
+    Map (#0, 0)
+      Anti join
         Table hubs
         [1]
 
@@ -97,14 +97,14 @@ EXPLAIN SELECT parcel, (SELECT region FROM hubs WHERE hub = s.hub) FROM scans s
 ---
 Rows
   Union
-    Map (#1, NULL)
-      Anti join
+    Map (#1, #3)
+      Join
         [1] Arrange by (#0)
           Map (#1, #0)
             Table scans
         [2] Arrange by (#0), sent to all workers
           Table hubs
-    Map (#1, #3)
-      Join
+    Map (#1, NULL)
+      Anti join
         [1]
         [2]

@@ -135,8 +135,7 @@ impl Lowering<'_> {
             0 => self.constant(&types, Vec::new()),
             1 => branches.remove(0),
             _ => {
-                let mut inputs: Vec<NodeId> = branches.iter().map(|branch| self.materialize(branch)).collect();
-                inputs.sort();
+                let inputs = branches.iter().map(|branch| self.materialize(branch)).collect();
                 Stream::of(self.add(Node::Union(inputs)), &types)
             }
         }
