@@ -41,6 +41,7 @@ pub use progress::Progress;
 pub use reader::{Reader, Tick};
 pub use segment::{Origin, Write};
 pub use sequencer::Sequencer;
+pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
 pub use writer::{Batch, Receipt, Refusal, Writer};
 

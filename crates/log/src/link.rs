@@ -5,10 +5,9 @@
 
 use std::sync::Arc;
 
-use deltaflow_wire::{Client, ClusterId, Format, Protocol};
+use deltaflow_wire::{Accept, Client, ClusterId, Format, Protocol};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 use crate::progress::Report;
@@ -47,7 +46,7 @@ impl Link {
     }
 
     /// Passes on whatever other processes send to `listener`. Never returns.
-    pub async fn serve(self, listener: TcpListener, cluster: ClusterId) {
+    pub async fn serve(self, listener: impl Accept, cluster: ClusterId) {
         deltaflow_wire::serve::<Notices, _, _>(listener, cluster, move |message, _| {
             self.send(&message);
             async {}

@@ -15,7 +15,7 @@ pub(crate) fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 
 /// Runs work that computes or blocks for long, away from the threads that serve sockets.
 ///
 /// A single-threaded runtime is a test's, which runs it in place so that a simulation replays exactly.
-pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
         return work();
     }
@@ -33,5 +33,5 @@ pub(crate) async fn joined<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
 
 /// Tells one run of a writer, a sequencer or a cell from every other.
 pub(crate) fn unique_id() -> u64 {
-    RandomState::new().hash_one(std::process::id())
+    RandomState::new().hash_one(())
 }

@@ -4,13 +4,14 @@
 //! is hours fast would expire every row, and commit time can never be put back.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use deltaflow_log::{Clock, SystemClock};
+use deltaflow_log::Clock;
 use deltaflow_model::CommitTime;
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Witnesses;
@@ -24,15 +25,16 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 type Samples = [Option<(CommitTime, Instant)>; Witnesses::COUNT];
 
 pub struct MedianClock {
+    ours: Arc<dyn Clock>,
     samples: Arc<Mutex<Samples>>,
     _sampler: AbortOnDropHandle<Vec<()>>,
 }
 
 impl MedianClock {
-    pub fn start(witnesses: &Witnesses) -> Self {
+    pub fn start(ours: Arc<dyn Clock>, witnesses: &Witnesses) -> Self {
         let samples = Arc::<Mutex<Samples>>::default();
         let samplers = (0..Witnesses::COUNT).map(|witness| keep_sampling(witnesses.clone(), witness, samples.clone()));
-        Self { _sampler: AbortOnDropHandle::new(tokio::spawn(join_all(samplers))), samples }
+        Self { ours, _sampler: AbortOnDropHandle::new(tokio::spawn(join_all(samplers))), samples }
     }
 }
 
@@ -40,7 +42,7 @@ impl Clock for MedianClock {
     fn now(&self) -> Option<CommitTime> {
         let samples = *self.samples.lock();
         let readings = samples.into_iter().flatten().map(|(time, at)| time.saturating_add(at.elapsed()));
-        vouch(SystemClock.now(), &readings.sorted().collect_vec())
+        vouch(self.ours.now(), &readings.sorted().collect_vec())
     }
 }
 

@@ -1,14 +1,13 @@
 //! Opens links, and gets back in touch promptly when a partition heals.
 
-use std::io;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::link::Link;
+use crate::transport::connect;
 use crate::{ClusterId, Error, Format};
 
 const REDIAL: Duration = Duration::from_millis(100);
@@ -43,18 +42,4 @@ impl Peer {
             }
         }
     }
-}
-
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host(address).await? {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        // The system may give us the very port of a node that is down, which must still be able to come back.
-        socket.set_reuseaddr(true)?;
-        outcome = socket.connect(address).await;
-        if outcome.is_ok() {
-            break;
-        }
-    }
-    outcome
 }

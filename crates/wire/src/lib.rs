@@ -9,6 +9,7 @@ mod dial;
 mod envelope;
 mod link;
 mod server;
+mod transport;
 
 use std::io;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use client::{Client, Responses};
 pub use envelope::{Format, FormatError, verify};
 pub use server::{Replies, serve};
+pub use transport::{Accept, Socket, dial_through};
 
 /// The messages of one kind of conversation. Raise the format's version whenever their encoding changes.
 pub trait Protocol: 'static {

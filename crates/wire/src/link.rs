@@ -8,16 +8,14 @@ use bytes::Bytes;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncWriteExt, BufWriter};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::envelope::{append, checked, close, parse};
-use crate::{ClusterId, Error, Format, FormatError};
+use crate::{ClusterId, Error, Format, FormatError, Socket};
 
 const HEARTBEAT: Duration = Duration::from_millis(150);
 /// Callers hedge rather than wait this out, so it can be long enough for a busy peer.
@@ -46,7 +44,7 @@ impl<T: Serialize> Frame<T> {
 }
 
 pub(crate) struct Link {
-    frames: FramedRead<OwnedReadHalf, LengthDelimitedCodec>,
+    frames: FramedRead<Box<dyn AsyncRead + Send + Sync + Unpin>, LengthDelimitedCodec>,
     outbox: Outbox,
     silence: Duration,
     _writer: AbortOnDropHandle<std::io::Result<()>>,
@@ -55,13 +53,11 @@ pub(crate) struct Link {
 impl Link {
     /// Each side states its format and its cluster and checks the other's, so both can report a mismatch.
     pub(crate) async fn greet(
-        socket: TcpStream,
+        Socket { reader, writer }: Socket,
         format: Format,
         cluster: ClusterId,
         silence: Duration,
     ) -> Result<Self, Error> {
-        socket.set_nodelay(true)?;
-        let (reader, writer) = socket.into_split();
         let mut writer = BufWriter::new(writer);
         write(&mut writer, &format.encode(&cluster)).await?;
         writer.flush().await?;
@@ -126,7 +122,7 @@ impl Outbox {
     }
 }
 
-async fn write_queued(mut writer: BufWriter<OwnedWriteHalf>, mut queue: mpsc::Receiver<Bytes>) -> std::io::Result<()> {
+async fn write_queued(mut writer: impl AsyncWrite + Unpin, mut queue: mpsc::Receiver<Bytes>) -> std::io::Result<()> {
     let heartbeat = Frame::<()>::Heartbeat.encode();
     while let Some(frame) = timeout(HEARTBEAT, queue.recv()).await.unwrap_or_else(|_| Some(heartbeat.clone())) {
         write(&mut writer, &frame).await?;
@@ -138,7 +134,7 @@ async fn write_queued(mut writer: BufWriter<OwnedWriteHalf>, mut queue: mpsc::Re
 }
 
 /// The codec's own encoder would copy every frame into its buffer first.
-async fn write(writer: &mut BufWriter<OwnedWriteHalf>, frame: &[u8]) -> std::io::Result<()> {
+async fn write(writer: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> std::io::Result<()> {
     writer.write_u32(frame.len() as u32).await?;
     writer.write_all(frame).await
 }

@@ -5,11 +5,10 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
 use crate::link::{Exchange, Frame, Link, Outbox};
-use crate::{ClusterId, Error, Protocol};
+use crate::{Accept, ClusterId, Error, Protocol, Socket};
 
 /// With this many of a link's requests running, the server stops reading it.
 pub(crate) const MAX_IN_FLIGHT: usize = 1024;
@@ -19,7 +18,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 /// Runs `handle` for each request, each in a task of its own, and so in no particular order.
 ///
 /// A handler is cancelled when its caller gives up or falls out of touch. This never returns; drop it to stop serving.
-pub async fn serve<P, H, F>(listener: TcpListener, cluster: ClusterId, handle: H)
+pub async fn serve<P, H, F>(mut listener: impl Accept, cluster: ClusterId, handle: H)
 where
     P: Protocol,
     H: Fn(P::Request, Replies<P>) -> F + Send + Sync + 'static,
@@ -28,7 +27,7 @@ where
     let handle = Arc::new(handle);
     let mut links = JoinSet::new();
     loop {
-        match listener.accept().await {
+        match listener.next().await {
             Ok((socket, peer)) => {
                 let handle = handle.clone();
                 links.spawn(async move {
@@ -62,7 +61,7 @@ impl<P: Protocol> Replies<P> {
 }
 
 async fn converse<P: Protocol, F: Future<Output: Send> + Send + 'static>(
-    socket: TcpStream,
+    socket: Socket,
     cluster: ClusterId,
     handle: &impl Fn(P::Request, Replies<P>) -> F,
 ) -> Result<std::convert::Infallible, Error> {

@@ -11,7 +11,7 @@ use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_launcher::health::{self, CaughtUp};
 use deltaflow_launcher::{Address, Role, Roster};
 use deltaflow_log::local::Folder;
-use deltaflow_log::{BlobStore, Link, Log, Sequencer, Writer};
+use deltaflow_log::{BlobStore, Link, Log, Sequencer, SystemClock, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member};
 use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, Witness, Witnesses};
 use tokio::net::{TcpListener, lookup_host};
@@ -57,7 +57,7 @@ impl Node {
 
     pub(super) async fn run_sequencer(self) -> Result<()> {
         let witness = self.start_witness(Role::Sequencer).await?;
-        let clock = Arc::new(MedianClock::start(&self.witnesses()));
+        let clock = Arc::new(MedianClock::start(Arc::new(SystemClock), &self.witnesses()));
         let sequencer = Arc::new(Sequencer::start(self.log().await?, clock, self.number as u32));
         tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.roster.id()));
         let check = {
@@ -104,7 +104,13 @@ impl Node {
         if role != self.roster.witness_role() || self.number >= Witnesses::COUNT {
             return Ok(None);
         }
-        let witness = Witness::open(&self.data.join("witness"), self.number, self.witnesses(), self.etcd());
+        let witness = Witness::open(
+            &self.data.join("witness"),
+            self.number,
+            self.witnesses(),
+            self.etcd(),
+            Arc::new(SystemClock),
+        );
         let witness = witness.context("cannot open the witness's ledger")?;
         tokio::spawn(witness.clone().run(listen(self.address.second()).await?, self.roster.id()));
         Ok(Some(witness))

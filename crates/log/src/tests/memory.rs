@@ -40,19 +40,10 @@ impl Memory {
         self.with(|contents| contents.blobs.keys().filter(|name| name.as_str().starts_with(folder)).cloned().collect())
     }
 
-    pub(super) fn held_ticks(&self) -> u64 {
-        self.with(|contents| contents.ticks.len() as u64 - contents.trimmed)
-    }
-
     pub(super) fn bytes(&self) -> usize {
         self.with(|contents| {
             contents.blobs.values().chain(&contents.ticks[contents.trimmed as usize..]).map(Bytes::len).sum()
         })
-    }
-
-    /// As when a store comes back with an old disk.
-    pub(super) fn undelete(&self) {
-        self.with(|contents| contents.blobs.extend(contents.deleted.clone()));
     }
 
     fn with<T>(&self, action: impl FnOnce(&mut Contents) -> T) -> T {

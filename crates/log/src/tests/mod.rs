@@ -6,7 +6,6 @@ mod local;
 mod memory;
 mod model;
 mod receipts;
-mod simulation;
 
 use std::sync::Arc;
 use std::time::Duration;

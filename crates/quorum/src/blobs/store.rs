@@ -9,9 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use deltaflow_log::{BlobName, BlobStore};
 use deltaflow_model::Result;
-use deltaflow_wire::{ClusterId, Replies};
+use deltaflow_wire::{Accept, ClusterId, Replies};
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use super::{Request, Response, StoreProtocol, Stores};
@@ -41,7 +40,7 @@ impl Store {
     }
 
     /// Serves, repairs and scrubs, until dropped.
-    pub async fn run(self: Arc<Self>, listener: TcpListener, cluster: ClusterId) {
+    pub async fn run(self: Arc<Self>, listener: impl Accept, cluster: ClusterId) {
         let store = self.clone();
         let serving = deltaflow_wire::serve(listener, cluster, move |request, replies: Replies<StoreProtocol>| {
             let store = store.clone();

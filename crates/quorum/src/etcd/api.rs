@@ -2,6 +2,7 @@
 //!
 //! Keys and values travel as base64, 64-bit numbers as strings, and a field that has its default value is left out.
 
+use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
@@ -12,23 +13,40 @@ use serde_json::Value;
 
 use crate::unavailable;
 
-/// One member's client URL.
-pub(super) struct Endpoint {
+/// One member's JSON gateway.
+#[async_trait]
+pub trait Endpoint: Send + Sync + 'static {
+    /// `method` is a path such as `kv/range`.
+    async fn post(&self, method: &str, request: &Value) -> Result<Value>;
+}
+
+impl dyn Endpoint {
+    pub(super) async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T> {
+        serde_json::from_value(self.post(method, request).await?)
+            .map_err(|error| unavailable(format!("cannot read etcd's answer to {method}: {error}")))
+    }
+}
+
+pub(super) fn endpoint_at(url: &str) -> Box<dyn Endpoint> {
+    let mut http = reqwest::Client::builder().no_proxy();
+    if !url.starts_with("https:") {
+        // Loading the system's certificates is slow, and fails on a machine that has none.
+        http = http.tls_certs_only([]);
+    }
+    Box::new(Http {
+        url: url.trim_end_matches('/').into(),
+        http: http.build().expect("the system's certificates load"),
+    })
+}
+
+struct Http {
     url: String,
     http: reqwest::Client,
 }
 
-impl Endpoint {
-    pub(super) fn new(url: &str) -> Self {
-        let mut http = reqwest::Client::builder().no_proxy();
-        if !url.starts_with("https:") {
-            // Loading the system's certificates is slow, and fails on a machine that has none.
-            http = http.tls_certs_only([]);
-        }
-        Self { url: url.trim_end_matches('/').into(), http: http.build().expect("the system's certificates load") }
-    }
-
-    pub(super) async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T> {
+#[async_trait]
+impl Endpoint for Http {
+    async fn post(&self, method: &str, request: &Value) -> Result<Value> {
         let fail = |why: &dyn std::fmt::Display| unavailable(format!("etcd at {}: {why}", self.url));
         let sending = self.http.post(format!("{}/v3/{method}", self.url)).json(request).send();
         let response = sending.await.map_err(|error| fail(&error.without_url()))?;

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::api::{Endpoint, ListedMember, MemberList, base64};
+use super::api::{ListedMember, MemberList, base64, endpoint_at};
 use crate::{Witnesses, unavailable};
 
 const PROGRAM: &str = "etcd";
@@ -68,7 +68,7 @@ impl MemberAddress {
     }
 
     async fn call<T: DeserializeOwned>(&self, method: &str, request: Value) -> Result<T> {
-        let endpoint = Endpoint::new(&format!("http://{}", self.client));
+        let endpoint = endpoint_at(&format!("http://{}", self.client));
         let answer = timeout(CALL_PATIENCE, endpoint.call(method, &request)).await;
         answer.unwrap_or_else(|_| Err(unavailable(format!("etcd at {} has no quorum", self.client))))
     }

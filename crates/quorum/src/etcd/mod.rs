@@ -21,7 +21,8 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use self::api::{Endpoint, Range, Txn, base64};
+pub use self::api::Endpoint;
+use self::api::{Range, Txn, base64, endpoint_at};
 pub use self::member::{Member, MemberAddress, check_installed};
 use crate::hedge::hedged;
 use crate::unavailable;
@@ -34,7 +35,7 @@ const MOST_TICKS_PER_READ: usize = 1024;
 /// Cheap to clone. It connects only when used.
 #[derive(Clone)]
 pub struct Etcd {
-    endpoints: Arc<[Endpoint]>,
+    endpoints: Arc<[Box<dyn Endpoint>]>,
     /// The endpoint that last answered first.
     favourite: Arc<AtomicUsize>,
     prefix: Arc<str>,
@@ -50,8 +51,11 @@ pub(crate) enum Swap {
 impl Etcd {
     /// `urls` are the members' client URLs.
     pub fn new(urls: &[String], cluster_name: &str) -> Self {
-        assert!(!urls.is_empty(), "etcd has at least one member");
-        let endpoints = urls.iter().map(|url| Endpoint::new(url)).collect();
+        Self::with_endpoints(urls.iter().map(|url| endpoint_at(url)).collect(), cluster_name)
+    }
+
+    pub fn with_endpoints(endpoints: Arc<[Box<dyn Endpoint>]>, cluster_name: &str) -> Self {
+        assert!(!endpoints.is_empty(), "etcd has at least one member");
         Self { endpoints, favourite: Arc::default(), prefix: format!("/deltaflow/{cluster_name}").into() }
     }
 

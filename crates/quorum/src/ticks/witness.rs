@@ -8,11 +8,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_log::{Clock, SystemClock, TickIndex};
+use deltaflow_log::{Clock, TickIndex, offload};
 use deltaflow_model::Result;
-use deltaflow_wire::{ClusterId, Replies};
+use deltaflow_wire::{Accept, ClusterId, Replies};
 use futures::future::join_all;
-use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
@@ -34,6 +33,7 @@ pub struct Witness {
     number: usize,
     witnesses: Witnesses,
     etcd: Etcd,
+    clock: Arc<dyn Clock>,
     /// Changes only after the file has, and only under its lock.
     ledger: watch::Sender<Ledger>,
     file: Arc<Mutex<LedgerFile>>,
@@ -41,14 +41,20 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn open(folder: &Path, number: usize, witnesses: Witnesses, etcd: Etcd) -> io::Result<Arc<Self>> {
+    pub fn open(
+        folder: &Path,
+        number: usize,
+        witnesses: Witnesses,
+        etcd: Etcd,
+        clock: Arc<dyn Clock>,
+    ) -> io::Result<Arc<Self>> {
         let (file, ledger) = LedgerFile::open(folder)?;
         let (file, ledger) = (Arc::new(Mutex::new(file)), watch::Sender::new(ledger));
-        Ok(Arc::new(Self { number, witnesses, etcd, ledger, file, has_caught_up: watch::Sender::new(false) }))
+        Ok(Arc::new(Self { number, witnesses, etcd, clock, ledger, file, has_caught_up: watch::Sender::new(false) }))
     }
 
     /// Serves and keeps up with its peers, until dropped.
-    pub async fn run(self: Arc<Self>, listener: TcpListener, cluster: ClusterId) {
+    pub async fn run(self: Arc<Self>, listener: impl Accept, cluster: ClusterId) {
         let witness = self.clone();
         let serving = deltaflow_wire::serve(listener, cluster, move |request, replies: Replies<WitnessProtocol>| {
             let witness = witness.clone();
@@ -110,7 +116,7 @@ impl Witness {
         }
         let has_caught_up = *self.has_caught_up.borrow();
         let ledger = self.ledger.borrow();
-        Statement { first: ledger.first(), head: ledger.head(), has_caught_up, clock: SystemClock.now(), ticks }
+        Statement { first: ledger.first(), head: ledger.head(), has_caught_up, clock: self.clock.now(), ticks }
     }
 
     /// Whatever a peer holds was chosen by etcd, so it is as good as an offer that came late.
@@ -154,7 +160,7 @@ impl Witness {
         }
         // The task keeps the lock and finishes the job, even if our caller is cancelled.
         let ledger = self.ledger.clone();
-        let writing = tokio::task::spawn_blocking(move || {
+        let writing = offload(move || {
             // After a failed sync nobody knows what the disk holds, so the only safe way on is a restart.
             file.append(&entries).expect("a witness stops when it can't write its ledger");
             ledger.send_modify(|ledger| entries.into_iter().for_each(|entry| ledger.apply(entry)));
@@ -163,7 +169,7 @@ impl Witness {
                 file.rewrite(&entries).expect("a witness stops when it can't write its ledger");
             }
         });
-        writing.await.ok();
+        writing.await;
     }
 
     async fn reach(&self, head: TickIndex) {

@@ -73,7 +73,13 @@ impl Rig {
     }
 
     fn start_witness(&mut self, number: usize) {
-        let witness = Witness::open(&self.path("witness", number), number, self.witnesses.clone(), self.etcd.clone());
+        let witness = Witness::open(
+            &self.path("witness", number),
+            number,
+            self.witnesses.clone(),
+            self.etcd.clone(),
+            Arc::new(deltaflow_log::SystemClock),
+        );
         let witness = witness.unwrap();
         let run = |listener, cluster| witness.clone().run(listener, cluster);
         self.running[number] = Some((witness.clone(), Running::on(&self.witness_addresses[number], run)));

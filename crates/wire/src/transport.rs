@@ -1,0 +1,63 @@
+//! What links run over: TCP, unless the process is a simulation.
+
+use std::io;
+use std::sync::OnceLock;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+static DIAL: OnceLock<Box<Dial>> = OnceLock::new();
+
+type Dial = dyn Fn(&str) -> BoxFuture<'static, io::Result<Socket>> + Send + Sync;
+
+/// One end of a connection.
+pub struct Socket {
+    pub reader: Box<dyn AsyncRead + Send + Sync + Unpin>,
+    pub writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
+}
+
+/// Where connections come in.
+pub trait Accept: Send + 'static {
+    /// The next connection, and the address that it is from.
+    fn next(&mut self) -> impl Future<Output = io::Result<(Socket, String)>> + Send;
+}
+
+/// Makes every client in this process connect by way of `dial`, from now on.
+pub fn dial_through(dial: impl Fn(&str) -> BoxFuture<'static, io::Result<Socket>> + Send + Sync + 'static) {
+    assert!(DIAL.set(Box::new(dial)).is_ok(), "a process has one network");
+}
+
+pub(crate) async fn connect(address: &str) -> io::Result<Socket> {
+    match DIAL.get() {
+        Some(dial) => dial(address).await,
+        None => over_tcp(connect_tcp(address).await?),
+    }
+}
+
+impl Accept for TcpListener {
+    async fn next(&mut self) -> io::Result<(Socket, String)> {
+        let (stream, peer) = self.accept().await?;
+        Ok((over_tcp(stream)?, peer.to_string()))
+    }
+}
+
+async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in lookup_host(address).await? {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // The system may give us the very port of a node that is down, which must still be able to come back.
+        socket.set_reuseaddr(true)?;
+        outcome = socket.connect(address).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
+}
+
+fn over_tcp(stream: TcpStream) -> io::Result<Socket> {
+    stream.set_nodelay(true)?;
+    let (reader, writer) = stream.into_split();
+    Ok(Socket { reader: Box::new(reader), writer: Box::new(writer) })
+}

@@ -1,0 +1,53 @@
+//! Runs many seeds, each in a process of its own, so that none can leave a trace on the next.
+
+use std::ops::Range;
+use std::process::{Command, ExitCode};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+use crate::schedule::Summary;
+
+pub(crate) fn run(seeds: Range<u64>, twice: bool, most_failures: usize) -> ExitCode {
+    let (began, seeds) = (Instant::now(), Mutex::new(seeds));
+    let (passed, failed) = (Mutex::new(Vec::new()), Mutex::new(0));
+    let unclaimed = || seeds.lock().next().filter(|_| *failed.lock() < most_failures);
+    let work = || {
+        while let Some(seed) = unclaimed() {
+            match if twice { run_twice(seed) } else { run_once(seed) } {
+                Ok(summary) => passed.lock().push(summary),
+                Err(reason) => {
+                    *failed.lock() += 1;
+                    println!("seed {seed}: {reason}\n    replay: cargo run -p deltaflow-simulation -- {seed}");
+                }
+            }
+        }
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|threads| (0..cores).for_each(|_| drop(threads.spawn(work))));
+
+    let (passed, failed) = (passed.into_inner(), failed.into_inner());
+    let total = |count: fn(&Summary) -> u64| passed.iter().map(count).sum::<u64>();
+    println!(
+        "{} passed, {failed} failed in {} s: {} faults, {} bad disks, {} ticks, {} simulated seconds",
+        passed.len(),
+        began.elapsed().as_secs(),
+        total(|summary| summary.faults),
+        total(|summary| summary.bad_disks),
+        total(|summary| summary.ticks),
+        total(|summary| summary.seconds),
+    );
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_twice(seed: u64) -> Result<Summary, String> {
+    let (first, second) = (run_once(seed)?, run_once(seed)?);
+    if first == second { Ok(first) } else { Err(format!("it ran as {first:?}, and then as {second:?}")) }
+}
+
+fn run_once(seed: u64) -> Result<Summary, String> {
+    let ourselves = std::env::current_exe().expect("this program has a path");
+    let output = Command::new(ourselves).args([&seed.to_string(), "--quiet"]).output().expect("it can be run");
+    serde_json::from_slice(&output.stdout)
+        .map_err(|_| format!("{} ({})", String::from_utf8_lossy(&output.stderr).trim(), output.status))
+}

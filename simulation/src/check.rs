@@ -1,0 +1,112 @@
+//! Holds what the clients were told, and what is left on the disks, against the log's whole history.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_log::{Position, Receipt, Tick, sealed};
+use deltaflow_model::{Code, CommitTime, EventTime};
+use tokio::time::sleep;
+
+use crate::clients::{LATENESS, Record, Request, SCANS};
+use crate::cluster::Cluster;
+use crate::history::History;
+use crate::machine::Role;
+use crate::tables::Tables;
+
+/// How far one wrong clock may move commit time.
+const CLOCK_LIMIT: Duration = Duration::from_secs(5);
+
+pub(crate) async fn record(record: &Record, history: &Arc<History>) {
+    let (mut reader, mut ticks, mut stamps) =
+        (history.log().read_after(Position::default()), Vec::new(), BTreeMap::new());
+    let (mut tables, mut before) = (Tables::default(), Position::default());
+    for index in 0..history.len() as usize {
+        let tick = reader.next().await.unwrap();
+        let (time, shown_at) = (tick.position.time, history.0.lock().ticks[index].1);
+        assert!(time <= shown_at.saturating_add(CLOCK_LIMIT), "tick {index} was shown at {shown_at}, but says {time}");
+        stamp_scans(&tick, &mut stamps);
+        ticks.push((time, checksum(&tick)));
+
+        tick.batches.iter().for_each(|write| tables.apply(write, &before.catalog));
+        before = tick.position;
+        for (position, base) in record.bases.iter().filter(|(position, _)| position.next == before.next) {
+            assert_eq!((position.time, position.running), (before.time, before.running));
+            assert!(position.catalog == before.catalog && *base == tables.at(position), "base {index} is wrong");
+        }
+    }
+    record.requests.iter().for_each(|request| check_request(request, &stamps));
+    for (position, checksum) in &record.ticks {
+        assert_eq!(ticks[position.next as usize - 1], (position.time, *checksum), "a cell read another log");
+    }
+}
+
+/// Reads back every tick and blob that should still be there. [`History`] objects to any that is missing or differs.
+pub(crate) async fn nothing_is_lost(cluster: &Cluster) {
+    let log = cluster.log_of(&cluster.those(Role::Cell)[0]).await;
+    let (mut next, end) = (0, cluster.history.len());
+    while next < end {
+        next = next.max(cluster.history.first_kept_tick());
+        next += log.ticks.read(next).await.map_or(0, |ticks| ticks.len() as u64);
+    }
+    let read = async |blob| {
+        while log.blobs.get(&blob).await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    futures::future::join_all(cluster.history.kept_blobs().into_iter().map(read)).await;
+}
+
+/// Waits until an idle cluster's stores hold next to nothing, whatever old disks have brought back.
+pub(crate) async fn garbage_goes(cluster: &Cluster) {
+    let log = cluster.log_of(&cluster.those(Role::Cell)[0]).await;
+    let count = async |folder| log.blobs.list(folder).await.unwrap().len();
+    let held_ticks = || cluster.history.len() - cluster.history.first_kept_tick();
+    while count("segments").await > 0 || count("snapshots").await > 14 || held_ticks() > 100 * 20 {
+        sleep(Duration::from_secs(5)).await;
+    }
+}
+
+fn stamp_scans(tick: &Tick, stamps: &mut BTreeMap<i64, CommitTime>) {
+    let seal = sealed(CommitTime(tick.position.time.0 - 1), LATENESS);
+    for (.., rows) in tick.batches.iter().filter(|(table, ..)| *table == SCANS) {
+        for (&id, &at) in rows.column(0).words().iter().zip(rows.column(1).words()) {
+            assert_eq!(stamps.insert(id, tick.position.time), None, "scan {id} was applied twice");
+            assert!(EventTime(at) > seal, "scan {id} broke a seal");
+        }
+    }
+}
+
+/// Every answer must be true of the log, so two that both tell of the same thing agree.
+fn check_request(Request { rows, answers }: &Request, stamps: &BTreeMap<i64, CommitTime>) {
+    let stamped: Vec<Option<CommitTime>> = rows.column(0).words().iter().map(|id| stamps.get(id).copied()).collect();
+    let stamp = stamped.iter().flatten().next().copied();
+    for (its_stamp, &at) in stamped.iter().zip(rows.column(1).words()) {
+        let is_in_time = stamp.is_some_and(|stamp| EventTime(at) >= stamp.as_event_time().saturating_sub(LATENESS));
+        assert!(
+            *its_stamp == stamp || (its_stamp.is_none() && !is_in_time),
+            "a batch was applied in part: {stamped:?}"
+        );
+    }
+
+    let receipts = || answers.iter().flatten();
+    for receipt in receipts() {
+        let told = |row| Some(receipt.time).filter(|_| receipt.refused.iter().all(|refusal| refusal.row != row));
+        assert_eq!((0..rows.len()).map(told).collect::<Vec<_>>(), stamped, "{answers:?}");
+        assert_eq!(receipt.accepted, stamped.iter().flatten().count());
+    }
+    let applied: Vec<&Receipt> = receipts().filter(|receipt| receipt.accepted > 0).collect();
+    assert!(applied.iter().filter(|receipt| !receipt.duplicate).count() <= 1, "{answers:?}");
+    assert!(applied.windows(2).all(|pair| (pair[0].order, &pair[0].refused) == (pair[1].order, &pair[1].refused)));
+    for error in answers.iter().filter_map(|answer| answer.as_ref().err()) {
+        let is_true = match error.code {
+            Code::AlreadyApplied => stamp.is_some(),
+            code => matches!(code, Code::Unavailable | Code::Overloaded | Code::DiskFull),
+        };
+        assert!(is_true, "{error}");
+    }
+}
+
+pub(crate) fn checksum(tick: &Tick) -> u64 {
+    tick.batches.iter().fold(0, |sum, (.., rows)| sum.rotate_left(1) ^ rows.checksum())
+}

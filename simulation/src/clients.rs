@@ -1,0 +1,255 @@
+//! Those who use the log: they write down what they were told, to be held against it afterwards.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_log::{Batch, Link, Log, Origin, Position, Progress, Receipt, Writer};
+use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
+use deltaflow_plan::{CatalogChange, Edit, Item};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::check::checksum;
+use crate::cluster::{Cluster, Node};
+use crate::machine::{Machine, Role, any, millis, one_in, true_time};
+use crate::tables::Tables;
+
+pub(crate) const SCANS: TableId = TableId(0);
+pub(crate) const LATENESS: Duration = Duration::from_secs(60);
+
+/// What everyone has seen so far.
+#[derive(Default)]
+pub(crate) struct Record {
+    pub(crate) requests: Vec<Request>,
+    /// Each tick that a cell read, with the checksum of its rows.
+    pub(crate) ticks: Vec<(Position, u64)>,
+    pub(crate) bases: Vec<(Position, Tables)>,
+    /// The latest time that anyone has been told of.
+    latest: CommitTime,
+    scans: i64,
+}
+
+/// Some scans, each with an id of its own, and the answer to each time that they were sent.
+pub(crate) struct Request {
+    pub(crate) rows: Chunk,
+    pub(crate) answers: Vec<Result<Receipt>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Clients {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) until: Instant,
+    /// The longest that a client waits between requests.
+    pause_ms: u64,
+    record: Arc<Mutex<Record>>,
+}
+
+impl Clients {
+    pub(crate) fn new(cluster: Arc<Cluster>, length: Duration) -> Self {
+        let pause_ms = (length.as_millis() as u64 / any(&[10, 40])).min(1_500);
+        Self { cluster, until: Instant::now() + length, pause_ms, record: Arc::default() }
+    }
+
+    pub(crate) fn take_record(&self) -> Record {
+        std::mem::take(&mut self.record.lock())
+    }
+
+    /// Ends when its time is up and every request has had its answer.
+    pub(crate) async fn work(self) {
+        let table = Arc::new(Table { retention: Some(Duration::from_secs(75)), ..scans() });
+        let change = CatalogChange { version: 0, edits: vec![Edit::Create(Item::Table(table))] };
+        while self.call(async |writer| writer.change_catalog(change.clone()).await).await.is_err() {
+            sleep(millis(1..100)).await;
+        }
+        let scanners = [Some("truck"), Some("hub"), None].map(|name| tokio::spawn(self.clone().scanner(name)));
+        let editors = [(); 2].map(|()| tokio::spawn(self.clone().editor()));
+        let cells = self.cluster.those(Role::Cell).into_iter().map(|cell| tokio::spawn(self.clone().cell(cell)));
+        join_all(scanners.into_iter().chain(editors).chain(cells)).await;
+    }
+
+    /// Sends one batch, once, to this gateway.
+    pub(crate) async fn probe(&self, gateway: &Machine) -> Result<()> {
+        while self.call_at(gateway, async |writer| writer.head().await).await?.catalog.table(SCANS).is_none() {
+            sleep(millis(1..20)).await;
+        }
+        let rows = self.some_scans();
+        let answer = self.submit(gateway, &rows, None).await;
+        self.record.lock().requests.push(Request { rows, answers: vec![answer.clone()] });
+        answer.map(drop)
+    }
+
+    pub(crate) async fn load_base(&self) {
+        self.start_from_base(&self.cluster.log_of(&self.cluster.those(Role::Cell)[0]).await, None).await.unwrap();
+    }
+
+    /// Sends scans, some on the very edge of being late. With a name, it resends them too, even several copies at once.
+    async fn scanner(self, name: Option<&str>) {
+        let mut in_flight = Vec::new();
+        for sequence in (0..).take_while(|_| Instant::now() < self.until) {
+            let rows = self.some_scans();
+            let origin = name.map(|name| Origin { producer: name.into(), sequence, digest: rows.checksum() });
+            in_flight.push(tokio::spawn(self.clone().deliver(rows, origin)));
+            sleep(millis(..self.pause_ms)).await;
+        }
+        join_all(in_flight).await;
+    }
+
+    fn some_scans(&self) -> Chunk {
+        let oldest_ms = LATENESS.as_millis() as u64;
+        let age_ms = if fastrand::bool() { 0..oldest_ms } else { oldest_ms - 4_000..oldest_ms + 7_000 };
+        let mut record = self.record.lock();
+        rows((0..fastrand::u8(1..4)).map(|_| {
+            record.scans += 1;
+            (record.scans, true_time().saturating_sub(millis(age_ms.clone())))
+        }))
+    }
+
+    async fn deliver(self, rows: Chunk, origin: Option<Origin>) {
+        let send = async |at: Instant| {
+            tokio::time::sleep_until(at).await;
+            let mut answers = Vec::new();
+            loop {
+                let answer = self.submit(&self.cluster.any(Role::Gateway), &rows, origin.clone()).await;
+                let may_resend = answer.as_ref().is_err_and(|error| match error.code {
+                    Code::Overloaded | Code::DiskFull => true,
+                    code => code == Code::Unavailable && origin.is_some(),
+                });
+                answers.push(answer);
+                if !may_resend {
+                    return answers;
+                }
+                sleep(millis(1..1_000)).await;
+            }
+        };
+        let left_ms = self.until.saturating_duration_since(Instant::now()).as_millis() as u64;
+        let delays = [30, left_ms.min(4_000), left_ms].into_iter().filter(|_| origin.is_some() && one_in(4));
+        let copies = delays.chain([0]).map(|longest_ms| send(Instant::now() + millis(..=longest_ms)));
+        let answers = join_all(copies).await.concat();
+        self.record.lock().requests.push(Request { rows, answers });
+    }
+
+    async fn submit(&self, gateway: &Machine, rows: &Chunk, origin: Option<Origin>) -> Result<Receipt> {
+        let batch = Batch { table: SCANS, op: Op::Upsert, rows: rows.clone(), malformed: Vec::new(), origin };
+        self.call_at(gateway, async |writer| writer.submit(batch).await).await.inspect(|receipt| self.saw(receipt.time))
+    }
+
+    /// Creates and drops other tables, of every kind, and upserts and deletes the same few rows in them.
+    async fn editor(self) {
+        while Instant::now() < self.until {
+            sleep(millis(1..self.pause_ms)).await;
+            let seen = self.record.lock().latest;
+            let Ok(head) = self.call(async |writer| writer.head().await).await else { continue };
+            assert!(head.time >= seen, "the head, at {}, is behind {seen}", head.time);
+            self.saw(head.time);
+
+            let name = any(&["a", "b", "c"]);
+            let edit = match head.catalog.get(name).and_then(Item::as_table) {
+                None => Edit::Create(Item::Table(Arc::new(some_table(name, head.catalog.next_id())))),
+                Some(_) if one_in(100) => Edit::Drop(name.into()),
+                Some(table) => {
+                    let writes = (0..3).map(|_| some_write(table.id, head.time)).collect();
+                    self.call(async |writer| writer.transact(writes).await).await.ok();
+                    continue;
+                }
+            };
+            let change = CatalogChange { version: head.catalog.version(), edits: vec![edit] };
+            let mut expected = (*head.catalog).clone();
+            expected.apply(&change).unwrap();
+            if let Ok(Some(after)) = self.call(async |writer| writer.change_catalog(change).await).await {
+                assert_eq!(*after.catalog, expected);
+            }
+        }
+    }
+
+    /// Follows the log, and now and then starts again from its last checkpoint or from a base.
+    async fn cell(self, machine: Arc<Machine>) {
+        let mut checkpoint = None;
+        while Instant::now() < self.until {
+            let life = self.cluster.call(&machine, async |node| {
+                let Node::Cell(log, link) = node else { unreachable!("it is a cell") };
+                self.follow(log, link, &mut checkpoint).await
+            });
+            match timeout_at(self.until.min(Instant::now() + millis(1_000..60_000)), life).await {
+                Ok(Err(error)) if error.code == Code::HistoryGone => checkpoint = None,
+                Ok(Err(error)) => assert!(error.code == Code::Unavailable, "a cell cannot read the log: {error}"),
+                _ => {}
+            }
+            checkpoint.take_if(|_| one_in(4));
+            sleep(millis(1..500)).await;
+        }
+    }
+
+    async fn follow(&self, log: Log, link: Link, checkpoint: &mut Option<Position>) -> Result<()> {
+        let progress = Progress::start(link);
+        if checkpoint.is_none() {
+            *checkpoint = Some(self.start_from_base(&log, Some(&progress)).await?);
+        }
+        let mut reader = log.read_after(checkpoint.clone().unwrap());
+        loop {
+            let tick = reader.next().await?;
+            progress.applied(tick.position.next);
+            self.saw(tick.position.time);
+            if tick.position.next.is_multiple_of(200) {
+                progress.keep_from(tick.position.next);
+                *checkpoint = Some(tick.position.clone());
+            }
+            self.record.lock().ticks.push((tick.position.clone(), checksum(&tick)));
+        }
+    }
+
+    async fn start_from_base(&self, log: &Log, progress: Option<&Progress>) -> Result<Position> {
+        let mut base = log.base().await?;
+        progress.inspect(|progress| progress.keep_from(base.position.next));
+        let tables = Tables::load(&mut base).await?;
+        self.record.lock().bases.push((base.position.clone(), tables));
+        Ok(base.position)
+    }
+
+    async fn call<T>(&self, call: impl AsyncFnOnce(Writer) -> Result<T>) -> Result<T> {
+        self.call_at(&self.cluster.any(Role::Gateway), call).await
+    }
+
+    async fn call_at<T>(&self, gateway: &Machine, call: impl AsyncFnOnce(Writer) -> Result<T>) -> Result<T> {
+        let call = async |node| if let Node::Gateway(writer) = node { call(writer).await } else { unreachable!() };
+        self.cluster.call(gateway, call).await
+    }
+
+    fn saw(&self, time: CommitTime) {
+        let latest = &mut self.record.lock().latest;
+        *latest = time.max(*latest);
+    }
+}
+
+fn scans() -> Table {
+    let field = |name: &str, ty| Field { name: name.into(), ty, nullable: false };
+    Table {
+        id: SCANS,
+        name: "scans".into(),
+        fields: vec![field("id", Type::Int8), field("at", Type::TimestampTz)],
+        key: Vec::new(),
+        append_only: true,
+        event_time: Some(1),
+        lateness: Some(LATENESS),
+        earliness: None,
+        retention: None,
+        partition_by: Vec::new(),
+        replicated: false,
+    }
+}
+
+fn some_table(name: &str, id: u64) -> Table {
+    let key = if fastrand::bool() { vec![0] } else { vec![] };
+    let retention = fastrand::bool().then_some(Duration::from_secs(40));
+    Table { id: TableId(id), name: name.into(), key, append_only: false, lateness: None, retention, ..scans() }
+}
+
+fn some_write(table: TableId, now: CommitTime) -> (TableId, Op, Chunk) {
+    let row = || (fastrand::i64(0..6), CommitTime((now.0 / 20_000 + 1 - fastrand::u64(..4)) * 20_000));
+    (table, if one_in(3) { Op::Delete } else { Op::Upsert }, rows([row(), row(), row()]))
+}
+
+fn rows(rows: impl IntoIterator<Item = (i64, CommitTime)>) -> Chunk {
+    let row = |(id, at): (i64, CommitTime)| ([Value::Word(id), Value::Word(at.as_event_time().0)], 1);
+    Chunk::from_rows(&[Layout::Word; 2], rows.into_iter().map(row))
+}

@@ -1,0 +1,203 @@
+//! The machines of a cluster, and the real parts that run on each, wired as `deltaflow node` wires them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_log::local::Folder;
+use deltaflow_log::{Link, Log, Sequencer, Writer};
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_quorum::{MedianClock, Store, Stores, Ticks, Witness, Witnesses};
+use deltaflow_wire::ClusterId;
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tracing::Instrument;
+
+use crate::disk::{Disk, Paced};
+use crate::etcd::Etcd;
+use crate::history::History;
+use crate::machine::{Machine, Process, Role, any};
+use crate::network::{Listener, Network};
+
+const NAME: &str = "simulated";
+
+pub(crate) struct Cluster {
+    pub(crate) machines: Vec<Arc<Machine>>,
+    pub(crate) etcd: Arc<Etcd>,
+    pub(crate) history: Arc<History>,
+    network: Arc<Network>,
+    /// By machine.
+    nodes: Mutex<BTreeMap<String, (Arc<Process>, Node)>>,
+}
+
+/// What a running process offers to clients and operators.
+#[derive(Clone)]
+pub(crate) enum Node {
+    Store(Arc<Store>, Option<Arc<Witness>>),
+    Sequencer(Arc<Sequencer>),
+    Gateway(Writer),
+    Cell(Log, Link),
+}
+
+impl Cluster {
+    pub(crate) fn new(scratch: &Path) -> Arc<Self> {
+        let (stores, sequencers) = (any(&[3, 3, 3, 4]), any(&[2, 2, 3]));
+        let roles = [(Role::Store, stores), (Role::Etcd, 3), (Role::Sequencer, sequencers), (Role::Gateway, 2)];
+        let machine = |role, number| {
+            let name = format!("{role:?}-{number}").to_lowercase();
+            let (disk, (ailments, process)) = (Disk::empty(scratch.join(&name)), Default::default());
+            Arc::new(Machine { role, number, name, disk, ailments, process })
+        };
+        let machines: Vec<_> = (roles.into_iter().chain([(Role::Cell, 2)]))
+            .flat_map(|(role, count)| (0..count).map(move |number| machine(role, number)))
+            .collect();
+        let members = machines.iter().filter(|machine| machine.role == Role::Etcd).cloned().collect();
+        let etcd = Arc::new(Etcd { members, keys: Mutex::default() });
+        Arc::new(Self { machines, etcd, history: Arc::default(), network: Network::install(), nodes: Mutex::default() })
+    }
+
+    pub(crate) fn those(&self, role: Role) -> Vec<Arc<Machine>> {
+        self.machines.iter().filter(|machine| machine.role == role).cloned().collect()
+    }
+
+    pub(crate) fn any(&self, role: Role) -> Arc<Machine> {
+        any(&self.those(role))
+    }
+
+    /// Does nothing if it is running.
+    pub(crate) fn start(self: &Arc<Self>, machine: &Arc<Machine>) {
+        if machine.is_up() {
+            return;
+        }
+        machine.disk.mount();
+        let (ended, lost_power) = Default::default();
+        let process = Arc::new(Process { machine: machine.clone(), ended, lost_power });
+        *machine.process.lock() = Some(process.clone());
+        let (cluster, span) = (self.clone(), tracing::info_span!("", on = machine.name));
+        let life = async move {
+            tokio::select! {
+                biased;
+                () = process.ended.cancelled() => {}
+                () = Wiring { cluster: &cluster, process: &process }.run() => {}
+            }
+            cluster.nodes.lock().retain(|_, (process, _)| !process.ended.is_cancelled());
+        };
+        tokio::spawn(life.instrument(span));
+    }
+
+    /// Makes a call to a node, which gets no answer if that is down or dies meanwhile.
+    pub(crate) async fn call<T>(&self, machine: &Machine, call: impl AsyncFnOnce(Node) -> Result<T>) -> Result<T> {
+        let no_answer = || Error::new(Code::Unavailable, format!("{} is down", machine.name));
+        let (process, node) = self.nodes.lock().get(&machine.name).cloned().ok_or_else(no_answer)?;
+        tokio::select! {
+            biased;
+            () = process.ended.cancelled() => Err(no_answer()),
+            outcome = call(node) => outcome,
+        }
+    }
+
+    /// The log as a running cell's machine reaches it.
+    pub(crate) async fn log_of(&self, cell: &Machine) -> Log {
+        let log = async |node| if let Node::Cell(log, _) = node { Ok(log) } else { unreachable!("it is a cell") };
+        self.call(cell, log).await.unwrap()
+    }
+
+    /// Waits as `deltaflow cluster start` does, until the cluster could lose another node.
+    pub(crate) async fn caught_up(&self, machine: &Machine) {
+        let check = async |node| match node {
+            Node::Store(store, witness) => {
+                store.repair().await?;
+                OptionFuture::from(witness.as_deref().map(Witness::catch_up)).await.unwrap_or(Ok(()))
+            }
+            Node::Sequencer(sequencer) => sequencer.catch_up().await,
+            Node::Gateway(writer) => writer.head().await.map(drop),
+            Node::Cell(..) => Ok(()),
+        };
+        while machine.role != Role::Etcd && self.call(machine, check).await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+struct Wiring<'a> {
+    cluster: &'a Cluster,
+    process: &'a Arc<Process>,
+}
+
+impl Wiring<'_> {
+    async fn run(self) {
+        match self.process.machine.role {
+            Role::Store => self.run_store().await,
+            Role::Sequencer => self.run_sequencer().await,
+            Role::Gateway => self.offer(Node::Gateway(Writer::start(self.log(), self.link()))),
+            Role::Cell => self.offer(Node::Cell(self.log(), self.link())),
+            Role::Etcd => {}
+        }
+        std::future::pending().await
+    }
+
+    async fn run_store(&self) {
+        let machine = &self.process.machine;
+        let disk =
+            Paced { folder: Folder::open(&machine.disk.root.join("blobs")).unwrap(), process: self.process.clone() };
+        let store = Store::open(Arc::new(disk), machine.number, self.stores()).await.unwrap();
+        let witness = (machine.number < Witnesses::COUNT).then(|| {
+            let folder = machine.disk.root.join("witness");
+            Witness::open(&folder, machine.number, self.witnesses(), self.etcd(), machine.clone()).unwrap()
+        });
+        self.offer(Node::Store(store.clone(), witness.clone()));
+        let witnessing = OptionFuture::from(witness.map(|witness| witness.run(self.listen("witness"), id())));
+        tokio::join!(store.run(self.listen("store"), id()), witnessing);
+    }
+
+    async fn run_sequencer(&self) {
+        let machine = &self.process.machine;
+        let clock = Arc::new(MedianClock::start(machine.clone(), &self.witnesses()));
+        let sequencer = Arc::new(Sequencer::start(self.log(), clock, machine.number as u32));
+        self.offer(Node::Sequencer(sequencer.clone()));
+        tokio::select! {
+            () = sequencer.link().serve(self.listen("sequencer"), id()) => {}
+            error = sequencer.failed() => panic!("{} has failed: {error}", machine.name),
+        }
+    }
+
+    fn offer(&self, node: Node) {
+        self.cluster.nodes.lock().insert(self.process.machine.name.clone(), (self.process.clone(), node));
+    }
+
+    fn log(&self) -> Log {
+        let log = Log { blobs: Arc::new(self.stores()), ticks: Arc::new(Ticks::new(self.etcd(), self.witnesses())) };
+        self.cluster.history.watch(log, self.process)
+    }
+
+    fn stores(&self) -> Stores {
+        Stores::connect(&self.addresses(Role::Store, "store"), id())
+    }
+
+    fn witnesses(&self) -> Witnesses {
+        Witnesses::connect(self.addresses(Role::Store, "witness").first_chunk().unwrap(), id())
+    }
+
+    fn etcd(&self) -> deltaflow_quorum::etcd::Etcd {
+        deltaflow_quorum::etcd::Etcd::with_endpoints(self.cluster.etcd.endpoints(self.process), NAME)
+    }
+
+    fn link(&self) -> Link {
+        Link::connect(self.addresses(Role::Sequencer, "sequencer"), id())
+    }
+
+    fn listen(&self, service: &str) -> Listener {
+        self.cluster.network.listen(self.process, format!("{service}-{}", self.process.machine.number))
+    }
+
+    fn addresses(&self, role: Role, service: &str) -> Vec<String> {
+        let address = |number| self.cluster.network.address(self.process, format!("{service}-{number}"));
+        (0..self.cluster.those(role).len()).map(address).collect()
+    }
+}
+
+fn id() -> ClusterId {
+    ClusterId::named(NAME)
+}

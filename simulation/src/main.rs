@@ -1,0 +1,70 @@
+//! A cluster's whole log in one thread, under faults drawn from a seed.
+//!
+//! The real sequencers, writers, readers, stores and witnesses talk the real protocols and write real files. What is
+//! simulated lies beneath them: the network, the clocks, what a sync has made durable, and etcd. Every choice comes
+//! from one generator, so a seed replays exactly. See `journal/simulating-the-log.md`.
+//!
+//! ```text
+//! cargo run --release -p deltaflow-simulation -- 0..100000     many schedules, on every core
+//! cargo run --release -p deltaflow-simulation -- 42            one, with every node's log
+//! ```
+
+mod batch;
+mod check;
+mod clients;
+mod cluster;
+mod disk;
+mod etcd;
+mod faults;
+mod history;
+mod machine;
+mod network;
+mod schedule;
+mod system;
+mod tables;
+
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[derive(Parser)]
+struct Options {
+    /// One seed, or a range such as `0..1000`.
+    #[arg(value_parser = parse_seeds)]
+    seeds: Seeds,
+    /// Leaves out the nodes' logs.
+    #[arg(long)]
+    quiet: bool,
+    /// Runs each seed of the range twice, and fails if the two differ.
+    #[arg(long)]
+    twice: bool,
+    /// Gives up on the range after this many failures.
+    #[arg(long, default_value_t = 8)]
+    failures: usize,
+}
+
+#[derive(Clone)]
+enum Seeds {
+    One(u64),
+    Many(Range<u64>),
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    match options.seeds {
+        Seeds::One(seed) => {
+            let summary = system::run_alone(seed, !options.quiet, schedule::run);
+            println!("{}", serde_json::json!(summary));
+            ExitCode::SUCCESS
+        }
+        Seeds::Many(seeds) => batch::run(seeds, options.twice, options.failures),
+    }
+}
+
+fn parse_seeds(text: &str) -> Result<Seeds, std::num::ParseIntError> {
+    Ok(match text.split_once("..") {
+        Some((first, end)) => Seeds::Many(first.parse()?..end.parse()?),
+        None => Seeds::One(text.parse()?),
+    })
+}

@@ -1,0 +1,56 @@
+//! What tables hold after some writes, worked out in the slow and obvious way.
+
+use std::collections::BTreeMap;
+
+use deltaflow_model::{Op, Result, TableId, Value, ValueRef};
+use deltaflow_plan::Catalog;
+
+use deltaflow_log::{Base, Position, Write};
+
+type Row = Vec<Value>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Tables {
+    /// Each row, by its table and its key or else all of it, with its number of copies.
+    rows: BTreeMap<(TableId, Row), (Row, usize)>,
+}
+
+impl Tables {
+    pub(crate) async fn load(base: &mut Base) -> Result<Self> {
+        let mut tables = Self::default();
+        while let Some(write) = base.next().await? {
+            tables.apply(&write, &base.position.catalog);
+        }
+        Ok(tables.at(&base.position))
+    }
+
+    pub(crate) fn apply(&mut self, (id, op, rows): &Write, catalog: &Catalog) {
+        let key = &catalog.table(*id).expect("rows are admitted only to tables that exist").key;
+        for row in (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect::<Row>()) {
+            let identity =
+                if key.is_empty() { row.clone() } else { key.iter().map(|&column| row[column].clone()).collect() };
+            let before = self.rows.remove(&(*id, identity.clone())).map_or(0, |(_, copies)| copies);
+            let copies = match op {
+                Op::Upsert if key.is_empty() => before + 1,
+                Op::Upsert => 1,
+                Op::Delete => before.saturating_sub(1),
+            };
+            if copies > 0 {
+                self.rows.insert((*id, identity), (row, copies));
+            }
+        }
+    }
+
+    /// Less what has expired or been dropped.
+    pub(crate) fn at(&self, position: &Position) -> Self {
+        let mut rows = self.rows.clone();
+        rows.retain(|(id, _), (row, _)| {
+            position.catalog.table(*id).is_some_and(|table| {
+                table.event_time.zip(table.retention).is_none_or(|(column, retention)| {
+                    row[column] > Value::Word(position.time.as_event_time().saturating_sub(retention).0)
+                })
+            })
+        });
+        Self { rows }
+    }
+}
