@@ -179,8 +179,9 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
         {
             true
         }
-        // We have no negative zero.
-        (Ok(ours), None) if matches!(ty, Type::Float4 | Type::Float8) => {
+        // We have no negative zero, and may print a float with a digit less that reads back the same.
+        (Ok(ours), None) if ty == Type::Float4 => ours.parse::<f32>().is_ok_and(|ours| theirs.parse() == Ok(ours)),
+        (Ok(ours), None) if ty == Type::Float8 => {
             close(ours.parse().unwrap_or(f64::NAN), theirs.parse().unwrap_or(f64::NAN))
         }
         (Ok(_), None) => false,
