@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::mpsc;
 
 use super::PartId;
 use super::manifest::{Extent, FileId, MANIFEST, Manifest};
@@ -20,7 +21,7 @@ use crate::threads::blocking;
 
 /// Syncing this often keeps each burst short, for the sake of the log's own syncs on the same disk.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
-const PARALLEL_READS: usize = 16;
+const PIECES_READ_AHEAD: usize = 16;
 
 /// A part's manifest, and then each piece that it points to, all still in their envelopes.
 pub(crate) type Pieces = BoxStream<'static, io::Result<Bytes>>;
@@ -57,13 +58,18 @@ impl Folder {
     pub(crate) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<Pieces> {
         let folder = self.clone();
         let (manifest, extents) = blocking(move || folder.open(part)).await?;
-        let read = |(file, extent): OpenExtent| {
-            blocking(move || {
+        let (pass_on, mut pieces) = mpsc::channel(PIECES_READ_AHEAD);
+        tokio::task::spawn_blocking(move || {
+            let read = |(file, extent): OpenExtent| {
                 let mut bytes = vec![0; extent.bytes];
                 file.read_exact_at(&mut bytes, extent.offset).map(|()| bytes.into())
-            })
-        };
-        Ok(stream::iter([Ok(manifest)]).chain(stream::iter(extents).map(read).buffered(PARALLEL_READS)).boxed())
+            };
+            [Ok(manifest)]
+                .into_iter()
+                .chain(extents.into_iter().map(read))
+                .try_for_each(|piece| pass_on.blocking_send(piece))
+        });
+        Ok(stream::poll_fn(move |context| pieces.poll_recv(context)).boxed())
     }
 
     fn open(&self, part: PartId) -> io::Result<(Bytes, Vec<OpenExtent>)> {

@@ -1,5 +1,6 @@
 //! Reads a part back, from this node's disk or another's, checking and decoding its pieces on several threads.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -14,9 +15,14 @@ use super::folder::Pieces;
 use super::manifest::{MANIFEST, Manifest, PIECE, Piece, Stored, StoredView};
 use super::{Head, Ledger, Part, PartId};
 use crate::feed::{History, Update};
-use crate::threads::blocking;
+use crate::threads::{blocking, spawn_vital};
 
-const PARALLEL_DECODES: usize = 16;
+/// Pieces are dealt in turn to so many threads. With a task for each piece the runtime started hundreds, and the heaps
+/// of those took more memory than the state.
+const LANES: usize = 4;
+const PIECES_IN_LANE: usize = 8;
+
+type Lane = mpsc::Receiver<io::Result<Piece>>;
 
 /// A part whose manifest has been read, and found to be what was asked for.
 pub(crate) struct Loading {
@@ -26,7 +32,8 @@ pub(crate) struct Loading {
 
 /// Puts decoded pieces together, in the order of [`Manifest::extents`].
 struct Assembly {
-    decoded: mpsc::Receiver<io::Result<Piece>>,
+    /// The first has the next piece.
+    lanes: VecDeque<Lane>,
     memory: Arc<Memory>,
     ledger: Ledger,
 }
@@ -52,17 +59,18 @@ impl Loading {
 
     /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there.
     pub(crate) async fn finish(self, memory: Arc<Memory>) -> io::Result<(Part, Ledger)> {
-        let Self { manifest, pieces } = self;
-        let (pass_on, decoded) = mpsc::channel(PARALLEL_DECODES);
-        let decoding = async move {
-            let decode = |sealed: io::Result<Bytes>| blocking(move || PIECE.decode(&sealed?).map_err(io::Error::other));
-            let mut pieces = pieces.map(decode).buffered(PARALLEL_DECODES);
-            while let Some(piece) = pieces.next().await
-                && pass_on.send(piece).await.is_ok()
-            {}
+        let Self { manifest, mut pieces } = self;
+        let (inlets, lanes): (Vec<_>, _) = (0..LANES).map(|_| open_lane()).unzip();
+        let dealing = async move {
+            for inlet in inlets.iter().cycle() {
+                let Some(piece) = pieces.next().await else { break };
+                if inlet.send(piece).await.is_err() {
+                    break;
+                }
+            }
         };
-        let assembly = Assembly { decoded, memory, ledger: Ledger::default() };
-        tokio::join!(decoding, blocking(move || assembly.part(manifest))).1
+        let assembly = Assembly { lanes, memory, ledger: Ledger::default() };
+        tokio::join!(dealing, blocking(move || assembly.part(manifest))).1
     }
 }
 
@@ -105,8 +113,22 @@ impl Assembly {
     }
 
     fn piece(&mut self) -> io::Result<Piece> {
-        self.decoded.blocking_recv().ok_or_else(cut_short)?
+        let piece = self.lanes[0].blocking_recv();
+        self.lanes.rotate_left(1);
+        piece.ok_or_else(cut_short)?
     }
+}
+
+/// Starts a thread that decodes pieces, in order, until either end is dropped.
+fn open_lane() -> (mpsc::Sender<io::Result<Bytes>>, Lane) {
+    let ((inlet, mut sealed), (decoded, lane)) = (mpsc::channel(PIECES_IN_LANE), mpsc::channel(PIECES_IN_LANE));
+    let decode = |piece: io::Result<Bytes>| PIECE.decode(&piece?).map_err(io::Error::other);
+    spawn_vital("decoder", move || {
+        while let Some(piece) = sealed.blocking_recv()
+            && decoded.blocking_send(decode(piece)).is_ok()
+        {}
+    });
+    (inlet, lane)
 }
 
 fn cut_short() -> io::Error {
