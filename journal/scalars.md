@@ -20,7 +20,8 @@ collect its errors, and can't be moved below a join. These choices follow from t
 **How we know that it is PostgreSQL's meaning.** `tests/tests/expressions` calls each function with every combination of types, over awkward
 values, and 1,500 random nested expressions for each seed. It compares types, texts and SQLSTATEs with a real PostgreSQL, and holds every result
 to what `can_fail`, `nullable` and its type claim. It allows these differences: we have no negative zero, infinite time or numeric NaN; results
-are bounded in size; dates must be written in ISO order; the last digit of a transcendental function may differ; and a few errors have a more general SQLSTATE.
+are bounded in size; dates must be written in ISO order; a malformed `LIKE` pattern fails whatever the text;
+the last digit of a transcendental function may differ; and a few errors have a more general SQLSTATE.
 
 **Wrong guesses.** We took `||` for something that can't fail. But thirty stacked subqueries that each double a string would stop the process, so
 it now fails when both sides are long, and `can_fail` excuses it only when one side is known to be short. Likewise `x IN (a, b)` copied `x` for

@@ -169,7 +169,8 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
         }
         // PostgreSQL makes a date of much that is not in ISO 8601, such as two texts that chance has run together.
         (Err(error), None) if agreement == Agreement::Nested && error.code == Code::InvalidDatetime => true,
-        (Err(error), None) => is_our_limit(error),
+        // It notices a stray escape at the end of a pattern only if the text matches that far.
+        (Err(error), None) => is_our_limit(error) || error.message.starts_with("LIKE pattern must not end"),
         (Ok(_), Some(_)) => false,
         (Ok(ours), None) if ours == theirs => true,
         // The scale of a power rests on an estimate, which can fall on either side when the result is a power of ten.
