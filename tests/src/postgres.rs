@@ -18,7 +18,7 @@ const SETTINGS: &str = "-c listen_addresses= -c fsync=off -c jit=off -c timezone
 
 pub struct Postgres {
     folder: TempDir,
-    /// A shell that stops the server once its input closes, which happens even if the test is killed.
+    /// A shell that stops the server and deletes its data once its input closes, as it does even if the test is killed.
     keeper: Child,
     databases: AtomicUsize,
 }
@@ -34,7 +34,8 @@ impl Postgres {
         let made = command(programs.join("initdb"), &folder).args(options).output().expect("initdb runs");
         assert!(made.status.success(), "initdb failed: {}", String::from_utf8_lossy(&made.stderr));
 
-        let script = format!(r#""$0" -D data -k "$PWD" {SETTINGS} & exec 2>&-; read _; kill -QUIT $!; wait"#);
+        let script =
+            format!(r#""$0" -D data -k "$PWD" {SETTINGS} & exec 2>&-; read _; kill -QUIT $!; wait; rm -r data"#);
         let mut keeper = command("sh".into(), &folder);
         keeper.arg("-c").arg(script).arg(programs.join("postgres")).stdin(Stdio::piped()).stderr(Stdio::piped());
         let mut keeper = keeper.spawn().expect("a shell runs");
