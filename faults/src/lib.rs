@@ -65,6 +65,9 @@ pub struct Options {
     /// Rows of bulk a second, besides about a hundred small batches
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Each worker's budget. By default an engine takes half the machine, which leaves no room for three at once
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub memory: String,
     /// The first of the 50 ports that a run uses
     #[arg(long, default_value_t = 9_000)]
     pub base_port: u16,
@@ -99,7 +102,7 @@ pub fn run(options: &Options) -> Result<Verdict> {
 
 fn drive(options: &Options, folder: &Path, recorder: &Arc<Recorder>) -> Result<()> {
     let (mut rng, duration) = (Rng::with_seed(options.seed), Duration::from_secs(options.seconds));
-    let start = |binary| System::start(binary, folder, options.shape, options.isolate, options.base_port);
+    let start = |binary| System::start(binary, folder, options);
     let mut system = options.bin.as_deref().map(start).transpose()?;
     let gateways = system.as_ref().map_or(&options.http, |system| &system.gateways).clone();
     let load = Load::start(gateways, options.token.clone(), recorder.clone(), rng.fork(), options.rate)?;

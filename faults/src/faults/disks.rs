@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use itertools::Itertools;
 use rustix::process::Signal;
 
 use super::{ANY_ROLE, Nemesis};
+use crate::record::{Promise, Violation, clock};
 use crate::system::disk::{self, Damage, SmallDisk};
 use crate::system::shim::Switch;
 
@@ -94,6 +96,23 @@ pub(super) fn slow(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(&["store", "store", "worker"]);
     let millis = nemesis.rng.i64(50..1_500);
     with_switch(nemesis, node, Switch::SyncDelayMs, millis)
+}
+
+/// With too few disks that sync, nothing may be acknowledged. This stands in for a power cut, which a kill is not.
+pub(super) fn stall_syncs(nemesis: &mut Nemesis) -> Result<()> {
+    const STALL: i64 = 2_000;
+    let nodes =
+        if nemesis.is_cluster() { nemesis.rng.choose_multiple(nemesis.system.with_role("store"), 2) } else { vec![0] };
+    nemesis.announce(&nodes);
+    let set = |nemesis: &Nemesis, millis| {
+        nodes.iter().try_for_each(|&node| nemesis.system.shim.set(nemesis.node(node), Switch::SyncDelayMs, millis))
+    };
+    set(nemesis, STALL)?;
+    let stalled_at = clock();
+    let is_acknowledged = nemesis.load.is_acknowledged_within(Duration::from_millis(1_500));
+    let what = "a batch was acknowledged before it could have been synced".to_owned();
+    ensure!(!is_acknowledged || clock() >= stalled_at + STALL, Violation { promise: Promise::KeptOnce, what });
+    set(nemesis, 0)
 }
 
 pub(super) fn fail_syncs(nemesis: &mut Nemesis) -> Result<()> {

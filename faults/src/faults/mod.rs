@@ -35,6 +35,8 @@ enum Needs {
     Root,
     Cluster,
     Isolation,
+    /// A cluster, and five minutes.
+    LongRun,
 }
 
 const fn fault(name: &'static str, needs: Needs, weight: usize, inject: fn(&mut Nemesis) -> Result<()>) -> Fault {
@@ -53,6 +55,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("crash-defining", Needs::Nothing, 2, processes::crash_while_defining),
     fault("kill-role", Needs::Cluster, 4, processes::kill_role),
     fault("kill-all", Needs::Cluster, 2, processes::kill_all),
+    fault("long-outage", Needs::LongRun, 1, processes::long_outage),
+    fault("long-absence", Needs::LongRun, 1, processes::long_absence),
     fault("storm", Needs::Cluster, 3, processes::storm),
     fault("wrong-clock", Needs::Nothing, 3, processes::wrong_clock),
     fault("cut", Needs::Isolation, 4, networks::cut),
@@ -70,6 +74,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("flip-bits", Needs::Nothing, 3, disks::flip_bits),
     fault("truncate", Needs::Nothing, 3, disks::truncate),
     fault("slow-disk", Needs::Nothing, 2, disks::slow),
+    fault("stalled-syncs", Needs::Nothing, 2, disks::stall_syncs),
     fault("failed-sync", Needs::Nothing, 2, disks::fail_syncs),
     fault("failed-write", Needs::Nothing, 2, disks::fail_writes),
     fault("full-disk", Needs::Root, 1, disks::fill),
@@ -113,7 +118,7 @@ impl<'a> Nemesis<'a> {
         let copies = |fault: &Fault| {
             if only.is_empty() { fault.weight } else { only.iter().filter(|name| *name == fault.name).count() }
         };
-        let possible = FAULTS.iter().filter(|fault| self.can_meet(fault.needs));
+        let possible = FAULTS.iter().filter(|fault| self.can_meet(fault.needs, duration));
         let mut deck = possible.flat_map(|fault| std::iter::repeat_n(fault, copies(fault))).collect_vec();
         anyhow::ensure!(!deck.is_empty(), "none of those faults can be done to these processes");
         // Each fault gets dice of its own, so that a seed deals the same faults however the timing falls.
@@ -140,11 +145,12 @@ impl<'a> Nemesis<'a> {
         self.recover()
     }
 
-    fn can_meet(&self, needs: Needs) -> bool {
+    fn can_meet(&self, needs: Needs, duration: Duration) -> bool {
         match needs {
             Needs::Nothing => true,
             Needs::Root => self.system.is_isolated,
             Needs::Cluster => self.is_cluster(),
+            Needs::LongRun => self.is_cluster() && duration.as_secs() >= 300,
             Needs::Isolation => self.is_cluster() && self.system.is_isolated,
         }
     }
@@ -152,6 +158,7 @@ impl<'a> Nemesis<'a> {
     fn recover(&mut self) -> Result<()> {
         self.restart_the_dead()?;
         self.load.await_progress(&format!("after {}", self.kind))?;
+        self.load.await_every_gateway(&format!("after {}", self.kind))?;
         self.damaged = None;
         Ok(())
     }

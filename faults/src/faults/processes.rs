@@ -111,6 +111,26 @@ pub(super) fn kill_all(nemesis: &mut Nemesis) -> Result<()> {
     crash(nemesis, &nemesis.everyone())
 }
 
+/// Outlasts the lateness, so that batches in doubt are too late by the time that they are resent.
+pub(super) fn long_outage(nemesis: &mut Nemesis) -> Result<()> {
+    kill_all(nemesis)?;
+    nemesis.sleep(16_000..20_000);
+    Ok(())
+}
+
+/// One node of each role is dead or paused until the log has deleted the place where it left off.
+pub(super) fn long_absence(nemesis: &mut Nemesis) -> Result<()> {
+    let nodes = ANY_ROLE.iter().map(|role| nemesis.pick(&[role])).collect_vec();
+    nemesis.announce(&nodes);
+    for &node in &nodes {
+        if nemesis.rng.bool() { nemesis.kill(&[node]) } else { nemesis.node(node).pause() }
+    }
+    nemesis.sleep(100_000..110_000);
+    nemesis.endure()?;
+    nodes.iter().for_each(|&node| nemesis.node(node).signal(Signal::CONT));
+    Ok(())
+}
+
 /// Kills, pauses and restarts whichever nodes, with no time to recover in between.
 pub(super) fn storm(nemesis: &mut Nemesis) -> Result<()> {
     let nodes = (0..10).map(|_| nemesis.pick(ANY_ROLE)).collect_vec();

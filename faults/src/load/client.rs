@@ -15,6 +15,8 @@ pub(crate) struct Client {
     pub(super) shared: Arc<Shared>,
     pub(super) rng: Rng,
     pub(super) gateway: usize,
+    /// How long it waits for an answer at first.
+    pub(super) least_wait: Duration,
     http: reqwest::Client,
     /// In a row. Each makes the client wait longer, so that an engine that is only slow gets to answer.
     timeouts: u32,
@@ -23,13 +25,14 @@ pub(crate) struct Client {
 impl Client {
     pub(super) fn new(shared: Arc<Shared>, mut rng: Rng) -> Self {
         let http = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs no set-up");
-        Self { gateway: rng.usize(..shared.gateways.len()), shared, rng, http, timeouts: 0 }
+        let least_wait = Duration::from_millis(700);
+        Self { least_wait, gateway: rng.usize(..shared.gateways.len()), shared, rng, http, timeouts: 0 }
     }
 
     /// A second client, at the next gateway.
     pub(super) fn fork(&mut self) -> Self {
         let (shared, http) = (self.shared.clone(), self.http.clone());
-        let mut other = Self { shared, http, rng: self.rng.fork(), gateway: self.gateway, timeouts: self.timeouts };
+        let mut other = Self { shared, http, rng: self.rng.fork(), ..*self };
         other.move_on();
         other
     }
@@ -39,7 +42,7 @@ impl Client {
     }
 
     pub(super) fn time_limit(&self) -> Duration {
-        Duration::from_millis(700) * 2u32.pow((self.timeouts / 2).min(5))
+        self.least_wait * 2u32.pow((self.timeouts / 2).min(5))
     }
 
     pub(super) fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -20,7 +20,7 @@ use tokio_util::task::TaskTracker;
 
 pub(crate) use self::client::Client;
 use self::subscriber::Habit;
-use crate::record::{Event, Millis, Recorder, Violation, clock};
+use crate::record::{Event, Millis, Reading, Recorder, Violation, clock};
 use crate::{PATIENCE, stalled, wait_until};
 
 const PRODUCERS: usize = 6;
@@ -98,6 +98,20 @@ impl Load {
             return Err(stalled(&format!("an acknowledgement {when}")));
         }
         self.await_complete(when)
+    }
+
+    /// Sends one more batch, and tells whether it is answered that soon. It is seen through either way.
+    pub(crate) fn is_acknowledged_within(&self, limit: Duration) -> bool {
+        let mut client = self.client();
+        let sending =
+            self.finishing.spawn_on(async move { producer::send_wave(&mut client).await }, self.runtime.handle());
+        wait_until(limit, || sending.is_finished())
+    }
+
+    /// The other clients would just avoid a gateway that never recovers.
+    pub(crate) fn await_every_gateway(&self, when: &str) -> Result<(), Violation> {
+        let read = async |mut client| reader::read_from_each_gateway(&mut client, "tills", Reading::Latest).await;
+        self.within_patience(&format!("every gateway to answer {when}"), read)
     }
 
     /// Offers three times what the engine has just been seen to take, and waits until it has taken it all.

@@ -52,6 +52,8 @@ pub(super) async fn pour(mut client: Client, rows_per_second: u32) {
 }
 
 pub(super) async fn overload(mut client: Client) {
+    // Resending whatever is merely queued would offer far more than three times, and measure less than capacity.
+    client.least_wait = Duration::from_secs(10);
     let measured_until = Instant::now() + Duration::from_secs(2);
     let mut senders = JoinSet::new();
     for mut sender in (0..64).map(|_| client.fork()) {
@@ -87,7 +89,7 @@ pub(super) async fn transfer(mut client: Client) {
     }
 }
 
-async fn send_wave(client: &mut Client) {
+pub(super) async fn send_wave(client: &mut Client) {
     let wave = client.shared.fresh_number();
     let batch = Batch::wave(BatchName { producer: format!("wave-{wave}"), sequence: 1 }, wave);
     client.shared.record(Event::Sending(batch.clone()));

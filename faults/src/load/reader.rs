@@ -21,14 +21,20 @@ pub(super) async fn read(mut client: Client) {
 
 /// The one-off queries see the tables themselves, which a view that is kept in memory might outlive.
 pub(super) async fn read_everything(mut client: Client) {
-    let ways = || STANDING.iter().flat_map(|view| [(view.name, Reading::Latest), (view.name, Reading::Query)]);
+    for view in STANDING {
+        read_from_each_gateway(&mut client, view.name, Reading::Latest).await;
+        read_from_each_gateway(&mut client, view.name, Reading::Query).await;
+    }
+}
+
+pub(super) async fn read_from_each_gateway(client: &mut Client, view: &str, how: Reading) {
     for gateway in 0..client.shared.gateways.len() {
-        for (view, how) in ways() {
+        loop {
             client.gateway = gateway;
-            while !read_once(&mut client, view, how).await {
-                client.gateway = gateway;
-                nap(100).await;
+            if read_once(client, view, how).await {
+                break;
             }
+            nap(50).await;
         }
     }
 }

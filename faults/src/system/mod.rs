@@ -17,7 +17,7 @@ use serde::Deserialize;
 
 pub(crate) use self::process::Node;
 use self::shim::Shim;
-use crate::{PATIENCE, stalled, wait_until};
+use crate::{Options, PATIENCE, stalled, wait_until};
 
 /// Which processes to run.
 #[derive(Clone, Copy, PartialEq, Debug, clap::ValueEnum)]
@@ -34,6 +34,7 @@ pub(crate) struct System {
     binary: PathBuf,
     folder: PathBuf,
     base_port: u16,
+    memory: String,
     server: Option<Child>,
     pub shape: Shape,
     pub is_isolated: bool,
@@ -50,14 +51,15 @@ struct Listing {
 }
 
 impl System {
-    pub(crate) fn start(binary: &Path, folder: &Path, shape: Shape, is_isolated: bool, base_port: u16) -> Result<Self> {
+    pub(crate) fn start(binary: &Path, folder: &Path, options: &Options) -> Result<Self> {
         let mut system = Self {
             binary: binary.canonicalize()?,
             folder: folder.to_owned(),
-            base_port,
+            base_port: options.base_port,
+            memory: options.memory.clone(),
             server: None,
-            shape,
-            is_isolated,
+            shape: options.shape,
+            is_isolated: options.isolate,
             shim: Shim::install(folder)?,
             nodes: Vec::new(),
             gateways: Vec::new(),
@@ -79,7 +81,7 @@ impl System {
         let mut up = self.cluster_command("up")?;
         if self.nodes.is_empty() {
             let (nodes, per_cell) = if self.shape == Shape::Cluster { ("12", "1") } else { ("15", "2") };
-            up.args(["--nodes", nodes, "--processes-per-cell", per_cell, "--threads", "2"]);
+            up.args(["--nodes", nodes, "--processes-per-cell", per_cell, "--threads", "2", "--memory", &self.memory]);
             up.args(["--base-port", &self.base_port.to_string()]).args(self.is_isolated.then_some("--isolate"));
         }
         let mut up = up.spawn()?;
@@ -124,6 +126,7 @@ impl System {
         let (data, http) = (self.folder.join("serve"), format!("127.0.0.1:{}", self.base_port));
         let mut serve = self.command("serve.log")?;
         serve.args(["serve", "--workers", "3", "--http", &http, "--pg", "127.0.0.1:0", "--data"]).arg(&data);
+        serve.args(["--memory", &self.memory]);
         let pid = self.server.insert(serve.spawn()?).id();
         (self.nodes, self.gateways) = (vec![Node::server(pid, data)], vec![http]);
         Ok(())
