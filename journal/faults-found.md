@@ -1,0 +1,18 @@
+# What the fault suite found
+
+Each breach that [the fault suite](../docs/faults.md) has caught, and its cause once known. `B` is the `deltaflow` program.
+A seed repeats the faults but not their timing.
+
+## A new view that explodes is not suspended
+
+**Seen.** 4,000 rows share a key, and then a view is created that joins them with themselves twice over. Two minutes later reads
+of it still neither answer nor say that it is suspended, nothing has been logged, and it is still using its workers. The other
+views go on, and no answer is wrong. When the view comes first and the rows second, it is suspended after 90 s.
+
+| command | the view | restarted meanwhile |
+| --- | --- | --- |
+| `faults run --bin B --shape wide-cluster --seed 81 --faults exploding-view` | `count(DISTINCT a.n * b.n + c.n)` | no |
+| `faults run --bin B --shape serve --seed 91 --faults exploding-view,overload` | the same | yes |
+| `faults run --bin B --shape serve --seed 30 --isolate`, before there was a memory budget | `a.n, b.n, c.n` | yes |
+
+**Cause.** Not yet known. The last row has passed since views that change by too much at one time are suspended.
