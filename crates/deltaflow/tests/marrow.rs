@@ -37,6 +37,12 @@ fn marrows_answers_are_right_after_kill_9() {
 }
 
 #[test]
+fn marrows_answers_are_right_with_many_producers_and_dashboards() {
+    let report = bench(12_000, "--seconds 3 --producers 200 --dashboards 60");
+    assert!(report.contains("dashboards") && report.contains("right, in 22 views"), "{report}");
+}
+
+#[test]
 fn the_demo_shows_a_correction_and_stops_when_interrupted() {
     let mut demo = deltaflow("demo --rate 500").stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);

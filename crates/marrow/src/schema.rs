@@ -10,6 +10,7 @@ const HELPERS: &str = include_str!("../sql/helpers.sql");
 const NATIONAL: &str = include_str!("../sql/national.sql");
 const ONE_OFFS: &str = include_str!("../sql/one_offs.sql");
 const AFTERTHOUGHT: &str = include_str!("../sql/afterthought.sql");
+const CREATE_STANDING: &str = "CREATE MATERIALIZED VIEW";
 
 /// A parcel is scanned for a minute, and its manifest must outlive those scans.
 const MANIFEST_GRACE_S: u32 = 90;
@@ -38,7 +39,7 @@ impl Schema {
         script += &delayed_routes("delayed_routes", "");
         script.extend(REGIONS.into_iter().map(regional_views));
         script.extend((0..self.watched_hubs()).map(|hub| hub_activity(hub) + &hub_overdue(hub)));
-        let so_far = script.matches("CREATE MATERIALIZED VIEW").count();
+        let so_far = script.matches(CREATE_STANDING).count();
         script.extend((0..self.views.saturating_sub(so_far)).map(customer_status));
         script
     }
@@ -47,6 +48,12 @@ impl Schema {
     pub fn late_sql(&self) -> String {
         let overnight = delayed_routes("delayed_routes_overnight", " AND service = 'overnight'");
         format!("{}{overnight}\n{AFTERTHOUGHT}", hub_activity(self.watched_hubs()))
+    }
+
+    /// The names of the standing queries in [`Self::sql`].
+    pub(crate) fn view_names(&self) -> Vec<String> {
+        let name = |rest: &str| rest.split_whitespace().next().map(String::from);
+        self.sql().split(CREATE_STANDING).skip(1).filter_map(name).collect()
     }
 
     pub(crate) fn manifest_retention_s(&self) -> u32 {
@@ -95,5 +102,5 @@ fn customer_status(customer: usize) -> String {
 }
 
 fn standing(name: &str, query: &str) -> String {
-    format!("\nCREATE MATERIALIZED VIEW {name} AS\n{};\n", query.trim_end())
+    format!("\n{CREATE_STANDING} {name} AS\n{};\n", query.trim_end())
 }

@@ -3,6 +3,7 @@
 //! A sender that waited for each answer would ease off just when the engine struggles, and so hide the struggle. This
 //! one waits only when all its producers are busy, and even then every delay is counted from the time that was due.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
@@ -27,16 +28,15 @@ pub(crate) struct Sent {
     pub own_delay_ms: u64,
 }
 
-/// Sends every batch, and tells `record` of each that was applied, in no particular order.
+/// Sends every batch, by the producers in turn, and tells `record` of each that was applied, in no particular order.
 pub(crate) async fn send(
-    client: &Client,
+    producers: Vec<Producer>,
     traffic: Traffic,
     dispatches: impl Iterator<Item = Dispatch> + Send + 'static,
-    at_once: usize,
     mut record: impl FnMut(Sent),
 ) -> Result<()> {
-    let mut uploads = make_ahead(traffic, dispatches, at_once);
-    let mut idle: Vec<Producer> = (0..at_once).map(|_| producer(client)).collect();
+    let mut uploads = make_ahead(traffic, dispatches, producers.len());
+    let mut idle = VecDeque::from(producers);
     let mut under_way = JoinSet::new();
     // From the moment that the engine makes us wait until we are early again, lateness is its doing.
     let mut held_up = false;
@@ -45,10 +45,10 @@ pub(crate) async fn send(
         held_up &= dispatch.due_ms() <= now_ms();
         sleep_until(dispatch.due_ms()).await;
         while let Some(finished) = under_way.try_join_next() {
-            idle.push(settle(finished?, &mut record)?);
+            idle.push_back(settle(finished?, &mut record)?);
         }
         held_up |= idle.is_empty();
-        let mut producer = match idle.pop() {
+        let mut producer = match idle.pop_front() {
             Some(producer) => producer,
             None => settle(under_way.join_next().await.expect("no producer is idle")?, &mut record)?,
         };
@@ -62,6 +62,11 @@ pub(crate) async fn send(
         settle(finished?, &mut record)?;
     }
     Ok(())
+}
+
+/// Producers that share the client's connections.
+pub(crate) fn pool(client: &Client, size: usize) -> Vec<Producer> {
+    (0..size).map(|_| producer(client)).collect()
 }
 
 /// A producer whose name no other has, on any machine.

@@ -6,18 +6,24 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::Value;
 
 use super::options::{Load, Target};
-use super::trial;
+use super::share::{self, Share};
 use crate::client::Client;
-use crate::sender::Sent;
 use crate::traffic::Lane;
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
+/// Small batches leave more receipts than fit in one statement. An empty page follows the last.
+const PAGE_BYTES: usize = 4 << 20;
+/// Handing in receipts is work for the engine, which should not weigh on the last rows that are measured.
+const PAUSE_BEFORE_HANDING_IN: Duration = Duration::from_secs(1);
 
 pub(super) async fn prepare(client: &Client, lane: Lane) -> Result<()> {
     if lane.count > 1 {
-        client.sql("CREATE TABLE bench_ledgers (lane int PRIMARY KEY, ledger text NOT NULL)").await?;
+        let columns = "lane int, page int, content text NOT NULL, PRIMARY KEY (lane, page)";
+        client.sql(&format!("CREATE TABLE bench_shares ({columns})")).await?;
     }
     Ok(())
 }
@@ -26,25 +32,37 @@ pub(super) async fn prepare(client: &Client, lane: Lane) -> Result<()> {
 pub(super) async fn assist(load: &Load, target: &Target) -> Result<()> {
     let client = Client::new(target.http.clone(), target.token.clone())?;
     let begin_ms = 1000 * load.start_at.context("--lane needs --start-at")?;
-    let ledger = trial::stream(&client, load, begin_ms).await?;
-    let json = serde_json::to_string(&ledger)?;
-    client.sql(&format!("INSERT INTO bench_ledgers VALUES ({}, '{json}')", load.lane.index)).await?;
-    println!("lane {} sent {} batches; lane 0 has the report", load.lane, ledger.len());
+    let share = share::perform(&client, load, begin_ms).await?;
+    tokio::time::sleep(PAUSE_BEFORE_HANDING_IN).await;
+    for (page, bytes) in postcard::to_stdvec(&share)?.chunks(PAGE_BYTES).chain([&[][..]]).enumerate() {
+        let (lane, content) = (load.lane.index, BASE64_STANDARD.encode(bytes));
+        client.sql(&format!("INSERT INTO bench_shares VALUES ({lane}, {page}, '{content}')")).await?;
+    }
+    println!("lane {} sent {} batches; lane 0 has the report", load.lane, share.streamed.len());
     Ok(())
 }
 
-/// Waits for the other lanes to finish, and returns what they sent.
-pub(super) async fn collect(client: &Client, lane: Lane) -> Result<Vec<Sent>> {
-    let mut sent = Vec::new();
+/// Waits for the other lanes to finish, and adds what they did to `share`.
+pub(super) async fn collect(client: &Client, lane: Lane, share: &mut Share) -> Result<()> {
     for other in 1..lane.count {
-        let query = format!("SELECT ledger FROM bench_ledgers WHERE lane = {other}");
-        let ledger = loop {
-            match client.sql(&query).await?.rows.into_iter().flatten().next() {
-                Some(ledger) => break ledger,
-                None => tokio::time::sleep(POLL_EVERY).await,
+        let mut bytes = Vec::new();
+        for page in 0.. {
+            match await_page(client, other, page).await? {
+                end if end.is_empty() => break,
+                content => bytes.extend(content),
             }
-        };
-        sent.extend(serde_json::from_str::<Vec<Sent>>(ledger.as_str().context("a ledger is text")?)?);
+        }
+        share.add(postcard::from_bytes(&bytes).context("reading another lane's receipts")?);
     }
-    Ok(sent)
+    Ok(())
+}
+
+async fn await_page(client: &Client, lane: u64, page: u64) -> Result<Vec<u8>> {
+    let query = format!("SELECT content FROM bench_shares WHERE lane = {lane} AND page = {page}");
+    loop {
+        if let Some(Value::String(content)) = client.sql(&query).await?.rows.into_iter().flatten().next() {
+            return Ok(BASE64_STANDARD.decode(content)?);
+        }
+        tokio::time::sleep(POLL_EVERY).await;
+    }
 }

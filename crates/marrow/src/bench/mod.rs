@@ -3,12 +3,14 @@
 //! Freshness runs from when a row was due to be sent until a subscriber to all the views sees its stamp complete. So it
 //! includes every queue, resend and restart on the way. See `journal/benchmark.md`.
 
+mod dashboards;
 mod disk;
 mod engine;
 mod lanes;
 mod options;
 mod report;
 mod search;
+mod share;
 mod trial;
 mod usage;
 mod watcher;
@@ -26,6 +28,7 @@ pub async fn run(options: Options) -> Result<()> {
         return Ok(());
     }
     ensure!(target.kill_after.is_none_or(|after| after < load.seconds), "--kill-after must be less than --seconds");
+    ensure!(load.producers.is_none_or(|count| count >= load.lane.count), "there must be a producer for each lane");
     if !load.lane.is_first() {
         return lanes::assist(load, target).await;
     }

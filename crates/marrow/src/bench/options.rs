@@ -1,5 +1,6 @@
 //! The benchmark's command line.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use clap::value_parser;
@@ -13,6 +14,7 @@ Examples:
   deltaflow bench --rate 50000                        one process, for a minute
   deltaflow bench --nodes 12 --find-max               the highest rate that a cluster holds
   deltaflow bench --rate 50000 --hold 50000000 --kill-after 30     recovery from kill -9
+  deltaflow bench --producers 10000 --dashboards 500   many clients, within one process's open files
   deltaflow bench --http HOST:7070 --lane 1/4 --start-at TIME      one of four machines' share")]
 pub struct Options {
     /// Prints Marrow's tables and views, and does nothing else.
@@ -60,6 +62,15 @@ pub(super) struct Load {
     /// How many trucks upload a backlog within one second, every 20 s. Each holds a fifth of a second's scans.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub trucks: u64,
+    /// Sends the live scans in small batches from this many producers, over all lanes, each on its own connection.
+    #[arg(long, value_name = "N")]
+    pub producers: Option<u64>,
+    /// How many batches a second those producers send between them. Without this, one each.
+    #[arg(long, value_name = "N", requires = "producers", value_parser = value_parser!(u64).range(1..))]
+    pub requests: Option<u64>,
+    /// How many dashboards, over all lanes, watch ten views each.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub dashboards: u64,
     /// First loads this many scans, as fast as they are accepted.
     #[arg(long, value_name = "SCANS", default_value_t = 0)]
     pub hold: u64,
@@ -109,6 +120,11 @@ impl Load {
     pub(super) fn traffic(&self) -> Traffic {
         let schema = Schema { lateness_s: self.lateness, retention_s: self.retention, views: self.views as usize };
         Traffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks }
+    }
+
+    /// Of a stream whose first batch is due at `begin_ms`.
+    pub(super) fn measured_ms(&self, begin_ms: u64) -> Range<u64> {
+        begin_ms + self.warmup * 1000..begin_ms + (self.warmup + self.seconds) * 1000
     }
 
     /// How much traffic it takes to make the scans that are loaded first.

@@ -24,6 +24,7 @@ pub(super) struct Record {
     pub measured_ms: Range<u64>,
     pub streamed: Vec<Sent>,
     pub sightings: Sightings,
+    pub dashboards: Option<Delays>,
     pub killed_at_ms: Option<u64>,
     pub answers: Verdict,
 }
@@ -36,8 +37,12 @@ pub(super) struct Report {
     pub offered_rate: u64,
     /// Of the scans that were due during the measurement, how many a second were ever accepted.
     pub accepted_rate: u64,
+    /// How many batches a second brought them.
+    pub batch_rate: u64,
     pub live: Option<Delays>,
     pub backlog: Option<Delays>,
+    /// How old what a dashboard showed had become, each time that it was updated.
+    pub dashboards: Option<Delays>,
     pub recovery: Option<Recovery>,
     /// How late batches left through the benchmark's own fault.
     pub own_delay: Option<Delays>,
@@ -57,15 +62,17 @@ impl Report {
         let freshness = |wanted: fn(Cargo) -> bool| {
             Delays::of(record.measured(wanted).map(|sent| (record.freshness_ms(sent), sent.applied.receipt.accepted)))
         };
-        let scans = record.measured(|cargo| cargo == Cargo::Scans).map(|sent| sent.applied.receipt.accepted);
+        let scans = || record.measured(|cargo| cargo == Cargo::Scans).map(|sent| sent.applied.receipt.accepted);
         Self {
             seed: load.seed,
             views: load.views,
             seconds: load.seconds,
             offered_rate: load.rate,
-            accepted_rate: scans.sum::<u64>() / load.seconds,
+            accepted_rate: scans().sum::<u64>() / load.seconds,
+            batch_rate: scans().count() as u64 / load.seconds,
             live: freshness(|cargo| !matches!(cargo, Cargo::Backlog(_))),
             backlog: freshness(|cargo| matches!(cargo, Cargo::Backlog(_))),
+            dashboards: record.dashboards,
             recovery: record.killed_at_ms.map(|at_ms| Recovery { fresh_after_ms: record.fresh_after_ms(at_ms) }),
             own_delay: Delays::of(record.measured(|_| true).map(|sent| (sent.own_delay_ms, 1))),
             usage,
@@ -111,7 +118,9 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "\nMarrow, {} views, seed {}, measured for {} s", self.views, self.seed, self.seconds)?;
         writeln!(f, "  scans a second   {} of {}", grouped(self.accepted_rate), grouped(self.offered_rate))?;
-        for (label, delays) in [("live rows", self.live), ("backlogs", self.backlog), ("own delay", self.own_delay)] {
+        writeln!(f, "  batches a second {}", grouped(self.batch_rate))?;
+        let labels = ["live rows", "backlogs", "dashboards", "own delay"];
+        for (label, delays) in labels.into_iter().zip([self.live, self.backlog, self.dashboards, self.own_delay]) {
             if let Some(Delays { p50_ms, p99_ms, max_ms }) = delays {
                 writeln!(f, "  {label:16} p50 {p50_ms} ms, p99 {p99_ms} ms, max {max_ms} ms")?;
             }

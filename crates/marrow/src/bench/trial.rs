@@ -12,13 +12,14 @@ use super::engine::Engine;
 use super::lanes;
 use super::options::{Load, Target};
 use super::report::{Record, Report};
+use super::share::{self, Share};
 use super::usage::Meter;
 use super::watcher::Watcher;
 use crate::check;
 use crate::client::Client;
 use crate::clock::{now_ms, sleep_until};
-use crate::figures::grouped;
-use crate::sender::{self, LOADING, STREAMING, Sent};
+use crate::figures::{Delays, grouped};
+use crate::sender::{self, LOADING, Sent};
 
 pub(super) const LONG_GRACE: Duration = Duration::from_secs(120);
 /// Lets the first batches be made before they are due.
@@ -45,15 +46,6 @@ pub(super) async fn run(load: &Load, target: &Target, grace: Duration) -> Result
     }))
 }
 
-/// Sends this lane's share of the stream, whose first batch is due at `begin_ms`.
-pub(super) async fn stream(client: &Client, load: &Load, begin_ms: u64) -> Result<Vec<Sent>> {
-    let (traffic, history_ms, mut ledger) = (load.traffic(), load.history_ms(), Vec::new());
-    let stretch = history_ms..history_ms + (load.warmup + load.seconds) * 1000;
-    let dispatches = traffic.stream(begin_ms - history_ms, stretch, load.lane);
-    sender::send(client, traffic, dispatches, STREAMING, |sent| ledger.push(sent)).await?;
-    Ok(ledger)
-}
-
 struct Trial<'a> {
     client: Client,
     load: &'a Load,
@@ -72,20 +64,28 @@ impl Trial<'_> {
 
         let begin_ms = load.start_at.map_or(now_ms() + HEAD_START_MS, |seconds| seconds * 1000);
         ensure!(begin_ms > now_ms(), "setting up took until after --start-at: choose a later time");
-        let measured_ms = begin_ms + load.warmup * 1000..begin_ms + (load.warmup + load.seconds) * 1000;
+        let measured_ms = load.measured_ms(begin_ms);
         eprintln!("sending {} scans a second for {} + {} s", grouped(load.rate), load.warmup, load.seconds);
 
         let limit = Duration::from_millis(measured_ms.end.saturating_sub(now_ms())) + self.grace;
         let Ok(outcome) = timeout(limit, self.measure(begin_ms, &measured_ms, &mut watcher)).await else {
             return Ok(None);
         };
-        let (streamed, killed_at_ms) = outcome?;
+        let (Share { streamed, watched }, killed_at_ms) = outcome?;
         let (sightings, sums) = watcher.finish().await?;
 
         eprintln!("checking the answers");
         let ledger = loaded.iter().chain(&streamed).map(|sent| sent.applied.clone()).collect();
-        let answers = check::judge(&self.client, traffic, ledger, sums, load.late_views).await?;
-        Ok(Some(Record { measured_ms, streamed, sightings, killed_at_ms, answers }))
+        let mut answers = check::judge(&self.client, traffic, ledger, sums, load.late_views).await?;
+        answers.wrong.extend(watched.wrong);
+        Ok(Some(Record {
+            measured_ms,
+            streamed,
+            sightings,
+            dashboards: Delays::of(watched.ages_ms),
+            killed_at_ms,
+            answers,
+        }))
     }
 
     async fn set_up(&self) -> Result<Vec<Sent>> {
@@ -97,7 +97,7 @@ impl Trial<'_> {
 
         let (start_ms, mut ledger) = (created_ms - history_ms, Vec::new());
         let dispatches = traffic.opening(start_ms).chain(traffic.history(start_ms, history_ms));
-        sender::send(&self.client, traffic, dispatches, LOADING, |sent| ledger.push(sent)).await?;
+        sender::send(sender::pool(&self.client, LOADING), traffic, dispatches, |sent| ledger.push(sent)).await?;
         let rows = ledger.iter().map(|sent| sent.applied.receipt.accepted).sum();
         eprintln!("loaded {} rows in {} ms", grouped(rows), grouped(now_ms().saturating_sub(created_ms)));
         Ok(ledger)
@@ -109,17 +109,17 @@ impl Trial<'_> {
         begin_ms: u64,
         measured_ms: &Range<u64>,
         watcher: &mut Watcher,
-    ) -> Result<(Vec<Sent>, Option<u64>)> {
-        let streaming = stream(&self.client, self.load, begin_ms);
+    ) -> Result<(Share, Option<u64>)> {
+        let streaming = share::perform(&self.client, self.load, begin_ms);
         let everything = async { tokio::try_join!(streaming, self.ask_late(measured_ms), self.strike(measured_ms)) };
-        let (mut streamed, late_views_at, killed_at_ms) = tokio::select! {
+        let (mut share, late_views_at, killed_at_ms) = tokio::select! {
             outcome = everything => outcome?,
             Err(failure) = watcher.reach(u64::MAX) => return Err(failure),
         };
-        streamed.extend(lanes::collect(&self.client, self.load.lane).await?);
-        let stamps = streamed.iter().map(|sent| sent.applied.receipt.stamp);
+        lanes::collect(&self.client, self.load.lane, &mut share).await?;
+        let stamps = share.streamed.iter().map(|sent| sent.applied.receipt.stamp);
         watcher.reach(stamps.chain(late_views_at).max().unwrap_or(0)).await?;
-        Ok((streamed, killed_at_ms))
+        Ok((share, killed_at_ms))
     }
 
     /// Returns a time at which the late views can be read.

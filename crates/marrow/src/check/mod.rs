@@ -58,8 +58,11 @@ type Row = Vec<Cell>;
 
 impl Sums {
     pub(crate) fn new() -> Self {
-        let views = answers::from_the_start().into_iter().map(|question| (question.view, HashMap::default()));
-        Self { views: views.collect(), complete: 0 }
+        Self::of(answers::from_the_start().into_iter().map(|question| question.view))
+    }
+
+    pub(crate) fn of(views: impl IntoIterator<Item = String>) -> Self {
+        Self { views: views.into_iter().map(|view| (view, HashMap::default())).collect(), complete: 0 }
     }
 
     pub(crate) fn add(&mut self, progress: &Progress) -> Result<()> {
@@ -101,6 +104,18 @@ pub(crate) async fn judge(
     }
     let recompute = move || compare(&Tables::replay(&traffic, &ledger, sums.complete), &questions, reads, &sums);
     Ok(tokio::task::spawn_blocking(recompute).await?)
+}
+
+/// Holds sums to reads at the same time, for views that we can't recompute. Gives a sentence for each that differs.
+pub(crate) async fn differences_from_reads(client: &Client, sums: &Sums) -> Result<Vec<String>> {
+    let mut wrong = Vec::new();
+    for view in sums.views.keys() {
+        let read = client.read(view, Some(sums.complete)).await?.rows.into_iter().map(row).collect_vec();
+        if let Some(difference) = sums.rows(view).and_then(|rows| difference(rows, &read)) {
+            wrong.push(format!("at {}, beside a read, a subscription to {view} {difference}", sums.complete));
+        }
+    }
+    Ok(wrong)
 }
 
 /// Waits for the late views to catch up, and returns a time at which all had.

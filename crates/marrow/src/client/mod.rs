@@ -39,8 +39,12 @@ pub(crate) struct Answer {
 
 impl Client {
     pub(crate) fn new(addresses: Vec<String>, token: Option<String>) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().build()?;
-        Ok(Self { http, gateways: Arc::new(Gateways::new(addresses)), token })
+        Ok(Self { http: connection_pool()?, gateways: Arc::new(Gateways::new(addresses)), token })
+    }
+
+    /// A client as if on a device of its own, with its own connection. Such clients spread evenly over the gateways.
+    pub(crate) fn apart(&self) -> Result<Self> {
+        Ok(Self { http: connection_pool()?, gateways: Arc::new(self.gateways.settle()), token: self.token.clone() })
     }
 
     /// Runs a script. If its answer is lost it runs again, so a `CREATE` may then be refused as a repeat.
@@ -99,6 +103,10 @@ impl Client {
             None => request,
         }
     }
+}
+
+fn connection_pool() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().no_proxy().build()
 }
 
 async fn exchange(request: RequestBuilder) -> reqwest::Result<(StatusCode, Bytes)> {

@@ -45,8 +45,9 @@ impl Demo {
 
         let board = RefCell::new(Board::default());
         let stream = traffic.stream(now_ms(), 0..u64::MAX, Lane::ONLY);
+        let producers = sender::pool(&client, STREAMING);
         tokio::select! {
-            outcome = sender::send(&client, traffic, stream, STREAMING, |sent| board.borrow_mut().note(&sent)) => outcome,
+            outcome = sender::send(producers, traffic, stream, |sent| board.borrow_mut().note(&sent)) => outcome,
             outcome = follow(&client, &board) => outcome,
             outcome = story::tell(&client, &board) => outcome,
             outcome = self.show(&board) => outcome,
@@ -69,8 +70,8 @@ async fn set_up(client: &Client, traffic: Traffic) -> Result<()> {
     client.sql(&traffic.schema.sql()).await?;
     println!("Created Marrow's tables and {} views in {} ms.", traffic.schema.views, now_ms().saturating_sub(began_ms));
     let mut rows = 0;
-    sender::send(client, traffic, traffic.opening(now_ms()), LOADING, |sent| rows += sent.applied.receipt.accepted)
-        .await?;
+    let producers = sender::pool(client, LOADING);
+    sender::send(producers, traffic, traffic.opening(now_ms()), |sent| rows += sent.applied.receipt.accepted).await?;
     println!("Loaded {} rows: the hubs, the routes, and the parcels that are under way.", grouped(rows));
     // The traffic would otherwise begin by queueing behind the load.
     client.read(board::DELAYED_ROUTES, None).await.map(drop)

@@ -21,7 +21,7 @@ impl Lane {
     }
 
     /// The numbers that fall to this lane. Every number falls to exactly one.
-    pub(super) fn share(self, numbers: Range<u64>) -> impl Iterator<Item = u64> {
+    pub(crate) fn share(self, numbers: Range<u64>) -> impl Iterator<Item = u64> + use<> {
         let first = numbers.start + (self.index + self.count - numbers.start % self.count) % self.count;
         (first..numbers.end).step_by(self.count as usize)
     }

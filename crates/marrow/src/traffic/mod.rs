@@ -131,6 +131,12 @@ impl Dispatch {
     pub(crate) fn due_ms(&self) -> u64 {
         self.start_ms + self.slot.start + self.lane.offset(self.slot.end - self.slot.start)
     }
+
+    /// Small batches that stand in for this one, spread over its slot. All lanes together make `per_second` of them.
+    pub(crate) fn in_pieces(self, per_second: u64) -> impl Iterator<Item = Self> {
+        let count = (per_second * SLOT_MS).div_ceil(1000);
+        self.lane.share(0..count).map(move |index| Self { lane: Lane { index, count }, ..self.clone() })
+    }
 }
 
 impl Cargo {

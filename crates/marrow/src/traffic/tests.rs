@@ -45,6 +45,14 @@ fn lanes_add_up_to_the_same_load() {
 }
 
 #[test]
+fn pieces_add_up_to_the_same_load() {
+    let live = cycle(traffic(), 3).filter(|dispatch| dispatch.cargo == Cargo::Scans);
+    let pieces = live.flat_map(|dispatch| dispatch.in_pieces(1000)).collect_vec();
+    assert_eq!(pieces.len(), 20 * 1000);
+    assert_eq!(pieces.iter().flat_map(scans).count(), 20 * 12_345);
+}
+
+#[test]
 fn one_hub_gets_three_scans_in_ten() {
     let scans = live_scans(1);
     let share = scans.iter().filter(|scan| scan.hub_id == 0).count() as f64 / scans.len() as f64;
