@@ -9,7 +9,7 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain, pairwise
+from itertools import chain, dropwhile, pairwise
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import urlopen
@@ -21,8 +21,9 @@ STRETCH_S, PATIENCE_S = 5, 300
 def watch(options):
     """Reports how evenly the workers are loaded, and how fresh some views are, counting from their first change."""
     lines = subscription(options.http, options.views)
-    next(line for line in lines if "complete" in line)
-    next(line for line in lines if line.get("changes"))
+    after_opening = dropwhile(lambda line: "complete" not in line, lines)
+    if not any(line.get("changes") for line in after_opening):
+        sys.exit("the views never changed")
     begin_s = time.time() + options.warmup
     with ThreadPoolExecutor() as threads:
         samples = threads.submit(sample_workers, options.http, begin_s, options.seconds)
@@ -35,7 +36,7 @@ def watch(options):
     print(f"from stamp to complete: p50 {ages[len(ages) // 2]} p99 {ages[len(ages) * 99 // 100]} max {ages[-1]} ms")
 
 
-def idle(options):
+def cores(options):
     """Reports the cores that some processes use."""
     before_s = cpu_seconds(options.pids)
     time.sleep(options.seconds)
@@ -113,12 +114,12 @@ def main():
         added.set_defaults(action=action)
         return added
 
-    watching, idling, asking = map(command, (watch, idle, ask))
+    watching, metering, asking = map(command, (watch, cores, ask))
     watching.add_argument("views", help="names, with commas between")
     watching.add_argument("--warmup", type=int, default=10)
     watching.add_argument("--seconds", type=int, default=60)
-    idling.add_argument("pids", type=int, nargs="+")
-    idling.add_argument("--seconds", type=int, default=20)
+    metering.add_argument("pids", type=int, nargs="+")
+    metering.add_argument("--seconds", type=int, default=20)
     asking.add_argument("select")
     options = parser.parse_args()
     options.action(options)
