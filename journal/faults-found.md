@@ -16,3 +16,12 @@ views go on, and no answer is wrong. When the view comes first and the rows seco
 | `faults run --bin B --shape serve --seed 30 --isolate`, before there was a memory budget | `a.n, b.n, c.n` | yes |
 
 **Cause.** Not yet known. The last row has passed since views that change by too much at one time are suspended.
+
+## A store says that it has caught up while its files are damaged, and acknowledged rows are lost
+
+**Seen.** `faults run --bin B --seed 150 --seconds 300 --faults flip-bits,truncate,kill-all,kill-role,kill-all-lose-disk`. By chance
+one Parquet file was damaged on each of the three stores within four seconds, each time while that store was stopped, and each time
+after `cluster up` had returned for the one before. None noticed for 18 s, and by then no good copy was left. Once a cell needed the
+file, its workers exited at every start. No answer was wrong. `--faults damage-each-in-turn` was added to do this on purpose.
+
+**Cause.** Not yet known.

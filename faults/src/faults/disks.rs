@@ -92,6 +92,23 @@ pub(super) fn truncate(nemesis: &mut Nemesis) -> Result<()> {
     damage(nemesis, Damage::Truncate)
 }
 
+/// Spoils the tables' files on one store after another, taking each at its word that it has caught up.
+pub(super) fn damage_each_in_turn(nemesis: &mut Nemesis) -> Result<()> {
+    let stores = nemesis.system.with_role("store");
+    nemesis.announce(&stores);
+    let how = if nemesis.rng.bool() { Damage::FlipBit } else { Damage::Truncate };
+    for store in stores {
+        nemesis.kill(&[store]);
+        for file in disk::files(&nemesis.node(store).data) {
+            if file.extension().is_some_and(|extension| extension == "parquet") {
+                disk::damage(&file, how, &mut nemesis.rng)?;
+            }
+        }
+        nemesis.restart_the_dead()?;
+    }
+    Ok(())
+}
+
 pub(super) fn slow(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(&["store", "store", "worker"]);
     let millis = nemesis.rng.i64(50..1_500);

@@ -73,6 +73,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("kill-all-lose-disk", Needs::Cluster, 2, disks::kill_all_and_lose_one),
     fault("flip-bits", Needs::Nothing, 3, disks::flip_bits),
     fault("truncate", Needs::Nothing, 3, disks::truncate),
+    fault("damage-each-in-turn", Needs::Cluster, 1, disks::damage_each_in_turn),
     fault("slow-disk", Needs::Nothing, 2, disks::slow),
     fault("stalled-syncs", Needs::Nothing, 2, disks::stall_syncs),
     fault("failed-sync", Needs::Nothing, 2, disks::fail_syncs),
