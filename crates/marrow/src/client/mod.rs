@@ -105,8 +105,9 @@ impl Client {
     }
 }
 
+/// We speak plain HTTP, and reading the system's certificates would take milliseconds for each of thousands of pools.
 fn connection_pool() -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder().no_proxy().build()
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).build()
 }
 
 async fn exchange(request: RequestBuilder) -> reqwest::Result<(StatusCode, Bytes)> {
