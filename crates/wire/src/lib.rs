@@ -7,6 +7,7 @@
 mod client;
 mod dial;
 mod envelope;
+mod frames;
 mod link;
 mod server;
 mod transport;

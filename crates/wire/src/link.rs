@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::codec::FramedRead;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::envelope::{append, checked, close, parse};
+use crate::frames::{Frames, write};
 use crate::{ClusterId, Error, Format, FormatError, Socket};
 
 const HEARTBEAT: Duration = Duration::from_millis(150);
@@ -44,7 +45,7 @@ impl<T: Serialize> Frame<T> {
 }
 
 pub(crate) struct Link {
-    frames: FramedRead<Box<dyn AsyncRead + Send + Sync + Unpin>, LengthDelimitedCodec>,
+    frames: FramedRead<Box<dyn AsyncRead + Send + Sync + Unpin>, Frames>,
     outbox: Outbox,
     silence: Duration,
     _writer: AbortOnDropHandle<std::io::Result<()>>,
@@ -64,7 +65,7 @@ impl Link {
 
         let (outbox, queue) = mpsc::channel(QUEUED_FRAMES);
         let mut link = Self {
-            frames: LengthDelimitedCodec::builder().max_frame_length(MAX_GREETING_BYTES).new_read(reader),
+            frames: FramedRead::new(reader, Frames { longest_bytes: MAX_GREETING_BYTES }),
             outbox: Outbox(outbox),
             silence: SILENCE,
             _writer: AbortOnDropHandle::new(tokio::spawn(write_queued(writer, queue))),
@@ -72,7 +73,7 @@ impl Link {
         if format.decode::<ClusterId>(&link.read().await?)? != cluster {
             return Err(Error::Stranger);
         }
-        link.frames.decoder_mut().set_max_frame_length(MAX_FRAME_BYTES);
+        link.frames.decoder_mut().longest_bytes = MAX_FRAME_BYTES;
         Ok(Self { silence, ..link })
     }
 
@@ -89,7 +90,7 @@ impl Link {
         loop {
             let buffered = self.frames.read_buffer().len();
             match timeout(self.silence, self.frames.next()).await {
-                Ok(frame) => return Ok(frame.ok_or(Error::Closed)??.freeze()),
+                Ok(frame) => return frame.ok_or(Error::Closed)?,
                 Err(_) if self.frames.read_buffer().len() == buffered => return Err(Error::Silent),
                 Err(_) => {} // A long frame is still arriving.
             }
@@ -131,10 +132,4 @@ async fn write_queued(mut writer: impl AsyncWrite + Unpin, mut queue: mpsc::Rece
         }
     }
     Ok(())
-}
-
-/// The codec's own encoder would copy every frame into its buffer first.
-async fn write(writer: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> std::io::Result<()> {
-    writer.write_u32(frame.len() as u32).await?;
-    writer.write_all(frame).await
 }

@@ -1,5 +1,6 @@
 use futures::future::join_all;
-use tokio::net::TcpListener;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio_util::task::AbortOnDropHandle;
 
 use deltaflow_wire::{Client, ClusterId, Error, Format, FormatError, Protocol, Replies, serve, verify};
@@ -39,6 +40,21 @@ async fn each_call_gets_its_own_answer() {
     let client = &Client::<Countdown<1>>::new(address, ours());
     join_all((0..3000).map(async |call| assert_eq!(client.call(&(call % 3 + 1)).await.unwrap(), call % 3 + 1))).await;
     assert!(matches!(client.call(&0).await, Err(Error::Unanswered)));
+}
+
+#[tokio::test]
+async fn a_damaged_length_ends_the_link_though_bytes_keep_coming() {
+    let (listener, address) = listen().await;
+    let _server = count_down(listener);
+    let (mut socket, greeting) = (TcpStream::connect(address).await.unwrap(), Countdown::<1>::FORMAT.encode(&ours()));
+    let header = |length: u32, flipped: u32| [length ^ flipped, !length].map(u32::to_be_bytes).concat();
+    socket.write_all(&[&header(greeting.len() as u32, 0), &*greeting, &header(9, 1 << 20)].concat()).await.unwrap();
+    for _ in 0..1000 {
+        if socket.write_all(&[0; 9]).await.is_err() || matches!(socket.read(&mut [0; 64]).await, Ok(0) | Err(_)) {
+            return;
+        }
+    }
+    panic!("the server is still waiting for the rest of the frame");
 }
 
 #[tokio::test]

@@ -1,0 +1,49 @@
+//! Where one frame ends and the next begins.
+//!
+//! ```text
+//! length: u32 | its complement: u32 | that many bytes
+//! ```
+//!
+//! Invariant: a length is checked before it is believed. A frame's own checksum comes too late for that: if damage made
+//! the length huge, we would wait for the rest for ever, while the heartbeats that fill it kept the link looking alive.
+
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio_util::codec::Decoder;
+
+use crate::{Error, FormatError};
+
+const HEADER_BYTES: usize = size_of::<u64>();
+
+pub(crate) struct Frames {
+    pub(crate) longest_bytes: usize,
+}
+
+impl Decoder for Frames {
+    type Item = Bytes;
+    type Error = Error;
+
+    fn decode(&mut self, buffer: &mut BytesMut) -> Result<Option<Bytes>, Error> {
+        let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(None) };
+        let (length, complement) = (header.get_u32(), header.get_u32());
+        if length != !complement || length as usize > self.longest_bytes {
+            return Err(FormatError::Damaged.into());
+        }
+        let end = HEADER_BYTES + length as usize;
+        if buffer.len() < end {
+            buffer.reserve(end - buffer.len());
+            return Ok(None);
+        }
+        Ok(Some(buffer.split_to(end).freeze().slice(HEADER_BYTES..)))
+    }
+}
+
+/// An encoder would copy every frame into its buffer first.
+pub(crate) async fn write(writer: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+    let length = frame.len() as u32;
+    writer.write_u32(length).await?;
+    writer.write_u32(!length).await?;
+    writer.write_all(frame).await
+}
