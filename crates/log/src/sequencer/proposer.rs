@@ -28,6 +28,8 @@ const PROMPT: Duration = Duration::from_millis(2);
 /// A standby steps in after this much silence, plus a little for each rank so that two seldom race.
 const OVERDUE: Duration = Duration::from_millis(110);
 const OVERDUE_A_RANK: Duration = Duration::from_millis(20);
+/// It also steps in when the leader has left a live segment waiting for this long, and so may be unable to hear of it.
+const OVERLOOKED: Duration = Duration::from_millis(400);
 /// Notices beyond these are dropped. Their writers repeat them.
 const MAX_WAITING: usize = 4096;
 
@@ -46,12 +48,14 @@ pub(super) struct Proposer {
     quiet_since: Instant,
     /// Whether we have proposed the next tick already.
     proposed: bool,
+    /// The first live segment that the leader's ticks have passed by, and when one first did.
+    overlooked: Option<(BlobName, Instant)>,
 }
 
 impl Proposer {
     pub(super) fn new(id: u64, rank: u32, ledger: Ledger, now: Instant) -> Self {
-        let (pace, waiting) = (Pace::new(now), Vec::new());
-        Self { id, rank, ledger, pace, waiting, offer: None, leading: false, quiet_since: now, proposed: false }
+        let (pace, (waiting, offer, overlooked)) = (Pace::new(now), Default::default());
+        Self { id, rank, ledger, pace, waiting, offer, leading: false, quiet_since: now, proposed: false, overlooked }
     }
 
     pub(super) fn hear(&mut self, message: Message, now: Instant) {
@@ -75,7 +79,10 @@ impl Proposer {
     /// When to call [`propose`](Self::propose), if nothing happens first.
     pub(super) fn due(&self, now: Instant) -> Instant {
         let position = &self.ledger.position;
-        let wait = if !self.leading {
+        let is_overlooked = self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= OVERLOOKED);
+        let wait = if is_overlooked && !self.proposed {
+            PROMPT
+        } else if !self.leading {
             OVERDUE + OVERDUE_A_RANK * self.rank
         } else if self.proposed {
             RELAXED
@@ -123,6 +130,11 @@ impl Proposer {
         if !self.leading {
             self.quiet_since = now;
         }
+        let first_live = self.admissible(entry.time.next()).find(|notice| !notice.header.is_backlog());
+        let segment = first_live.filter(|_| !self.leading && !entry.throttled).map(|notice| notice.segment.clone());
+        let earlier = self.overlooked.take();
+        self.overlooked =
+            segment.map(|segment| earlier.filter(|(known, _)| *known == segment).unwrap_or((segment, now)));
     }
 
     /// A waiting segment's header, which saves fetching it.
