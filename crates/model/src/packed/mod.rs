@@ -17,6 +17,10 @@ pub use self::bits::PackedWords;
 use crate::column::Values;
 use crate::{Chunk, Column, ColumnBuilder, Diff, Layout, Strings, ValueRef};
 
+/// Equal values take no room, so a few bytes could stand for more rows than memory holds. The buffer is padded to rule
+/// that out.
+const MOST_VALUES_A_BYTE: usize = 4096;
+
 /// An immutable, bit-packed [`Chunk`].
 #[derive(Clone, Debug)]
 pub struct Packed {
@@ -56,6 +60,7 @@ impl Packed {
         };
         let columns = chunk.columns().iter().map(pack).collect();
         let diffs = Bits::pack(&chunk.diffs()[rows.clone()], &mut buffer);
+        buffer.resize(buffer.len().max(least_bytes(rows.len(), chunk.width())), 0);
         Self { len: rows.len(), columns, diffs, buffer: bits::finish(buffer) }
     }
 
@@ -128,8 +133,13 @@ impl Packed {
             };
             fits(&column.values) && fits(&column.nulls) && column.dictionary.as_deref().is_none_or(in_dictionary)
         };
-        u32::try_from(self.len).is_ok() && fits(&self.diffs) && self.columns.iter().all(column_is_sound)
+        let is_padded = least_bytes(self.len, self.columns.len()) <= self.buffer.len();
+        is_padded && u32::try_from(self.len).is_ok() && fits(&self.diffs) && self.columns.iter().all(column_is_sound)
     }
+}
+
+fn least_bytes(rows: usize, columns: usize) -> usize {
+    rows.saturating_mul(columns + 1) / MOST_VALUES_A_BYTE
 }
 
 impl PackedColumn {

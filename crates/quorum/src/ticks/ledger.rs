@@ -7,7 +7,7 @@ use deltaflow_log::TickIndex;
 use serde::{Deserialize, Serialize};
 
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(crate) struct Ledger {
     first: TickIndex,
     ticks: VecDeque<Bytes>,
 }
@@ -47,6 +47,14 @@ impl Ledger {
 
     pub(super) fn trim(&self, before: TickIndex) -> Vec<Entry> {
         Vec::from_iter((before > self.first).then_some(Entry::TrimBefore(before)))
+    }
+
+    /// Whether `entry` could have come next. One read from a file might not, if a part of the file has gone astray.
+    pub(super) fn can_take(&self, entry: &Entry) -> bool {
+        match *entry {
+            Entry::Hold(index, _) => (self.first..self.head().saturating_add(1)).contains(&index),
+            Entry::TrimBefore(before) => before >= self.first,
+        }
     }
 
     pub(super) fn apply(&mut self, entry: Entry) {

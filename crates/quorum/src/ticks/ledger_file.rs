@@ -10,7 +10,7 @@ use deltaflow_wire::{Format, FormatError};
 
 use super::ledger::{Entry, Ledger};
 
-const FORMAT: Format = Format::new("witness ledger", 1);
+pub(crate) const FORMAT: Format = Format::new("witness ledger", 1);
 const FILE_NAME: &str = "ledger";
 /// Spares a short ledger from being rewritten all the time.
 const SLACK_ENTRIES: u64 = 1000;
@@ -65,14 +65,14 @@ impl LedgerFile {
     }
 }
 
-fn replay(mut bytes: &[u8]) -> Result<Ledger, FormatError> {
+pub(crate) fn replay(mut bytes: &[u8]) -> Result<Ledger, FormatError> {
     let mut ledger = Ledger::default();
     while let Some((length, rest)) = bytes.split_first_chunk()
         && let Some((sealed, rest)) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)
     {
         match FORMAT.decode(sealed) {
-            Ok(entry) => ledger.apply(entry),
-            Err(FormatError::Damaged) => break,
+            Ok(entry) if ledger.can_take(&entry) => ledger.apply(entry),
+            Ok(_) | Err(FormatError::Damaged) => break,
             Err(foreign) => return Err(foreign),
         }
         bytes = rest;
