@@ -21,6 +21,10 @@ use tokio::time::{sleep, sleep_until};
 
 use crate::machine::{Process, millis, one_in};
 
+/// Listing a longer folder at every sync took half of all the time. Its sync is taken to cover the files that were synced
+/// before it, and no deletion.
+const LONGEST_LISTING: usize = 32;
+
 /// Every file's content, and with none, every folder.
 pub(crate) type Image = BTreeMap<PathBuf, Option<Vec<u8>>>;
 
@@ -36,6 +40,9 @@ pub(crate) struct Disk {
 struct Synced {
     files: HashMap<u64, Vec<u8>>,
     folders: HashMap<u64, Vec<Child>>,
+    /// The number of each one's last sync.
+    turns: HashMap<u64, u64>,
+    syncs: u64,
 }
 
 #[derive(Clone)]
@@ -53,8 +60,12 @@ impl Disk {
     pub(crate) fn sync(&self, path: &Path) {
         let mut file = File::open(path).unwrap();
         let (metadata, mut synced) = (file.metadata().unwrap(), self.synced.lock());
+        synced.note_turn(metadata.ino());
         if metadata.is_dir() {
-            synced.folders.insert(metadata.ino(), children(path).unwrap());
+            let listing = synced.folders.entry(metadata.ino()).or_default();
+            if listing.len() < LONGEST_LISTING {
+                *listing = children(path);
+            }
         } else {
             let bytes = synced.files.entry(metadata.ino()).or_default();
             file.seek(SeekFrom::Start(bytes.len() as u64)).unwrap();
@@ -92,11 +103,18 @@ impl Disk {
 }
 
 impl Synced {
+    fn note_turn(&mut self, inode: u64) {
+        self.syncs += 1;
+        self.turns.insert(inode, self.syncs);
+    }
+
     fn salvage(&self, folder: &Path, inode: u64, image: &mut Image) {
-        let by_luck = if one_in(4) { children(folder) } else { None };
-        let mut children = by_luck.or_else(|| self.folders.get(&inode).cloned()).unwrap_or_default();
-        children.sort_by(|one, other| one.name.cmp(&other.name));
-        for Child { name, inode, is_folder } in children {
+        let listing = self.folders.get(&inode).cloned().unwrap_or_default();
+        let (by_luck, is_stale) = (one_in(4), listing.len() >= LONGEST_LISTING);
+        let came_before_sync = |child: &Child| self.turns.get(&child.inode) < self.turns.get(&inode);
+        let later = children(folder).into_iter().filter(|child| by_luck || (is_stale && came_before_sync(child)));
+        let by_name = BTreeMap::from_iter(listing.into_iter().chain(later).map(|child| (child.name.clone(), child)));
+        for Child { name, inode, is_folder } in by_name.into_values() {
             let path = folder.join(name);
             if is_folder {
                 self.salvage(&path, inode, image);
@@ -117,13 +135,13 @@ impl Synced {
     }
 }
 
-fn children(folder: &Path) -> Option<Vec<Child>> {
+fn children(folder: &Path) -> Vec<Child> {
     let child = |entry: fs::DirEntry| Child {
         name: entry.file_name(),
         inode: entry.ino(),
         is_folder: entry.file_type().unwrap().is_dir(),
     };
-    Some(fs::read_dir(folder).ok()?.flatten().map(child).collect())
+    fs::read_dir(folder).into_iter().flatten().flatten().map(child).collect()
 }
 
 /// A store's folder, at the pace of its machine's disk.

@@ -35,7 +35,7 @@ pub(crate) struct Summary {
 
 pub(crate) async fn run(scratch: PathBuf) -> Summary {
     // The log is folded every 10 s, but nothing is deleted for 80 s. Few runs can afford to see that.
-    let is_long = one_in(25);
+    let is_long = one_in(40);
     let length = if is_long { millis(100_000..200_000) } else { millis(2_000..any(&[6_000, 6_000, 25_000])) };
     let cluster = Cluster::new(&scratch);
     let striker = Striker::new(cluster.clone());

@@ -1,0 +1,18 @@
+//! The schedules that every change must pass.
+
+use std::process::Command;
+
+fn simulate(arguments: &[&str]) {
+    let output = Command::new(env!("CARGO_BIN_EXE_deltaflow-simulation")).args(arguments).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+fn promises_hold_under_faults() {
+    simulate(&[if std::env::var_os("CI").is_some() { "0..2000" } else { "0..200" }]);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    simulate(&["0..40", "--twice"]);
+}
