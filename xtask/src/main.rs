@@ -1,5 +1,8 @@
 //! The project's chores, so that what CI does is one command that anyone can run.
 
+mod fuzz;
+mod mutants;
+
 use std::env;
 use std::process::{Command, ExitCode};
 use std::time::Instant;
@@ -9,7 +12,9 @@ usage: cargo xtask CHORE
 
   check            everything that CI checks: lint, then the tests
   lint             formatting, clippy and the links in doc comments
-  bless [FILTER]   records the story scripts' output anew; read the diff before you commit it";
+  bless [FILTER]   records the story scripts' output anew; read the diff before you commit it
+  fuzz TARGET      searches for five minutes for an input that breaks a parser; libFuzzer's options may follow
+  mutants [FILTER] plants each bug of tests/mutants in a copy of the last commit, and expects it to be caught";
 
 /// A call of cargo, and a variable to set for it.
 type Step<'a> = (&'a str, Option<(&'a str, &'a str)>);
@@ -32,6 +37,8 @@ fn main() -> ExitCode {
         Some(("bless", filter)) => {
             run_all([(&*format!("test --workspace {}", filter.join(" ")), Some(("BLESS", "1")))])
         }
+        Some(("fuzz", [target, options @ ..])) => verdict(fuzz::finds_nothing(target, options)),
+        Some(("mutants", filter)) => verdict(mutants::all_are_caught(&filter.concat())),
         _ => {
             eprintln!("{USAGE}");
             ExitCode::FAILURE
@@ -45,19 +52,29 @@ fn run_all<'a>(steps: impl IntoIterator<Item = Step<'a>>) -> ExitCode {
     for (arguments, _) in &failed {
         eprintln!("FAILED: cargo {arguments}");
     }
-    if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    verdict(failed.is_empty())
+}
+
+fn verdict(passed: bool) -> ExitCode {
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn succeeds((arguments, variable): Step) -> bool {
     eprintln!("$ cargo {arguments}");
-    let (began, mut cargo) = (Instant::now(), Command::new(env!("CARGO")));
+    let began = Instant::now();
+    let status = cargo(arguments).envs(variable).status().expect("cargo started this program");
+    eprintln!("({} s)\n", began.elapsed().as_secs());
+    status.success()
+}
+
+fn cargo(arguments: &str) -> Command {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(arguments.split_whitespace());
     // `cargo run` describes this package in variables that some build scripts watch, which would make them run again.
     for (name, _) in
         env::vars().filter(|(name, _)| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_"))
     {
         cargo.env_remove(name);
     }
-    let status = cargo.args(arguments.split_whitespace()).envs(variable).status().expect("cargo started this program");
-    eprintln!("({} s)\n", began.elapsed().as_secs());
-    status.success()
+    cargo
 }

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 
 const PROSE: [&str; 3] = ["README.md", "ARCHITECTURE.md", "docs"];
-const FOLDERS: [&str; 7] = ["crates/", "docs/", "journal/", "scripts/", "src/", "tests/", "xtask/"];
+const FOLDERS: [&str; 9] =
+    ["crates/", "docs/", "fuzz/", "journal/", "scripts/", "simulation/", "src/", "tests/", "xtask/"];
 
 #[test]
 fn the_documents_name_only_paths_that_exist() {

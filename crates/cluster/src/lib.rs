@@ -7,6 +7,8 @@ mod cell;
 mod cells;
 mod checkpoint;
 mod feed;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod host;
 mod mirror;
 mod placement;

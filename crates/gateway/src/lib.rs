@@ -13,6 +13,8 @@
 mod budget;
 mod decode;
 mod follow;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod gateway;
 mod http;
 mod json;

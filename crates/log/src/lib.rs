@@ -17,6 +17,8 @@ mod archive;
 mod blob_store;
 mod clock;
 mod entry;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod lateness;
 mod link;
 pub mod local;

@@ -26,7 +26,7 @@ pub(crate) enum Message {
     Progress(Report),
 }
 
-struct Notices;
+pub(crate) struct Notices;
 
 impl Protocol for Notices {
     const FORMAT: Format = Format::new("notice", 1);

@@ -11,6 +11,8 @@
 mod blobs;
 mod clock;
 pub mod etcd;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod hedge;
 mod ticks;
 

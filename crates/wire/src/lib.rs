@@ -8,6 +8,8 @@ mod client;
 mod dial;
 mod envelope;
 mod frames;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod link;
 mod server;
 mod transport;

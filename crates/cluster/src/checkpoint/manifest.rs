@@ -16,7 +16,7 @@ pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 3);
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 1);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Manifest {
+pub(crate) struct Manifest {
     pub(super) state_version: u32,
     pub(super) part: PartId,
     /// For each worker, each trace's runs.
@@ -49,7 +49,7 @@ pub(super) struct FileId(pub(super) u64);
 
 /// The unit that is checksummed, sent to another node, and decoded on a thread of its own.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Piece {
+pub(crate) enum Piece {
     Pages(Vec<Arc<Page>>),
     Updates(Vec<Arc<Update>>),
 }

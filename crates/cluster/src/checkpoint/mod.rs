@@ -9,7 +9,7 @@
 mod choice;
 mod folder;
 mod load;
-mod manifest;
+pub(crate) mod manifest;
 mod save;
 
 use std::hash::{BuildHasher, RandomState};

@@ -6,7 +6,7 @@
 //!
 //! `journal/every-answer-is-a-tick.md` has the reasons and the figures.
 
-mod ledger;
+pub(crate) mod ledger;
 mod pace;
 mod proposer;
 mod receipts;

@@ -28,7 +28,7 @@ fn homes(name: &BlobName, stores: usize) -> impl Iterator<Item = usize> + use<> 
     (0..stores).k_smallest_by_key(COPIES, |&store| xxh3_64_with_seed(name.as_str().as_bytes(), store as u64))
 }
 
-struct StoreProtocol;
+pub(crate) struct StoreProtocol;
 
 impl Protocol for StoreProtocol {
     const FORMAT: Format = Format::new("store protocol", 1);
@@ -37,7 +37,7 @@ impl Protocol for StoreProtocol {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Request {
+pub(crate) enum Request {
     Put(BlobName, Bytes),
     Get(BlobName),
     /// An empty `folder` means all of them.
@@ -48,7 +48,7 @@ enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Response {
+pub(crate) enum Response {
     Done,
     Found(Bytes),
     /// Only a store that has caught up says this.

@@ -8,8 +8,8 @@
 //! after forgetting can't gather two. See `journal/etcd-forgets.md`.
 
 mod ledger;
-mod ledger_file;
-mod protocol;
+pub(crate) mod ledger_file;
+pub(crate) mod protocol;
 mod witness;
 mod witnesses;
 

@@ -6,7 +6,7 @@ use deltaflow_model::CommitTime;
 use deltaflow_wire::{Format, Protocol};
 use serde::{Deserialize, Serialize};
 
-pub(super) struct WitnessProtocol;
+pub(crate) struct WitnessProtocol;
 
 impl Protocol for WitnessProtocol {
     const FORMAT: Format = Format::new("witness protocol", 1);
@@ -15,7 +15,7 @@ impl Protocol for WitnessProtocol {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Request {
+pub(crate) enum Request {
     /// Answered at once.
     Status,
     /// Answered, with ticks, once the witness has the one at this index or has trimmed it.
@@ -27,7 +27,7 @@ pub(super) enum Request {
 
 /// The answer to any request. It speaks only of what is synced to the witness's disk.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Statement {
+pub(crate) struct Statement {
     /// The ticks before this one have been trimmed.
     pub(super) first: TickIndex,
     pub(super) head: TickIndex,

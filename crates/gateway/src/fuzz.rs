@@ -1,0 +1,27 @@
+//! The fuzzer's way in to the decoders of batches. Whatever they accept is printed too, as a subscriber would see it.
+
+use bytes::Bytes;
+use deltaflow_model::{Op, Table};
+
+use crate::decode::Format;
+use crate::json::{Bigints, RowWriter};
+
+pub fn ndjson(body: &[u8], table: &Table, op: Op) {
+    decode(Format::Ndjson, body, table, op);
+}
+
+pub fn csv(body: &[u8], table: &Table, op: Op) {
+    decode(Format::Csv, body, table, op);
+}
+
+pub fn arrow(body: &[u8], table: &Table, op: Op) {
+    decode(Format::Arrow, body, table, op);
+}
+
+fn decode(format: Format, body: &[u8], table: &Table, op: Op) {
+    if let Ok(decoded) = format.decode(Bytes::copy_from_slice(body), table, op) {
+        let mut json = Vec::new();
+        RowWriter { fields: &table.fields, bigints: Bigints::Number }.changes(&decoded.rows, &mut json);
+        serde_json::from_slice::<serde::de::IgnoredAny>(&json).expect("we write valid JSON");
+    }
+}

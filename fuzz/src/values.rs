@@ -1,0 +1,49 @@
+//! Every type's text and binary form. Whatever is accepted must survive being printed and read again in both.
+
+use deltaflow_model::{Type, Value};
+use deltaflow_scalar::{binary, text};
+
+const TYPES: [Type; 14] = [
+    Type::Bool,
+    Type::Int2,
+    Type::Int4,
+    Type::Int8,
+    Type::Float4,
+    Type::Float8,
+    Type::Numeric(None),
+    Type::Numeric(Some((5, 2))),
+    Type::Text,
+    Type::Varchar(Some(3)),
+    Type::Date,
+    Type::Timestamp,
+    Type::TimestampTz,
+    Type::Interval,
+];
+
+pub(crate) fn text(bytes: &[u8]) {
+    let Ok(input) = str::from_utf8(bytes) else { return };
+    for ty in TYPES {
+        if let Ok(value) = text::parse(input, ty, &mut Vec::new()) {
+            check_round_trips(&value.to_value(), ty);
+        }
+    }
+}
+
+pub(crate) fn binary(bytes: &[u8]) {
+    for ty in TYPES {
+        if let Ok(value) = binary::parse(bytes, ty) {
+            check_round_trips(&value, ty);
+        }
+    }
+}
+
+/// More than a nicety: the tables' files hold some types as text.
+fn check_round_trips(value: &Value, ty: Type) {
+    let printed = text::to_string(value.as_ref(), ty);
+    let read = text::parse(&printed, ty, &mut Vec::new()).map(|value| value.to_value());
+    assert_eq!(read.as_ref(), Ok(value), "{ty} {printed}");
+
+    let mut sent = Vec::new();
+    binary::print(value.as_ref(), ty, &mut sent);
+    assert_eq!(binary::parse(&sent, ty).as_ref(), Ok(value), "{ty} {printed}, in binary");
+}

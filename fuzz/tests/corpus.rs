@@ -1,0 +1,27 @@
+//! Replays every input in the corpus.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fs, panic};
+
+use deltaflow_fuzz::TARGETS;
+
+static PANICKED: AtomicBool = AtomicBool::new(false);
+
+#[test]
+fn no_input_in_the_corpus_causes_a_panic() {
+    // The server's panics are on threads of its own.
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        PANICKED.store(true, Ordering::SeqCst);
+        report(panic);
+    }));
+    for (name, target) in TARGETS {
+        for input in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(name)).expect(name) {
+            let path = input.unwrap().path();
+            println!("{}", path.display());
+            target(&fs::read(&path).unwrap());
+            assert!(!PANICKED.load(Ordering::SeqCst), "{} caused a panic", path.display());
+        }
+    }
+}
