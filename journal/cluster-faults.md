@@ -1,7 +1,19 @@
 # What broke when we first struck the cluster
 
-Three things struck it: the project's own cluster tests, the referee, and a throwaway script that killed up to five of the stores and
+Four things struck it: the project's own cluster tests, the referee, the fault suite, and a throwaway script that killed up to five of the stores and
 etcd members at once (or all twelve nodes), gave one of them an old or an empty disk, and brought them all back together.
+
+## Acknowledged rows were lost to damage, one store at a time
+
+**How we knew.** The fault suite, with seed 150, damaged the same Parquet file on each of the three stores in turn, each while that
+store was down, and each only after `cluster up` had returned. The damage was first noticed 21 s later, with no good copy left. The
+workers stopped with an error. No answer was wrong, but the rows were gone.
+
+**Cause.** A store that started took its inventory from the names of its files, and was "caught up" once it had every name that its
+peers had. Only a read, or the scrub ten minutes later, looked inside. Our own test of damage read the blob before it repaired it, and so passed.
+
+**Fix.** A store reads every file after it starts, and has not caught up until that is done and what it found is mended. It serves
+reads and writes meanwhile. The price is that `cluster start` takes as long as reading the disk.
 
 ## A third etcd member was stranded
 

@@ -4,28 +4,36 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use deltaflow_log::BlobName;
 use deltaflow_model::{Code, Result};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::store::Doubts;
 use super::{Store, homes};
 
 const REPAIR_EVERY: Duration = Duration::from_secs(10);
-const RETRY_FIRST_REPAIR_AFTER: Duration = Duration::from_millis(200);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// Few enough to leave most of the disk to new writes.
-const COPIES_AT_ONCE: usize = 8;
+const BLOBS_AT_ONCE: usize = 8;
 const SCRUB_EVERY: Duration = Duration::from_secs(600);
 const SCRUB_BYTES_PER_S: f64 = 10e6;
 
 impl Store {
-    /// Succeeds if this store now holds its share of all that every other store held when the call began.
+    /// Succeeds if this store now holds, intact, its share of all that every other store held when the call began.
+    ///
+    /// A file that was damaged while the store was down looks like any other, so this waits until all have been read.
     pub async fn repair(self: &Arc<Self>) -> Result<()> {
+        self.scrubbed.wait().await;
+        self.copy_what_is_lacking().await
+    }
+
+    async fn copy_what_is_lacking(self: &Arc<Self>) -> Result<()> {
         let _alone = self.repairing.lock().await;
+        let doubts = *self.doubts.borrow();
         let others = (0..self.peers.len()).filter(|&peer| peer != self.number);
         let listings = join_all(others.map(async |peer| (peer, self.peers.names_on(peer, "").await))).await;
 
@@ -40,9 +48,10 @@ impl Store {
         }
         let wanted = holders.len();
         let copies = stream::iter(holders).map(|(name, holders)| self.copy(name, holders));
-        let outcome = copies.buffer_unordered(COPIES_AT_ONCE).fold(outcome, async |all, one| all.and(one)).await;
+        let outcome = copies.buffer_unordered(BLOBS_AT_ONCE).fold(outcome, async |all, one| all.and(one)).await;
 
-        if outcome.is_ok() && !self.has_caught_up.swap(true, Ordering::SeqCst) {
+        if outcome.is_ok() && doubts.remain() {
+            self.doubts.send_modify(|now| now.settled = doubts.raised);
             tracing::info!("caught up with the other stores, by copying {wanted} blobs");
         }
         outcome
@@ -50,16 +59,21 @@ impl Store {
 
     pub(super) async fn keep_repairing(self: &Arc<Self>) {
         loop {
-            if let Err(error) = self.repair().await {
+            if let Err(error) = self.copy_what_is_lacking().await {
                 tracing::debug!("repair is incomplete: {error}");
             }
-            let has_caught_up = self.has_caught_up.load(Ordering::SeqCst);
-            sleep(if has_caught_up { REPAIR_EVERY } else { RETRY_FIRST_REPAIR_AFTER }).await;
+            sleep(RETRY_AFTER).await;
+            timeout(REPAIR_EVERY, self.doubts.subscribe().wait_for(Doubts::remain)).await.ok();
         }
     }
 
-    /// Reads everything, slowly, so that a copy that has rotted is found while the others are still good.
+    /// Reads everything at once, and then again and again slowly, to find a rotten copy while the others are good.
     pub(super) async fn keep_scrubbing(&self) {
+        let names = self.inventory.lock().clone();
+        stream::iter(names)
+            .for_each_concurrent(BLOBS_AT_ONCE, |name| async move { drop(self.read(&name).await) })
+            .await;
+        self.scrubbed.set(()).ok();
         loop {
             sleep(SCRUB_EVERY).await;
             let names = self.inventory.lock().clone();

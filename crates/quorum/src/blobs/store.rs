@@ -4,14 +4,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use deltaflow_log::{BlobName, BlobStore};
 use deltaflow_model::Result;
 use deltaflow_wire::{Accept, ClusterId, Replies};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce, watch};
 
 use super::{Request, Response, StoreProtocol, Stores};
 use crate::unavailable;
@@ -26,17 +25,34 @@ pub struct Store {
     pub(super) disk: Arc<dyn BlobStore>,
     /// What is on the disk. Peers ask every few seconds, which is too often to walk the folder.
     pub(super) inventory: Mutex<BTreeSet<BlobName>>,
-    pub(super) has_caught_up: AtomicBool,
+    pub(super) doubts: watch::Sender<Doubts>,
+    /// Set once every file has been read since the start.
+    pub(super) scrubbed: SetOnce<()>,
     pub(super) repairing: tokio::sync::Mutex<()>,
     writes: Arc<Semaphore>,
+}
+
+/// Reasons to think that the store lacks something: its start, and each copy found missing or damaged since.
+#[derive(Clone, Copy)]
+pub(super) struct Doubts {
+    pub(super) raised: u64,
+    /// Those that were raised before a whole repair began.
+    pub(super) settled: u64,
+}
+
+impl Doubts {
+    pub(super) fn remain(&self) -> bool {
+        self.settled < self.raised
+    }
 }
 
 impl Store {
     pub async fn open(disk: Arc<dyn BlobStore>, number: usize, peers: Stores) -> Result<Arc<Self>> {
         let inventory = Mutex::new(disk.list("").await?.into_iter().collect());
         let writes = Arc::new(Semaphore::new(MOST_WRITES_AT_ONCE));
-        let (has_caught_up, repairing) = Default::default();
-        Ok(Arc::new(Self { number, peers, disk, inventory, has_caught_up, repairing, writes }))
+        let doubts = watch::Sender::new(Doubts { raised: 1, settled: 0 });
+        let (scrubbed, repairing) = Default::default();
+        Ok(Arc::new(Self { number, peers, disk, inventory, doubts, scrubbed, repairing, writes }))
     }
 
     /// Serves, repairs and scrubs, until dropped.
@@ -53,7 +69,7 @@ impl Store {
         match request {
             Request::Put(name, bytes) => self.write(name, bytes).await.map(|()| Response::Done),
             Request::Get(name) => {
-                let has_caught_up = || self.has_caught_up.load(Ordering::SeqCst);
+                let has_caught_up = || !self.doubts.borrow().remain();
                 let had_caught_up = has_caught_up();
                 match self.read(&name).await? {
                     Some(bytes) => Ok(Response::Found(bytes)),
@@ -94,7 +110,7 @@ impl Store {
         let outcome = self.disk.get(name).await;
         if was_listed && !matches!(outcome, Ok(Some(_))) && self.inventory.lock().remove(name) {
             tracing::warn!("this store's copy of {name} is missing or damaged");
-            self.has_caught_up.store(false, Ordering::SeqCst);
+            self.doubts.send_modify(|doubts| doubts.raised += 1);
         }
         outcome
     }

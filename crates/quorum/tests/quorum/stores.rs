@@ -117,6 +117,22 @@ async fn a_damaged_copy_is_never_returned_and_is_mended() {
 }
 
 #[tokio::test]
+async fn damage_done_while_a_store_was_down_is_mended_before_it_has_caught_up() {
+    let mut rig = Rig::new().await;
+    let name = rig.put("scans").await;
+    for number in 0..3 {
+        rig.repair(number).await;
+    }
+    for number in 0..3 {
+        rig.stop(number);
+        fs::write(rig.copy(number, &name), "scams").unwrap();
+        rig.start(number).await;
+        rig.repair(number).await;
+        assert_eq!(fs::read(rig.copy(number, &name)).unwrap(), b"scans");
+    }
+}
+
+#[tokio::test]
 async fn a_blob_that_comes_back_can_be_found_and_deleted_again() {
     let mut rig = Rig::new().await;
     rig.stop(2);
