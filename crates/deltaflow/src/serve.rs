@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::process;
 
 /// Each worker pays for every tick, however little it brings, so more than this must be asked for.
-const MOST_DEFAULT_WORKERS: usize = 8;
+const MOST_DEFAULT_WORKERS: usize = 12;
 const READY_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, clap::Args)]

@@ -19,10 +19,8 @@ use crate::entry::{Admission, Archive, Entry, Stamp};
 use crate::link::Message;
 use crate::segment::{Header, Notice};
 
-/// The time between ticks while input waits and the cells keep up,
-const BRISK: Duration = Duration::from_millis(25);
-/// and otherwise, when a tick would only cost them its overhead.
-const RELAXED: Duration = Duration::from_millis(50);
+/// The time between ticks. Each costs a cell something however few rows it has: see `journal/tick-length.md`.
+const TICK: Duration = Duration::from_millis(50);
 /// A change to the catalog needn't wait its turn, or a client that creates views one by one would make 40 a second.
 const PROMPT: Duration = Duration::from_millis(2);
 /// A standby steps in after this much silence, plus a little for each rank so that two seldom race.
@@ -84,14 +82,11 @@ impl Proposer {
             PROMPT
         } else if !self.leading {
             OVERDUE + OVERDUE_A_RANK * self.rank
-        } else if self.proposed {
-            RELAXED
-        } else if self.admissible(position.time.next()).any(|notice| notice.header.change().is_some()) {
+        } else if !self.proposed && self.admissible(position.time.next()).any(|notice| notice.header.change().is_some())
+        {
             PROMPT
-        } else if self.waiting.is_empty() || self.pace.lag(position.next, now) > 1 {
-            RELAXED
         } else {
-            BRISK
+            TICK
         };
         self.quiet_since + wait + self.pace.respite(position.next, now)
     }

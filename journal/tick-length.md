@@ -1,0 +1,21 @@
+# How long a tick is, and how many workers there are
+
+**Problem.** A tick costs every worker something for every operator, however few rows it brings. The goal is a p99 of 250 ms
+and then the fewest cores, so freshness beyond the goal is not worth a core.
+
+**How we knew.** At first ticks came every 25 ms while the cell kept up, and every 50 ms otherwise. That keeps a cell near
+saturation at any load: 20,000 scans a second took 2.57 cores on 4 workers (referee, 8-core VM).
+
+**Options.** `deltaflow bench --rate 400000 --seconds 20 -- --workers 12`, one run each, on a busy 32-core Xeon, so the
+difference in freshness is partly noise.
+
+| ticks | p50, ms | p99, ms | cores |
+| --- | --- | --- | --- |
+| 25 ms while the cell keeps up | 454 | 742 | 5.57 |
+| 50 ms (chosen) | 77 | 136 | 5.82 |
+
+At full load the two cost the same, since the first is mostly at 50 ms too. One fixed length has no feedback to go wrong, and
+halves the overhead at light load. It costs a lone client 12 ms an acknowledgement, on average.
+
+**Workers.** With rows expiring, the dataflow alone takes 6.9 cores (`cargo bench --bench operators -- --workers 12 --retention
+30 --warmup 45`). Eight workers would be 86% busy, and queue behind every large merge, so the default is up to twelve.
