@@ -1,9 +1,10 @@
 //! Holds what the clients were told, and what is left on the disks, against the log's whole history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_cluster::Standing;
 use deltaflow_log::{Position, Receipt, Tick, sealed};
 use deltaflow_model::{Code, CommitTime, EventTime};
 use tokio::time::sleep;
@@ -11,8 +12,9 @@ use tokio::time::sleep;
 use crate::clients::{LATENESS, Record, Request, SCANS};
 use crate::cluster::Cluster;
 use crate::history::History;
-use crate::machine::Role;
+use crate::machine::{Machine, Role};
 use crate::tables::Tables;
+use crate::worker::{Cell, Worker};
 
 /// How far one wrong clock may move commit time.
 const CLOCK_LIMIT: Duration = Duration::from_secs(5);
@@ -65,6 +67,29 @@ pub(crate) async fn garbage_goes(cluster: &Cluster) {
     while count("segments").await > 0 || count("snapshots").await > 14 || held_ticks() > 100 * 20 {
         sleep(Duration::from_secs(5)).await;
     }
+}
+
+/// Waits until the workers have made exactly two cells, of different members, and have left them alone for a while.
+pub(crate) async fn placement_settles(cluster: &Cluster) {
+    let cells = || Vec::from_iter(cluster.workers().iter().filter_map(|worker| worker.leading.lock().clone()));
+    let mut earlier = Vec::new();
+    while !cluster.workers().is_empty() {
+        let (now, is_seated) = (cells(), |worker: &&Arc<Worker>| worker.standing() != Standing::Idle);
+        let members = BTreeSet::from_iter(now.iter().filter(|cell| cell.caught_up).flat_map(|cell| &cell.members));
+        let counts = [members.len(), cluster.workers().iter().filter(is_seated).count()];
+        if now == earlier && now.len() == 2 && counts == [2 * cluster.processes_per_cell; 2] {
+            return;
+        }
+        earlier = now;
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Whether some cell that has caught up does without this machine.
+pub(crate) fn a_cell_does_without(cluster: &Cluster, machine: &Machine) -> bool {
+    let does_without = |cell: &Cell| cell.caught_up && !cell.members.contains(&machine.number);
+    machine.role != Role::Worker
+        || cluster.workers().iter().any(|worker| worker.leading.lock().iter().any(does_without))
 }
 
 fn stamp_scans(tick: &Tick, stamps: &mut BTreeMap<i64, CommitTime>) {

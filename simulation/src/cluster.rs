@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_cluster::Seating;
 use deltaflow_log::local::Folder;
 use deltaflow_log::{Link, Log, Sequencer, Writer};
 use deltaflow_model::{Code, Error, Result};
@@ -18,8 +19,9 @@ use tracing::Instrument;
 use crate::disk::{Disk, Paced};
 use crate::etcd::Etcd;
 use crate::history::History;
-use crate::machine::{Machine, Process, Role, any};
+use crate::machine::{Machine, Process, Role, any, one_in};
 use crate::network::{Listener, Network};
+use crate::worker::Worker;
 
 const NAME: &str = "simulated";
 
@@ -27,6 +29,7 @@ pub(crate) struct Cluster {
     pub(crate) machines: Vec<Arc<Machine>>,
     pub(crate) etcd: Arc<Etcd>,
     pub(crate) history: Arc<History>,
+    pub(crate) processes_per_cell: usize,
     network: Arc<Network>,
     /// By machine.
     nodes: Mutex<BTreeMap<String, (Arc<Process>, Node)>>,
@@ -39,23 +42,34 @@ pub(crate) enum Node {
     Sequencer(Arc<Sequencer>),
     Gateway(Writer),
     Cell(Log, Link),
+    Worker(Arc<Worker>),
 }
 
 impl Cluster {
     pub(crate) fn new(scratch: &Path) -> Arc<Self> {
         let (stores, sequencers) = (any(&[3, 3, 3, 4]), any(&[2, 2, 3]));
         let roles = [(Role::Store, stores), (Role::Etcd, 3), (Role::Sequencer, sequencers), (Role::Gateway, 2)];
+        let processes_per_cell = fastrand::usize(1..=3);
+        // Their chatter is costly, and has no bearing on the log.
+        let workers = if one_in(6) { 2 * processes_per_cell + fastrand::usize(..=processes_per_cell) } else { 0 };
         let machine = |role, number| {
             let name = format!("{role:?}-{number}").to_lowercase();
             let (disk, (ailments, process)) = (Disk::empty(scratch.join(&name)), Default::default());
             Arc::new(Machine { role, number, name, disk, ailments, process })
         };
-        let machines: Vec<_> = (roles.into_iter().chain([(Role::Cell, 2)]))
+        let machines: Vec<_> = (roles.into_iter().chain([(Role::Cell, 2), (Role::Worker, workers)]))
             .flat_map(|(role, count)| (0..count).map(move |number| machine(role, number)))
             .collect();
         let members = machines.iter().filter(|machine| machine.role == Role::Etcd).cloned().collect();
         let etcd = Arc::new(Etcd { members, keys: Mutex::default() });
-        Arc::new(Self { machines, etcd, history: Arc::default(), network: Network::install(), nodes: Mutex::default() })
+        Arc::new(Self {
+            machines,
+            etcd,
+            history: Arc::default(),
+            processes_per_cell,
+            network: Network::install(),
+            nodes: Mutex::default(),
+        })
     }
 
     pub(crate) fn those(&self, role: Role) -> Vec<Arc<Machine>> {
@@ -104,6 +118,15 @@ impl Cluster {
         self.call(cell, log).await.unwrap()
     }
 
+    /// Those that are running.
+    pub(crate) fn workers(&self) -> Vec<Arc<Worker>> {
+        let worker = |(process, node): &(Arc<Process>, Node)| match node {
+            Node::Worker(worker) if !process.ended.is_cancelled() => Some(worker.clone()),
+            _ => None,
+        };
+        self.nodes.lock().values().filter_map(worker).collect()
+    }
+
     /// Waits as `deltaflow cluster start` does, until the cluster could lose another node.
     pub(crate) async fn caught_up(&self, machine: &Machine) {
         let check = async |node| match node {
@@ -114,6 +137,7 @@ impl Cluster {
             Node::Sequencer(sequencer) => sequencer.catch_up().await,
             Node::Gateway(writer) => writer.head().await.map(drop),
             Node::Cell(..) => Ok(()),
+            Node::Worker(worker) => worker.seating.caught_up().map_err(|why| Error::new(Code::Unavailable, why)),
         };
         while machine.role != Role::Etcd && self.call(machine, check).await.is_err() {
             sleep(Duration::from_millis(100)).await;
@@ -133,6 +157,7 @@ impl Wiring<'_> {
             Role::Sequencer => self.run_sequencer().await,
             Role::Gateway => self.offer(Node::Gateway(Writer::start(self.log(), self.link()))),
             Role::Cell => self.offer(Node::Cell(self.log(), self.link())),
+            Role::Worker => self.run_worker().await,
             Role::Etcd => {}
         }
         std::future::pending().await
@@ -162,6 +187,13 @@ impl Wiring<'_> {
             () = sequencer.link().serve(self.listen("sequencer"), id()) => {}
             error = sequencer.failed() => panic!("{} has failed: {error}", machine.name),
         }
+    }
+
+    async fn run_worker(&self) {
+        let seating = Seating::new(self.process.machine.number, self.cluster.processes_per_cell);
+        let worker = Worker::new(seating, self.addresses(Role::Worker, "worker"), id());
+        self.offer(Node::Worker(worker.clone()));
+        worker.run(self.listen("worker"), id()).await;
     }
 
     fn offer(&self, node: Node) {

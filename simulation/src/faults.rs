@@ -77,6 +77,8 @@ impl Fault {
         Self::OldDisk,
         Self::CutOneWay,
     ];
+    /// Those that leave a blob short of copies.
+    pub(crate) const OF_DISKS: [Self; 5] = [Self::Kill, Self::SlowDisk, Self::FullDisk, Self::EmptyDisk, Self::OldDisk];
     pub(crate) const WORSE: [Self; 6] =
         [Self::Rot, Self::Partition, Self::SlowNetwork, Self::NoisyNetwork, Self::Blackout, Self::PowerLossInSync];
 }
@@ -98,11 +100,12 @@ impl Striker {
 
     /// Picks a machine that `fault` can befall.
     pub(crate) fn victim(&self, fault: Fault) -> Arc<Machine> {
-        let stores = self.cluster.those(Role::Store);
+        let (stores, workers) = (self.cluster.those(Role::Store), self.cluster.those(Role::Worker));
         match fault {
             Fault::WrongClock => self.odd_clock.clone(),
             Fault::EmptyDisk | Fault::OldDisk if one_in(3) => any(&self.cluster.etcd.members),
             Fault::EmptyDisk | Fault::OldDisk | Fault::Rot | Fault::SlowDisk | Fault::FullDisk => any(&stores),
+            _ if one_in(2) && !workers.is_empty() => any(&workers),
             _ if one_in(3) => any(&stores),
             _ => any(&self.cluster.machines),
         }

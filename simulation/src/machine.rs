@@ -28,6 +28,8 @@ pub(crate) enum Role {
     Gateway,
     /// Reads the log as a cell does.
     Cell,
+    /// Is placed as a worker is.
+    Worker,
 }
 
 pub(crate) struct Machine {

@@ -1,8 +1,8 @@
 //! A cluster's whole log in one thread, under faults drawn from a seed.
 //!
-//! The real sequencers, writers, readers, stores and witnesses talk the real protocols and write real files. What is
-//! simulated lies beneath them: the network, the clocks, what a sync has made durable, and etcd. Every choice comes
-//! from one generator, so a seed replays exactly. See `journal/simulating-the-log.md`.
+//! The real sequencers, writers, readers, stores, witnesses and placement talk the real protocols and write real files.
+//! What is simulated lies beneath them: the network, the clocks, what a sync has made durable, and etcd. Every choice
+//! comes from one generator, so a seed replays exactly. See `journal/simulating-the-log.md`.
 //!
 //! ```text
 //! cargo run --release -p deltaflow-simulation -- 0..100000     many schedules, on every core
@@ -22,6 +22,7 @@ mod network;
 mod schedule;
 mod system;
 mod tables;
+mod worker;
 
 use std::ops::Range;
 use std::process::ExitCode;

@@ -53,6 +53,7 @@ pub(crate) async fn run(scratch: PathBuf) -> Summary {
         work.await.unwrap();
     };
     timeout(RECOVERY_LIMIT, recover).await.expect("every request is answered once the faults stop");
+    timeout(RECOVERY_LIMIT, check::placement_settles(&cluster)).await.expect("the workers settle into two cells");
     timeout(RECOVERY_LIMIT, outlast_blackout(&striker, &clients)).await.expect("the cluster resumes by itself");
     if is_long {
         timeout(RECOVERY_LIMIT, check::garbage_goes(&cluster)).await.expect("garbage is deleted in the end");
@@ -65,7 +66,7 @@ pub(crate) async fn run(scratch: PathBuf) -> Summary {
 
 /// Faults overlap, so all that is asked is that nothing is lost and nobody is told a falsehood.
 async fn strike_freely(striker: &Arc<Striker>, clients: &Clients, length: Duration) {
-    let all = [&Fault::OF_ONE_NODE[..], &Fault::WORSE].concat();
+    let all = if one_in(5) { Fault::OF_DISKS.to_vec() } else { [&Fault::OF_ONE_NODE[..], &Fault::WORSE].concat() };
     let kinds: Vec<Fault> = (0..fastrand::usize(2..9)).map(|_| any(&all)).collect();
     let longest_gap_ms = length.as_millis() as u64 / any(&[5, 20, 60]);
     clients.cluster.history.0.lock().ambushes = any(&[0.0, 0.1, 0.3]);
@@ -91,6 +92,7 @@ async fn strike_singly(striker: &Arc<Striker>, clients: &Clients) {
         while Instant::now() < healed {
             let outcome = timeout(FAILOVER_LIMIT, clients.probe(&gateway)).await;
             assert!(matches!(outcome, Ok(Ok(()))), "{fault:?} on {} alone stopped input: {outcome:?}", victim.name);
+            assert!(check::a_cell_does_without(cluster, &victim), "{fault:?} on {} alone left no cell", victim.name);
             sleep(millis(..300)).await;
         }
         striker.relent().await;
@@ -103,7 +105,8 @@ async fn outlast_blackout(striker: &Arc<Striker>, clients: &Clients) {
     let cluster = &clients.cluster;
     striker.strike(Fault::Blackout, &cluster.machines[0], millis(..100));
     striker.relent().await;
-    join_all(cluster.machines.iter().map(|machine| cluster.caught_up(machine))).await;
+    let of_the_log = cluster.machines.iter().filter(|machine| machine.role != Role::Worker);
+    join_all(of_the_log.map(|machine| cluster.caught_up(machine))).await;
     let gateway = cluster.any(Role::Gateway);
     while clients.probe(&gateway).await.is_err() {
         sleep(millis(..300)).await;

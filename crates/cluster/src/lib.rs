@@ -19,7 +19,7 @@ pub use cells::Cells;
 pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
 pub use feed::{Advance, Content, Feed, Subscription, Update, View};
 pub use host::Host;
-pub use placement::{Listeners, Topology, Worker, WorkerAddress};
+pub use placement::{Founder, Listeners, Seating, Standing, Topology, Worker, WorkerAddress};
 pub use stats::ProcessStats;
 
 #[cfg(test)]

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 /// A cell and its twin.
 const CELLS: usize = 2;
 
+/// What a worker is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Standing {
+pub enum Standing {
     /// Dead, paused or cut off, as far as can be told.
     Absent,
     Idle,

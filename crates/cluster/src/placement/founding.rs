@@ -60,7 +60,7 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Ha
 
 /// Serves as `process` of another's cell, until it fails or the founder hangs up.
 pub(super) async fn join(node: &Node, charter: Charter, process: usize, replies: Replies<Control>) {
-    let Ok(_seat) = node.seat.try_acquire() else { return };
+    let Some(_seat) = node.seating.take_seat() else { return };
     tracing::info!(members = ?charter.members, process, "joining a cell");
     *node.vitals.lock() = Default::default();
     let tell = async |news| replies.send(&Response::Membership(news)).await.is_ok();

@@ -12,34 +12,27 @@ mod census;
 mod founding;
 mod mesh;
 mod protocol;
+mod seating;
 mod service;
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use deltaflow_model::{Code, Error};
+use deltaflow_model::Error;
 use deltaflow_wire::{Client, ClusterId};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Mutex, watch};
 
-use self::census::{Census, Standing};
+pub use self::census::Standing;
 pub(crate) use self::protocol::{Control, Request, Response};
+pub use self::seating::{Founder, Seating};
 use crate::Host;
 use crate::cell::Cell;
+use crate::checkpoint::CheckpointId;
 use crate::stats::Vitals;
 use crate::threads::Task;
-
-const CENSUS_EVERY: Duration = Duration::from_millis(200);
-/// A census older than this proves nothing: the process may have been paused since.
-const CENSUS_HOLDS_FOR: Duration = Duration::from_millis(1500);
-/// When all workers start together, waiting this long for the rest lets each find its own checkpoint's other parts.
-const MUSTER: Duration = Duration::from_secs(2);
-/// Only the faster twin paces input. The slower is started again from the other's checkpoint once it has lost this much
-/// ground, or it would be ever less use, and keep ever more of the log.
-const GROUND_LOST_AT_MOST: Duration = Duration::from_secs(120);
 
 /// The same on every node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,14 +72,13 @@ struct Node {
     host: Host,
     /// One for each worker, this one included.
     peers: Vec<Client<Control>>,
-    /// Its one permit is held while this worker is part of a cell.
-    seat: Semaphore,
+    seating: Seating,
     exchange: TcpListener,
     /// The cell whose first process this is.
     leading: watch::Sender<Option<Cell>>,
     vitals: Vitals,
-    /// The latest, and when it began.
-    census: Mutex<Option<(Instant, Census)>>,
+    /// The checkpoints that could not be restored.
+    passed_over: Mutex<HashSet<CheckpointId>>,
 }
 
 impl Worker {
@@ -94,26 +86,21 @@ impl Worker {
     pub fn start(host: Host, topology: Topology, index: usize, listeners: Listeners) -> Self {
         let node = Arc::new(Node {
             peers: topology.workers.iter().map(|worker| Client::new(&worker.control, topology.cluster)).collect(),
+            seating: Seating::new(index, topology.processes_per_cell),
             topology,
             index,
             host,
-            seat: Semaphore::new(1),
             exchange: listeners.exchange,
             leading: watch::Sender::default(),
             vitals: Vitals::default(),
-            census: Mutex::default(),
+            passed_over: Mutex::default(),
         });
         Self { task: Task::spawn(node.clone().run(listeners.control)), node }
     }
 
     /// Whether the cluster could now lose any worker, or else why not.
     pub fn caught_up(&self) -> Result<(), String> {
-        let census = self.node.census.lock();
-        let (_, census) = census
-            .as_ref()
-            .filter(|(at, _)| at.elapsed() < CENSUS_HOLDS_FOR)
-            .ok_or("it is looking for the other workers")?;
-        census.is_whole(self.node.topology.processes_per_cell)
+        self.node.seating.caught_up()
     }
 
     /// Resolves if the log can't be read, for a reason that trying again won't cure. The process should then exit.
@@ -128,67 +115,34 @@ impl Node {
         let handle = move |request, replies| service::handle(node.clone(), request, replies);
         tokio::select! {
             () = deltaflow_wire::serve::<Control, _, _>(control, self.topology.cluster, handle) => unreachable!("serving never ends"),
-            error = self.take_part() => error,
+            error = self.seating.take_part(&*self) => error,
         }
     }
 
-    async fn take_part(&self) -> Error {
-        let (started, mut passed_over) = (Instant::now(), HashSet::new());
-        loop {
-            let census = self.take_census().await;
-            if let Some(members) = census.cell_to_found(self.index, self.topology.processes_per_cell)
-                && (census.all_answered() || started.elapsed() > MUSTER)
-                && let Ok(_seat) = self.seat.try_acquire()
-            {
-                let error = tokio::select! {
-                    error = founding::found(self, members, &mut passed_over) => error,
-                    reason = self.reason_to_disband() => Error::new(Code::Cancelled, reason),
-                };
-                self.leading.send_replace(None);
-                *self.vitals.lock() = Default::default();
-                if matches!(error.code, Code::Damaged | Code::UnknownVersion) {
-                    return error;
-                }
-                tracing::warn!("the cell has ended: {error}");
-            }
-            tokio::time::sleep(CENSUS_EVERY).await;
-        }
+    fn standing(&self) -> Standing {
+        self.seating.standing(self.leading.borrow().as_ref().map(Cell::is_caught_up))
     }
+}
 
-    /// Resolves when the cluster would be better off without the cell that this worker leads.
-    async fn reason_to_disband(&self) -> &'static str {
-        let mut least_lag = Duration::MAX;
-        loop {
-            let census = self.take_census().await;
-            if census.is_surplus(self.index) {
-                return "two other cells are at work";
-            }
-            if let Some(lag) = self.vitals.lock().lag {
-                least_lag = least_lag.min(lag);
-                if lag - least_lag > GROUND_LOST_AT_MOST && census.any_caught_up() {
-                    return "it keeps falling behind its twin";
-                }
-            }
-            tokio::time::sleep(CENSUS_EVERY).await;
-        }
-    }
-
-    async fn take_census(&self) -> Census {
-        let began = Instant::now();
+impl Founder for Node {
+    async fn standings(&self) -> Vec<Standing> {
         let ask = async |peer: &Client<Control>| match peer.call(&Request::Standing).await {
             Ok(Response::Standing(standing)) => standing,
             _ => Standing::Absent,
         };
-        let census = Census(futures::future::join_all(self.peers.iter().map(ask)).await);
-        *self.census.lock() = Some((began, census.clone()));
-        census
+        futures::future::join_all(self.peers.iter().map(ask)).await
     }
 
-    fn standing(&self) -> Standing {
-        match &*self.leading.borrow() {
-            Some(cell) => Standing::Leading { caught_up: cell.is_caught_up() },
-            None if self.seat.available_permits() == 0 => Standing::Assisting,
-            None => Standing::Idle,
-        }
+    async fn lead(&self, members: Vec<usize>) -> Error {
+        founding::found(self, members, &mut *self.passed_over.lock().await).await
+    }
+
+    fn step_down(&self) {
+        self.leading.send_replace(None);
+        *self.vitals.lock() = Default::default();
+    }
+
+    fn lag(&self) -> Option<Duration> {
+        self.vitals.lock().lag
     }
 }

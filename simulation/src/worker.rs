@@ -1,0 +1,122 @@
+//! A worker with the real placement and no engine.
+//!
+//! The real [`Seating`] decides, and invitations last as long as their real connections. In place of a dataflow, whose
+//! threads no seed could replay, a cell takes a while to catch up and then just exists.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_cluster::{Founder, Seating, Standing};
+use deltaflow_model::{Code, Error};
+use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::machine::millis;
+use crate::network::Listener;
+
+pub(crate) struct Worker {
+    pub(crate) seating: Seating,
+    peers: Vec<Client<Control>>,
+    pub(crate) leading: Mutex<Option<Cell>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Cell {
+    pub(crate) members: Vec<usize>,
+    pub(crate) caught_up: bool,
+    /// Tells it from an earlier cell of the same members.
+    incarnation: u64,
+}
+
+struct Control;
+
+impl Protocol for Control {
+    const FORMAT: Format = Format::new("simulated worker", 1);
+    const SILENCE: Duration = Duration::from_secs(3);
+    type Request = Request;
+    type Response = Standing;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Standing,
+    /// Answered once if it is accepted, and then kept open.
+    Join,
+}
+
+impl Worker {
+    pub(crate) fn new(seating: Seating, peers: Vec<String>, cluster: ClusterId) -> Arc<Self> {
+        let peers = peers.into_iter().map(|address| Client::new(address, cluster)).collect();
+        Arc::new(Self { seating, peers, leading: Mutex::default() })
+    }
+
+    pub(crate) async fn run(self: Arc<Self>, listener: Listener, cluster: ClusterId) {
+        let worker = self.clone();
+        let serving =
+            deltaflow_wire::serve(listener, cluster, move |request, replies| worker.clone().answer(request, replies));
+        tokio::join!(serving, self.seating.take_part(&*self));
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        self.seating.standing(self.leading.lock().as_ref().map(|cell| cell.caught_up))
+    }
+
+    async fn answer(self: Arc<Self>, request: Request, replies: Replies<Control>) {
+        match request {
+            Request::Standing => drop(replies.send(&self.standing()).await),
+            Request::Join => {
+                let Some(_seat) = self.seating.take_seat() else { return };
+                replies.send(&Standing::Assisting).await.ok();
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Ends when the cell does.
+    async fn gather(&self, members: &[usize]) -> Option<()> {
+        let invite = async |&member: &usize| {
+            let mut news = self.peers[member].stream(&Request::Join).await.ok()?;
+            news.next().await.ok()?.map(|_| news)
+        };
+        let invitations: Option<Vec<_>> = join_all(members[1..].iter().map(invite)).await.into_iter().collect();
+        let mut departures: FuturesUnordered<_> =
+            invitations?.into_iter().map(async |mut news| news.next().await).collect();
+        let catch_up = async {
+            sleep(millis(..3_000)).await;
+            self.leading.lock().iter_mut().for_each(|cell| cell.caught_up = true);
+            std::future::pending().await
+        };
+        tokio::select! {
+            Some(_) = departures.next() => None,
+            never = catch_up => never,
+        }
+    }
+}
+
+impl Founder for Worker {
+    async fn standings(&self) -> Vec<Standing> {
+        let answers = join_all(self.peers.iter().map(|peer| peer.call(&Request::Standing))).await;
+        answers.into_iter().map(|answer| answer.unwrap_or(Standing::Absent)).collect()
+    }
+
+    async fn lead(&self, members: Vec<usize>) -> Error {
+        tracing::info!("founding a cell of {members:?}");
+        *self.leading.lock() =
+            Some(Cell { members: members.clone(), caught_up: false, incarnation: fastrand::u64(..) });
+        self.gather(&members).await;
+        Error::new(Code::Unavailable, "a member was lost")
+    }
+
+    fn step_down(&self) {
+        *self.leading.lock() = None;
+    }
+
+    fn lag(&self) -> Option<Duration> {
+        None
+    }
+}
