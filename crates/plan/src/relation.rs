@@ -261,6 +261,14 @@ impl Operator {
         }
     }
 
+    fn has_types(&self) -> bool {
+        match self {
+            Self::Aggregate { input, keys, .. } => keys.iter().all(|&key| key < input.types().len()),
+            Self::Union { inputs } => !inputs.is_empty(),
+            _ => true,
+        }
+    }
+
     fn types(&self) -> Vec<Type> {
         match self {
             Self::Table(table) => table.fields.iter().map(|field| field.ty).collect(),
@@ -315,7 +323,11 @@ impl<'de> Deserialize<'de> for Relation {
             if operator.inputs().into_iter().any(|&input| input >= parts.len()) {
                 return Err(D::Error::custom("a relation comes before its input"));
             }
-            parts.push(operator.map_inputs(|&input| parts[input].clone()).into());
+            let operator = operator.map_inputs(|&input| parts[input].clone());
+            if !operator.has_types() {
+                return Err(D::Error::custom("a relation has columns that its input lacks"));
+            }
+            parts.push(operator.into());
         }
         parts.pop().ok_or_else(|| D::Error::custom("a relation has no parts"))
     }
