@@ -1,12 +1,13 @@
 //! Shows that the checks can fail, by planting bugs and expecting each to be caught.
 //!
-//! A bug is a patch in `tests/mutants`. The text before its diff says what it breaks, and which call of cargo must fail.
+//! A bug is a patch in `tests/mutants`. The text before its diff says what it breaks, and which commands must then
+//! fail: calls of `cargo`, or of the fault suite as `faults`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 
-const CHECK: &str = "Caught by: cargo ";
+const CHECK: &str = "Caught by: ";
 
 pub(crate) fn all_are_caught(filter: &str) -> bool {
     let scratch = root().join("target/mutants");
@@ -18,18 +19,44 @@ pub(crate) fn all_are_caught(filter: &str) -> bool {
 
 fn is_caught(patch: &Path, scratch: &Path) -> bool {
     let (text, tree) = (fs::read_to_string(patch).expect("a patch is text"), scratch.join("tree"));
-    let check = text.lines().find_map(|line| line.strip_prefix(CHECK)).expect("a patch names its check");
+    let checks: Vec<&str> = text.lines().filter_map(|line| line.strip_prefix(CHECK)).collect();
+    assert!(!checks.is_empty(), "{} names no check", name(patch));
     git(&tree, &["apply", "--unidiff-zero", &patch.to_string_lossy()]);
-    let mut cargo = crate::cargo(check);
-    let output = cargo.current_dir(&tree).env("CARGO_TARGET_DIR", scratch.join("target")).output().expect("cargo runs");
+    let missed = checks.into_iter().filter(|check| !report(&name(patch), &run(check, scratch))).count();
     git(&tree, &["checkout", "--quiet", "."]);
+    missed == 0
+}
 
+fn run(check: &str, scratch: &Path) -> Output {
+    let cargo = |arguments: &str| {
+        let mut cargo = crate::cargo(arguments);
+        cargo.current_dir(scratch.join("tree")).env("CARGO_TARGET_DIR", scratch.join("target"));
+        cargo.output().expect("cargo runs")
+    };
+    let Some(options) = check.strip_prefix("faults ") else { return cargo(check.trim_start_matches("cargo ")) };
+    let built = cargo("build --release -p deltaflow -p deltaflow-faults");
+    if !built.status.success() {
+        return built;
+    }
+    // The run is meant to fail, so nobody wants its evidence.
+    let evidence = scratch.join("evidence");
+    let mut suite = Command::new(scratch.join("target/release/faults"));
+    suite.args(options.split_whitespace()).arg("--bin").arg(scratch.join("target/release/deltaflow"));
+    let output = suite.arg("--out").arg(&evidence).output().expect("the fault suite runs");
+    fs::remove_dir_all(evidence).ok();
+    output
+}
+
+/// Says whether the check failed for the bug, rather than for want of compiling.
+fn report(mutant: &str, output: &Output) -> bool {
     let (said, complaints) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    let symptom = said.lines().find(|line| line.starts_with("seed ") || line.ends_with("FAILED"));
+    let is_symptom =
+        |line: &&str| line.starts_with("seed ") || line.starts_with("VIOLATED") || line.ends_with("FAILED");
+    let symptom = said.lines().find(is_symptom);
     match symptom {
-        Some(symptom) => println!("caught  {}: {symptom:.200}", name(patch)),
-        None if output.status.success() => println!("MISSED  {}", name(patch)),
-        None => println!("BROKEN  {}\n{complaints}", name(patch)),
+        Some(symptom) => println!("caught  {mutant}: {symptom:.200}"),
+        None if output.status.success() => println!("MISSED  {mutant}"),
+        None => println!("BROKEN  {mutant}\n{complaints}"),
     }
     symptom.is_some()
 }
