@@ -3,7 +3,7 @@
 use std::process::Command;
 
 fn simulate(arguments: &[&str]) {
-    let output = Command::new(env!("CARGO_BIN_EXE_deltaflow-simulation")).args(arguments).output().unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
 
