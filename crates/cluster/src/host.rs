@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::Memory;
+use deltaflow_dataflow::{Memory, WorkerStats};
 use deltaflow_log::{Link, Log};
 
 use crate::checkpoint::Folder;
+use crate::stats::Usage;
 
 /// A restart replays about this much of the log, and that is most of what it costs.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
@@ -41,8 +42,13 @@ impl Host {
         LEAST_GRACE_BYTES.max(self.memory.budget_bytes() / 8)
     }
 
+    pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {
+        let nodes: Vec<_> = workers.iter().flat_map(|worker| worker.nodes.clone()).collect();
+        Usage { shortage: self.shortage(nodes.iter().map(|node| node.spilled_bytes).sum()).map(Into::into), nodes }
+    }
+
     /// What the state is about to run out of, if anything, now that so much of it has spilled.
-    pub(crate) fn shortage(&self, spilled_bytes: usize) -> Option<&'static str> {
+    fn shortage(&self, spilled_bytes: usize) -> Option<&'static str> {
         let (used, budget) = (self.memory.used_bytes(), self.memory.budget_bytes());
         if used.saturating_sub(budget) > LEAST_GRACE_BYTES.max(budget / 2) {
             return Some("memory");

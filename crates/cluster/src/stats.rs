@@ -1,9 +1,10 @@
 //! What a cell's processes say about themselves.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::WorkerStats;
+use deltaflow_dataflow::{NodeStats, WorkerStats};
 use deltaflow_model::ViewId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,12 +27,22 @@ pub struct ProcessStats {
     pub catching_up: Vec<(ViewId, u64)>,
 }
 
+/// What one process's workers hold, for judging views against their budgets.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    pub(crate) nodes: Vec<NodeStats>,
+    /// What its machine is running out of.
+    pub(crate) shortage: Option<String>,
+}
+
 /// Where the parts of a process note how they are doing.
 pub(crate) type Vitals = Arc<Mutex<Readings>>;
 
 #[derive(Default)]
 pub(crate) struct Readings {
     pub(crate) workers: Vec<WorkerStats>,
+    /// The latest from each of the cell's other processes, in its first.
+    pub(crate) members: BTreeMap<usize, Usage>,
     pub(crate) checkpoint_taken: Option<Instant>,
     pub(crate) lag: Option<Duration>,
     pub(crate) catching_up: Vec<(ViewId, u64)>,

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use deltaflow_model::Error;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Work that goes on until it fails, or this is dropped.
@@ -26,18 +26,25 @@ impl Task {
     }
 }
 
-/// Runs `work` where it may block. If the runtime is shutting down, it never resolves.
+/// Runs occasional `work` on a thread of its own, whose heap goes when it does. Each of the runtime's pooled threads
+/// would in turn keep what a checkpoint had used.
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (finish, finished) = oneshot::channel();
+    spawn_vital("errand", move || drop(finish.send(work())));
+    finished.await.expect("a panic would have ended the process")
+}
+
+/// For frequent work, which is usually too slight to be worth another thread. If the runtime is shutting down, it may
+/// never resolve.
+pub(crate) async fn blocking_if<T: Send + 'static>(is_heavy: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if !is_heavy {
+        return work();
+    }
     match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(done) => done,
         Err(Ok(panic)) => resume_unwind(panic),
         Err(Err(_cancelled)) => std::future::pending().await,
     }
-}
-
-/// For work that is usually too slight to be worth another thread.
-pub(crate) async fn blocking_if<T: Send + 'static>(is_heavy: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if is_heavy { blocking(work).await } else { work() }
 }
 
 /// Starts a thread without which the process would go on looking healthy, and answer nothing.

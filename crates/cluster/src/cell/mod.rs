@@ -9,6 +9,7 @@
 //! Invariant: what a cell declares depends on the log alone, never on when or from what it was started. So a cell is
 //! never repaired: at its first failure it is dropped, and another is made.
 
+mod catch_up;
 mod checkpoints;
 mod currency;
 mod driver;
@@ -30,7 +31,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use self::driver::{Driver, Request};
 pub(crate) use self::opening::{Restored, restore};
-pub(crate) use self::process::Process;
+pub(crate) use self::process::{Process, STATS_EVERY};
 use self::publisher::Publisher;
 use self::queries::Query;
 use crate::Host;

@@ -13,7 +13,7 @@ use crate::checkpoint::{CheckpointId, Folder, Head, Incarnation, Ledger, Part, P
 use crate::stats::Vitals;
 use crate::threads::blocking;
 
-pub(super) const STATS_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const STATS_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Process {
     /// Taken only when dropped.

@@ -9,11 +9,13 @@ use deltaflow_wire::Replies;
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::sleep;
 
 use super::protocol::{Charter, Control, Membership, Request, Response};
 use super::{Node, mesh};
-use crate::cell::{Cell, Process, Restored, restore};
+use crate::cell::{Cell, Process, Restored, STATS_EVERY, restore};
 use crate::checkpoint::{CheckpointId, Choice, Incarnation, PartId, Pieces, choose};
+use crate::stats::Usage;
 
 /// Why a cell is no more.
 enum Ending {
@@ -78,7 +80,12 @@ pub(super) async fn join(node: &Node, charter: Charter, process: usize, replies:
     tokio::select! {
         error = process.assist(saver, on_saved) => tracing::warn!("the cell has ended: {error}"),
         () = async { while saved.recv().await.is_some() && tell(Membership::PartSaved).await {} } => {}
+        () = async { while tell(Membership::Usage(usage(node))).await { sleep(STATS_EVERY).await } } => {}
     }
+}
+
+fn usage(node: &Node) -> Usage {
+    node.host.usage(&node.vitals.lock().workers)
 }
 
 /// Lasts as long as the member does.
@@ -93,6 +100,9 @@ async fn invite(node: &Node, charter: &Charter, process: usize, parts_saved: &Se
     loop {
         match news.next().await {
             Ok(Some(Response::Membership(Membership::PartSaved))) => parts_saved.add_permits(1),
+            Ok(Some(Response::Membership(Membership::Usage(usage)))) => {
+                drop(node.vitals.lock().members.insert(process, usage))
+            }
             Ok(Some(Response::Membership(Membership::CannotRestore(reason)))) => return Ending::CannotRestore(reason),
             Ok(_) => return lost("it left, or is in another cell".into()),
             Err(error) => return lost(error.to_string()),

@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 use super::census::Standing;
 use crate::checkpoint::{Choice, Incarnation, PartId};
 use crate::feed::{Content, Positions};
-use crate::stats::ProcessStats;
+use crate::stats::{ProcessStats, Usage};
 
 pub(crate) struct Control;
 
 impl Protocol for Control {
-    const FORMAT: Format = Format::new("worker conversation", 2);
+    const FORMAT: Format = Format::new("worker conversation", 3);
     /// Giving up on a member costs its whole cell a restart, and while we wait the twin is doing the work.
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
@@ -79,4 +79,5 @@ pub(crate) enum Membership {
     CannotRestore(String),
     /// It is done with its part of the latest checkpoint, saved or not.
     PartSaved,
+    Usage(Usage),
 }

@@ -2,6 +2,7 @@
 
 mod rounds;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -41,6 +42,8 @@ pub(super) struct Driver {
     running: Duration,
     woke: Instant,
     queries: Queries,
+    /// Since when each view that has yet to begin has been catching up.
+    catching_up: HashMap<ViewId, Duration>,
     suspending: JoinSet<()>,
     host: Host,
     writer: Writer,
@@ -66,6 +69,7 @@ impl Driver {
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::default(),
+            catching_up: HashMap::new(),
             suspending: JoinSet::new(),
             host,
             writer,

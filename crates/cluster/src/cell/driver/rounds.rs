@@ -2,69 +2,80 @@
 
 use std::collections::HashMap;
 
+use deltaflow_dataflow::NodeStats;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::NodeId;
 
 use super::Driver;
+use crate::cell::catch_up::CatchUp;
 use crate::cell::pace::RUNAWAY_AFTER;
 use crate::cell::{memory, suspension};
+use crate::stats::Usage;
 
 impl Driver {
     pub(super) fn make_rounds(&mut self, done: CommitTime) {
         self.process.note_stats();
-        let (mut bytes, mut absorbed, mut spilled_bytes) = (HashMap::new(), HashMap::new(), 0);
-        for stats in self.vitals.lock().workers.iter().flat_map(|worker| &worker.nodes) {
-            *bytes.entry(stats.node).or_default() += stats.bytes + stats.spilled_bytes;
-            spilled_bytes += stats.spilled_bytes;
-            *absorbed.entry(stats.node).or_default() += stats.catching_up.unwrap_or(0);
-        }
-        self.note_progress(done, &absorbed);
+        let usages: Vec<Usage> = {
+            let vitals = self.vitals.lock();
+            vitals.members.values().cloned().chain([self.host.usage(&vitals.workers)]).collect()
+        };
+        let catching_up = self.survey_catching_up(&usages);
+        self.note_progress(done, &catching_up);
         for view in self.publisher.take_overflowed() {
             self.stop(view, "it changed by more at one time than memory has room for".into());
         }
         while self.suspending.try_join_next().is_some() {}
         if self.suspending.is_empty() {
-            self.enforce_time_budget();
-            self.enforce_content_budget();
-            if let Some(resource) = self.host.shortage(spilled_bytes) {
-                self.stop_hog(&bytes, resource);
-            }
+            let verdicts = catching_up.into_iter().filter_map(|(view, progress)| Some((view, progress.over_budget()?)));
+            let hogs = usages.iter().filter_map(|usage| self.hog(usage));
+            let over: HashMap<_, _> = verdicts.chain(hogs).chain(self.oversized()).collect();
+            over.into_iter().chain(self.runaways()).for_each(|(view, reason)| self.stop(view, reason));
         }
     }
 
-    fn note_progress(&self, done: CommitTime, absorbed: &HashMap<NodeId, u64>) {
+    fn survey_catching_up(&mut self, usages: &[Usage]) -> Vec<(ViewId, CatchUp)> {
         let views = self.publisher.feed.listing().views;
-        let waiting = views.values().filter(|view| view.complete().is_none());
-        let rows = |nodes: Vec<NodeId>| nodes.iter().filter_map(|node| absorbed.get(node)).sum();
-        let catching_up = waiting.filter_map(|view| Some((view.id(), rows(self.view_footprint(view.id())?)))).collect();
+        let waiting = views.values().filter(|view| view.complete().is_none()).map(|view| view.id());
+        self.catching_up = waiting.map(|id| (id, *self.catching_up.get(&id).unwrap_or(&self.running))).collect();
+
+        let nodes = || usages.iter().flat_map(|usage| &usage.nodes);
+        let rows = by_node(nodes(), |node| node.rows);
+        let absorbed = by_node(nodes(), |node| node.catching_up.unwrap_or(0) as usize);
+        let survey = |(&view, &since)| {
+            let (graph, plan) = (self.planner.graph(), self.planner.plan(view)?);
+            Some((view, CatchUp::of(graph, plan, &rows, &absorbed, self.running - since)))
+        };
+        self.catching_up.iter().filter_map(survey).collect()
+    }
+
+    fn note_progress(&self, done: CommitTime, catching_up: &[(ViewId, CatchUp)]) {
         // For a moment after the start, the writer knows less of the log than the checkpoint did.
         let lag = Some(self.writer.latest().time).filter(|&latest| latest >= done).map(|latest| latest.since(done));
         let mut vitals = self.vitals.lock();
-        (vitals.catching_up, vitals.lag) = (catching_up, lag.or(vitals.lag));
+        vitals.lag = lag.or(vitals.lag);
+        vitals.catching_up = catching_up.iter().map(|(view, progress)| (*view, progress.absorbed as u64)).collect();
     }
 
-    fn enforce_time_budget(&mut self) {
+    fn runaways(&mut self) -> Vec<(ViewId, String)> {
         let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
         let applied = *self.publisher.applied.borrow();
-        for view in self.pacer.runaways(self.running, applied, &views) {
-            self.stop(view, format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs()));
-        }
+        let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
+        self.pacer.runaways(self.running, applied, &views).into_iter().map(|view| (view, reason.clone())).collect()
     }
 
-    fn enforce_content_budget(&mut self) {
-        let most_bytes = self.host.most_content_bytes();
-        for view in self.publisher.feed.listing().views.values().filter(|view| view.content_bytes() > most_bytes) {
-            self.stop(view.id(), format!("its rows take more than {} MiB", most_bytes >> 20));
-        }
+    fn oversized(&self) -> Vec<(ViewId, String)> {
+        let (views, most_bytes) = (self.publisher.feed.listing().views, self.host.most_content_bytes());
+        let oversized = views.values().filter(|view| view.content_bytes() > most_bytes);
+        oversized.map(|view| (view.id(), format!("its rows take more than {} MiB", most_bytes >> 20))).collect()
     }
 
-    fn stop_hog(&mut self, bytes: &HashMap<NodeId, usize>, resource: &str) {
-        let views = self.position.catalog.materialized_views();
-        let views = views.filter_map(|view| Some((view.id, self.view_footprint(view.id)?)));
-        if let Some((hog, held)) = memory::hog(bytes, &views.chain(self.queries.footprints.clone()).collect::<Vec<_>>())
-        {
-            self.stop(hog, format!("it holds {} MiB on a node that is running out of {resource}", held >> 20));
-        }
+    fn hog(&self, usage: &Usage) -> Option<(ViewId, String)> {
+        let resource = usage.shortage.as_ref()?;
+        let footprint = |view| Some((view, memory::footprint(self.planner.graph(), self.planner.plan(view)?)));
+        let views = self.position.catalog.materialized_views().filter_map(|view| footprint(view.id));
+        let footprints: Vec<_> = views.chain(self.queries.footprints.clone()).collect();
+        let (hog, held) = memory::hog(&by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes), &footprints)?;
+        Some((hog, format!("it holds {} MiB on a node that is running out of {resource}", held >> 20)))
     }
 
     /// Ends a one-off query, or has a view suspended.
@@ -75,8 +86,14 @@ impl Driver {
             self.end_query(id, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
         }
     }
+}
 
-    fn view_footprint(&self, view: ViewId) -> Option<Vec<NodeId>> {
-        Some(memory::footprint(self.planner.graph(), self.planner.plan(view)?))
-    }
+/// Sums a figure over the workers.
+fn by_node<'a>(
+    shares: impl IntoIterator<Item = &'a NodeStats>,
+    figure: fn(&NodeStats) -> usize,
+) -> HashMap<NodeId, usize> {
+    let mut sums = HashMap::new();
+    shares.into_iter().for_each(|share| *sums.entry(share.node).or_default() += figure(share));
+    sums
 }

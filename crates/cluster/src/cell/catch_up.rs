@@ -1,0 +1,68 @@
+//! Tells a new view that is slow because its tables are large from one that will never finish.
+//!
+//! No length of time can do that, on a machine that may be busy. So the measure is work: how many rows the view's
+//! operators have taken in for each row that its tables hold.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use deltaflow_plan::{Graph, Node, NodeId, ViewPlan};
+
+/// Any view may take this long,
+const GRACE: Duration = Duration::from_secs(45);
+/// and after that go on for as long as no operator has taken in this many times its tables' rows.
+const MOST_FAN_OUT: usize = 1000;
+
+/// How far a view that has yet to begin has got.
+pub(super) struct CatchUp {
+    /// By all its operators.
+    pub(super) absorbed: usize,
+    absorbed_by_busiest: usize,
+    table_rows: usize,
+    taken: Duration,
+}
+
+impl CatchUp {
+    pub(super) fn of(
+        graph: &Graph,
+        plan: &ViewPlan,
+        rows: &HashMap<NodeId, usize>,
+        absorbed: &HashMap<NodeId, usize>,
+        taken: Duration,
+    ) -> Self {
+        let nodes = graph.reachable(plan.selections().map(|selection| selection.node));
+        let tables = nodes.iter().filter(|&&node| matches!(graph.node(node), Node::Table(_)));
+        let absorbed = || nodes.iter().filter_map(|node| absorbed.get(node).copied());
+        Self {
+            absorbed: absorbed().sum(),
+            absorbed_by_busiest: absorbed().max().unwrap_or(0),
+            table_rows: tables.filter_map(|table| rows.get(table)).sum(),
+            taken,
+        }
+    }
+
+    /// The reason to suspend the view, if there is one.
+    pub(super) fn over_budget(&self) -> Option<String> {
+        let Self { absorbed_by_busiest: made, table_rows, taken, .. } = *self;
+        (taken > GRACE && made / MOST_FAN_OUT > table_rows.max(MOST_FAN_OUT))
+            .then(|| format!("it has made {made} rows out of its tables' {table_rows}, and has still not caught up"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_over(table_rows: usize, made: usize, seconds: u64) -> bool {
+        let taken = Duration::from_secs(seconds);
+        CatchUp { absorbed: made, absorbed_by_busiest: made, table_rows, taken }.over_budget().is_some()
+    }
+
+    #[test]
+    fn a_view_is_over_budget_for_its_fan_out_and_never_for_its_tables_size_or_a_slow_machine() {
+        assert!(is_over(4_000, 100_000_000, 60));
+        assert!(!is_over(4_000, 100_000_000, 10));
+        assert!(!is_over(1_000_000_000, 20_000_000_000, 86_400));
+        assert!(!is_over(0, 100, 86_400));
+    }
+}
