@@ -181,7 +181,7 @@ impl Clients {
     }
 
     async fn follow(&self, log: Log, link: Link, checkpoint: &mut Option<Position>) -> Result<()> {
-        let progress = Progress::start(link);
+        let progress = Progress::start(link, 0);
         if checkpoint.is_none() {
             *checkpoint = Some(self.start_from_base(&log, Some(&progress)).await?);
         }

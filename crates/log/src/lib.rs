@@ -42,7 +42,7 @@ pub use position::Position;
 pub use progress::Progress;
 pub use reader::{Reader, Tick};
 pub use segment::{Origin, Write};
-pub use sequencer::Sequencer;
+pub use sequencer::{Sequencer, TICK};
 pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
 pub use writer::{Batch, Receipt, Refusal, Writer};

@@ -29,7 +29,7 @@ pub(crate) enum Message {
 pub(crate) struct Notices;
 
 impl Protocol for Notices {
-    const FORMAT: Format = Format::new("notice", 1);
+    const FORMAT: Format = Format::new("notice", 2);
     type Request = Message;
     type Response = ();
 }
@@ -39,7 +39,7 @@ impl Link {
     pub fn connect(addresses: impl IntoIterator<Item = String>, cluster: ClusterId) -> Self {
         let dial = |address| {
             let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
-            tokio::spawn(forward(receiver, Client::new(address, cluster)));
+            tokio::spawn(forward(receiver, Client::on_demand(address, cluster)));
             sender
         };
         Self(addresses.into_iter().map(dial).collect())

@@ -22,13 +22,15 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub cell: u64,
+    pub squad: usize,
     pub applied: Option<TickIndex>,
     pub keep_from: Option<TickIndex>,
 }
 
 impl Progress {
-    pub fn start(link: Link) -> Self {
-        let (report, mut latest) = watch::channel(Report { cell: unique_id(), applied: None, keep_from: None });
+    /// Cells of one `squad` do the same work, and those of different squads share it.
+    pub fn start(link: Link, squad: usize) -> Self {
+        let (report, mut latest) = watch::channel(Report { cell: unique_id(), squad, applied: None, keep_from: None });
         let reporter = spawn(async move {
             while !matches!(tokio::time::timeout(REPEAT_EVERY, latest.changed()).await, Ok(Err(_dropped))) {
                 link.send(&Message::Progress(*latest.borrow_and_update()));
@@ -37,7 +39,7 @@ impl Progress {
         Self { report, _reporter: reporter }
     }
 
-    /// The cell has applied every tick before `next`. Input is held back when the fastest cell lags.
+    /// The cell has applied every tick before `next`. Input is held back when the fastest cell of any squad lags.
     pub fn applied(&self, next: TickIndex) {
         self.report.send_modify(|report| report.applied = Some(next));
     }

@@ -2,14 +2,19 @@
 //!
 //! Calls share one link, which is redialled in the background. While it is down they fail at once, so nothing piles up
 //! behind a dead peer. Each stream has a link of its own, so that a slow reader holds back only its own sender.
+//!
+//! A client [on demand](Client::on_demand) holds its link only while it has calls to make, so a node may know of a
+//! thousand others and be in touch with a few.
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::mem::discriminant;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::dial::Peer;
@@ -17,10 +22,15 @@ use crate::link::{Exchange, Frame, Link, Outbox};
 use crate::server::MAX_IN_FLIGHT;
 use crate::{ClusterId, Error, Protocol};
 
+/// A client on demand hangs up once it has had no call to make for this long, or up to twice that.
+const LINGER: Duration = Duration::from_secs(3);
+
 /// Clones share the link, which closes when the last is dropped.
 pub struct Client<P: Protocol> {
     peer: Arc<Peer>,
     state: watch::Receiver<State<P>>,
+    /// How many calls are in flight, if the link is held only for them.
+    demand: Option<watch::Sender<usize>>,
     _keeper: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -30,10 +40,22 @@ type State<P> = Option<Result<Arc<Session<P>>, Error>>;
 impl<P: Protocol> Client<P> {
     /// Starts dialling `host:port`, on the current Tokio runtime.
     pub fn new(address: impl Into<String>, cluster: ClusterId) -> Self {
-        let peer = Arc::new(Peer { address: address.into(), format: P::FORMAT, cluster, silence: P::SILENCE });
+        Self::start(address.into(), cluster, None)
+    }
+
+    /// Dials nothing until it is used.
+    pub fn on_demand(address: impl Into<String>, cluster: ClusterId) -> Self {
+        Self::start(address.into(), cluster, Some(watch::Sender::new(0)))
+    }
+
+    fn start(address: String, cluster: ClusterId, demand: Option<watch::Sender<usize>>) -> Self {
+        let peer = Arc::new(Peer { address, format: P::FORMAT, cluster, silence: P::SILENCE });
         let (publish, state) = watch::channel(None);
-        let keeper = AbortOnDropHandle::new(tokio::spawn(stay_connected(peer.clone(), publish)));
-        Self { peer, state, _keeper: Arc::new(keeper) }
+        let keeper = match &demand {
+            Some(demand) => tokio::spawn(connect_on_demand(peer.clone(), publish, demand.subscribe())),
+            None => tokio::spawn(stay_connected(peer.clone(), publish)),
+        };
+        Self { peer, state, demand, _keeper: Arc::new(AbortOnDropHandle::new(keeper)) }
     }
 
     pub fn address(&self) -> &str {
@@ -46,17 +68,21 @@ impl<P: Protocol> Client<P> {
 
     /// Waits, however long it takes, until the peer is in touch.
     pub async fn connected(&self) {
+        let _demand = self.demand.as_ref().map(Demand::raise);
         self.state.clone().wait_for(|state| matches!(state, Some(Ok(_)))).await.ok();
     }
 
     /// The first response to a request. Dropping the future cancels the server's handler.
     pub async fn call(&self, request: &P::Request) -> Result<P::Response, Error> {
+        let _demand = self.demand.as_ref().map(Demand::raise);
         self.session().await?.call(request).await
     }
 
     /// All the responses to a request, in order. Dropping them cancels the server's handler.
     pub async fn stream(&self, request: &P::Request) -> Result<Responses<P>, Error> {
-        self.session().await?;
+        if self.demand.is_none() {
+            self.session().await?;
+        }
         let link = self.peer.dial().await?;
         link.outbox().send(0, request).await?;
         Ok(Responses { link, _protocol: PhantomData })
@@ -70,7 +96,8 @@ impl<P: Protocol> Client<P> {
 
 impl<P: Protocol> Clone for Client<P> {
     fn clone(&self) -> Self {
-        Self { peer: self.peer.clone(), state: self.state.clone(), _keeper: self._keeper.clone() }
+        let Self { peer, state, demand, _keeper } = self;
+        Self { peer: peer.clone(), state: state.clone(), demand: demand.clone(), _keeper: _keeper.clone() }
     }
 }
 
@@ -88,6 +115,45 @@ impl<P: Protocol> Responses<P> {
                 Frame::Message(_, response) => return Ok(Some(response)),
                 Frame::End(_) => return Ok(None),
             }
+        }
+    }
+}
+
+/// Keeps the link up until dropped.
+struct Demand<'a>(&'a watch::Sender<usize>);
+
+impl<'a> Demand<'a> {
+    fn raise(calls: &'a watch::Sender<usize>) -> Self {
+        calls.send_modify(|calls| *calls += 1);
+        Self(calls)
+    }
+}
+
+impl Drop for Demand<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|calls| *calls -= 1);
+    }
+}
+
+async fn connect_on_demand<P: Protocol>(
+    peer: Arc<Peer>,
+    state: watch::Sender<State<P>>,
+    mut calls: watch::Receiver<usize>,
+) {
+    while calls.wait_for(|&calls| calls > 0).await.is_ok() {
+        let unused = async {
+            loop {
+                sleep(LINGER).await;
+                let calls = calls.borrow_and_update();
+                if *calls == 0 && !calls.has_changed() {
+                    // Before the next call can be counted, so that it never finds a link that is about to close.
+                    break drop(state.send_replace(None));
+                }
+            }
+        };
+        tokio::select! {
+            () = stay_connected(peer.clone(), state.clone()) => {}
+            () = unused => {}
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One TCP connection, seen as checksummed frames in each direction.
 //!
-//! Invariant: a link never hangs. Each side sends something every [`HEARTBEAT`], and reading fails after a silence.
+//! Invariant: a link never hangs. Each side sends something several times in each silence, after which reading fails.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::envelope::{append, checked, close, parse};
 use crate::frames::{Frames, write};
 use crate::{ClusterId, Error, Format, FormatError, Socket};
 
-const HEARTBEAT: Duration = Duration::from_millis(150);
+const HEARTBEATS_A_SILENCE: u32 = 5;
 /// Callers hedge rather than wait this out, so it can be long enough for a busy peer.
 pub(crate) const SILENCE: Duration = Duration::from_millis(750);
 const MAX_GREETING_BYTES: usize = 1 << 10;
@@ -68,7 +68,7 @@ impl Link {
             frames: FramedRead::new(reader, Frames { longest_bytes: MAX_GREETING_BYTES }),
             outbox: Outbox(outbox),
             silence: SILENCE,
-            _writer: AbortOnDropHandle::new(tokio::spawn(write_queued(writer, queue))),
+            _writer: AbortOnDropHandle::new(tokio::spawn(write_queued(writer, queue, silence / HEARTBEATS_A_SILENCE))),
         };
         if format.decode::<ClusterId>(&link.read().await?)? != cluster {
             return Err(Error::Stranger);
@@ -123,9 +123,13 @@ impl Outbox {
     }
 }
 
-async fn write_queued(mut writer: impl AsyncWrite + Unpin, mut queue: mpsc::Receiver<Bytes>) -> std::io::Result<()> {
+async fn write_queued(
+    mut writer: impl AsyncWrite + Unpin,
+    mut queue: mpsc::Receiver<Bytes>,
+    beat_every: Duration,
+) -> std::io::Result<()> {
     let heartbeat = Frame::<()>::Heartbeat.encode();
-    while let Some(frame) = timeout(HEARTBEAT, queue.recv()).await.unwrap_or_else(|_| Some(heartbeat.clone())) {
+    while let Some(frame) = timeout(beat_every, queue.recv()).await.unwrap_or_else(|_| Some(heartbeat.clone())) {
         write(&mut writer, &frame).await?;
         if queue.is_empty() {
             writer.flush().await?;

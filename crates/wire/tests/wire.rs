@@ -79,6 +79,20 @@ async fn a_frozen_peer_fails_calls_until_it_wakes() {
 }
 
 #[tokio::test]
+async fn a_client_on_demand_is_in_touch_only_while_it_has_calls_to_make() {
+    let (listener, address) = listen().await;
+    let _server = count_down(listener);
+    let client = Client::<Countdown<1>>::on_demand(address, ours());
+    assert_eq!(client.stream(&1).await.unwrap().next().await.unwrap(), Some(1));
+    assert!(!client.is_connected());
+    assert_eq!(client.call(&1).await.unwrap(), 1);
+    while client.is_connected() {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    assert_eq!(client.call(&2).await.unwrap(), 2);
+}
+
+#[tokio::test]
 async fn strangers_and_other_versions_are_told_why() {
     let (listener, address) = listen().await;
     let _server = count_down(listener);

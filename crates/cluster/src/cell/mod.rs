@@ -85,7 +85,7 @@ impl Helm {
     pub(crate) async fn lead(self, host: &Host, incarnation: Incarnation, shape: Shape, restored: Restored) -> Error {
         let Self { cell, requests, parts_saved } = self;
         let Restored { part, ledger, progress } = restored;
-        let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone()));
+        let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), 0));
         let writer = Writer::start(host.log.clone(), host.link.clone());
         let (publisher, publish) = Publisher::new(cell.feed.clone());
         let (mut process, saver) =

@@ -41,7 +41,7 @@ pub(crate) async fn restore(host: &Host, id: PartId, pieces: Pieces) -> io::Resu
 
 /// Makes sure that the log goes on from `position`, and will still do so when the loading is done.
 async fn hold_log(host: &Host, position: Position) -> io::Result<Progress> {
-    let progress = Progress::start(host.link.clone());
+    let progress = Progress::start(host.link.clone(), 0);
     keep_log_for(&position, &progress);
     match host.log.contains(&position).await.map_err(io::Error::other)? {
         true => Ok(progress),

@@ -13,6 +13,7 @@ mod receipts;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_model::{Code, Error, Result};
 use futures::future::{BoxFuture, Fuse, FusedFuture, try_join_all};
@@ -22,6 +23,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::ledger::Ledger;
 use self::proposer::Proposer;
+pub use self::proposer::TICK;
 use crate::archive::Archivist;
 use crate::entry::{Archive, Entry};
 use crate::link::Message;
@@ -44,10 +46,15 @@ pub struct Sequencer {
 impl Sequencer {
     /// Of several sequencers, that of the lowest `rank` (from 0) is the first to step in.
     pub fn start(log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
+        Self::ticking_every(TICK, log, clock, rank)
+    }
+
+    /// All the sequencers of a log should be given the same `tick`, or those with a shorter one keep stepping in.
+    pub fn ticking_every(tick: Duration, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
         let (link, messages) = Link::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
-        let (mut shell, report) = (Shell { log: log.clone(), clock, rank, messages, progress }, failure.clone());
+        let (mut shell, report) = (Shell { log: log.clone(), clock, rank, tick, messages, progress }, failure.clone());
         let shell = spawn(async move {
             loop {
                 match shell.run().await {
@@ -84,6 +91,7 @@ struct Shell {
     log: Log,
     clock: Arc<dyn Clock>,
     rank: u32,
+    tick: Duration,
     messages: mpsc::Receiver<Message>,
     /// The last tick followed.
     progress: watch::Sender<Option<TickIndex>>,
@@ -93,7 +101,7 @@ impl Shell {
     async fn run(&mut self) -> Result<Infallible> {
         let ledger = recover(&self.log).await?;
         let mut entries = self.log.entries(ledger.position.next);
-        let mut proposer = Proposer::new(unique_id(), self.rank, ledger, Instant::now());
+        let mut proposer = Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now());
         let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();
         let mut archivist = None;
         loop {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use tokio::time::Instant;
 
 use crate::TickIndex;
@@ -76,10 +77,12 @@ impl Pace {
         self.cells.retain(|_, (_, heard_at)| now - *heard_at < PINS_FOR);
     }
 
-    /// How many of the ticks before `next` the fastest cell has yet to apply. With no cell there is nobody to wait for.
+    /// How many of the ticks before `next` the fastest cell has yet to apply, in the squad where that is most. With no
+    /// cell there is nobody to wait for.
     pub(super) fn lag(&self, next: TickIndex, now: Instant) -> u64 {
         let living = self.cells.values().filter(|(_, heard_at)| now - *heard_at < PACES_FOR);
-        living.filter_map(|(report, _)| report.applied).max().map_or(0, |applied| next.saturating_sub(applied))
+        let fastest = living.filter_map(|(report, _)| Some((report.squad, report.applied?))).into_grouping_map().max();
+        fastest.into_values().min().map_or(0, |applied| next.saturating_sub(applied))
     }
 
     /// How much later than usual the next tick should come. Even an empty tick costs a cell something, so holding back

@@ -19,21 +19,23 @@ use crate::entry::{Admission, Archive, Entry, Stamp};
 use crate::link::Message;
 use crate::segment::{Header, Notice};
 
-/// The time between ticks. Each costs a cell something however few rows it has: see `journal/tick-length.md`.
-const TICK: Duration = Duration::from_millis(50);
+/// The usual time between ticks. Each costs a cell something however few rows it has: see `journal/tick-length.md`.
+pub const TICK: Duration = Duration::from_millis(50);
 /// A change to the catalog needn't wait its turn, or a client that creates views one by one would make 40 a second.
 const PROMPT: Duration = Duration::from_millis(2);
-/// A standby steps in after this much silence, plus a little for each rank so that two seldom race.
-const OVERDUE: Duration = Duration::from_millis(110);
+/// A standby steps in when a tick is this late, plus a little for each rank so that two seldom race.
+const OVERDUE: Duration = Duration::from_millis(60);
 const OVERDUE_A_RANK: Duration = Duration::from_millis(20);
-/// It also steps in when the leader has left a live segment waiting for this long, and so may be unable to hear of it.
-const OVERLOOKED: Duration = Duration::from_millis(400);
+/// It also steps in when the leader has left a live segment waiting for this much over a tick, and so may be unable to
+/// hear of it.
+const OVERLOOKED: Duration = Duration::from_millis(350);
 /// Notices beyond these are dropped. Their writers repeat them.
 const MAX_WAITING: usize = 4096;
 
 pub(super) struct Proposer {
     id: u64,
     rank: u32,
+    tick: Duration,
     ledger: Ledger,
     pace: Pace,
     /// In the order that they came.
@@ -51,9 +53,21 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub(super) fn new(id: u64, rank: u32, ledger: Ledger, now: Instant) -> Self {
+    pub(super) fn new(id: u64, rank: u32, tick: Duration, ledger: Ledger, now: Instant) -> Self {
         let (pace, (waiting, offer, overlooked)) = (Pace::new(now), Default::default());
-        Self { id, rank, ledger, pace, waiting, offer, leading: false, quiet_since: now, proposed: false, overlooked }
+        Self {
+            id,
+            rank,
+            tick,
+            ledger,
+            pace,
+            waiting,
+            offer,
+            leading: false,
+            quiet_since: now,
+            proposed: false,
+            overlooked,
+        }
     }
 
     pub(super) fn hear(&mut self, message: Message, now: Instant) {
@@ -77,16 +91,16 @@ impl Proposer {
     /// When to call [`propose`](Self::propose), if nothing happens first.
     pub(super) fn due(&self, now: Instant) -> Instant {
         let position = &self.ledger.position;
-        let is_overlooked = self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= OVERLOOKED);
+        let is_overlooked = self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= self.tick + OVERLOOKED);
         let wait = if is_overlooked && !self.proposed {
             PROMPT
         } else if !self.leading {
-            OVERDUE + OVERDUE_A_RANK * self.rank
+            self.tick + OVERDUE + OVERDUE_A_RANK * self.rank
         } else if !self.proposed && self.admissible(position.time.next()).any(|notice| notice.header.change().is_some())
         {
             PROMPT
         } else {
-            TICK
+            self.tick
         };
         self.quiet_since + wait + self.pace.respite(position.next, now)
     }

@@ -13,7 +13,7 @@ impl Server {
     /// A cell that takes this long over each thousand rows.
     fn cell(&self, a_thousand_rows: Duration) -> Task {
         let (mut reader, progress) =
-            (self.log.read_after(self.writer.latest()), Progress::start(self.sequencer.link()));
+            (self.log.read_after(self.writer.latest()), Progress::start(self.sequencer.link(), 0));
         spawn(async move {
             while let Ok(tick) = reader.next().await {
                 let rows: usize = tick.batches.iter().map(|(.., rows)| rows.len()).sum();
@@ -73,10 +73,21 @@ async fn input_is_refused_only_while_even_the_fastest_living_cell_lags() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stuck_cell_holds_back_input_only_if_no_other_does_its_squads_work() {
+    for (squad, is_held_back) in [(0, false), (1, true)] {
+        let server = Server::with(scans()).await;
+        let (_cell, stuck) = (server.cell(Duration::ZERO), Progress::start(server.sequencer.link(), squad));
+        stuck.applied(0);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(server.stamp(1, Duration::ZERO).await.is_err(), is_held_back);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cell_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_input() {
     let server = Server::with(scans()).await;
     let (mut reader, progress) =
-        (server.log.read_after(server.writer.latest()), Progress::start(server.sequencer.link()));
+        (server.log.read_after(server.writer.latest()), Progress::start(server.sequencer.link(), 0));
     let _cell = spawn(async move {
         while let Ok(tick) = reader.next().await {
             sleep(Duration::from_millis(120)).await;

@@ -34,7 +34,7 @@ impl Stores {
     /// Every node must list the same stores in the same order, and at least three.
     pub fn connect(addresses: &[String], cluster: ClusterId) -> Self {
         assert!(addresses.len() >= COPIES, "a cluster has at least {COPIES} stores");
-        Self(addresses.iter().map(|address| Client::new(address, cluster)).collect())
+        Self(addresses.iter().map(|address| Client::on_demand(address, cluster)).collect())
     }
 
     pub(super) fn len(&self) -> usize {

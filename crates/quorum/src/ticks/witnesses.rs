@@ -25,7 +25,7 @@ impl Witnesses {
     pub const COUNT: usize = 3;
 
     pub fn connect(addresses: &[String; Self::COUNT], cluster: ClusterId) -> Self {
-        Self(Arc::new(addresses.each_ref().map(|address| Client::new(address, cluster))))
+        Self(Arc::new(addresses.each_ref().map(|address| Client::on_demand(address, cluster))))
     }
 
     /// Whether two witnesses have yet to hear of any tick, which is so only of a new cluster.
