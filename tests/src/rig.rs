@@ -243,6 +243,7 @@ impl Rig {
                 drop(self.checkpoint.as_mut().expect(ASKED).states.insert(worker, state))
             }
             Report::CheckpointAbandoned { .. } => self.checkpoint.as_mut().expect(ASKED).abandoned += 1,
+            Report::Parcel { .. } | Report::Sent { .. } => {}
             Report::Overflowed(views) => panic!("{views:?} changed by more than a view may at one time"),
             Report::Failed(reason) => panic!("the engine failed: {reason}"),
         }
@@ -280,9 +281,11 @@ fn start_engines(
         (mpsc::channel(), restored.into_iter().map(|state| through_bytes(state, &memory)));
     let start = |(process, peers)| {
         let (sender, states) = (sender.clone(), restored.by_ref().take(threads).collect());
-        Engine::start(Shape { threads, memory: Arc::clone(&memory), process, peers }, states, move |report| {
-            drop(sender.send(report))
-        })
+        Engine::start(
+            Shape { place: Default::default(), threads, memory: Arc::clone(&memory), process, peers },
+            states,
+            move |report| drop(sender.send(report)),
+        )
     };
     (peers.into_iter().enumerate().map(start).collect(), reports)
 }

@@ -4,30 +4,31 @@ use std::collections::BTreeMap;
 use std::net::{Shutdown, TcpStream};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle, Thread};
 
-use deltaflow_model::{Chunk, CommitTime, Op, TableId};
-use deltaflow_plan::Node;
+use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId};
+use deltaflow_plan::{Among, Node, Place, Route};
 use itertools::Itertools;
 use timely::communication::allocator::zero_copy::initialize::{CommsGuard, initialize_networking_from_sockets};
 use timely::communication::allocator::{AllocatorBuilder, ProcessBuilder};
 use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 
-use crate::wiring::partition;
+use crate::collector::Event;
 use crate::worker::{self, Leader, Order};
-use crate::{Command, Memory, Report, WorkerState, WorkerStats, collector};
+use crate::{Command, Inbox, Memory, Report, WorkerState, WorkerStats, collector};
 
 /// This process's part of a cell. Dropping it stops the workers, and the other processes see it fail.
 ///
 /// No queue in here is bounded. The caller bounds them all, by how many ticks it lets be in flight.
 pub struct Engine {
     shared: Arc<Shared>,
-    /// To the first worker, if it is in this process: an order for each worker.
-    orders: Option<mpsc::Sender<Vec<Order>>>,
+    /// If the first worker is in this process.
+    orders: Option<Orders>,
+    /// To the collector, likewise.
+    events: Option<Arc<mpsc::Sender<Vec<Event>>>>,
     workers: usize,
-    /// For each table, the columns that decide which worker holds a row.
-    placements: BTreeMap<TableId, Vec<usize>>,
+    tables: BTreeMap<TableId, Table>,
     threads: Option<WorkerGuards<()>>,
     collector: Option<JoinHandle<()>>,
     sockets: Vec<TcpStream>,
@@ -36,6 +37,7 @@ pub struct Engine {
 
 /// Where a process stands in its cell, and what it has to work with.
 pub struct Shape {
+    pub place: Place,
     /// How many workers each process has.
     pub threads: usize,
     pub memory: Arc<Memory>,
@@ -46,16 +48,24 @@ pub struct Shape {
 
 /// What the engine's threads have in common.
 pub(crate) struct Shared {
+    pub(crate) place: Place,
     pub(crate) stopping: AtomicBool,
     pub(crate) memory: Arc<Memory>,
     stats: Mutex<BTreeMap<usize, WorkerStats>>,
     pub(crate) report: Box<dyn Fn(Report) + Send + Sync>,
 }
 
+/// The way to the first worker, who hands each of the others its own.
+#[derive(Clone)]
+pub(crate) struct Orders {
+    sender: mpsc::Sender<Vec<Order>>,
+    first_worker: Arc<OnceLock<Thread>>,
+}
+
 impl Shape {
     /// A cell of one process, which keeps everything in memory.
     pub fn alone(threads: usize) -> Self {
-        Self { threads, memory: Memory::unbounded(), process: 0, peers: vec![None] }
+        Self { place: Place::default(), threads, memory: Memory::unbounded(), process: 0, peers: vec![None] }
     }
 }
 
@@ -65,6 +75,7 @@ impl Engine {
     pub fn start(shape: Shape, restored: Vec<WorkerState>, report: impl Fn(Report) + Send + Sync + 'static) -> Self {
         assert!(restored.is_empty() || restored.len() == shape.threads, "each worker restores, or none does");
         let shared = Arc::new(Shared {
+            place: shape.place,
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
             stats: Mutex::default(),
@@ -75,7 +86,8 @@ impl Engine {
             shared,
             orders: None,
             workers,
-            placements: BTreeMap::new(),
+            events: None,
+            tables: BTreeMap::new(),
             threads: None,
             collector: None,
             sockets: Vec::new(),
@@ -96,6 +108,9 @@ impl Engine {
         };
         engine.threads =
             Some(initialize_from(allocators, Box::new(()), work).expect("the system has threads to spare"));
+        if let (Some(orders), Some(first)) = (&engine.orders, engine.threads().next()) {
+            orders.first_worker.get_or_init(|| first.clone());
+        }
         engine
     }
 
@@ -103,23 +118,26 @@ impl Engine {
     pub fn send(&mut self, command: Command) {
         let orders = match command {
             Command::Tick { time, batches } => self.deal(time, batches),
-            Command::Install { graph, tables, views } => {
+            Command::Install { graph, tables, mut views } => {
                 for &table in &tables {
                     let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
-                    self.placements.insert(table.id, table.placement());
+                    self.tables.insert(table.id, table.clone());
                 }
+                let graph = self.shared.place.cut.apply(graph, views.iter_mut().map(|(_, plan, _)| plan));
                 vec![Order::Install { graph: Arc::new(graph), tables, views }; self.workers]
             }
             Command::Drop { tables, views } => {
-                self.placements.retain(|table, _| !tables.contains(table));
+                self.tables.retain(|table, _| !tables.contains(table));
                 vec![Order::Drop { tables, views }; self.workers]
             }
             Command::Checkpoint { views } => vec![Order::Checkpoint { views }; self.workers],
         };
-        // If the worker is gone, that has been reported.
-        if self.orders.as_ref().expect("this is the cell's first process").send(orders).is_ok() {
-            self.threads().take(1).for_each(Thread::unpark);
-        }
+        self.orders.as_ref().expect("this is the cell's first process").give(orders);
+    }
+
+    /// For what other cells send. Only the cell's first process takes any.
+    pub fn inbox(&self) -> Inbox {
+        self.events.as_ref().map(|events| Inbox(Arc::downgrade(events))).unwrap_or_default()
     }
 
     /// For each worker of this process, as of at most a second ago.
@@ -127,14 +145,16 @@ impl Engine {
         lock(&self.shared.stats).values().cloned().collect()
     }
 
-    /// Gives each worker its rows of each table, in the order in which they were sent.
+    /// Gives each worker its rows of each table, in the order in which they were sent. Other cells' rows are left out.
     fn deal(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<Order> {
         let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
         let mut shares = vec![BTreeMap::new(); self.workers];
-        for (table, batches) in batches.into_iter().map(signed).into_group_map() {
-            let Some(placement) = self.placements.get(&table) else { continue };
-            for (worker, rows) in partition(&Chunk::concat(&batches), placement, self.workers) {
-                shares[worker].insert(table, rows);
+        for (id, batches) in batches.into_iter().map(signed).into_group_map() {
+            let Some(table) = self.tables.get(&id) else { continue };
+            let own = batches.iter().map(|rows| self.shared.place.share_of_table(table, rows)).collect_vec();
+            let route = Route::Hash(table.placement());
+            for (worker, rows) in route.divide(&Chunk::concat(&own), Among::Workers(self.workers)) {
+                shares[worker].insert(id, rows);
             }
         }
         shares.into_iter().map(|rows| Order::Tick { time, rows }).collect()
@@ -157,17 +177,28 @@ impl Engine {
 
     /// Starts the collector, and makes the first worker's ties to it and to this engine.
     fn lead(&mut self) -> Leader {
-        let ((orders, inbox), (events, outbox)) = (mpsc::channel(), mpsc::channel());
+        let ((sender, inbox), (events, outbox)) = (mpsc::channel(), mpsc::channel());
         let (shared, workers) = (Arc::clone(&self.shared), self.workers);
-        let collect =
-            move || shared.guard(|| collector::run(&outbox, workers, shared.memory.budget_bytes(), &shared.report));
+        let orders = self.orders.insert(Orders { sender, first_worker: Arc::default() }).clone();
+        let collect = move || shared.guard(|| collector::run(&outbox, workers, orders, &shared));
         let collector = thread::Builder::new().name("collector".into()).spawn(collect);
-        (self.orders, self.collector) = (Some(orders), Some(collector.expect("the system has threads to spare")));
+        self.collector = Some(collector.expect("the system has threads to spare"));
+        self.events = Some(Arc::new(events.clone()));
         Leader { inbox, events }
     }
 
     fn threads(&self) -> impl Iterator<Item = &Thread> {
         self.threads.iter().flat_map(WorkerGuards::guards).map(JoinHandle::thread)
+    }
+}
+
+impl Orders {
+    /// An order for each worker.
+    pub(crate) fn give(&self, orders: Vec<Order>) {
+        // If the worker is gone, that has been reported.
+        if self.sender.send(orders).is_ok() {
+            self.first_worker.get().inspect(|worker| worker.unpark());
+        }
     }
 }
 
@@ -195,6 +226,7 @@ impl Drop for Engine {
         }
         self.threads().for_each(Thread::unpark);
         drop(self.threads.take().map(WorkerGuards::join));
+        self.events = None;
         drop(self.collector.take().map(JoinHandle::join));
         // Its threads end by panicking when their sockets close, and it passes that on.
         let _ = catch_unwind(AssertUnwindSafe(|| drop(self.network.take())));

@@ -10,6 +10,7 @@
 
 mod arrangement;
 mod collector;
+mod crossing;
 mod engine;
 mod operators;
 mod protocol;
@@ -17,6 +18,7 @@ mod wiring;
 mod worker;
 
 pub use arrangement::{Memory, Page, Run};
+pub use crossing::{Inbox, Parcel};
 pub use engine::{Engine, Shape};
 pub use protocol::{Changes, Command, NodeStats, Opening, Report, STATE_VERSION, TraceId, WorkerState, WorkerStats};
 

@@ -7,7 +7,7 @@ use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
 use deltaflow_plan::{Graph, NodeId, ViewPlan};
 use serde::{Deserialize, Serialize};
 
-use crate::Run;
+use crate::{Parcel, Run};
 
 /// Commands take effect in order. The first is a tick, and each of the others is as of the last tick before it.
 pub enum Command {
@@ -16,6 +16,10 @@ pub enum Command {
     Tick { time: CommitTime, batches: Vec<(TableId, Op, Chunk)> },
     /// Starts those nodes of `graph` that `tables` and `views` need and that aren't running. Each takes up its
     /// restored state if there is any, and otherwise catches up with its inputs in the background.
+    ///
+    /// The cells of a cut must all have the same views at each time, and can't drop one and then install at one time.
+    /// What they send each other can't be made up for later, so either all the views open with their content, in every
+    /// cell, or this cell has restored all that they need.
     Install { graph: Graph, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
     /// Frees whatever only these used.
     Drop { tables: Vec<TableId>, views: Vec<ViewId> },
@@ -32,6 +36,13 @@ pub enum Opening {
     Changes,
 }
 
+impl Opening {
+    pub(crate) fn first_time(self, now: CommitTime) -> CommitTime {
+        if self == Self::Content { now } else { now.next() }
+    }
+}
+
+/// Only a view's [front](deltaflow_plan::Cut::front_of) reports it as completed.
 pub enum Report {
     /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
     /// order. One time may be spread over several reports, since a slow view holds back no other.
@@ -40,6 +51,10 @@ pub enum Report {
     Overflowed(Vec<ViewId>),
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
+    /// Each twin of the cell `to` needs this in its [`Inbox`](crate::Inbox), or what this cell's twin sends in its place.
+    Parcel { to: usize, parcel: Parcel },
+    /// Every parcel of an earlier time has been reported.
+    Sent { before: CommitTime },
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
     Checkpoint { time: CommitTime, worker: usize, state: WorkerState },
     /// A worker will not report its part, since a node was dropped before it got that far.

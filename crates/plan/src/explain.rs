@@ -192,6 +192,7 @@ fn route(route: &Route) -> String {
         Route::Scatter(by) => format!(", sent to one of a few workers by {}", columns(by)),
         Route::Cover(by) => format!(", sent to each of a few workers by {}", columns(by)),
         Route::All => ", sent to all workers".to_owned(),
+        Route::Across { to, route: within } => format!("{} of the {to:?}", self::route(within)).to_lowercase(),
     }
 }
 

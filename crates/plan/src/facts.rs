@@ -148,6 +148,7 @@ impl Facts {
             Route::Hash(columns) => Placement::Hashed(columns.clone()),
             Route::Scatter(_) => Placement::Anywhere,
             Route::Cover(_) | Route::All => Placement::Everywhere,
+            Route::Across { route, .. } => return self.routed(route),
         };
         Self { placement, ..self.clone() }
     }

@@ -15,6 +15,8 @@ use deltaflow_model::{Layout, SortKey, Table, Value};
 use deltaflow_scalar::Map;
 use serde::{Deserialize, Serialize};
 
+use crate::{Route, Tier};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Node {
     /// A table's rows, less those that have expired, placed by a hash of [`Table::placement`].
@@ -54,21 +56,6 @@ pub enum Node {
 pub struct Input {
     pub node: NodeId,
     pub route: Route,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Route {
-    /// Rows stay on their worker.
-    Stay,
-    /// Rows go where a hash of these columns, in this order, says. With no columns, they all go to one worker.
-    Hash(Vec<usize>),
-    /// Each row goes to one of a few workers that these columns name, by a hash of the whole row. So a hot key's rows
-    /// are shared among them.
-    Scatter(Vec<usize>),
-    /// Each of the workers that [`Route::Scatter`] may choose gets a copy, to be the other side of its join.
-    Cover(Vec<usize>),
-    /// Every worker gets a copy of each row, so the node is only fit to be one side of a join.
-    All,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,7 +112,15 @@ pub struct NodeId(u128);
 /// A set of nodes that includes all their inputs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Graph {
-    nodes: BTreeMap<NodeId, (Node, Vec<Layout>)>,
+    nodes: BTreeMap<NodeId, Entry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Entry {
+    node: Node,
+    layouts: Vec<Layout>,
+    tier: Tier,
+    round: usize,
 }
 
 impl Node {
@@ -153,6 +148,30 @@ impl Node {
             _ => None,
         }
     }
+
+    pub(crate) fn input_mut(&mut self) -> Option<&mut Input> {
+        match self {
+            Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(input),
+            Self::Top { input, .. } | Self::Number { input, .. } => Some(input),
+            _ => None,
+        }
+    }
+
+    /// The same operator on other inputs.
+    pub(crate) fn with_inputs(&self, mut replace: impl FnMut(NodeId) -> NodeId) -> Self {
+        let mut node = self.clone();
+        let inputs = match &mut node {
+            Self::Table(_) | Self::Constant { .. } => Vec::new(),
+            Self::Map { input, .. } | Self::Failures { input, .. } => vec![input],
+            Self::Repeat { input } | Self::Temporal { input } => vec![input],
+            Self::Union(inputs) => inputs.iter_mut().collect(),
+            Self::Join { left, right, .. } => vec![left, right],
+            Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],
+            Self::Top { input, .. } | Self::Number { input, .. } => vec![&mut input.node],
+        };
+        inputs.into_iter().for_each(|input| *input = replace(*input));
+        node
+    }
 }
 
 impl ViewPlan {
@@ -174,17 +193,33 @@ impl Selection {
 impl Graph {
     /// Adds a node whose inputs are here, unless it is here too.
     pub fn add(&mut self, node: Node) -> NodeId {
-        let (id, layouts) = (node.id(), self.layouts_of(&node));
-        self.nodes.entry(id).or_insert((node, layouts));
+        let (id, layouts, tier) = (node.id(), self.layouts_of(&node), self.tier_of(&node));
+        let behind = node.inputs().into_iter().map(|input| self.round(input)).max().unwrap_or(0);
+        let round = behind + usize::from(self.crossing_of(&node).is_some());
+        self.nodes.entry(id).or_insert(Entry { node, layouts, tier, round });
         id
     }
 
     pub fn node(&self, id: NodeId) -> &Node {
-        &self.nodes[&id].0
+        &self.nodes[&id].node
     }
 
     pub fn layouts(&self, id: NodeId) -> &[Layout] {
-        &self.nodes[&id].1
+        &self.nodes[&id].layouts
+    }
+
+    pub fn tier(&self, id: NodeId) -> Tier {
+        self.nodes[&id].tier
+    }
+
+    /// How many times, at most, rows have changed cells by the time that they reach the node.
+    pub fn round(&self, id: NodeId) -> usize {
+        self.nodes[&id].round
+    }
+
+    /// The node's input and its route, if rows come to it from other cells.
+    pub fn crossing(&self, id: NodeId) -> Option<(NodeId, &Route)> {
+        self.crossing_of(self.node(id))
     }
 
     pub fn contains(&self, id: NodeId) -> bool {
@@ -192,7 +227,7 @@ impl Graph {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> {
-        self.nodes.iter().map(|(&id, (node, _))| (id, node))
+        self.nodes.iter().map(|(&id, entry)| (id, &entry.node))
     }
 
     /// The key by which a join can look up the node's rows, if there is one.
@@ -232,6 +267,20 @@ impl Graph {
     pub fn retain(&mut self, roots: impl IntoIterator<Item = NodeId>) {
         let needed: std::collections::BTreeSet<_> = self.reachable(roots).into_iter().collect();
         self.nodes.retain(|id, _| needed.contains(id));
+    }
+
+    /// Rows that every cell has need not be sent. Each keeps its own share of them.
+    fn crossing_of<'a>(&self, node: &'a Node) -> Option<(NodeId, &'a Route)> {
+        let route = node.route().filter(|route| matches!(route, Route::Across { .. }))?;
+        Some((node.inputs()[0], route)).filter(|&(input, _)| self.tier(input) != Tier::Every)
+    }
+
+    fn tier_of(&self, node: &Node) -> Tier {
+        match (node, node.route()) {
+            (Node::Table(table), _) => Tier::of_table(table),
+            (_, Some(Route::Across { to, .. })) => *to,
+            _ => node.inputs().into_iter().map(|input| self.tier(input)).max().unwrap_or(Tier::Every),
+        }
     }
 
     fn layouts_of(&self, node: &Node) -> Vec<Layout> {

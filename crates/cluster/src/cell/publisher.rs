@@ -41,6 +41,7 @@ impl Publisher {
                 feed.pulse();
             }
             Report::Overflowed(views) => overflowed.lock().extend(views),
+            Report::Sent { .. } => {}
             _ => unreachable!("the process keeps all other reports"),
         };
         (publisher, publish)

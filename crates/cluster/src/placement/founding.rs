@@ -124,7 +124,16 @@ async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(S
     let peers = mesh::connect(node, charter, process).await.map_err(|error| {
         Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the cell's processes: {error}")))
     })?;
-    Ok((Shape { threads: charter.incarnation.threads, memory: node.host.memory.clone(), process, peers }, restored))
+    Ok((
+        Shape {
+            place: Default::default(),
+            threads: charter.incarnation.threads,
+            memory: node.host.memory.clone(),
+            process,
+            peers,
+        },
+        restored,
+    ))
 }
 
 async fn pieces(node: &Node, source: usize, part: PartId) -> io::Result<Pieces> {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use deltaflow_model::{Chunk, CommitTime};
-use deltaflow_plan::Route;
+use deltaflow_plan::{Among, Route};
 use timely::container::NoopBuilder;
 use timely::dataflow::Stream;
 use timely::dataflow::channels::pact;
@@ -91,26 +91,8 @@ fn send<'scope>(
 
 impl Exchange {
     fn divide(&self, rows: Chunk, workers: usize) -> Vec<Share> {
-        let rows = (self.prepare)(rows);
-        let ways = scatter_ways(workers);
-        let numbered = |(worker, rows): (usize, Chunk)| ((worker % workers) as u64, rows);
-        match &self.route {
-            Route::Hash(columns) => partition(&rows, columns, workers).map(numbered).collect(),
-            Route::Scatter(columns) => {
-                let steps = rows.hashes(0..rows.width()).into_iter().map(|hash| pick(hash.swap_bytes(), ways));
-                let homes = rows.hashes(columns.iter().copied()).into_iter().map(|hash| pick(hash, workers));
-                deal(&rows, homes.zip(steps).map(|(home, step)| (home + step) % workers), workers)
-                    .map(numbered)
-                    .collect()
-            }
-            Route::Cover(columns) => {
-                let copies =
-                    |(home, rows): (usize, Chunk)| (home..home + ways).map(move |worker| (worker, rows.clone()));
-                partition(&rows, columns, workers).flat_map(copies).map(numbered).collect()
-            }
-            Route::All => (0..workers as u64).map(|worker| (worker, rows.clone())).collect(),
-            Route::Stay => unreachable!("rows that stay need no exchange"),
-        }
+        let shares = self.route.divide(&(self.prepare)(rows), Among::Workers(workers));
+        shares.into_iter().map(|(worker, rows)| (worker as u64, rows)).collect()
     }
 }
 
@@ -119,31 +101,4 @@ impl Drop for Exchange {
     fn drop(&mut self) {
         self.sender.activate();
     }
-}
-
-/// Each worker's share of `rows`, by a hash of `columns`, in their order. With no columns, the first gets them all.
-pub(crate) fn partition(rows: &Chunk, columns: &[usize], workers: usize) -> impl Iterator<Item = (usize, Chunk)> {
-    let is_spread = workers > 1 && !columns.is_empty();
-    let hashes = if is_spread { rows.hashes(columns.iter().copied()) } else { vec![0; rows.len()] };
-    deal(rows, hashes.into_iter().map(move |hash| pick(hash, workers)), workers)
-}
-
-/// The share of each worker that gets any, given the worker for each row.
-fn deal(rows: &Chunk, targets: impl Iterator<Item = usize>, workers: usize) -> impl Iterator<Item = (usize, Chunk)> {
-    let mut shares: Vec<Vec<u32>> = (0..workers).map(|_| Vec::with_capacity(rows.len() * 5 / 4 / workers)).collect();
-    rows.positions().zip(targets).for_each(|(row, worker)| shares[worker].push(row));
-    let share =
-        move |positions: &[u32]| if positions.len() == rows.len() { rows.clone() } else { rows.gather(positions) };
-    let shares = shares.into_iter().enumerate().filter(|(_, positions)| !positions.is_empty());
-    shares.map(move |(worker, positions)| (worker, share(&positions)))
-}
-
-/// Among how many neighbouring workers a key's rows are scattered. See `journal/hot-keys-in-joins.md`.
-fn scatter_ways(workers: usize) -> usize {
-    (3 * workers).div_ceil(8).clamp(2, 8).min(workers)
-}
-
-/// One of `count`, by the low bits of `hash`.
-fn pick(hash: u64, count: usize) -> usize {
-    (usize::from(hash as u16) * count) >> u16::BITS
 }

@@ -18,7 +18,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 pub(crate) use self::agenda::{Agenda, Running};
-pub(crate) use self::exchange::{Scope, exchange, partition};
+pub(crate) use self::exchange::{Scope, exchange};
 pub(crate) use self::harness::{Harness, Inlet};
 pub(crate) use self::outlet::{Outlet, Subscription};
 

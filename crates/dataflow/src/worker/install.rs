@@ -4,16 +4,17 @@
 //! reader, and, if it keeps state, the input's content at that time, which the [`Background`](super::Background) reads
 //! out of the arrangements upstream.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use deltaflow_model::ViewId;
-use deltaflow_plan::{Graph, Node, NodeId, Route, Selection, ViewPlan};
+use deltaflow_plan::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
 
 use super::sink::Sink;
 use super::{Installed, Worker};
 use crate::arrangement::Arrangement;
-use crate::collector::{Event, Purpose, SinkId, Watch};
-use crate::operators::{self, Operator};
+use crate::collector::{Event, NewView, Purpose, SinkId, Watch};
+use crate::operators::{self, Operator, Preparation};
 use crate::wiring::{Harness, Inlet, Meter, Outlet, Scope, Subscription, exchange};
 use crate::{Opening, TraceId};
 
@@ -22,14 +23,21 @@ impl Worker {
         let selected = views.iter().flat_map(|(_, plan, _)| plan.selections()).map(|selection| selection.node);
         let mut new = graph.reachable(tables.iter().copied().chain(selected));
         new.retain(|&id| !self.graph.contains(id));
-        self.timely.clone().dataflow(|scope| new.into_iter().for_each(|id| self.add_node(scope, graph.node(id))));
+        let opening = views.first().map_or(Opening::Content, |&(.., opening)| opening);
+        let mut timely = self.timely.clone();
+        timely.dataflow(|scope| new.into_iter().for_each(|id| self.add_node(scope, graph.node(id), opening)));
         self.installs += 1;
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));
         self.restored.clear();
     }
 
-    fn add_node(&mut self, scope: Scope<'_>, node: &Node) {
+    /// `opening` says what is first sent between cells.
+    fn add_node(&mut self, scope: Scope<'_>, node: &Node, opening: Opening) {
         let (id, now) = (self.graph.add(node.clone()), self.now);
+        let runs_here = self.place.is_in(self.graph.tier(id));
+        if !runs_here && self.graph.crossing(id).is_none() {
+            return;
+        }
         let formats = operators::formats(&self.graph, id);
         let is_empty = !formats.is_empty() && !self.restored.contains_key(&TraceId { node: id, index: 0 });
         let restore = |(index, format)| {
@@ -41,7 +49,28 @@ impl Worker {
         let arrangements_of = |of: NodeId| if of == id { &arrangements[..] } else { &self.nodes[&of].arrangements[..] };
         let (operator, meter) = (operators::build(&self.graph, id, now, arrangements_of), Rc::default());
 
-        let mut inputs = Vec::new();
+        self.export(id, &*operator, opening);
+        let inlets = match self.graph.crossing(id) {
+            _ if !runs_here => return,
+            Some((input, route)) => {
+                assert_eq!(is_empty, opening == Opening::Content, "{id} would miss what other cells sent it before");
+                vec![self.import(id, self.graph.tier(input), route.clone(), opening)]
+            }
+            None => {
+                let inputs = self.subscribe(id, node, is_empty);
+                self.connect(scope, inputs, node.route(), &*operator, &meter)
+            }
+        };
+        let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
+        self.nodes.insert(id, Installed { running, arrangements, opening: now });
+        if let Node::Table(_) = node {
+            self.sink(SinkId { node: id, member_width: 0, purpose: Purpose::Pacing });
+        }
+    }
+
+    /// All that a node reads in this cell, by port.
+    fn subscribe(&mut self, id: NodeId, node: &Node, is_empty: bool) -> Vec<(usize, Rc<Subscription>)> {
+        let (mut inputs, now) = (Vec::new(), self.now);
         for (port, input) in node.inputs().into_iter().enumerate() {
             inputs.push((port, self.nodes[&input].outlet().subscribe(now.next())));
             inputs.extend(is_empty.then(|| (port, self.content(input))));
@@ -56,12 +85,7 @@ impl Worker {
             }
             _ => {}
         }
-        let inlets = self.connect(scope, inputs, node.route(), &*operator, &meter);
-        let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
-        self.nodes.insert(id, Installed { running, arrangements, opening: now });
-        if let Node::Table(_) = node {
-            self.sink(SinkId { node: id, member_width: 0, purpose: Purpose::Pacing });
-        }
+        inputs
     }
 
     fn connect(
@@ -72,17 +96,33 @@ impl Worker {
         operator: &dyn Operator,
         meter: &Rc<Meter>,
     ) -> Vec<Inlet> {
+        let preparation = || -> Preparation {
+            let (prepare, place) = (operator.preparation(), self.place);
+            match route.cloned() {
+                // Every cell has all of these rows, so this one need only drop the others' shares.
+                Some(Route::Across { to, route }) => Box::new(move |rows| place.share(&prepare(rows), &route, to)),
+                _ => prepare,
+            }
+        };
         if let Some(route) = route.filter(|&route| *route != Route::Stay && scope.peers() > 1) {
             let inputs = inputs.into_iter().map(|(_, subscription)| subscription).collect();
-            return vec![exchange(scope, inputs, route.clone(), operator.preparation(), Rc::clone(meter), self.now)];
+            return vec![exchange(scope, inputs, route.clone(), preparation(), Rc::clone(meter), self.now)];
         }
-        let inlet = |(port, subscription)| Inlet::new(port, subscription, route.map(|_| operator.preparation()));
+        let inlet = |(port, subscription)| Inlet::new(port, subscription, route.map(|_| preparation()));
         inputs.into_iter().map(inlet).collect()
     }
 
     fn add_view(&mut self, view: ViewId, plan: ViewPlan, opening: Opening) {
-        let mut watches = Vec::new();
+        let (mut watches, mut cells, cut) = (Vec::new(), BTreeSet::new(), self.place.cut);
         for (index, Selection { node, member }) in plan.selections().enumerate() {
+            let holders = match self.graph.tier(*node) {
+                Tier::Every => cut.front_of(view)..cut.front_of(view) + 1,
+                tier => cut.cells_of(tier),
+            };
+            cells.extend(holders.clone());
+            if !holders.contains(&self.place.cell) {
+                continue;
+            }
             let content = (opening == Opening::Content).then_some(Purpose::Content { install: self.installs });
             for purpose in [Purpose::Changes].into_iter().chain(content) {
                 let sink = SinkId { node: *node, member_width: member.len(), purpose };
@@ -92,25 +132,42 @@ impl Worker {
             }
         }
         let layouts = self.graph.layouts(plan.rows.node)[plan.rows.member.len()..].to_vec();
+        let round = plan.nodes().map(|node| self.graph.round(node)).max().expect("a view has rows");
+        let upstream = if self.place.is_whole() { Vec::new() } else { self.graph.reachable(plan.nodes()) };
+        let exports = upstream.into_iter().map(SinkId::export).filter(|sink| self.sinks.contains_key(sink)).collect();
         self.views.insert(view, (plan, watches.iter().map(|watch| watch.sink).collect()));
-        self.announce(Event::Installed { view, layouts, opening, watches });
+        self.announce(Event::Installed(NewView {
+            id: view,
+            layouts,
+            opening,
+            watches,
+            shares: cells.len(),
+            round,
+            exports,
+        }));
     }
 
     fn sink(&mut self, id: SinkId) -> &Sink {
         if !self.sinks.contains_key(&id) {
             let rows = match id.purpose {
                 Purpose::Content { .. } => self.content(id.node),
-                Purpose::Changes | Purpose::Pacing => self.nodes[&id.node].outlet().subscribe(self.now.next()),
+                _ => self.nodes[&id.node].outlet().subscribe(self.now.next()),
             };
             self.announce(Event::SinkAdded(id));
-            let sink = Sink::launch(&mut self.agenda, id, self.timely.index(), rows, Rc::clone(&self.events));
+            let sink = Sink::launch(
+                &mut self.agenda,
+                id,
+                self.timely.index(),
+                vec![Inlet::new(0, rows, None)],
+                Rc::clone(&self.events),
+            );
             self.sinks.insert(id, sink);
         }
         &self.sinks[&id]
     }
 
     /// A node's rows as of now, all at that time.
-    fn content(&mut self, id: NodeId) -> Rc<Subscription> {
+    pub(super) fn content(&mut self, id: NodeId) -> Rc<Subscription> {
         let outlet = Outlet::default();
         let subscription = outlet.subscribe(self.now);
         let sources =

@@ -3,6 +3,7 @@
 //! Invariant: every worker gets the same orders in the same order, and so builds the same dataflows.
 
 mod background;
+mod crossing;
 mod install;
 mod mailbox;
 mod sink;
@@ -16,12 +17,13 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
-use deltaflow_plan::{Graph, NodeId, ViewPlan};
+use deltaflow_plan::{Graph, NodeId, Place, ViewPlan};
 use serde::{Deserialize, Serialize};
 use timely::WorkerConfig;
 use timely::communication::Allocator;
 
 use self::background::Background;
+pub(crate) use self::crossing::Arrival;
 use self::mailbox::Mailbox;
 use self::sink::Sink;
 use crate::arrangement::Arrangement;
@@ -36,10 +38,24 @@ const ROUNDS_EVERY: Duration = Duration::from_millis(400);
 /// One worker's part of a [`Command`](crate::Command).
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Order {
-    Tick { time: CommitTime, rows: BTreeMap<TableId, Chunk> },
-    Install { graph: Arc<Graph>, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
-    Drop { tables: Vec<TableId>, views: Vec<ViewId> },
-    Checkpoint { views: Vec<ViewId> },
+    Tick {
+        time: CommitTime,
+        rows: BTreeMap<TableId, Chunk>,
+    },
+    Install {
+        graph: Arc<Graph>,
+        tables: Vec<NodeId>,
+        views: Vec<(ViewId, ViewPlan, Opening)>,
+    },
+    Drop {
+        tables: Vec<TableId>,
+        views: Vec<ViewId>,
+    },
+    Checkpoint {
+        views: Vec<ViewId>,
+    },
+    /// From other cells, by way of the collector.
+    Arrived(Vec<Arrival>),
 }
 
 /// The first worker's ties to the outside.
@@ -55,10 +71,15 @@ struct Worker {
     /// Sends an empty chunk at every tick.
     clock: Outlet,
     memory: Arc<Memory>,
+    place: Place,
+    /// Of all cells.
     graph: Graph,
+    /// Those that run in this cell.
     nodes: BTreeMap<NodeId, Installed>,
     /// Each table's node, and what is sent to it.
     tables: BTreeMap<TableId, (NodeId, Outlet)>,
+    /// What other cells send to a node.
+    imports: BTreeMap<NodeId, Outlet>,
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
     sinks: BTreeMap<SinkId, Sink>,
     agenda: Agenda,
@@ -82,7 +103,7 @@ struct Installed {
 pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &Shared) {
     let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, Some(Instant::now()));
     let mut mailbox = Mailbox::new(&mut timely, leader);
-    let mut worker = Worker::new(timely, Arc::clone(&shared.memory), state);
+    let mut worker = Worker::new(timely, shared, state);
     let mut next_rounds = Instant::now();
 
     // The worker never steps again once it is told to stop, so no peer takes its end for the completion of all times.
@@ -102,15 +123,17 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
 }
 
 impl Worker {
-    fn new(timely: timely::worker::Worker, memory: Arc<Memory>, state: WorkerState) -> Self {
+    fn new(timely: timely::worker::Worker, shared: &Shared, state: WorkerState) -> Self {
         Self {
             timely,
             now: CommitTime::default(),
             clock: Outlet::default(),
-            memory,
+            memory: Arc::clone(&shared.memory),
+            place: shared.place,
             graph: Graph::default(),
             nodes: BTreeMap::new(),
             tables: BTreeMap::new(),
+            imports: BTreeMap::new(),
             views: BTreeMap::new(),
             sinks: BTreeMap::new(),
             background: Background::default(),
@@ -136,9 +159,10 @@ impl Worker {
             Order::Drop { tables, views } => self.remove(&tables, views),
             Order::Checkpoint { views } => {
                 let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
-                let stateful = nodes.into_iter().map(|id| (id, &self.nodes[&id]));
+                let stateful = nodes.into_iter().filter_map(|id| Some((id, self.nodes.get(&id)?)));
                 self.background.checkpoint(self.now, stateful);
             }
+            Order::Arrived(arrivals) => arrivals.into_iter().for_each(|arrival| self.arrive(arrival)),
         }
     }
 
@@ -166,11 +190,14 @@ impl Worker {
         }
         self.graph.retain(self.roots(self.views.values()));
         let unused = self.sinks.extract_if(.., |id, sink| match id.purpose {
-            Purpose::Pacing => !self.graph.contains(id.node),
+            Purpose::Pacing | Purpose::Export => !self.graph.contains(id.node),
             Purpose::Changes | Purpose::Content { .. } => sink.is_idle(),
         });
-        let sinks = unused.map(|(id, _)| id).collect();
-        self.announce(Event::Dropped { views, sinks });
+        let sinks: Vec<SinkId> = unused.map(|(id, _)| id).collect();
+        let exports = sinks.iter().filter(|sink| sink.purpose == Purpose::Export).map(|sink| sink.node);
+        let imports = self.imports.extract_if(.., |&id, _| !self.graph.contains(id)).map(|(id, _)| id);
+        let crossings = exports.chain(imports).collect();
+        self.announce(Event::Dropped { views, sinks, crossings });
         for (_, node) in self.nodes.extract_if(.., |&id, _| !self.graph.contains(id)) {
             self.retired_updates += node.running.meter.updates.get();
         }

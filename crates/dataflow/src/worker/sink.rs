@@ -8,9 +8,9 @@ use std::rc::Rc;
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
 use foldhash::HashMap;
 
-use crate::collector::{Event, SinkId};
+use crate::collector::{Event, Purpose, SinkId};
 use crate::operators::{Operator, Pace, Pieces};
-use crate::wiring::{Agenda, Harness, Inlet, Running, Subscription};
+use crate::wiring::{Agenda, Harness, Inlet, Running};
 
 /// Serves all the views that select from one node, however many they are.
 pub(super) struct Sink {
@@ -38,14 +38,13 @@ impl Sink {
         agenda: &mut Agenda,
         id: SinkId,
         worker: usize,
-        rows: Rc<Subscription>,
+        inlets: Vec<Inlet>,
         events: Rc<RefCell<Vec<Event>>>,
     ) -> Self {
         let members = Rc::default();
         let forward = Forward { id, worker, members: Rc::clone(&members), events, frontier: CommitTime::default() };
         // It emits nothing, so its opening time is of no account.
-        let harness =
-            Harness::new(Box::new(forward), vec![Inlet::new(0, rows, None)], CommitTime::default(), Rc::default());
+        let harness = Harness::new(Box::new(forward), inlets, CommitTime::default(), Rc::default());
         Self { members, _running: agenda.launch(harness) }
     }
 
@@ -90,6 +89,7 @@ impl Operator for Forward {
 impl Forward {
     fn wanted(&self, rows: Chunk) -> Option<Chunk> {
         match &self.members.borrow().views_by_hash {
+            _ if self.id.purpose == Purpose::Export => Some(rows).filter(|rows| !rows.is_empty()),
             wanted if wanted.is_empty() => None,
             _ if self.id.member_width == 0 => Some(rows),
             wanted => {

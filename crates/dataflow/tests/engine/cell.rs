@@ -26,9 +26,11 @@ impl Cell {
         let ((sender, reports), mut restored) = (mpsc::channel(), restored.into_iter());
         let start = |(process, peers)| {
             let (sender, states) = (sender.clone(), restored.by_ref().take(threads).collect());
-            Engine::start(Shape { threads, memory: Arc::clone(memory), process, peers }, states, move |report| {
-                drop(sender.send(report))
-            })
+            Engine::start(
+                Shape { memory: Arc::clone(memory), process, peers, ..Shape::alone(threads) },
+                states,
+                move |report| drop(sender.send(report)),
+            )
         };
         Self { engines: peers.into_iter().enumerate().map(start).collect(), workers: processes * threads, reports }
     }

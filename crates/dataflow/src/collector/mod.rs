@@ -3,64 +3,36 @@
 //! This is where a family is split into its members. It has a thread of its own, so that the first worker has no more
 //! to do than the others.
 
+mod border;
+mod event;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
-use std::sync::mpsc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Layout, Value, ValueRef, ViewId};
-use deltaflow_plan::NodeId;
+use deltaflow_model::{Chunk, CommitTime, Value, ValueRef, ViewId};
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 
-use crate::{Changes, Opening, Report};
+use self::border::{Border, Completed};
+pub(crate) use self::event::{Event, NewView, Purpose, SinkId, Watch};
+use crate::Report;
+use crate::crossing::{Load, Strand};
+use crate::engine::{Orders, Shared};
 
-/// What a worker has done. The first worker announces each order before any other's word of its effects can come.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Event {
-    Tick(CommitTime),
-    SinkAdded(SinkId),
-    Installed { view: ViewId, layouts: Vec<Layout>, opening: Opening, watches: Vec<Watch> },
-    Dropped { views: Vec<ViewId>, sinks: Vec<SinkId> },
-    Rows { sink: SinkId, time: CommitTime, rows: Chunk },
-    Advanced { sink: SinkId, worker: usize, frontier: CommitTime },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct SinkId {
-    pub(crate) node: NodeId,
-    /// How many of the node's columns say which member of a family a row belongs to.
-    pub(crate) member_width: usize,
-    pub(crate) purpose: Purpose,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) enum Purpose {
-    /// The node's changes.
-    Changes,
-    /// The node's content, for the views that came with this one of the installs.
-    Content { install: u64 },
-    /// No rows, just how far a table has got.
-    Pacing,
-}
-
-/// A view's interest in a sink.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Watch {
-    pub(crate) sink: SinkId,
-    pub(crate) member: Vec<Value>,
-    pub(crate) holds_errors: bool,
-}
-
-#[derive(Default)]
 struct Collector {
     workers: usize,
     /// From the earliest that some view has yet to be reported at.
     ticks: BTreeSet<CommitTime>,
     applied: Option<CommitTime>,
     sinks: HashMap<SinkId, Sink>,
+    /// Those of which this cell has a share.
     views: HashMap<ViewId, View>,
     /// The views that may have completed a tick since the last report.
     stirred: BTreeSet<ViewId>,
+    border: Border,
+    /// For each view, the exports that it can't do without.
+    exports: HashMap<ViewId, Vec<SinkId>>,
     /// What one sink's incomplete changes may take.
     most_bytes: usize,
     overflowed: Vec<ViewId>,
@@ -86,21 +58,29 @@ struct Reader {
 }
 
 struct View {
-    no_rows: Chunk,
     watches: Vec<Watch>,
     /// The times before this have been reported.
     next: CommitTime,
-    /// Rows, then errors.
-    unreported: BTreeMap<CommitTime, [Vec<Chunk>; 2]>,
+    unreported: BTreeMap<CommitTime, Load>,
 }
 
-pub(crate) fn run(events: &mpsc::Receiver<Vec<Event>>, workers: usize, budget_bytes: usize, report: &dyn Fn(Report)) {
+pub(crate) fn run(events: &mpsc::Receiver<Vec<Event>>, workers: usize, orders: Orders, shared: &Shared) {
     /// Events come in bursts, and one report serves for a whole burst.
     const BURST: usize = 64;
-    let mut collector = Collector { workers, most_bytes: (budget_bytes / 16).max(256 << 20), ..Collector::default() };
-    while let Ok(first) = events.recv() {
-        [first].into_iter().chain(events.try_iter().take(BURST)).flatten().for_each(|event| collector.absorb(event));
+    let (ticks, applied, sinks, views, stirred, exports, overflowed) = Default::default();
+    let (border, most_bytes) =
+        (Border::new(shared.place, workers, orders), (shared.memory.budget_bytes() / 16).max(256 << 20));
+    let mut collector =
+        Collector { workers, ticks, applied, sinks, views, stirred, border, exports, most_bytes, overflowed };
+    let (report, mut patience) = (&*shared.report, None);
+    loop {
+        let first = match events.recv_timeout(patience.unwrap_or(Duration::MAX)) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            first => first.ok(),
+        };
+        first.into_iter().chain(events.try_iter().take(BURST)).flatten().for_each(|event| collector.absorb(event));
         collector.report_views(report);
+        patience = collector.border.let_out(report);
         collector.report_tables(report);
         if !collector.overflowed.is_empty() {
             report(Report::Overflowed(std::mem::take(&mut collector.overflowed)));
@@ -112,40 +92,53 @@ impl Collector {
     fn absorb(&mut self, event: Event) {
         match event {
             Event::Tick(time) => {
-                let oldest = self.views.values().map(|view| view.next).chain(self.applied).min();
+                let oldest =
+                    self.views.values().map(|view| view.next).chain(self.applied).chain(self.border.oldest()).min();
                 self.ticks = self.ticks.split_off(&oldest.unwrap_or_default());
                 self.ticks.insert(time);
+                self.border.tick(time);
             }
             Event::SinkAdded(sink) => {
                 self.sinks
                     .insert(sink, Sink { frontiers: vec![CommitTime::default(); self.workers], ..Sink::default() });
             }
-            Event::Installed { view, layouts, opening, watches } => self.install(view, &layouts, opening, watches),
-            Event::Dropped { views, sinks } => {
+            Event::Exporting { node, route, round, first } => self.border.add_export(node, route, round, first),
+            Event::Importing { node, route, senders, first } => self.border.add_import(node, route, senders, first),
+            Event::Installed(view) => self.install(view),
+            Event::Dropped { views, sinks, crossings } => {
                 views.into_iter().for_each(|view| self.remove(view));
                 sinks.iter().for_each(|sink| drop(self.sinks.remove(sink)));
+                crossings.into_iter().for_each(|node| self.border.remove(Strand::Node(node)));
             }
+            Event::Parcel(parcel) => self.border.take(parcel),
             Event::Rows { sink, time, rows } => self.hold(sink, time, rows),
             Event::Advanced { sink, worker, frontier } => self.advance(sink, worker, frontier),
         }
     }
 
-    fn install(&mut self, view: ViewId, layouts: &[Layout], opening: Opening, watches: Vec<Watch>) {
+    fn install(&mut self, view: NewView) {
         let now = *self.ticks.last().expect("the first command is a tick");
+        let next = view.opening.first_time(now);
+        self.border.add_view(&view, next);
+        let NewView { id: view, watches, exports, .. } = view;
         for Watch { sink, member, holds_errors } in &watches {
             let from = if sink.purpose == Purpose::Changes { now.next() } else { now };
             let readers = self.sink(*sink).readers.entry(member.clone()).or_default();
             readers.push(Reader { view, holds_errors: *holds_errors, from });
-            if self.sink(*sink).has_overflowed {
-                self.overflowed.push(view);
-            }
         }
-        let next = if opening == Opening::Content { now } else { now.next() };
-        self.views.insert(view, View { no_rows: Chunk::empty(layouts), watches, next, unreported: BTreeMap::new() });
+        if watches.iter().map(|watch| &watch.sink).chain(&exports).any(|sink| self.sinks[sink].has_overflowed) {
+            self.overflowed.push(view);
+        }
+        self.exports.insert(view, exports);
+        if !watches.is_empty() {
+            self.views.insert(view, View { watches, next, unreported: BTreeMap::new() });
+        }
     }
 
     fn remove(&mut self, view: ViewId) {
         self.stirred.remove(&view);
+        self.exports.remove(&view);
+        self.border.remove(Strand::View(view));
         for Watch { sink, member, .. } in self.views.remove(&view).into_iter().flat_map(|view| view.watches) {
             let members = &mut self.sink(sink).readers;
             if members.get_mut(&member).is_some_and(|readers| {
@@ -162,9 +155,11 @@ impl Collector {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| !sink.has_overflowed) else { return };
         sink.incomplete_bytes += rows.heap_bytes();
         sink.incomplete.entry(time).or_default().push(rows);
-        if sink.incomplete_bytes > self.most_bytes {
+        // A new view's large join sends a whole table across at once.
+        if sink.incomplete_bytes / if id.purpose == Purpose::Export { 8 } else { 1 } > self.most_bytes {
             (sink.has_overflowed, sink.incomplete) = (true, BTreeMap::new());
             self.overflowed.extend(sink.readers.values().flatten().map(|reader| reader.view));
+            self.overflowed.extend(self.exports.iter().filter(|(_, sinks)| sinks.contains(&id)).map(|(view, _)| view));
         }
     }
 
@@ -180,26 +175,38 @@ impl Collector {
             return;
         }
         self.stirred.extend(sink.readers.values().flatten().map(|reader| reader.view));
-        for (time, rows) in sink.incomplete.extract_if(..frontier, |_, _| true) {
-            sink.incomplete_bytes -= rows.iter().map(Chunk::heap_bytes).sum::<usize>();
+        let later = sink.incomplete.split_off(&frontier);
+        let mut complete = std::mem::replace(&mut sink.incomplete, later);
+        sink.incomplete_bytes -= complete.values().flatten().map(Chunk::heap_bytes).sum::<usize>();
+        if id.purpose == Purpose::Export {
+            let first = self.border.unexported(id.node);
+            for &time in self.ticks.range(first..frontier.max(first)) {
+                self.border.export(id.node, time, &complete.remove(&time).unwrap_or_default());
+            }
+            return;
+        }
+        for (time, rows) in complete {
             for (member, rows) in split(&Chunk::concat(&rows).consolidate(), id.member_width) {
                 for reader in sink.readers.get(&member).into_iter().flatten().filter(|reader| reader.from <= time) {
                     let view = self.views.get_mut(&reader.view).expect("a reader goes with its view");
-                    view.unreported.entry(time).or_default()[usize::from(reader.holds_errors)].push(rows.clone());
+                    let share = view.unreported.entry(time).or_default();
+                    if reader.holds_errors { share.errors.push(rows.clone()) } else { share.rows.push(rows.clone()) }
                 }
             }
         }
     }
 
     fn report_views(&mut self, report: &dyn Fn(Report)) {
-        let mut completed = BTreeMap::<CommitTime, Vec<_>>::new();
+        let mut completed = Completed::new();
         for id in std::mem::take(&mut self.stirred) {
             let view = self.views.get_mut(&id).expect("only views that exist are stirred");
             let frontier = view.frontier(&self.sinks);
             for &time in self.ticks.range((Included(view.next), Excluded(frontier.max(view.next)))) {
-                completed.entry(time).or_default().push((id, view.complete(time)));
+                view.next = time.next();
+                self.border.add_share(id, time, view.unreported.remove(&time).unwrap_or_default(), &mut completed);
             }
         }
+        self.border.let_in(&self.ticks, &mut completed);
         completed.into_iter().for_each(|(time, views)| report(Report::Completed { time, views }));
     }
 
@@ -223,13 +230,6 @@ impl View {
     fn frontier(&self, sinks: &HashMap<SinkId, Sink>) -> CommitTime {
         self.watches.iter().map(|watch| sinks[&watch.sink].frontier).min().expect("a view watches its rows")
     }
-
-    fn complete(&mut self, time: CommitTime) -> Changes {
-        self.next = time.next();
-        let [mut rows, errors] = self.unreported.remove(&time).unwrap_or_default();
-        assert!(rows.len() <= 1, "a view's rows at one time come from one sink");
-        Changes { rows: rows.pop().unwrap_or_else(|| self.no_rows.clone()), errors: decode_errors(&errors) }
-    }
 }
 
 /// Each member that has rows, and those rows without the `width` columns that name it.
@@ -242,15 +242,4 @@ fn split(rows: &Chunk, width: usize) -> Vec<(Vec<Value>, Chunk)> {
     let share =
         |positions: Vec<u32>| if positions.len() == rest.len() { rest.clone() } else { rest.gather(&positions) };
     firsts.into_iter().map(member).zip(shares.into_iter().map(share)).collect()
-}
-
-fn decode_errors(errors: &[Chunk]) -> Vec<(i64, Error)> {
-    if errors.is_empty() {
-        return Vec::new();
-    }
-    let bare: Vec<_> = errors.iter().map(|errors| errors.project(errors.width() - 2..errors.width())).collect();
-    let errors = Chunk::concat(&bare).consolidate().sort(&[]);
-    let codes = errors.column(0).words().iter().map(|&code| Code::ALL[code as usize]);
-    let messages = errors.column(1).strings().iter().map(String::from_utf8_lossy);
-    errors.diffs().iter().copied().zip(codes.zip(messages).map(|(code, message)| Error::new(code, message))).collect()
 }

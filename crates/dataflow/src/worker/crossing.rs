@@ -1,0 +1,56 @@
+//! A worker's two ends of a route between cells. Timely plays no part: rows leave by a sink, and come back as orders.
+
+use std::rc::Rc;
+
+use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_plan::{NodeId, Route, Tier};
+use serde::{Deserialize, Serialize};
+
+use super::Worker;
+use super::sink::Sink;
+use crate::Opening;
+use crate::collector::{Event, SinkId};
+use crate::operators::Operator;
+use crate::wiring::{Inlet, Outlet};
+
+/// All of one worker's input to a node at one time.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Arrival {
+    pub(crate) node: NodeId,
+    pub(crate) time: CommitTime,
+    pub(crate) rows: Vec<Chunk>,
+}
+
+impl Worker {
+    /// Sends this worker's share of the node's input, as its `operator` would prepare it, if this cell has a share.
+    pub(super) fn export(&mut self, node: NodeId, operator: &dyn Operator, opening: Opening) {
+        let Some((input, route)) = self.graph.crossing(node).filter(|(input, _)| self.nodes.contains_key(input)) else {
+            return;
+        };
+        let (id, route, round) = (SinkId::export(node), route.clone(), self.graph.round(input));
+        let mut inputs = vec![self.nodes[&input].outlet().subscribe(self.now.next())];
+        inputs.extend((opening == Opening::Content).then(|| self.content(input)));
+        let inlets = inputs.into_iter().map(|rows| Inlet::new(0, rows, Some(operator.preparation()))).collect();
+        self.announce(Event::SinkAdded(id));
+        self.announce(Event::Exporting { node, route, round, first: opening.first_time(self.now) });
+        let sink = Sink::launch(&mut self.agenda, id, self.timely.index(), inlets, Rc::clone(&self.events));
+        self.sinks.insert(id, sink);
+    }
+
+    /// The way in for a node whose `input` is in other cells.
+    pub(super) fn import(&mut self, node: NodeId, input: Tier, route: Route, opening: Opening) -> Inlet {
+        let (outlet, first) = (Outlet::default(), opening.first_time(self.now));
+        let inlet = Inlet::new(0, outlet.subscribe(first), None);
+        self.imports.insert(node, outlet);
+        self.announce(Event::Importing { node, route, senders: self.place.cut.cells_of(input).len(), first });
+        inlet
+    }
+
+    /// What comes for a node that has since been dropped is ignored, by its successor too if it has one.
+    pub(super) fn arrive(&self, Arrival { node, time, rows }: Arrival) {
+        if let Some(outlet) = self.imports.get(&node) {
+            rows.iter().for_each(|rows| outlet.send(time, rows));
+            outlet.advance_to(time.next());
+        }
+    }
+}

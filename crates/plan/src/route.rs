@@ -1,0 +1,113 @@
+//! Says where each row goes: to which worker of a cell, or to which cell of a tier.
+//!
+//! Invariant: that depends on the row's values alone, so a retraction follows the row that it undoes.
+
+use deltaflow_model::Chunk;
+use serde::{Deserialize, Serialize};
+
+use crate::Tier;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    /// Rows stay on their worker.
+    Stay,
+    /// Rows go where a hash of these columns, in this order, says. With no columns, they all go to one worker.
+    Hash(Vec<usize>),
+    /// Each row goes to one of a few workers that these columns name, by a hash of the whole row. So a hot key's rows
+    /// are shared among them.
+    Scatter(Vec<usize>),
+    /// Each of the workers that [`Route::Scatter`] may choose gets a copy, to be the other side of its join.
+    Cover(Vec<usize>),
+    /// Every worker gets a copy of each row, so the node is only fit to be one side of a join.
+    All,
+    /// Rows follow `route` twice: to a cell of a tier, and then to a worker there. Only a [`Cut`](crate::Cut) makes these.
+    Across { to: Tier, route: Box<Route> },
+}
+
+/// How many places there are to choose from. The two kinds of choice are independent of each other.
+#[derive(Clone, Copy)]
+pub enum Among {
+    Workers(usize),
+    Cells(usize),
+}
+
+impl Route {
+    /// The share of each place that gets any, with the rows in their order.
+    pub fn divide(&self, rows: &Chunk, among: Among) -> Vec<(usize, Chunk)> {
+        let (count, copies) = (among.count(), self.copies(among));
+        let Some(firsts) = self.first_places(rows, among) else {
+            return (0..copies).filter(|_| !rows.is_empty()).map(|place| (place, rows.clone())).collect();
+        };
+        let mut shares: Vec<Vec<u32>> = (0..count).map(|_| Vec::with_capacity(rows.len() * 5 / 4 / count)).collect();
+        rows.positions().zip(firsts).for_each(|(row, place)| shares[place as usize].push(row));
+        let mut divided = Vec::new();
+        for (first, positions) in shares.into_iter().enumerate().filter(|(_, positions)| !positions.is_empty()) {
+            let share = if positions.len() == rows.len() { rows.clone() } else { rows.gather(&positions) };
+            divided.extend((first..first + copies).map(|place| (place % count, share.clone())));
+        }
+        divided
+    }
+
+    /// What [`divide`](Self::divide) gives to one `place`.
+    pub fn share(&self, rows: &Chunk, among: Among, place: usize) -> Chunk {
+        let (count, copies) = (among.count(), self.copies(among));
+        match self.first_places(rows, among) {
+            Some(firsts) => rows.filter(|row| (place + count - firsts[row] as usize) % count < copies),
+            None if place < copies => rows.clone(),
+            None => rows.slice(0..0),
+        }
+    }
+
+    /// How many neighbouring places get each row.
+    fn copies(&self, among: Among) -> usize {
+        match self {
+            Self::Stay | Self::Hash(_) | Self::Scatter(_) => 1,
+            Self::Cover(_) => among.scatter_ways(),
+            Self::All => among.count(),
+            Self::Across { route, .. } => route.copies(among),
+        }
+    }
+
+    /// The first of them for each row, unless that is place 0 for them all.
+    fn first_places(&self, rows: &Chunk, among: Among) -> Option<Vec<u64>> {
+        let count = among.count() as u64;
+        let homes = |columns: &[usize]| {
+            let hashes = rows.hashes(columns.iter().copied()).into_iter();
+            hashes.map(move |hash| among.pick(hash, count))
+        };
+        match self {
+            Self::Stay => unreachable!("rows that stay have no place to choose"),
+            _ if count == 1 => None,
+            Self::All => None,
+            Self::Hash(columns) if columns.is_empty() => None,
+            Self::Hash(columns) | Self::Cover(columns) => Some(homes(columns).collect()),
+            Self::Scatter(columns) => {
+                let ways = among.scatter_ways() as u64;
+                let steps = rows.hashes(0..rows.width()).into_iter().map(|hash| among.pick(hash.swap_bytes(), ways));
+                Some(homes(columns).zip(steps).map(|(home, step)| (home + step) % count).collect())
+            }
+            Self::Across { route, .. } => route.first_places(rows, among),
+        }
+    }
+}
+
+impl Among {
+    fn count(self) -> usize {
+        let (Self::Workers(count) | Self::Cells(count)) = self;
+        count
+    }
+
+    /// Among how many neighbours a key's rows are scattered. See `journal/hot-keys-in-joins.md`.
+    fn scatter_ways(self) -> usize {
+        (3 * self.count()).div_ceil(8).clamp(2, 8).min(self.count())
+    }
+
+    /// One of `count`. Workers go by a hash's low bits. All the others have their uses too, so cells go by a new mix.
+    fn pick(self, hash: u64, count: u64) -> u64 {
+        let bits = match self {
+            Self::Workers(_) => hash & 0xffff,
+            Self::Cells(_) => hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48,
+        };
+        (bits * count) >> 16
+    }
+}
