@@ -32,18 +32,12 @@ pub(super) fn stop_reading(nemesis: &mut Nemesis) -> Result<()> {
     execute(nemesis, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}"))
 }
 
-/// Joins 4,000 rows with themselves twice over, which makes 64 billion.
 pub(super) fn explode(nemesis: &mut Nemesis) -> Result<()> {
-    nemesis.announce(&[]);
-    let (table, view) = (format!("fuse_{}", clock()), format!("blast_{}", clock()));
-    let columns = ["a.n, b.n AS m, c.n AS o", "count(DISTINCT a.n * b.n + c.n)"][nemesis.rng.usize(..2)];
-    let query = format!("SELECT {columns} FROM {table} a JOIN {table} b USING (k) JOIN {table} c USING (k)");
-    let define = format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}");
-    let insert = format!("INSERT INTO {table} VALUES {}", (0..4_000).map(|n| format!("(1, {n})")).join(", "));
-    let mut scripts = [define, insert];
+    let Bomb { table, insert, query } = Bomb::plant(nemesis)?;
+    let view = format!("blast_{}", clock());
+    let mut scripts = [format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}"), insert];
     nemesis.rng.shuffle(&mut scripts);
-    nemesis.note(format!("{:.60}, then {:.60}, of {columns}", scripts[0], scripts[1]));
-    execute(nemesis, &format!("CREATE TABLE IF NOT EXISTS {table} (k int, n bigint PRIMARY KEY)"))?;
+    nemesis.note(format!("{:.120}, then {:.120}", scripts[0], scripts[1]));
     scripts.iter().try_for_each(|script| execute(nemesis, script))?;
 
     let restart = |nemesis: &mut Nemesis| {
@@ -59,6 +53,39 @@ pub(super) fn explode(nemesis: &mut Nemesis) -> Result<()> {
     restart(nemesis)?;
     await_suspension(nemesis, &view)?;
     execute(nemesis, &format!("DROP TABLE IF EXISTS {table} CASCADE"))
+}
+
+/// Asks for it once, hangs up, and asks again, as an impatient client would.
+pub(super) fn explode_once(nemesis: &mut Nemesis) -> Result<()> {
+    let Bomb { table, insert, query } = Bomb::plant(nemesis)?;
+    execute(nemesis, &insert)?;
+    nemesis.load.within_patience("a query to time out", async |mut client| {
+        for _ in 0..3 {
+            client.sql(&query).await;
+        }
+    })?;
+    nemesis.load.await_progress("after an exploding query")?;
+    execute(nemesis, &format!("DROP TABLE IF EXISTS {table} CASCADE"))
+}
+
+/// 4,000 rows, and a query that joins them with themselves twice over, which makes 64 billion.
+struct Bomb {
+    table: String,
+    insert: String,
+    query: String,
+}
+
+impl Bomb {
+    /// Makes only the table.
+    fn plant(nemesis: &mut Nemesis) -> Result<Self> {
+        nemesis.announce(&[]);
+        let table = format!("fuse_{}", clock());
+        execute(nemesis, &format!("CREATE TABLE IF NOT EXISTS {table} (k int, n bigint PRIMARY KEY)"))?;
+        let insert = format!("INSERT INTO {table} VALUES {}", (0..4_000).map(|n| format!("(1, {n})")).join(", "));
+        let columns = ["a.n, b.n AS m, c.n AS o", "count(DISTINCT a.n * b.n + c.n)"][nemesis.rng.usize(..2)];
+        let query = format!("SELECT {columns} FROM {table} a JOIN {table} b USING (k) JOIN {table} c USING (k)");
+        Ok(Self { table, insert, query })
+    }
 }
 
 fn await_suspension(nemesis: &Nemesis, view: &str) -> Result<()> {

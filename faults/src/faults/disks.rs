@@ -96,16 +96,24 @@ pub(super) fn truncate(nemesis: &mut Nemesis) -> Result<()> {
 pub(super) fn damage_each_in_turn(nemesis: &mut Nemesis) -> Result<()> {
     let stores = nemesis.system.with_role("store");
     nemesis.announce(&stores);
-    let how = if nemesis.rng.bool() { Damage::FlipBit } else { Damage::Truncate };
     for store in stores {
         nemesis.kill(&[store]);
-        for file in disk::files(&nemesis.node(store).data) {
-            if file.extension().is_some_and(|extension| extension == "parquet") {
-                disk::damage(&file, how, &mut nemesis.rng)?;
-            }
-        }
+        damage_tables(nemesis, store)?;
         nemesis.restart_the_dead()?;
     }
+    Ok(())
+}
+
+/// Spoils the tables' files under a running store, and has the cells rebuilt so that they read them.
+pub(super) fn rot(nemesis: &mut Nemesis) -> Result<()> {
+    let store = nemesis.victim(&["store"]);
+    nemesis.node(store).pause();
+    damage_tables(nemesis, store)?;
+    nemesis.node(store).signal(Signal::CONT);
+    nemesis.workers().into_iter().try_for_each(|worker| wipe(nemesis, worker))?;
+    nemesis.recover()?;
+    // Only a node that starts has a way to say that it is whole again.
+    nemesis.kill(&[store]);
     Ok(())
 }
 
@@ -210,6 +218,13 @@ fn damage(nemesis: &mut Nemesis, how: Damage) -> Result<()> {
     nemesis.sleep(1_000..2_000);
     nemesis.kill(&[node]);
     Ok(originals.into_iter().filter(|(file, _)| file.exists()).try_for_each(|(file, bytes)| fs::write(file, bytes))?)
+}
+
+fn damage_tables(nemesis: &mut Nemesis, store: usize) -> Result<()> {
+    let how = if nemesis.rng.bool() { Damage::FlipBit } else { Damage::Truncate };
+    let mut tables = disk::files(&nemesis.node(store).data);
+    tables.retain(|file| file.extension().is_some_and(|extension| extension == "parquet"));
+    tables.iter().try_for_each(|file| disk::damage(file, how, &mut nemesis.rng).map(drop))
 }
 
 /// A copy of the node's disk from a moment ago, or from whenever the last was taken, which may be minutes.

@@ -74,6 +74,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("flip-bits", Needs::Nothing, 3, disks::flip_bits),
     fault("truncate", Needs::Nothing, 3, disks::truncate),
     fault("damage-each-in-turn", Needs::Cluster, 1, disks::damage_each_in_turn),
+    fault("rot", Needs::Cluster, 1, disks::rot),
     fault("slow-disk", Needs::Nothing, 2, disks::slow),
     fault("stalled-syncs", Needs::Nothing, 2, disks::stall_syncs),
     fault("failed-sync", Needs::Nothing, 2, disks::fail_syncs),
@@ -82,6 +83,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("overload", Needs::Nothing, 1, clients::overload),
     fault("stuck-subscriber", Needs::Nothing, 1, clients::stop_reading),
     fault("exploding-view", Needs::Nothing, 1, clients::explode),
+    fault("exploding-query", Needs::Nothing, 1, clients::explode_once),
     // Nothing survives this. It is here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
 ];

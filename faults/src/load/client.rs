@@ -54,7 +54,7 @@ impl Client {
         self.call(self.request(Method::GET, path), self.time_limit()).await
     }
 
-    pub(super) async fn sql(&mut self, script: &str) -> Exchange {
+    pub(crate) async fn sql(&mut self, script: &str) -> Exchange {
         self.call(self.request(Method::POST, "/v1/sql").body(script.to_owned()), self.time_limit()).await
     }
 
