@@ -16,7 +16,7 @@
 #include <unistd.h>
 
 struct switches {
-    int64_t clock_offset_seconds, sync_delay_ms, syncs_fail, writes_fail;
+    int64_t clock_offset_seconds, sync_delay_ms, syncs_fail, writes_fail, syncs_lie;
 };
 
 static const struct switches all_off;
@@ -54,11 +54,13 @@ static int sync_fails(void) {
 
 int fsync(int file) {
     REAL(fsync);
+    if (switches->syncs_lie) return 0;
     return sync_fails() ? -1 : real(file);
 }
 
 int fdatasync(int file) {
     REAL(fdatasync);
+    if (switches->syncs_lie) return 0;
     return sync_fails() ? -1 : real(file);
 }
 

@@ -63,7 +63,7 @@ need_rust() {
 
 # The tests use no stand-ins. They start each of these servers themselves, on their own ports and folders.
 need_test_servers() {
-    local cluster=(etcd-server iproute2 nftables)
+    local cluster=(etcd-server iproute2 nftables e2fsprogs)
     local oracle=(postgresql)
     local clients=(postgresql-client python3-psycopg)
     need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"

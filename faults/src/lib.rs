@@ -43,17 +43,20 @@ pub struct Options {
     #[arg(long, value_name = "PATH", required_unless_present = "http")]
     pub bin: Option<PathBuf>,
     /// The gateways of an engine that someone else runs and breaks. The suite's tables there are dropped first
-    #[arg(long, value_name = "ADDRS", value_delimiter = ',', conflicts_with_all = ["bin", "shape", "isolate", "faults"])]
+    #[arg(long, value_name = "ADDRS", value_delimiter = ',', conflicts_with_all = ["bin", "shape", "isolate", "drives", "faults"])]
     pub http: Vec<String>,
     /// That engine's token
     #[arg(long, conflicts_with = "bin")]
     pub token: Option<String>,
     #[arg(long, value_enum, default_value = "cluster")]
     pub shape: Shape,
-    /// Adds the faults that need root: those of the network, with `ip` and `nft`, and a disk that really fills
+    /// Adds the faults of the network. Needs root, `ip`, `nft` and `tc`
     #[arg(long)]
     pub isolate: bool,
-    /// Only these faults [default: all that apply, but for lose-every-disk]
+    /// Gives each node a disk of its own, which can lose power, hang, die or fill. Needs root and loop devices
+    #[arg(long)]
+    pub drives: bool,
+    /// Only these faults [default: all that apply, but for lose-every-disk and lying-disks]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(FAULTS.iter().map(|fault| fault.name)))]
     pub faults: Vec<String>,
     /// Decides the faults, their victims and the rows, though not the timing

@@ -1,20 +1,18 @@
 //! The short run of the fault suite in `faults/`, which `docs/faults.md` describes.
 
-use std::fs;
 use std::net::TcpListener;
-use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use deltaflow_faults::{Options, Promise, Shape, run};
 
 #[test]
 fn one_process_keeps_its_promises() {
-    keeps_its_promises(options(Shape::Serve, 1));
+    keeps_its_promises(Options { drives: can_mount(), ..options(Shape::Serve, 1) });
 }
 
 #[test]
 fn a_cluster_keeps_its_promises() {
-    keeps_its_promises(Options { isolate: can_isolate(), ..options(Shape::Cluster, 2) });
+    keeps_its_promises(Options { isolate: can_isolate(), drives: can_mount(), ..options(Shape::Cluster, 2) });
 }
 
 #[test]
@@ -30,6 +28,17 @@ fn the_suite_notices_when_acknowledged_batches_are_lost() {
     assert!(verdict.violations.iter().any(|violation| violation.promise == Promise::RightAnswer), "{verdict}");
 }
 
+#[test]
+fn the_suite_notices_when_batches_are_acknowledged_unsynced() {
+    if !can_mount() {
+        return eprintln!("skipped: cutting a disk's power needs root and loop devices");
+    }
+    let out = tempfile::tempdir().unwrap();
+    let faults = vec!["lying-disks".to_owned()];
+    let options = Options { faults, drives: true, seconds: 0, out: out.path().into(), ..options(Shape::Serve, 0) };
+    assert!(!run(&options).unwrap().violations.is_empty());
+}
+
 fn keeps_its_promises(options: Options) {
     let verdict = run(&options).unwrap();
     assert!(verdict.violations.is_empty(), "{verdict}");
@@ -42,6 +51,7 @@ fn options(shape: Shape, seed: u16) -> Options {
         token: None,
         shape,
         isolate: false,
+        drives: false,
         faults: Vec::new(),
         seed: seed.into(),
         seconds: 90,
@@ -58,9 +68,17 @@ fn free_ports(test: u16) -> u16 {
     (30_500 + 50 * test..32_700).step_by(250).find(|&base| (base..base + 50).all(is_free)).unwrap()
 }
 
-/// Being root is not enough in a container.
 fn can_isolate() -> bool {
-    let is_root = fs::metadata("/proc/self").is_ok_and(|process| process.uid() == 0);
-    let trial = ["--net", "--mount", "nft", "add table inet trial"];
-    is_root && Command::new("unshare").args(trial).status().is_ok_and(|status| status.success())
+    is_allowed("nft add table inet trial && tc qdisc add dev lo root tbf rate 1mbit burst 16k latency 1s")
+}
+
+fn can_mount() -> bool {
+    is_allowed("truncate --size 8M image && mkfs.ext4 -q image && mount -o loop image .")
+}
+
+/// Being root is not enough in a container, so we try, where it can leave no trace.
+fn is_allowed(script: &str) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    let trial = Command::new("unshare").args(["--net", "--mount", "sh", "-c", script]).current_dir(&folder).output();
+    trial.is_ok_and(|trial| trial.status.success())
 }

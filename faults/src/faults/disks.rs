@@ -10,11 +10,11 @@ use rustix::process::Signal;
 
 use super::{ANY_ROLE, Nemesis};
 use crate::record::{Promise, Violation, clock};
-use crate::system::disk::{self, Damage, SmallDisk};
+use crate::system::disk::{self, Damage};
 use crate::system::shim::Switch;
 
 /// The roles whose disks hold something, stores twice over since theirs hold the data.
-const KEEPERS: &[&str] = &["store", "store", "etcd", "worker"];
+pub(super) const KEEPERS: &[&str] = &["store", "store", "etcd", "worker"];
 
 pub(super) fn empty(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(&[KEEPERS, ANY_ROLE].concat());
@@ -123,7 +123,7 @@ pub(super) fn slow(nemesis: &mut Nemesis) -> Result<()> {
     with_switch(nemesis, node, Switch::SyncDelayMs, millis)
 }
 
-/// With too few disks that sync, nothing may be acknowledged. This stands in for a power cut, which a kill is not.
+/// With too few disks that sync, nothing may be acknowledged.
 pub(super) fn stall_syncs(nemesis: &mut Nemesis) -> Result<()> {
     const STALL: i64 = 2_000;
     let nodes =
@@ -158,25 +158,8 @@ pub(super) fn fail_writes(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn fill(nemesis: &mut Nemesis) -> Result<()> {
-    let node = nemesis.victim(KEEPERS);
-    let scratch = nemesis.system.scratch("moving");
-    nemesis.kill(&[node]);
-    let small = SmallDisk::mount(&nemesis.node(node).data, &scratch)?;
-    nemesis.recover()?;
-    nemesis.excuse(&[node]);
-    for _ in 0..3 {
-        small.fill()?;
-        nemesis.endure()?;
-    }
-    small.make_room()?;
-    nemesis.recover()?;
-    nemesis.kill(&[node]);
-    small.unmount(&scratch)
-}
-
 /// A lone server loses only its checkpoints, which are said to save nothing but time.
-fn wipe(nemesis: &mut Nemesis, node: usize) -> Result<()> {
+pub(super) fn wipe(nemesis: &mut Nemesis, node: usize) -> Result<()> {
     nemesis.kill(&[node]);
     let data = &nemesis.node(node).data;
     disk::empty(&if nemesis.is_cluster() { data.clone() } else { data.join("checkpoints") })
@@ -217,7 +200,7 @@ fn damage(nemesis: &mut Nemesis, how: Damage) -> Result<()> {
     nemesis.system.launch(node)?;
     nemesis.sleep(1_000..2_000);
     nemesis.kill(&[node]);
-    Ok(originals.into_iter().filter(|(file, _)| file.exists()).try_for_each(|(file, bytes)| fs::write(file, bytes))?)
+    originals.iter().filter(|(file, _)| file.exists()).try_for_each(|(file, bytes)| disk::overwrite(file, bytes))
 }
 
 fn damage_tables(nemesis: &mut Nemesis, store: usize) -> Result<()> {

@@ -5,6 +5,7 @@
 
 mod clients;
 mod disks;
+mod drives;
 mod networks;
 mod processes;
 
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use fastrand::Rng;
 use itertools::Itertools;
+use rustix::process::Signal;
 
 use crate::load::Load;
 use crate::record::{Event, Promise, Recorder, Violation};
@@ -32,7 +34,8 @@ pub(crate) struct Fault {
 #[derive(Clone, Copy)]
 enum Needs {
     Nothing,
-    Root,
+    Drives,
+    DrivesInCluster,
     Cluster,
     Isolation,
     /// A cluster, and five minutes.
@@ -65,6 +68,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("cut-at-random", Needs::Isolation, 3, networks::cut_at_random),
     fault("flap", Needs::Isolation, 2, networks::flap),
     fault("lose-packets", Needs::Isolation, 2, networks::lose_packets),
+    fault("congestion", Needs::Isolation, 2, networks::congest),
     fault("empty-disk", Needs::Nothing, 4, disks::empty),
     fault("empty-each-in-turn", Needs::Cluster, 1, disks::empty_each_in_turn),
     fault("empty-all-workers", Needs::Cluster, 2, disks::empty_all_workers),
@@ -79,13 +83,20 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("stalled-syncs", Needs::Nothing, 2, disks::stall_syncs),
     fault("failed-sync", Needs::Nothing, 2, disks::fail_syncs),
     fault("failed-write", Needs::Nothing, 2, disks::fail_writes),
-    fault("full-disk", Needs::Root, 1, disks::fill),
+    fault("full-disk", Needs::Drives, 1, drives::fill),
+    fault("hung-disk", Needs::Drives, 2, drives::hang),
+    fault("dead-disk", Needs::Drives, 2, drives::unplug),
+    fault("power-loss", Needs::Drives, 3, drives::lose_power),
+    fault("blackout", Needs::Drives, 3, drives::black_out),
+    fault("blackout-after-crash", Needs::Drives, 2, drives::black_out_after_crash),
+    fault("blackout-after-repair", Needs::DrivesInCluster, 2, drives::black_out_after_repair),
     fault("overload", Needs::Nothing, 1, clients::overload),
     fault("stuck-subscriber", Needs::Nothing, 1, clients::stop_reading),
     fault("exploding-view", Needs::Nothing, 1, clients::explode),
     fault("exploding-query", Needs::Nothing, 1, clients::explode_once),
-    // Nothing survives this. It is here to show that the checks can fail.
+    // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
+    fault("lying-disks", Needs::Drives, 0, drives::lie),
 ];
 
 /// Does the harm.
@@ -151,7 +162,8 @@ impl<'a> Nemesis<'a> {
     fn can_meet(&self, needs: Needs, duration: Duration) -> bool {
         match needs {
             Needs::Nothing => true,
-            Needs::Root => self.system.is_isolated,
+            Needs::Drives => self.has_drives(),
+            Needs::DrivesInCluster => self.has_drives() && self.is_cluster(),
             Needs::Cluster => self.is_cluster(),
             Needs::LongRun => self.is_cluster() && duration.as_secs() >= 300,
             Needs::Isolation => self.is_cluster() && self.system.is_isolated,
@@ -203,6 +215,10 @@ impl<'a> Nemesis<'a> {
         self.system.shape != Shape::Serve
     }
 
+    fn has_drives(&self) -> bool {
+        !self.system.drives.is_empty()
+    }
+
     fn node(&self, node: usize) -> &Node {
         &self.system.nodes[node]
     }
@@ -240,8 +256,27 @@ impl<'a> Nemesis<'a> {
 
     fn kill(&mut self, nodes: &[usize]) {
         self.excuse(nodes);
-        nodes.iter().for_each(|&node| self.node(node).signal(rustix::process::Signal::KILL));
+        nodes.iter().for_each(|&node| self.node(node).signal(Signal::KILL));
         nodes.iter().for_each(|&node| self.node(node).kill());
+    }
+
+    fn cut_power(&mut self, nodes: &[usize]) -> Result<()> {
+        self.excuse(nodes);
+        nodes.iter().for_each(|&node| self.node(node).signal(Signal::KILL));
+        nodes.iter().try_for_each(|&node| self.system.drives[node].cut_power())?;
+        self.kill(nodes);
+        nodes.iter().try_for_each(|&node| self.system.drives[node].restore_power())
+    }
+
+    /// A kill or, where there are drives, as likely a power cut.
+    fn crash(&mut self, nodes: &[usize]) -> Result<()> {
+        if self.has_drives() && self.rng.bool() {
+            self.cut_power(nodes)?;
+            self.note("that crash is a power cut".into());
+        } else {
+            self.kill(nodes);
+        }
+        Ok(())
     }
 
     /// Takes the blame for the deaths of these nodes, unless they are dead already.

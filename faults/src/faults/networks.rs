@@ -77,6 +77,19 @@ pub(super) fn lose_packets(nemesis: &mut Nemesis) -> Result<()> {
     mend(nemesis)
 }
 
+/// Slow links with long queues, so that messages arrive whole but as much as a second late.
+pub(super) fn congest(nemesis: &mut Nemesis) -> Result<()> {
+    let (nodes, kilobits) =
+        if nemesis.rng.bool() { (vec![nemesis.pick(ANY_ROLE)], 200) } else { (nemesis.everyone(), 2_000) };
+    nemesis.announce(&nodes);
+    nodes.iter().try_for_each(|&node| network::throttle(nemesis.node(node), kilobits))?;
+    if nodes.len() == 1 {
+        nemesis.endure()?;
+    }
+    nemesis.sleep(1_000..3_000);
+    nodes.iter().try_for_each(|&node| network::unthrottle(nemesis.node(node)))
+}
+
 fn split(nemesis: &Nemesis, side: &[usize]) -> Result<()> {
     let others = others(nemesis, side);
     deafen(nemesis, side, &others)?;

@@ -72,7 +72,7 @@ pub(super) fn crash_while_recovering(nemesis: &mut Nemesis) -> Result<()> {
     for longest in [400, 50, 200] {
         nemesis.system.launch(node)?;
         nemesis.sleep(0..longest);
-        nemesis.kill(&[node]);
+        nemesis.crash(&[node])?;
     }
     Ok(())
 }
@@ -169,7 +169,7 @@ pub(super) fn wrong_clock(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 fn crash(nemesis: &mut Nemesis, nodes: &[usize]) -> Result<()> {
-    nemesis.kill(nodes);
+    nemesis.crash(nodes)?;
     nemesis.announce(nodes);
     nemesis.sleep(0..1_000);
     Ok(())

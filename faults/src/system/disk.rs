@@ -1,7 +1,7 @@
 //! What can be done to a node's folder.
 
 use std::fs::{self, File};
-use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -24,7 +24,8 @@ pub(crate) fn empty(folder: &Path) -> Result<()> {
 pub(crate) fn copy(from: &Path, to: &Path) -> Result<()> {
     empty(to)?;
     // etcd's log is mostly room that it has yet to use.
-    run(Command::new("cp").args(["--archive", "--sparse=always", "--no-target-directory"]).args([from, to]))
+    run(Command::new("cp").args(["--archive", "--sparse=always", "--no-target-directory"]).args([from, to]))?;
+    sync_if_drive(to)
 }
 
 pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
@@ -48,55 +49,19 @@ pub(crate) fn damage(file: &Path, how: Damage, rng: &mut Rng) -> Result<usize> {
         Damage::FlipBit => bytes[place] ^= 1 << rng.u8(..8),
         Damage::Truncate => bytes.truncate(place),
     }
-    fs::write(file, bytes)?;
+    overwrite(file, &bytes)?;
     Ok(place)
 }
 
-/// A small file system of its own, mounted over a folder and holding a copy of it. Needs root.
-pub(crate) struct SmallDisk {
-    folder: PathBuf,
+pub(crate) fn overwrite(file: &Path, bytes: &[u8]) -> Result<()> {
+    fs::write(file, bytes)?;
+    Ok(File::open(file)?.sync_all()?)
 }
 
-impl SmallDisk {
-    pub(crate) fn mount(folder: &Path, scratch: &Path) -> Result<Self> {
-        let used: u64 = files(folder).iter().flat_map(fs::metadata).map(|file| file.len() + 4096).sum();
-        copy(folder, scratch)?;
-        let size = format!("size={}", 2 * used + (64 << 20));
-        run(Command::new("mount").args(["-t", "tmpfs", "-o", &size, "tmpfs"]).arg(folder))?;
-        let disk = Self { folder: folder.to_owned() };
-        copy(scratch, folder)?;
-        Ok(disk)
+/// A later power cut must not undo what the suite itself has written, or it would harm a second disk unawares.
+pub(super) fn sync_if_drive(folder: &Path) -> Result<()> {
+    if fs::metadata(folder)?.dev() != fs::metadata(folder.join(".."))?.dev() {
+        rustix::fs::syncfs(File::open(folder)?)?;
     }
-
-    pub(crate) fn fill(&self) -> Result<()> {
-        let mut ballast = File::options().create(true).append(true).open(self.ballast())?;
-        match io::copy(&mut io::repeat(0), &mut ballast) {
-            Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error.into()),
-            _ => Ok(()),
-        }
-    }
-
-    pub(crate) fn make_room(&self) -> Result<()> {
-        Ok(fs::remove_file(self.ballast())?)
-    }
-
-    /// Leaves the folder holding what the small disk did.
-    pub(crate) fn unmount(self, scratch: &Path) -> Result<()> {
-        let folder = self.folder.clone();
-        copy(&folder, scratch)?;
-        drop(self);
-        copy(scratch, &folder)
-    }
-
-    fn ballast(&self) -> PathBuf {
-        self.folder.join("ballast")
-    }
-}
-
-impl Drop for SmallDisk {
-    fn drop(&mut self) {
-        if let Err(error) = run(Command::new("umount").arg("--lazy").arg(&self.folder)) {
-            eprintln!("{error}");
-        }
-    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 //! Invariant: it signals only processes that it started, and they are all gone once it is dropped.
 
 pub(crate) mod disk;
+mod drive;
 pub(crate) mod network;
 mod process;
 pub(crate) mod shim;
@@ -11,10 +12,12 @@ use std::fs::{self, File};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::rc::Rc;
 
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 
+use self::drive::Drive;
 pub(crate) use self::process::Node;
 use self::shim::Shim;
 use crate::{Options, PATIENCE, stalled, wait_until};
@@ -40,6 +43,8 @@ pub(crate) struct System {
     pub is_isolated: bool,
     pub shim: Shim,
     pub nodes: Vec<Node>,
+    /// One for each node, or none at all.
+    pub drives: Vec<Rc<Drive>>,
     pub gateways: Vec<String>,
 }
 
@@ -62,9 +67,16 @@ impl System {
             is_isolated: options.isolate,
             shim: Shim::install(folder)?,
             nodes: Vec::new(),
+            drives: Vec::new(),
             gateways: Vec::new(),
         };
         ensure!(system.bring_up()?, "it did not start; see the logs in {}", folder.display());
+        if options.drives {
+            system.nodes.iter().for_each(Node::kill);
+            let install = |node: &Node| Drive::install(&node.data).map(Rc::new);
+            system.drives = system.nodes.iter().map(install).collect::<Result<_>>()?;
+            ensure!(system.bring_up()?, "it did not start on its drives; see the logs in {}", folder.display());
+        }
         Ok(system)
     }
 

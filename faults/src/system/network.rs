@@ -1,4 +1,4 @@
-//! Drops packets, inside the namespaces of an isolated cluster and nowhere else.
+//! Drops and delays packets, inside the namespaces of an isolated cluster and nowhere else.
 //!
 //! Packets are dropped where they arrive, so that a sender learns nothing but silence.
 
@@ -21,6 +21,22 @@ pub(crate) fn lose(node: &Node, percent: u8) -> Result<()> {
 
 pub(crate) fn mend(node: &Node) -> Result<()> {
     run(inside(node, "nft")?.arg("add table inet faults; delete table inet faults"))
+}
+
+/// Has `node` send no more than that in a second, and queue a second's worth.
+pub(crate) fn throttle(node: &Node, kilobits: u32) -> Result<()> {
+    let limits = ["tbf", "rate", &format!("{kilobits}kbit"), "burst", "16k", "latency", "1s"];
+    run(inside(node, "tc")?.args(["qdisc", "add", "dev", &link(node)?, "root"]).args(limits))
+}
+
+pub(crate) fn unthrottle(node: &Node) -> Result<()> {
+    run(inside(node, "tc")?.args(["qdisc", "delete", "dev", &link(node)?, "root"]))
+}
+
+fn link(node: &Node) -> Result<String> {
+    let listing = inside(node, "ip")?.args(["-oneline", "address", "show", "to", &node.address]).output()?;
+    let name = str::from_utf8(&listing.stdout)?.split_whitespace().nth(1);
+    Ok(name.context("no link has the node's address")?.to_owned())
 }
 
 fn drop_input(node: &Node, condition: &str) -> Result<()> {

@@ -17,6 +17,7 @@ pub(crate) enum Switch {
     SyncDelayMs,
     SyncsFail,
     WritesFail,
+    SyncsLie,
 }
 
 pub(crate) struct Shim {
@@ -32,7 +33,7 @@ impl Shim {
         let roles = ["gateway", "store", "sequencer", "worker"];
         let names = roles.iter().flat_map(|role| (0..8).map(move |place| format!("{role}-{place}")));
         for name in names.chain(["serve".to_owned()]) {
-            fs::write(folder.join(name), [0; 4 * size_of::<i64>()])?;
+            fs::write(folder.join(name), [0; 5 * size_of::<i64>()])?;
         }
         Ok(Self { folder })
     }

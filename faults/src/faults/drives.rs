@@ -1,0 +1,109 @@
+//! Faults that need a real file system under each node. Above all power cuts, which unlike kills lose what wasn't synced.
+
+use anyhow::Result;
+
+use super::disks::{KEEPERS, wipe};
+use super::{ANY_ROLE, Nemesis};
+use crate::system::shim::Switch;
+
+pub(super) fn lose_power(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(&[KEEPERS, ANY_ROLE].concat());
+    nemesis.cut_power(&[node])?;
+    nemesis.endure()
+}
+
+/// Half the time a cluster loses a disk with it, so that one synced copy is not enough.
+pub(super) fn black_out(nemesis: &mut Nemesis) -> Result<()> {
+    let nodes = nemesis.everyone();
+    nemesis.announce(&nodes);
+    with_unsynced_writes(nemesis, |nemesis| nemesis.cut_power(&nodes))?;
+    if nemesis.is_cluster() && nemesis.rng.bool() {
+        let node = nemesis.pick(KEEPERS);
+        nemesis.note(format!("{} loses its disk too", nemesis.node(node).name));
+        wipe(nemesis, node)?;
+    }
+    Ok(())
+}
+
+/// What a killed node wrote is still there when it restarts, and looks as safe as what it had synced.
+pub(super) fn black_out_after_crash(nemesis: &mut Nemesis) -> Result<()> {
+    let nodes = nemesis.everyone();
+    nemesis.announce(&nodes);
+    with_unsynced_writes(nemesis, |nemesis| {
+        nemesis.kill(&nodes);
+        Ok(())
+    })?;
+    nemesis.restart_the_dead()?;
+    nemesis.sleep(0..1_000);
+    nemesis.cut_power(&nodes)
+}
+
+/// A node that says that it has caught up must have synced what it copied, since another disk may go next.
+pub(super) fn black_out_after_repair(nemesis: &mut Nemesis) -> Result<()> {
+    let mut nodes = nemesis.system.with_role(["store", "store", "etcd"][nemesis.rng.usize(..3)]);
+    nemesis.rng.shuffle(&mut nodes);
+    nemesis.announce(&nodes[..2]);
+    wipe(nemesis, nodes[0])?;
+    nemesis.endure()?;
+    nemesis.restart_the_dead()?;
+    nemesis.cut_power(&nemesis.everyone())?;
+    wipe(nemesis, nodes[1])
+}
+
+/// Makes the engine one that acknowledges before it syncs, which a power cut must expose.
+pub(super) fn lie(nemesis: &mut Nemesis) -> Result<()> {
+    let nodes = [nemesis.system.with_role("store"), nemesis.workers()].concat();
+    nemesis.announce(&nodes);
+    let set = |nemesis: &Nemesis, value| {
+        nodes.iter().try_for_each(|&node| nemesis.system.shim.set(nemesis.node(node), Switch::SyncsLie, value))
+    };
+    set(nemesis, 1)?;
+    nemesis.sleep(1_000..2_000);
+    nemesis.load.await_progress("before the power cut")?;
+    nemesis.cut_power(&nemesis.everyone())?;
+    set(nemesis, 0)
+}
+
+pub(super) fn hang(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(KEEPERS);
+    nemesis.system.drives[node].clone().while_frozen(|| {
+        nemesis.sleep(500..2_000);
+        nemesis.endure()
+    })
+}
+
+/// The disk dies and the node lives on, unless it chooses not to.
+pub(super) fn unplug(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(KEEPERS);
+    nemesis.excuse(&[node]);
+    nemesis.system.drives[node].cut_power()?;
+    nemesis.sleep(300..1_000);
+    nemesis.endure()?;
+    nemesis.kill(&[node]);
+    nemesis.system.drives[node].restore_power()
+}
+
+pub(super) fn fill(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(KEEPERS);
+    nemesis.excuse(&[node]);
+    for _ in 0..3 {
+        nemesis.system.drives[node].fill()?;
+        nemesis.endure()?;
+    }
+    nemesis.system.drives[node].make_room()?;
+    // A node that has just met the error must have time to exit, or it would seem to die for no reason later.
+    nemesis.sleep(500..501);
+    Ok(())
+}
+
+/// Slows every sync for a moment before the blow, so that it falls between a write and its sync.
+fn with_unsynced_writes(nemesis: &mut Nemesis, blow: impl FnOnce(&mut Nemesis) -> Result<()>) -> Result<()> {
+    let nodes = [nemesis.system.with_role("store"), nemesis.workers()].concat();
+    for &node in &nodes {
+        let millis = nemesis.rng.i64(0..200);
+        nemesis.system.shim.set(nemesis.node(node), Switch::SyncDelayMs, millis)?;
+    }
+    nemesis.sleep(0..1_000);
+    blow(nemesis)?;
+    nodes.iter().try_for_each(|&node| nemesis.system.shim.set(nemesis.node(node), Switch::SyncDelayMs, 0))
+}
