@@ -53,7 +53,7 @@ pub enum Report {
     Applied(CommitTime),
     /// Each twin of the cell `to` needs this in its [`Inbox`](crate::Inbox), or what this cell's twin sends in its place.
     Parcel { to: usize, parcel: Parcel },
-    /// Every parcel of an earlier time has been reported.
+    /// Every parcel of an earlier time has been reported. A cell with no others never says so.
     Sent { before: CommitTime },
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
     Checkpoint { time: CommitTime, worker: usize, state: WorkerState },

@@ -146,7 +146,7 @@ impl Border {
         let soon = self.outgoing.dispatch(report);
         // A view may yet be installed at the last tick.
         let before = self.outgoing.oldest().map_or(self.now, |oldest| oldest.min(self.now));
-        if before > std::mem::replace(&mut self.sent_before, before) {
+        if before > std::mem::replace(&mut self.sent_before, before) && !self.place.is_whole() {
             report(Report::Sent { before });
         }
         soon
