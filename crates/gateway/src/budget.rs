@@ -2,11 +2,15 @@
 //!
 //! A request that finds the budget spent is refused at once. Making it wait would only move the queue into sockets,
 //! where nobody can see it, and would keep the client from trying a gateway that has room.
+//!
+//! The larger a request, the more room it must leave, so that backlogs can't crowd out live rows.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use deltaflow_model::{Code, Error, Result};
+
+const SPARE_FOR_EACH_BYTE: usize = 8;
 
 #[derive(Clone)]
 pub(crate) struct Budget {
@@ -41,7 +45,8 @@ impl Share {
 
     pub(crate) fn grow(&mut self, bytes: usize) -> Result<()> {
         let Budget { limit_bytes, spent_bytes } = &self.budget;
-        let spend = |spent: usize| spent.checked_add(bytes).filter(|total| total <= limit_bytes);
+        let spare_bytes = (self.bytes + bytes).saturating_mul(SPARE_FOR_EACH_BYTE).min(limit_bytes / 4);
+        let spend = |spent: usize| spent.checked_add(bytes).filter(|&total| total <= limit_bytes - spare_bytes);
         spent_bytes.fetch_update(Relaxed, Relaxed, spend).map_err(|_| {
             Error::new(Code::Overloaded, "this node holds as much unfinished input as it may")
                 .with_hint("Send it again shortly, or to another node.")
@@ -66,9 +71,18 @@ mod tests {
         let budget = Budget::new(100);
         let (mut first, mut second) = (budget.empty_share(), budget.empty_share());
         first.grow(60).unwrap();
-        assert_eq!(second.grow(41).unwrap_err().code, Code::Overloaded);
-        second.grow(40).unwrap();
+        assert_eq!(second.grow(16).unwrap_err().code, Code::Overloaded);
+        second.grow(15).unwrap();
         drop(first);
-        assert_eq!(budget.spent_bytes(), 40);
+        assert_eq!(budget.spent_bytes(), 15);
+    }
+
+    #[test]
+    fn large_requests_leave_room_for_small_ones() {
+        let budget = Budget::new(1000);
+        let take = |bytes| Some(budget.empty_share()).and_then(|mut share| share.grow(bytes).ok().map(|()| share));
+        let large: Vec<Share> = std::iter::from_fn(|| take(20)).collect();
+        let small: Vec<Share> = std::iter::from_fn(|| take(1)).collect();
+        assert_eq!((large.len(), small.len()), (42, 152));
     }
 }

@@ -131,8 +131,10 @@ impl Header {
         matches!(self.cargo, Cargo::Batches { backlog: true, .. })
     }
 
-    pub(crate) fn rows(&self) -> usize {
-        self.batches().iter().map(|batch| batch.rows).sum()
+    /// How many rows the batches have that were not passed over.
+    pub(crate) fn applied_rows(&self, admission: &Admission) -> usize {
+        let batches = (0..).zip(self.batches());
+        batches.filter(|&(place, _)| admission.passed_over(place).is_none()).map(|(_, batch)| batch.rows).sum()
     }
 }
 

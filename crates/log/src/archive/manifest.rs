@@ -11,6 +11,7 @@ use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
 use super::FOLD_EVERY;
+use super::layers::Layer;
 use super::table_files::TableFiles;
 use crate::entry::Archive;
 use crate::log::unreadable;
@@ -18,8 +19,7 @@ use crate::sequencer::Ledger;
 use crate::tasks::offload;
 use crate::{BlobName, Log, Position, TickIndex};
 
-const FORMAT: Format = Format::new("manifest", 1);
-pub(super) const MEMORY_FORMAT: Format = Format::new("receipts", 1);
+const FORMAT: Format = Format::new("manifest", 2);
 
 /// A base is at least this old, so that a cell that starts from it can rebuild its views' last minute of changes.
 const BASE_AGE: Duration = Duration::from_secs(60);
@@ -37,7 +37,7 @@ pub(crate) struct Manifest {
     pub position: Position,
     pub(super) tables: BTreeMap<TableId, TableFiles>,
     /// The ledger's memory at that position. Only the latest is kept, as is only the latest script.
-    memory: Option<BlobName>,
+    pub(super) memory: Vec<Layer>,
     /// For people, not for us.
     script: Option<BlobName>,
     /// Oldest first. The log starts at the first.
@@ -62,7 +62,7 @@ impl Manifest {
         &self,
         position: Position,
         tables: BTreeMap<TableId, TableFiles>,
-        memory: BlobName,
+        memory: Vec<Layer>,
         script: BlobName,
         pinned_from: Option<TickIndex>,
     ) -> Self {
@@ -73,7 +73,7 @@ impl Manifest {
         };
         earlier.drain(..earlier.iter().rposition(can_start_at).unwrap_or(0));
 
-        let (generation, memory, script) = (self.generation + 1, Some(memory), Some(script));
+        let (generation, script) = (self.generation + 1, Some(script));
         let mut next = Self { name: None, generation, position, tables, memory, script, earlier, retired: Vec::new() };
         let current: BTreeSet<&BlobName> = next.base_blobs().collect();
         let dropped =
@@ -100,7 +100,8 @@ impl Manifest {
     }
 
     pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.base_blobs().chain(&self.memory).chain(&self.script).chain(self.retired.iter().map(|(blob, _)| blob))
+        let memory = self.memory.iter().map(|layer| &layer.blob);
+        self.base_blobs().chain(memory).chain(&self.script).chain(self.retired.iter().map(|(blob, _)| blob))
     }
 
     pub(super) fn encode(&self) -> Bytes {
@@ -138,15 +139,6 @@ impl Log {
                 ledger => return Ok((manifest, ledger?)),
             }
         }
-    }
-
-    async fn ledger(&self, manifest: &Manifest) -> Result<Ledger> {
-        let mut ledger = Ledger { position: manifest.position.clone(), ..Ledger::default() };
-        if let Some(name) = &manifest.memory {
-            let bytes = self.fetch(name, manifest.position.next).await?;
-            ledger.memory = offload(move || MEMORY_FORMAT.decode(&bytes)).await.map_err(unreadable(name))?;
-        }
-        Ok(ledger)
     }
 
     pub(super) async fn manifest(&self, name: Option<BlobName>, needed_by: TickIndex) -> Result<Manifest> {

@@ -8,6 +8,7 @@
 
 mod base;
 mod duckdb;
+mod layers;
 mod manifest;
 mod net;
 mod parquet;
@@ -24,12 +25,11 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 
 pub use self::base::Base;
-use self::manifest::MEMORY_FORMAT;
 pub(crate) use self::manifest::Manifest;
 use self::tables::Tables;
 use crate::entry::Archive;
 use crate::sequencer::Ledger;
-use crate::tasks::{Task, offload, spawn};
+use crate::tasks::{Task, spawn};
 use crate::{BlobName, Log, Position, TickIndex};
 
 pub(crate) const SNAPSHOTS: &str = "snapshots";
@@ -123,20 +123,23 @@ impl Folding {
         Ok(())
     }
 
-    /// Saves the tables and the ledger, which is lent to another thread meanwhile.
+    /// Saves the tables and the ledger.
     async fn fold(&self, parent: &Manifest, tables: &mut Tables, ledger: Ledger) -> Result<(Manifest, Ledger)> {
         let generation = parent.generation + 1;
-        let save = |extension, bytes: Bytes| {
-            self.log.put(BlobName::new(&format!("{SNAPSHOTS}/{generation:010}"), extension, &bytes), bytes)
-        };
+        let save = |extension, bytes| self.log.put_snapshot(generation, extension, bytes);
         let files = tables.finish(&ledger.position).await?;
-        let (memory, ledger) = offload(move || (MEMORY_FORMAT.encode(&ledger.memory), ledger)).await;
-        let memory = save("receipts", memory).await?;
+        let (memory, ledger) = self.log.save_memory(parent, ledger).await?;
         let script = save("sql", duckdb::script(&files, &ledger.position).into()).await?;
 
         let pinned_from = self.outlook.borrow().pinned_from;
         let mut manifest = parent.succeed(ledger.position.clone(), files, memory, script, pinned_from);
         manifest.name = Some(save(MANIFEST_EXTENSION, manifest.encode()).await?);
         Ok((manifest, ledger))
+    }
+}
+
+impl Log {
+    async fn put_snapshot(&self, generation: u64, extension: &str, bytes: Bytes) -> Result<BlobName> {
+        self.put(BlobName::new(&format!("{SNAPSHOTS}/{generation:010}"), extension, &bytes), bytes).await
     }
 }

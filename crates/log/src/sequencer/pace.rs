@@ -2,7 +2,7 @@
 //!
 //! A stamp is a promise of work, so this is the last place where input can be held back. Backlogs are let in one
 //! helping at a time, each once the last has been digested: as fast as the cells can go, with no rate to tune, and no
-//! live row ever queues behind more than one.
+//! live row ever queues behind more than one. Helpings grow for cells that digest them within a tick.
 //!
 //! See `journal/backlogs-are-paced-by-the-cells.md`.
 
@@ -14,6 +14,7 @@ use itertools::Itertools;
 use tokio::time::Instant;
 
 use crate::TickIndex;
+use crate::entry::Entry;
 use crate::progress::Report;
 use crate::segment::Header;
 
@@ -27,7 +28,9 @@ const RESPITE_A_TICK: Duration = Duration::from_millis(50);
 const MAX_RESPITE: Duration = Duration::from_millis(150);
 /// What one tick may admit. The segment that crosses a limit still gets in.
 const LIVE_ROWS_A_TICK: usize = 250_000;
-const BACKLOG_ROWS_A_TICK: usize = 50_000;
+/// How many rows of backlogs may be undigested, to begin with and at the most.
+const LEAST_HELPING_ROWS: usize = 50_000;
+const MOST_HELPING_ROWS: usize = 400_000;
 /// A cell that has been silent for this long no longer sets the pace,
 const PACES_FOR: Duration = Duration::from_secs(1);
 /// and after this long, which is time enough to restart, no longer pins the log.
@@ -40,13 +43,14 @@ pub(super) struct Pace {
     cells: BTreeMap<u64, (Report, Instant)>,
     /// The latest ticks, oldest first.
     loads: VecDeque<Load>,
+    helping_rows: usize,
 }
 
 struct Load {
     index: TickIndex,
     at: Instant,
     rows: usize,
-    has_backlog: bool,
+    backlog_rows: usize,
 }
 
 /// The rows that the next tick may admit.
@@ -58,21 +62,24 @@ pub(super) struct Budget {
 
 impl Pace {
     pub(super) fn new(now: Instant) -> Self {
-        Self { started: now, cells: BTreeMap::new(), loads: VecDeque::new() }
+        Self { started: now, cells: BTreeMap::new(), loads: VecDeque::new(), helping_rows: LEAST_HELPING_ROWS }
     }
 
     pub(super) fn hear(&mut self, report: Report, now: Instant) {
         self.cells.insert(report.cell, (report, now));
     }
 
-    pub(super) fn record(&mut self, index: TickIndex, headers: &[Arc<Header>], now: Instant) {
-        let rows = headers.iter().map(|header| header.rows()).sum();
-        self.loads.push_back(Load {
-            index,
-            at: now,
-            rows,
-            has_backlog: headers.iter().any(|header| header.is_backlog()),
-        });
+    /// `headers` has one for each of the tick's segments.
+    pub(super) fn record(&mut self, entry: &Entry, headers: &[Arc<Header>], now: Instant) {
+        let index = entry.index;
+        self.helping_rows = self.next_helping_rows(index, now).clamp(LEAST_HELPING_ROWS, MOST_HELPING_ROWS);
+        let mut load = Load { index, at: now, rows: 0, backlog_rows: 0 };
+        for (admission, header) in entry.admitted.iter().zip(headers) {
+            let rows = header.applied_rows(admission);
+            load.rows += rows;
+            load.backlog_rows += if header.is_backlog() { rows } else { 0 };
+        }
+        self.loads.push_back(load);
         self.loads.pop_front_if(|oldest| oldest.index + MAX_LAG_TICKS < index);
         self.cells.retain(|_, (_, heard_at)| now - *heard_at < PINS_FOR);
     }
@@ -80,9 +87,13 @@ impl Pace {
     /// How many of the ticks before `next` the fastest cell has yet to apply, in the squad where that is most. With no
     /// cell there is nobody to wait for.
     pub(super) fn lag(&self, next: TickIndex, now: Instant) -> u64 {
+        self.applied(now).map_or(0, |applied| next.saturating_sub(applied))
+    }
+
+    fn applied(&self, now: Instant) -> Option<TickIndex> {
         let living = self.cells.values().filter(|(_, heard_at)| now - *heard_at < PACES_FOR);
         let fastest = living.filter_map(|(report, _)| Some((report.squad, report.applied?))).into_grouping_map().max();
-        fastest.into_values().min().map_or(0, |applied| next.saturating_sub(applied))
+        fastest.into_values().min()
     }
 
     /// How much later than usual the next tick should come. Even an empty tick costs a cell something, so holding back
@@ -90,7 +101,7 @@ impl Pace {
     pub(super) fn respite(&self, next: TickIndex, now: Instant) -> Duration {
         let lag = self.lag(next, now);
         // A backlog stalls a cell by design, and for a moment only.
-        if self.undigested(next, lag).any(|load| load.has_backlog) {
+        if self.undigested(next, lag).any(Load::has_backlog) {
             return Duration::ZERO;
         }
         let beyond = lag.saturating_sub(RESPITE_AFTER_TICKS);
@@ -104,8 +115,22 @@ impl Pace {
         if is_stale || lag >= MAX_LAG_TICKS || undigested().map(|load| load.rows).sum::<usize>() >= MAX_LAG_ROWS {
             return Budget::default();
         }
-        let backlog_rows = if undigested().any(|load| load.has_backlog) { 0 } else { BACKLOG_ROWS_A_TICK };
+        let backlog_rows = self.helping_rows.saturating_sub(undigested().map(|load| load.backlog_rows).sum());
         Budget { live_rows: LIVE_ROWS_A_TICK, backlog_rows }
+    }
+
+    /// Doubles when a whole helping took under a tick, and halves when one takes over two, or none has come of late.
+    fn next_helping_rows(&self, next: TickIndex, now: Instant) -> usize {
+        let lag = self.lag(next, now);
+        let is_heavy = self.undigested(next, lag).any(|load| load.has_backlog() && load.index + 2 <= next);
+        let was_whole = self.loads.back().is_some_and(|last| last.backlog_rows >= self.helping_rows);
+        if was_whole && self.applied(now) >= Some(next) {
+            self.helping_rows * 2
+        } else if is_heavy || !self.loads.iter().any(Load::has_backlog) {
+            self.helping_rows / 2
+        } else {
+            self.helping_rows
+        }
     }
 
     fn undigested(&self, next: TickIndex, lag: u64) -> impl Iterator<Item = &Load> {
@@ -121,12 +146,15 @@ impl Pace {
     }
 }
 
+impl Load {
+    fn has_backlog(&self) -> bool {
+        self.backlog_rows > 0
+    }
+}
+
 impl Budget {
-    /// Whether there is room for a segment, which then takes it up.
-    pub(super) fn spend(&mut self, header: &Header) -> bool {
-        let left = if header.is_backlog() { &mut self.backlog_rows } else { &mut self.live_rows };
-        let has_room = *left > 0;
-        *left = left.saturating_sub(header.rows());
-        has_room
+    /// What is left for segments of this one's kind.
+    pub(super) fn left_for(&mut self, header: &Header) -> &mut usize {
+        if header.is_backlog() { &mut self.backlog_rows } else { &mut self.live_rows }
     }
 }

@@ -11,7 +11,7 @@ use deltaflow_model::CommitTime;
 use tokio::time::Instant;
 
 use super::ledger::Ledger;
-use super::pace::Pace;
+use super::pace::{Budget, Pace};
 use super::receipts::Receipts;
 use crate::BlobName;
 use crate::archive::Outlook;
@@ -111,10 +111,9 @@ impl Proposer {
         let Ledger { position, archive, .. } = &self.ledger;
         let time = clock?.max(position.time.next());
 
-        let mut budget = self.pace.budget(position.next, now);
+        let budget = self.pace.budget(position.next, now);
         let throttled = budget.live_rows == 0;
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| notice.header.change().is_none()).collect();
-        rows.retain(|notice| budget.spend(&notice.header));
         rows.sort_by_key(|notice| notice.header.is_backlog());
 
         let offer = self.offer.as_ref().filter(|offer| offer.generation == archive.generation + 1);
@@ -122,7 +121,7 @@ impl Proposer {
             index: position.next,
             time,
             author: self.id,
-            admitted: self.admit(&rows, time),
+            admitted: self.admit(&rows, time, budget),
             change: self.choose_change(time),
             throttled,
             archive: offer.unwrap_or(archive).clone(),
@@ -132,7 +131,7 @@ impl Proposer {
     /// Takes in a tick that was read from the log. `headers` has one for each of its segments.
     pub(super) fn apply(&mut self, entry: &Entry, headers: &[Arc<Header>], now: Instant) {
         self.ledger.apply(entry, headers);
-        self.pace.record(entry.index, headers, now);
+        self.pace.record(entry, headers, now);
         let admitted = &self.ledger.memory.admitted;
         self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
         (self.leading, self.proposed) = (entry.author == self.id, false);
@@ -164,24 +163,27 @@ impl Proposer {
     }
 
     /// Numbers the segments' batches, and passes over those that repeat an earlier one, even from this very tick.
-    fn admit(&self, notices: &[&Notice], time: CommitTime) -> Vec<Admission> {
+    /// Those cost nothing of the budget, so a client that resends a backlog delays no other.
+    fn admit(&self, notices: &[&Notice], time: CommitTime, mut budget: Budget) -> Vec<Admission> {
         let (mut this_tick, mut next_order) = (Receipts::default(), 0);
         let admit = |&Notice { segment, header }: &&Notice| {
+            let left = Some(budget.left_for(header)).filter(|left| **left > 0)?;
             let (first_order, judged_at, mut passed_over) = (next_order, header.judged_at, Vec::new());
             for (place, batch) in (0..).zip(header.batches()) {
                 next_order += 1;
                 let Some(origin) = &batch.origin else { continue };
-                let objection = |receipts: &Receipts| receipts.objection(origin, judged_at);
+                let stamp = Stamp { time, order: first_order + place, judged_at };
+                let objection = |receipts: &Receipts| receipts.objection(origin, stamp);
                 match objection(&this_tick).or_else(|| objection(&self.ledger.memory.receipts)) {
                     Some(reason) => passed_over.push((place, reason)),
-                    None => {
-                        this_tick.record(batch, Stamp { time, order: first_order + place, judged_at }, Duration::ZERO)
-                    }
+                    None => this_tick.record(batch, stamp, Duration::ZERO),
                 }
             }
-            Admission { segment: segment.clone(), first_order, passed_over }
+            let admission = Admission { segment: segment.clone(), first_order, passed_over };
+            *left = left.saturating_sub(header.applied_rows(&admission));
+            Some(admission)
         };
-        notices.iter().map(admit).collect()
+        notices.iter().filter_map(admit).collect()
     }
 
     /// Never throttled, since dropping a view may be the very cure.

@@ -4,6 +4,7 @@
 //! kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a hundred.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use deltaflow_model::CommitTime;
@@ -29,13 +30,15 @@ pub(crate) struct Receipts {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Producer {
+    /// Its first stamp, which tells it from an earlier bearer of its name that has been forgotten.
+    since: CommitTime,
     /// The first and last of each run of applied sequences.
     applied: BTreeMap<i64, i64>,
     /// Oldest first.
     recent: VecDeque<Kept>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Kept {
     sequence: i64,
     digest: u64,
@@ -44,9 +47,10 @@ struct Kept {
 }
 
 impl Receipts {
-    /// Why a batch judged at this time must not be applied, if there is a reason.
-    pub(crate) fn objection(&self, origin: &Origin, judged_at: CommitTime) -> Option<PassedOver> {
-        match self.producers.get(&origin.producer).filter(|producer| producer.has_applied(origin.sequence)) {
+    /// Why a batch must not be given this stamp, if there is a reason.
+    pub(crate) fn objection(&self, origin: &Origin, stamp: Stamp) -> Option<PassedOver> {
+        let producer = self.producers.get(&origin.producer).filter(|producer| producer.is_remembered(stamp.time));
+        match producer.filter(|producer| producer.has_applied(origin.sequence)) {
             Some(producer) => Some(match producer.receipt(origin.sequence) {
                 Some(kept) if kept.digest == origin.digest => PassedOver::Duplicate(kept.stamp),
                 Some(_) => PassedOver::SequenceConflict,
@@ -55,7 +59,7 @@ impl Receipts {
             None if self.refused.is_empty() => None,
             None => {
                 let refused_at = self.refused.get(&(origin.producer.clone(), origin.sequence))?;
-                (judged_at < *refused_at).then_some(PassedOver::JudgeAgain)
+                (stamp.judged_at < *refused_at).then_some(PassedOver::JudgeAgain)
             }
         }
     }
@@ -68,6 +72,9 @@ impl Receipts {
             return;
         }
         let producer = self.producers.entry(producer).or_default();
+        if !producer.is_remembered(stamp.time) {
+            *producer = Producer { since: stamp.time, ..Producer::default() };
+        }
         producer.mark_applied(sequence);
         producer.forget_old(running, LATEST_KEPT - 1);
         producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs() });
@@ -79,12 +86,52 @@ impl Receipts {
         self.producers.retain(|_, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
             producer.recent.shrink_to(2 * producer.recent.len());
-            producer.recent.back().is_some_and(|last| now.time.since(last.stamp.time) <= IDLE_LIMIT)
+            producer.is_remembered(now.time)
         });
+    }
+
+    /// How many of the receipts were stamped before `time`.
+    pub(crate) fn count_before(&self, time: CommitTime) -> usize {
+        self.producers.values().map(|producer| producer.count_before(time)).sum()
+    }
+
+    /// The receipts that were stamped in a span of time, and all else that is known of their producers.
+    pub(crate) fn slice(&self, span: &Range<CommitTime>) -> Self {
+        let slice = |(name, producer): (&String, &Producer)| {
+            let recent = producer.recent.range(producer.count_before(span.start)..producer.count_before(span.end));
+            (recent.len() > 0).then(|| {
+                let (applied, recent) = (producer.applied.clone(), recent.cloned().collect());
+                (name.clone(), Producer { since: producer.since, applied, recent })
+            })
+        };
+        Self { producers: self.producers.iter().filter_map(slice).collect(), refused: self.refused.clone() }
+    }
+
+    /// Adds the [`slice`](Self::slice) of the next span of time.
+    pub(crate) fn extend(&mut self, later: Self) {
+        self.refused = later.refused;
+        for (name, later) in later.producers {
+            match self.producers.get_mut(&name) {
+                Some(producer) if producer.since == later.since => {
+                    producer.applied = later.applied;
+                    producer.recent.extend(later.recent);
+                }
+                _ => drop(self.producers.insert(name, later)),
+            }
+        }
     }
 }
 
 impl Producer {
+    /// This goes by the time alone, and not by when we last tidied, so that all sequencers agree.
+    fn is_remembered(&self, now: CommitTime) -> bool {
+        self.recent.back().is_some_and(|last| now.since(last.stamp.time) <= IDLE_LIMIT)
+    }
+
+    fn count_before(&self, time: CommitTime) -> usize {
+        self.recent.partition_point(|kept| kept.stamp.time < time)
+    }
+
     fn has_applied(&self, sequence: i64) -> bool {
         self.applied.range(..=sequence).next_back().is_some_and(|(_, &last)| sequence <= last)
     }

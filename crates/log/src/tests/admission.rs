@@ -7,6 +7,7 @@ use tokio::time::sleep;
 
 use super::*;
 use crate::Progress;
+use crate::segment::holds_rows;
 use crate::tasks::{Task, spawn};
 
 impl Server {
@@ -45,6 +46,42 @@ async fn live_rows_overtake_backlogs_which_go_at_the_cells_pace() {
     let (waits, ()) = tokio::join!(backlogs, live);
     let longest = waits.into_iter().map(Result::unwrap).max().unwrap();
     assert!((9 * 160..9 * 210).contains(&longest.as_millis()), "the last waited {longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlogs_in_small_batches_are_paced_too_and_a_slow_clock_is_not() {
+    let server = Server::with(scans()).await;
+    let _cell = server.cell(Duration::from_millis(2));
+    let backlogs = join_all((0..400).map(|_| server.stamp(2000, LATENESS / 2)));
+    let slow_scanner = async {
+        for _ in 0..20 {
+            assert!(server.stamp(10, LATENESS / 2).await.unwrap() <= Duration::from_millis(65));
+        }
+    };
+    let (waits, ()) = tokio::join!(backlogs, slow_scanner);
+    let longest = waits.into_iter().map(Result::unwrap).max().unwrap();
+    assert!((1400..2400).contains(&longest.as_millis()), "the last waited {longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlogs_that_outlast_the_admission_window_are_written_once_and_not_refused() {
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(Table { lateness: None, ..scans() }).await;
+    let _cell = server.cell(Duration::from_millis(10));
+    sleep(Duration::from_secs(1)).await;
+    let waits = join_all((0..20).map(|_| server.stamp(80_000, LATENESS))).await;
+    assert!(waits.into_iter().map(Result::unwrap).max() > Some(Duration::from_secs(15)));
+    assert_eq!(stores.names("segments").iter().filter(|name| holds_rows(name)).count(), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quick_cell_is_given_larger_helpings() {
+    let server = Server::with(scans()).await;
+    let _cell = server.cell(Duration::from_micros(100));
+    let waits = join_all((0..30).map(|_| server.stamp(50_000, LATENESS / 2))).await;
+    let longest = waits.into_iter().map(Result::unwrap).max().unwrap();
+    assert!(longest < Duration::from_millis(20 * 50), "the last waited {longest:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,7 @@
 //! What a client is told: stamps, refusals and the answers to resends.
 
+use std::collections::BTreeMap;
+
 use deltaflow_model::{Code, Error};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -80,6 +82,44 @@ async fn old_sequences_are_known_in_any_order_and_across_restarts() {
         assert!(submit(&server, sequence).await.unwrap().duplicate);
     }
     assert!(!submit(&server, 100 * 37 % 101).await.unwrap().duplicate, "the one gap is still free");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fold_saves_the_new_receipts_and_a_restart_finds_them_all() {
+    let stores = Memory::default();
+    let mut server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(Table { lateness: None, ..scans() }).await;
+    let submit = async |server: &Server, producer: i64, sequence| {
+        let origin = Some(Origin { producer: producer.to_string(), sequence, digest: 0 });
+        server.writer.submit(Batch { origin, ..batch(rows([(1, START)])) }).await
+    };
+    let idle = submit(&server, -1, 0).await.unwrap();
+    let mut saved = BTreeMap::new();
+    for second in 0..200 {
+        tokio::join!(join_all((0..50).map(|busy| submit(&server, busy, second))), sleep(Duration::from_secs(1)));
+        for name in stores.names("snapshots").into_iter().filter(|name| name.extension() == "receipts") {
+            saved.insert(name.clone(), server.log.blobs.get(&name).await.unwrap().unwrap().len());
+        }
+    }
+    let bytes_a_receipt = saved.values().sum::<usize>() / (200 * 50);
+    assert!(bytes_a_receipt < 40, "{bytes_a_receipt} bytes were saved for each receipt, which takes about 20");
+
+    server = Server::start(server.log, RuntimeClock::from(START.saturating_add(Duration::from_hours(1))));
+    assert_eq!(submit(&server, -1, 0).await.unwrap(), Receipt { duplicate: true, ..idle });
+    assert_eq!(submit(&server, 7, 0).await.unwrap_err().code, Code::AlreadyApplied);
+    for sequence in 200 - 64..=200 {
+        assert_eq!(submit(&server, 7, sequence).await.unwrap().duplicate, sequence < 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_producer_that_was_idle_for_over_a_week_begins_afresh() {
+    let mut server = Server::with(Table { lateness: None, ..scans() }).await;
+    for (hours, id, duplicate) in [(1, 1, false), (8 * 24, 2, false), (8 * 24 + 1, 2, true)] {
+        server = Server::start(server.log, RuntimeClock::from(START.saturating_add(Duration::from_hours(hours))));
+        assert_eq!(server.writer.submit(numbered(1, rows([(id, START)]))).await.unwrap().duplicate, duplicate);
+        sleep(Duration::from_secs(11)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

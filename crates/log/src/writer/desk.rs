@@ -13,18 +13,27 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_model::{CommitTime, Result};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::errors::{already_applied, in_doubt, overloaded, sequence_conflict};
 use super::request::{Draft, Lane, Request};
 use crate::Position;
 use crate::entry::{Entry, PassedOver, Stamp};
 use crate::segment::Notice;
 
-/// Live segments start at least this far apart. Each costs its stores two syncs, however small it is.
+/// A lane's segments start at least this far apart. Each costs its stores two syncs, however small it is.
 const GATHER_FOR: Duration = Duration::from_millis(12);
-const SEGMENT_ROWS: usize = 200_000;
 const WRITES_A_LANE: usize = 4;
+/// Late rows go with the live ones while they are few. A batch may take half of the room that is left for that, so a
+/// scanner whose clock is slow finds some even while trucks upload in small batches.
+const LATE_ROWS_IN_LIVE: usize = 20_000;
+/// A batch with no event time is a backlog if it has this many rows.
+const BULK_ROWS: usize = 10_000;
+/// The rest of a backlog waits here, since in a segment it would grow too old to admit and have to be written again.
+const BACKLOG_ROWS_IN_FLIGHT: usize = 150_000;
+const LONGEST_QUEUED: Duration = Duration::from_secs(30);
 const REPEAT_NOTICE_AFTER: Duration = Duration::from_millis(70);
 /// What the requests that await an answer may hold. Backlogs leave a quarter of it to live rows.
 const MAX_HELD_BYTES: usize = 384 << 20;
@@ -34,22 +43,25 @@ const SHED_AFTER: Duration = Duration::from_secs(1);
 const MAX_ATTEMPTS: u32 = 3;
 const LANES: [Lane; 3] = [Lane::Live, Lane::Backlog, Lane::Catalog];
 
-/// `C` is how a caller is answered.
-pub(super) struct Desk<C> {
+pub(super) type Caller = oneshot::Sender<Result<Outcome>>;
+
+pub(super) struct Desk {
     position: Position,
     throttled: bool,
     /// By lane.
-    queues: [VecDeque<Ticket<C>>; 3],
+    queues: [VecDeque<Ticket>; 3],
     /// By the number of their draft.
-    flights: BTreeMap<u64, Flight<C>>,
+    flights: BTreeMap<u64, Flight>,
     drafts: u64,
-    gather_until: Instant,
+    /// By lane.
+    gather_until: [Instant; 3],
     held_bytes: usize,
-    effects: Vec<Effect<C>>,
+    late_rows_in_live: usize,
+    effects: Vec<Effect>,
 }
 
-pub(super) enum Event<C> {
-    Arrived(Arc<Request>, C),
+pub(super) enum Event {
+    Arrived(Arc<Request>, Caller),
     /// The time that [`Desk::due`] gave has come.
     Due,
     /// A draft is durable, or else will never be announced.
@@ -62,10 +74,10 @@ pub(super) enum Event<C> {
     Resumed(Position),
 }
 
-pub(super) enum Effect<C> {
+pub(super) enum Effect {
     Write(Draft),
     Announce(Notice),
-    Answer(C, Result<Outcome>),
+    Answer(Caller, Result<Outcome>),
 }
 
 pub(super) enum Outcome {
@@ -75,22 +87,26 @@ pub(super) enum Outcome {
     Outdated,
 }
 
-struct Ticket<C> {
+struct Ticket {
     request: Arc<Request>,
-    caller: C,
+    caller: Caller,
+    arrived: Instant,
     attempts: u32,
+    /// What it counts for in `late_rows_in_live`.
+    late_rows: usize,
 }
 
 /// A segment whose fate is not yet known.
-struct Flight<C> {
+struct Flight {
     lane: Lane,
     judged_at: CommitTime,
-    tickets: Vec<Ticket<C>>,
+    rows: usize,
+    tickets: Vec<Ticket>,
     /// Once it is durable: its notice, and when that was last sent.
     announced: Option<(Notice, Instant)>,
 }
 
-impl<C> Desk<C> {
+impl Desk {
     pub(super) fn new(position: Position, now: Instant) -> Self {
         Self {
             position,
@@ -98,15 +114,16 @@ impl<C> Desk<C> {
             queues: Default::default(),
             flights: BTreeMap::new(),
             drafts: 0,
-            gather_until: now,
+            gather_until: [now; 3],
             held_bytes: 0,
+            late_rows_in_live: 0,
             effects: Vec::new(),
         }
     }
 
-    pub(super) fn step(&mut self, event: Event<C>, now: Instant) -> Vec<Effect<C>> {
+    pub(super) fn step(&mut self, event: Event, now: Instant) -> Vec<Effect> {
         match event {
-            Event::Arrived(request, caller) => self.enqueue(Ticket { request, caller, attempts: 0 }),
+            Event::Arrived(request, caller) => self.enqueue(request, caller, now),
             Event::Due => {}
             Event::Written(number, notice) => self.announce(number, notice, now),
             Event::Tick(entry, position) => self.settle(&entry, position, now),
@@ -119,12 +136,22 @@ impl<C> Desk<C> {
 
     /// When a segment will have been gathered.
     pub(super) fn due(&self) -> Option<Instant> {
-        self.can_draft(Lane::Live).then_some(self.gather_until)
+        LANES.into_iter().filter(|&lane| self.can_draft(lane)).map(|lane| self.gather_until[lane as usize]).min()
     }
 
-    fn enqueue(&mut self, ticket: Ticket<C>) {
-        let lane = ticket.request.lane(&self.position);
-        let is_stuck = |flight: &Flight<C>| self.position.time.since(flight.judged_at) > SHED_AFTER;
+    fn enqueue(&mut self, request: Arc<Request>, caller: Caller, now: Instant) {
+        let rows = request.rows();
+        let (lane, late_rows) = match request.is_late(&self.position) {
+            _ if matches!(*request, Request::Change(_)) => (Lane::Catalog, 0),
+            Some(true) if self.late_rows_in_live + 2 * rows < LATE_ROWS_IN_LIVE => (Lane::Live, rows),
+            Some(true) => (Lane::Backlog, 0),
+            None if rows >= BULK_ROWS => (Lane::Backlog, 0),
+            Some(false) | None => (Lane::Live, 0),
+        };
+        self.late_rows_in_live += late_rows;
+        let ticket = Ticket { request, caller, arrived: now, attempts: 0, late_rows };
+
+        let is_stuck = |flight: &Flight| self.position.time.since(flight.judged_at) > SHED_AFTER;
         let cells_lag = self.throttled && self.flights.values().any(is_stuck);
         let is_refused = match lane {
             Lane::Live => cells_lag || self.held_bytes > MAX_HELD_BYTES,
@@ -136,32 +163,34 @@ impl<C> Desk<C> {
     }
 
     fn can_draft(&self, lane: Lane) -> bool {
-        let writing = || self.flights.values().filter(|flight| flight.lane == lane && flight.announced.is_none());
-        !self.queues[lane as usize].is_empty() && writing().count() < WRITES_A_LANE
+        let flights = || self.flights.values().filter(|flight| flight.lane == lane);
+        !self.queues[lane as usize].is_empty()
+            && flights().filter(|flight| flight.announced.is_none()).count() < WRITES_A_LANE
+            && (lane != Lane::Backlog || flights().map(|flight| flight.rows).sum::<usize>() < BACKLOG_ROWS_IN_FLIGHT)
     }
 
     fn draft(&mut self, lane: Lane, now: Instant) {
-        while (lane != Lane::Live || self.gather_until <= now) && self.can_draft(lane) {
+        while self.gather_until[lane as usize] <= now && self.can_draft(lane) {
             let tickets = self.gather(lane);
-            if lane == Lane::Live {
-                self.gather_until = now + GATHER_FOR;
+            if lane != Lane::Catalog {
+                self.gather_until[lane as usize] = now + GATHER_FOR;
             }
             if !tickets.is_empty() {
                 self.drafts += 1;
                 let requests = tickets.iter().map(|ticket| ticket.request.clone()).collect();
                 let draft = Draft { number: self.drafts, lane, judged_at: self.position.clone(), requests };
                 self.effects.push(Effect::Write(draft));
-                self.flights
-                    .insert(self.drafts, Flight { lane, judged_at: self.position.time, tickets, announced: None });
+                let (judged_at, rows) = (self.position.time, tickets.iter().map(|ticket| ticket.request.rows()).sum());
+                self.flights.insert(self.drafts, Flight { lane, judged_at, rows, tickets, announced: None });
             }
         }
     }
 
     /// One segment's worth of requests, with each table's together so that they pack into one run.
-    fn gather(&mut self, lane: Lane) -> Vec<Ticket<C>> {
+    fn gather(&mut self, lane: Lane) -> Vec<Ticket> {
         let (mut tickets, mut rows) = (Vec::new(), 0);
-        while (tickets.is_empty() || (lane == Lane::Live && rows < SEGMENT_ROWS))
-            && let Some(ticket) = self.queues[lane as usize].pop_front()
+        while let Some(ticket) = self.queues[lane as usize]
+            .pop_front_if(|next| tickets.is_empty() || rows + next.request.rows() < lane.segment_rows())
         {
             let catalog = &self.position.catalog;
             if matches!(&*ticket.request, Request::Change(change) if change.version != catalog.version()) {
@@ -206,10 +235,18 @@ impl<C> Desk<C> {
             }
             self.flights.insert(number, flight);
         }
+        // An impatient client has sent its batch elsewhere by now, and our copy would only take the turn of another.
+        for ticket in std::mem::take(&mut self.queues[Lane::Backlog as usize]) {
+            if ticket.caller.is_closed() || now - ticket.arrived > LONGEST_QUEUED {
+                self.answer(ticket, Err(overloaded()));
+            } else {
+                self.queues[Lane::Backlog as usize].push_back(ticket);
+            }
+        }
     }
 
     /// Answers the requests of a segment that this tick admitted.
-    fn land(&mut self, Flight { lane, judged_at, tickets, announced }: Flight<C>, entry: &Entry) {
+    fn land(&mut self, Flight { lane, judged_at, tickets, announced, .. }: Flight, entry: &Entry) {
         let segment = announced.map(|(notice, _)| notice.segment);
         let admission = entry.admitted.iter().find(|admission| Some(&admission.segment) == segment.as_ref());
         for (place, ticket) in (0..).zip(tickets) {
@@ -225,7 +262,7 @@ impl<C> Desk<C> {
         }
     }
 
-    fn retry(&mut self, lane: Lane, mut ticket: Ticket<C>) {
+    fn retry(&mut self, lane: Lane, mut ticket: Ticket) {
         ticket.attempts += 1;
         if ticket.attempts < MAX_ATTEMPTS {
             self.queues[lane as usize].push_front(ticket);
@@ -240,30 +277,9 @@ impl<C> Desk<C> {
         flying.chain(queued).for_each(|ticket| self.answer(ticket, Err(in_doubt())));
     }
 
-    fn answer(&mut self, ticket: Ticket<C>, outcome: Result<Outcome>) {
+    fn answer(&mut self, ticket: Ticket, outcome: Result<Outcome>) {
         self.held_bytes -= ticket.request.bytes();
+        self.late_rows_in_live -= ticket.late_rows;
         self.effects.push(Effect::Answer(ticket.caller, outcome));
     }
-}
-
-pub(super) fn overloaded() -> Error {
-    Error::new(Code::Overloaded, "input is arriving faster than the views can take it, so this was not applied")
-        .with_hint("Wait a moment, and send it again.")
-}
-
-pub(super) fn in_doubt() -> Error {
-    Error::new(Code::Unavailable, "this node has lost touch with the log, so this may or may not have been applied")
-        .with_hint("Send it again, to any node, with the same producer and sequence.")
-}
-
-fn sequence_conflict() -> Error {
-    Error::new(Code::SequenceConflict, "this producer has already used this sequence for other content")
-        .with_hint("Give each batch a sequence of its own.")
-}
-
-fn already_applied() -> Error {
-    Error::new(
-        Code::AlreadyApplied,
-        "this producer's batch with this sequence was applied, too long ago to recall when",
-    )
 }

@@ -4,6 +4,7 @@
 //! out from the request and the [`Stamp`] alone, so a resend, to any gateway, gets the very answer that the first did.
 
 mod desk;
+mod errors;
 mod head;
 mod request;
 mod shell;
@@ -17,10 +18,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::desk::{Outcome, in_doubt, overloaded};
+use self::desk::{Caller, Outcome};
+use self::errors::{in_doubt, overloaded};
 use self::head::Head;
 use self::request::{Request, table};
-use self::shell::{Caller, SILENCE_LIMIT, Shell};
+use self::shell::{SILENCE_LIMIT, Shell};
 use crate::entry::Stamp;
 use crate::lateness::Cutoffs;
 use crate::segment::{Origin, Write};
@@ -29,7 +31,7 @@ use crate::{Link, Log, Position};
 
 const MAX_ARRIVING: usize = 16_384;
 /// Longer than the desk keeps any request while it is in touch with the log.
-const ANSWER_LIMIT: Duration = Duration::from_secs(20);
+const ANSWER_LIMIT: Duration = Duration::from_secs(50);
 
 /// Cheap to clone. Stops when the last clone is dropped.
 #[derive(Clone)]

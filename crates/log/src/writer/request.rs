@@ -10,9 +10,8 @@ use crate::Position;
 use crate::lateness::Cutoffs;
 use crate::segment::{BatchHeader, Cargo, Header, Origin, Segment, Write};
 
-/// A backlog has at least this many rows, most of them at least this old or with no event time at all.
-const BACKLOG_ROWS: usize = 10_000;
-const BACKLOG_AGE: Duration = Duration::from_secs(10);
+/// Rows are late if their event time is this far past.
+const LATE_AFTER: Duration = Duration::from_secs(10);
 /// Roughly what a request holds on to besides its rows.
 const OVERHEAD_BYTES: usize = 512;
 
@@ -29,9 +28,8 @@ pub(super) enum Request {
 /// Requests in one lane never wait for those in another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
-    /// Gathered, many to a segment.
     Live,
-    /// Each in a segment of its own, so that the sequencer can hold it back alone.
+    /// In segments of their own, so that the sequencer can hold them back alone.
     Backlog,
     Catalog,
 }
@@ -44,18 +42,27 @@ pub(super) struct Draft {
     pub requests: Vec<Arc<Request>>,
 }
 
-impl Request {
-    pub(super) fn lane(&self, now: &Position) -> Lane {
-        let is_stale = |(table, _, rows): &Write| {
-            let Some(column) = now.catalog.table(*table).and_then(|table| table.event_time) else { return true };
-            let fresh_from = now.time.saturating_sub(BACKLOG_AGE).as_event_time().0;
-            2 * rows.column(column).words().iter().filter(|&&time| time < fresh_from).count() > rows.len()
-        };
+impl Lane {
+    /// Requests are gathered into one segment while it has fewer rows than this.
+    pub(super) fn segment_rows(self) -> usize {
         match self {
-            Self::Change(_) => Lane::Catalog,
-            Self::Rows { writes, .. } if self.rows() >= BACKLOG_ROWS && writes.iter().all(is_stale) => Lane::Backlog,
-            Self::Rows { .. } => Lane::Live,
+            Self::Live => 200_000,
+            Self::Backlog => 50_000,
+            Self::Catalog => 0,
         }
+    }
+}
+
+impl Request {
+    /// Whether most of its rows are late. `None` if they have no event time to tell by.
+    pub(super) fn is_late(&self, now: &Position) -> Option<bool> {
+        let fresh_from = now.time.saturating_sub(LATE_AFTER).as_event_time().0;
+        let count_late = |(table, _, rows): &Write| {
+            let times = rows.column(now.catalog.table(*table)?.event_time?).words();
+            Some(times.iter().filter(|&&time| time < fresh_from).count())
+        };
+        let late = self.writes().iter().filter_map(count_late).reduce(|these, those| these + those)?;
+        Some(2 * late > self.rows())
     }
 
     pub(super) fn writes(&self) -> &[Write] {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use deltaflow_model::{Code, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::desk::{Desk, Effect, Event, Outcome};
+use super::desk::{Caller, Desk, Effect, Event};
 use super::request::{Draft, Request};
 use crate::entry::Entry;
 use crate::link::Message;
@@ -22,13 +22,11 @@ use crate::{Link, Log, Position};
 /// With no tick for this long, callers are told to try elsewhere.
 pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
-pub(super) type Caller = oneshot::Sender<Result<Outcome>>;
-
 pub(super) struct Shell {
     log: Log,
     link: Link,
     id: u64,
-    desk: Desk<Caller>,
+    desk: Desk,
     writes: JoinSet<(u64, Result<Notice>)>,
     requests: mpsc::Receiver<(Arc<Request>, Caller)>,
     latest: watch::Sender<Position>,
@@ -90,7 +88,7 @@ impl Shell {
         }
     }
 
-    fn step(&mut self, event: Event<Caller>) {
+    fn step(&mut self, event: Event) {
         for effect in self.desk.step(event, Instant::now()) {
             match effect {
                 Effect::Write(draft) => drop(self.writes.spawn(write(self.log.clone(), self.id, draft))),
