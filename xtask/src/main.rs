@@ -38,7 +38,7 @@ fn main() -> ExitCode {
             run_all([(&*format!("test --workspace {}", filter.join(" ")), Some(("BLESS", "1")))])
         }
         Some(("fuzz", [target, options @ ..])) => verdict(fuzz::finds_nothing(target, options)),
-        Some(("mutants", filter)) => verdict(mutants::all_are_caught(&filter.concat())),
+        Some(("mutants", filter)) => verdict(mutants::all_are_caught(filter)),
         _ => {
             eprintln!("{USAGE}");
             ExitCode::FAILURE

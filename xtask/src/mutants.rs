@@ -9,10 +9,11 @@ use std::process::{Command, Output};
 
 const CHECK: &str = "Caught by: ";
 
-pub(crate) fn all_are_caught(filter: &str) -> bool {
+pub(crate) fn all_are_caught(filters: &[String]) -> bool {
     let scratch = root().join("target/mutants");
     git(root(), &["worktree", "add", "--quiet", "--force", "--detach", &scratch.join("tree").to_string_lossy()]);
-    let missed = patches().iter().filter(|patch| name(patch).contains(filter) && !is_caught(patch, &scratch)).count();
+    let is_wanted = |patch: &Path| filters.is_empty() || filters.iter().any(|filter| name(patch).contains(filter));
+    let missed = patches().iter().filter(|patch| is_wanted(patch) && !is_caught(patch, &scratch)).count();
     git(root(), &["worktree", "remove", "--force", &scratch.join("tree").to_string_lossy()]);
     missed == 0
 }
@@ -42,7 +43,7 @@ fn run(check: &str, scratch: &Path) -> Output {
     let evidence = scratch.join("evidence");
     let mut suite = Command::new(scratch.join("target/release/faults"));
     suite.args(options.split_whitespace()).arg("--bin").arg(scratch.join("target/release/deltaflow"));
-    let output = suite.arg("--out").arg(&evidence).output().expect("the fault suite runs");
+    let output = suite.args(["--base-port", "24100", "--out"]).arg(&evidence).output().expect("the fault suite runs");
     fs::remove_dir_all(evidence).ok();
     output
 }
