@@ -26,6 +26,11 @@ Lifting alone is not an option, since it can't pass a condition such as `>` thro
 - We first computed every subquery for every row, and listed that as a difference from PostgreSQL. But
   `CASE WHEN (SELECT count(*) ...) = 1 THEN (SELECT ...) END` is just how people avoid that error. Now the domain of a
   subquery that can fail is drawn from the rows that take its branch.
+- That guarded `CASE` and `coalesce`, but not `OR`, `FILTER`, a column that nothing reads, or one subquery in two branches. Listing
+  the guards was the mistake. Now a subquery brings its count beside its value, and the expression that reads them fails, as a
+  division would. That deleted an operator.
+- A domain reads the outer rows a second time, for fewer columns. Below a `LIMIT`, ties are broken by the columns that are read, so
+  the two readings could pick different rows, and the subquery came out null. A ranking that is read twice now keeps all its columns.
 - `IN` was to be a third kind of subquery, with its own care for nulls in each position. Restated as
   `EXISTS (match) OR (EXISTS (doubt) AND NULL)`, it needs none: in a filter the null branch falls away, and what is left of
   `NOT IN` is anti-joins, one of them if neither side can be null.

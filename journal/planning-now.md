@@ -28,5 +28,13 @@ March at 09:00 gives an hour earlier. Near a month's end such a comparison turns
 all coincide on other days, so that most rows are still parked once. A test runs 45 such queries over the ends of short and long months,
 and compares each with the same query asked once.
 
-**Still refused.** `now()` as a value (`SELECT now() - born`), on both sides of one comparison, or compared through a float, a field such
-as `extract(hour FROM now())`, or text. Their rows would change without end, or at instants that we can't work out from the row.
+**What can't be solved.** `now()` as a value, on both sides of one comparison, or compared through a float, a field or text. We
+refused these at first, which broke the contract's word. More rules would never have covered them all, so there is a fallback.
+
+| fallback | cost when the time moves | what else it needs |
+| --- | --- | --- |
+| join with a one-row clock | every row, unless the condition is an equality | a source node, an exchange to every worker, an index by no key |
+| a `Clock` node that puts the time beside each row (chosen) | every row | nothing: rows stay where they are |
+
+Either way the saving is in the *grain*: `extract(hour FROM now())` can't tell the time from the start of the hour, so its clock moves
+hourly. Whatever can be solved still is, and comes first, so that the clock sees only the rows within their window.

@@ -47,9 +47,32 @@ INSERT INTO parcels VALUES (4, now() - interval '1 minute')
 09:45 overdue +1 (4)
 09:45 states +1 (4, late)
 
-# A standing one may not, since every row would change at every tick.
-CREATE MATERIALIZED VIEW waits AS SELECT parcel, now() - promised AS waited FROM parcels
+# So may a standing one. Its rows are looked at again as often as what it sees of the clock can change.
+CREATE MATERIALIZED VIEW this_hour AS SELECT parcel FROM parcels WHERE extract(hour FROM promised) = extract(hour FROM now());
+CREATE MATERIALIZED VIEW waits AS SELECT date_trunc('hour', now()) - promised AS waited FROM parcels WHERE parcel = 2
 ---
-ERROR:  cannot maintain materialized view "waits" incrementally [not_maintainable]
-DETAIL: It uses now() in a way that could change its rows at every instant.
-HINT:   Compare now() with a column, as in created_at + interval '1 hour' > now().
+09:45 this_hour +1 (1)
+09:45 this_hour +1 (4)
+09:45 waits +1 (-03:00:00)
+
+EXPLAIN this_hour
+---
+Rows
+  Map (#0) where extract(hour FROM #1) = extract(hour FROM #2)
+    Clock, revisiting every row every 3600 s
+      Table parcels
+
+restart
+---
+ok
+
+at 12:30
+---
+12:30 overdue +1 (2)
+12:30 states -1 (2, fine)
+12:30 states +1 (2, late)
+12:30 this_hour -1 (1)
+12:30 this_hour -1 (4)
+12:30 this_hour +1 (2)
+12:30 waits -1 (-03:00:00)
+12:30 waits +1 (00:00:00)

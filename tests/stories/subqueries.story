@@ -129,7 +129,6 @@ CREATE MATERIALIZED VIEW only_parcel AS SELECT hub, (SELECT parcel FROM parcels 
 INSERT INTO parcels VALUES (4, 8, 400)
 ---
 09:00 only_parcel -1 (8, 3)
-09:00 only_parcel +1 (8, null)
 09:00 only_parcel +1 error: more than one row returned by a subquery used as an expression
 
 # A branch that is not taken asks for nothing.
@@ -151,6 +150,33 @@ send parcels?op=delete
 parcel
 3
 ---
-09:00 only_parcel -1 (8, null)
 09:00 only_parcel -1 error: more than one row returned by a subquery used as an expression
 09:00 only_parcel +1 (8, 4)
+
+# Having several rows is an error only for a row that reads the value.
+INSERT INTO parcels VALUES (5, 8, 500)
+---
+09:00 only_parcel -1 (8, 4)
+09:00 only_parcel +1 error: more than one row returned by a subquery used as an expression
+
+SELECT hub = 8 OR (SELECT parcel FROM parcels WHERE hub = h.hub) = 4 AS spared FROM (VALUES (8), (9)) h (hub) ORDER BY hub
+---
+spared boolean
+(true)
+(null)
+
+SELECT hub FROM (SELECT hub, (SELECT parcel FROM parcels WHERE hub = h.hub) AS unread FROM hubs h) q WHERE hub = 8
+---
+hub integer
+(8)
+
+# However a tie is broken, the subquery is about the row that won.
+CREATE TABLE ties (a int, b int);
+INSERT INTO ties VALUES (1, 2), (2, 1)
+---
+ok
+
+SELECT a, b, (SELECT count(*) FROM ties WHERE b >= first.b) FROM (SELECT * FROM ties LIMIT 1) first
+---
+a integer, b integer, count bigint
+(1, 2, 1)

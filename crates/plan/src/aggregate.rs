@@ -4,6 +4,8 @@ use deltaflow_model::Type;
 use deltaflow_scalar::Expr;
 use serde::{Deserialize, Serialize};
 
+use crate::exprs::case;
+
 /// One call of an aggregate function. Its expressions read the input of the aggregation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
@@ -33,6 +35,14 @@ impl Aggregate {
     /// `count(*)`.
     pub fn count_rows() -> Self {
         Self::new(AggregateFunction::Count, Expr::Literal(1.into(), Type::Bool))
+    }
+
+    /// The argument, or null for a row that the filter rejects.
+    pub fn filtered_argument(&self) -> Expr {
+        match &self.filter {
+            Some(filter) => case(filter.clone(), self.argument.clone(), Expr::null(self.argument.ty())),
+            None => self.argument.clone(),
+        }
     }
 
     pub fn ty(&self) -> Type {

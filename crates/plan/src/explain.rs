@@ -143,6 +143,8 @@ impl fmt::Display for Node {
             Self::Repeat { .. } => f.write_str("Repeat"),
             Self::Union(_) => f.write_str("Union"),
             Self::Temporal { .. } => f.write_str("Temporal"),
+            Self::Clock { grain_ms: 1, .. } => f.write_str("Clock, revisiting every row at every tick"),
+            Self::Clock { grain_ms, .. } => write!(f, "Clock, revisiting every row every {} s", *grain_ms as f64 / 1e3),
             Self::Arrange { input, key } => write!(f, "Arrange by {}{}", columns(key), route(&input.route)),
             Self::Join { kind: JoinKind::Inner, .. } => f.write_str("Join"),
             Self::Join { kind, .. } => write!(f, "{kind:?} join"),

@@ -67,11 +67,8 @@ impl Facts {
             Node::Distinct { input } => routed(input).grouped(width, width),
             Node::Sum { input, keys } => Self { only_expires: false, ..routed(input).grouped(*keys, width) },
             Node::Top { input, top } => routed(input).cut(top),
-            Node::Number { input, .. } => {
-                let mut facts = Self { only_expires: false, ..routed(input) };
-                facts.nullable.push(false);
-                facts
-            }
+            Node::Number { input, .. } => routed(input).extended(width, false),
+            Node::Clock { input, .. } => facts(*input).clone().extended(width, false),
         }
     }
 
@@ -210,6 +207,12 @@ impl Facts {
         }
         let is_few = top.group.is_empty() && top.ranking == Ranking::RowNumber && top.limit <= SMALL_ROWS;
         Self { only_expires: false, small: self.small || is_few, ..self }
+    }
+
+    /// With more columns, which can change while the rest of the row stays.
+    fn extended(mut self, width: usize, nullable: bool) -> Self {
+        self.nullable.resize(width, nullable);
+        Self { only_expires: false, ..self }
     }
 
     fn prefix(&self, width: usize) -> Self {

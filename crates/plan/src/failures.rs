@@ -58,6 +58,9 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
             let group = graph.arranged_by(id).unwrap_or_default();
             vec![(input.node, moved(&|column| group.contains(&column).then_some(column)))]
         }
+        Node::Clock { input, .. } => {
+            vec![(*input, moved(&|column| (column < graph.layouts(*input).len()).then_some(column)))]
+        }
         other => other.inputs().into_iter().map(|input| (input, blame.clone())).collect(),
     }
 }

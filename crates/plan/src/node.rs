@@ -34,6 +34,8 @@ pub enum Node {
     /// Each row without its last two columns, which are timestamps, for as long as `from <= now() < until`.
     /// Neither is null: `i64::MIN` and `i64::MAX` leave an end open.
     Temporal { input: NodeId },
+    /// Each row followed by `now()`, rounded down to a multiple of `grain_ms`. So all of them change that often.
+    Clock { input: NodeId, grain_ms: u64 },
     /// The rows of its input, indexed by `key`.
     Arrange { input: Input, key: Vec<usize> },
     /// Matches the rows that two nodes hold on the same worker. Both are [arranged](Graph::arranged_by), by keys of
@@ -132,7 +134,7 @@ impl Node {
         match self {
             Self::Table(_) | Self::Constant { .. } => Vec::new(),
             Self::Map { input, .. } | Self::Failures { input, .. } => vec![*input],
-            Self::Repeat { input } | Self::Temporal { input } => vec![*input],
+            Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![*input],
             Self::Union(inputs) => inputs.clone(),
             Self::Join { left, right, .. } => vec![*left, *right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![input.node],
@@ -163,7 +165,7 @@ impl Node {
         let inputs = match &mut node {
             Self::Table(_) | Self::Constant { .. } => Vec::new(),
             Self::Map { input, .. } | Self::Failures { input, .. } => vec![input],
-            Self::Repeat { input } | Self::Temporal { input } => vec![input],
+            Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![input],
             Self::Union(inputs) => inputs.iter_mut().collect(),
             Self::Join { left, right, .. } => vec![left, right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],
@@ -297,6 +299,7 @@ impl Graph {
             }
             Node::Repeat { input } => all_but(*input, 1),
             Node::Temporal { input } => all_but(*input, 2),
+            Node::Clock { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),
             Node::Union(inputs) => self.layouts(inputs[0]).to_vec(),
             Node::Join { left, right, kind: JoinKind::Inner } => [self.layouts(*left), self.layouts(*right)].concat(),
             Node::Join { left, .. } => self.layouts(*left).to_vec(),

@@ -1,15 +1,14 @@
 //! Rewrites a bound query into the form that the rest of the planner expects, and refuses what cannot be maintained.
 //!
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
-//! it, there is no [`Operator::AtMostOne`], and a [`Operator::Number`] whose places are only wanted up to some bound
-//! reads a [`Operator::Top`].
+//! it, and a [`Operator::Number`] whose places are only wanted up to some bound reads a [`Operator::Top`].
 
-use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value};
+use deltaflow_model::{Code, CommitTime, Error, Result, Value};
 use deltaflow_scalar::{Comparison, Expr, Function};
 
-use crate::clock::{solve_for_now, turning_points};
-use crate::exprs::{as_column, case, conjuncts, same};
-use crate::{Aggregate, JoinType, Operator, Relation};
+use crate::clock::{instant, solve_for_now};
+use crate::exprs::{as_column, conjuncts};
+use crate::{JoinType, Operator, Relation};
 
 /// With a time, `now()` stands still at it.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
@@ -27,7 +26,6 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
                 let right = cap_all(right, left.width(), &terms);
                 left.join(right, kind, Expr::and(terms))
             }
-            Operator::AtMostOne { input, group } => at_most_one(input, group),
             other => other.into(),
         }
     })
@@ -37,11 +35,6 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
 pub fn check_maintainable(relation: &Relation) -> Result<()> {
     let refusal = Error::new(Code::NotMaintainable, "cannot maintain this query incrementally");
     for part in prepare(relation, None).parts() {
-        if part.operator().clone().exprs_mut().into_iter().any(|expr| turning_points(expr).is_none()) {
-            return Err(refusal
-                .with_detail("It uses now() in a way that could change its rows at every instant.")
-                .with_hint("Compare now() with a column, as in created_at + interval '1 hour' > now()."));
-        }
         if let Operator::Number { input, .. } = part.operator()
             && !matches!(input.operator(), Operator::Top { limit: Some(_), .. })
         {
@@ -59,11 +52,9 @@ fn filter(input: Relation, predicate: Expr) -> Relation {
 }
 
 fn stop_clock(mut expr: Expr, now: Option<CommitTime>) -> Expr {
-    expr.rewrite(&mut |part| {
-        if let (Expr::Now, Some(now)) = (&part, now) {
-            *part = Expr::Literal(now.as_event_time().0.into(), Type::TimestampTz);
-        }
-    });
+    if let Some(now) = now {
+        expr.replace_now(&instant(now.as_event_time().0));
+    }
     expr
 }
 
@@ -104,14 +95,4 @@ fn cap(relation: &Relation, column: usize, most: u64) -> Option<Relation> {
         }
         _ => return None,
     })
-}
-
-/// The rows of the groups that pass a test, which fails on a group of more than one row.
-fn at_most_one(input: Relation, group: Vec<usize>) -> Relation {
-    let counts = input.clone().aggregate(group.clone(), vec![Aggregate::count_rows()]);
-    let is_crowded = counts.column(group.len()).compare(Comparison::Gt, Expr::bigint(1));
-    let passed = counts.filter(case(is_crowded, Expr::more_than_one_row(), Expr::boolean(true)));
-    let matches = |(at, &key)| same(input.column(key), Expr::Column(input.width() + at, input.types()[key]));
-    let on = Expr::and(group.iter().enumerate().map(matches));
-    input.join(passed, JoinType::Semi, on)
 }

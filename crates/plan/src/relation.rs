@@ -90,11 +90,6 @@ pub enum Operator<R = Relation> {
         right: R,
         all: bool,
     },
-    /// Its input, with the error "more than one row" for as long as two rows agree on `group`.
-    AtMostOne {
-        input: R,
-        group: Vec<usize>,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -214,7 +209,6 @@ impl<R> Operator<R> {
             Self::Table(_) | Self::View { .. } | Self::Constant { .. } => Vec::new(),
             Self::Filter { input, .. } | Self::Project { input, .. } | Self::Aggregate { input, .. } => vec![input],
             Self::Distinct { input } | Self::Top { input, .. } | Self::Number { input, .. } => vec![input],
-            Self::AtMostOne { input, .. } => vec![input],
             Self::Join { left, right, .. } | Self::Except { left, right, .. } => vec![left, right],
             Self::Intersect { left, right, .. } => vec![left, right],
             Self::Union { inputs } => inputs.iter().collect(),
@@ -243,7 +237,6 @@ impl<R> Operator<R> {
             Self::Union { inputs } => Operator::Union { inputs: inputs.iter().map(f).collect() },
             Self::Except { left, right, all } => Operator::Except { left: f(left), right: f(right), all: *all },
             Self::Intersect { left, right, all } => Operator::Intersect { left: f(left), right: f(right), all: *all },
-            Self::AtMostOne { input, group } => Operator::AtMostOne { input: f(input), group: group.clone() },
         }
     }
 }

@@ -74,10 +74,13 @@ impl Expr {
         Self::Call(Function::Time(TimeFunction::Shift), vec![self, micros], Type::TimestampTz)
     }
 
-    /// A condition that fails for any row that needs it.
-    pub fn more_than_one_row() -> Self {
-        let message = "more than one row returned by a subquery used as an expression";
-        Self::Call(Function::Raise(Code::MoreThanOneRow), vec![Self::Literal(message.into(), Type::Text)], Type::Bool)
+    /// The value of a subquery that has `count` rows. Like any failure, having several matters only where it is read.
+    pub fn unless_several(self, count: Self) -> Self {
+        let message =
+            Self::Literal("more than one row returned by a subquery used as an expression".into(), Type::Text);
+        // With the count as an argument it is null for a row that found no match, as the planner likes to know.
+        let failure = Self::Call(Function::Raise(Code::MoreThanOneRow), vec![message, count.clone()], self.ty());
+        Self::Case(vec![(count.compare(Comparison::Gt, Self::bigint(1)), failure)], Box::new(self))
     }
 
     /// A value that is equal to, and orders against, others of this expression as its representation does.
@@ -181,6 +184,15 @@ impl Expr {
 
     pub fn mentions_now(&self) -> bool {
         self.any(&|part| matches!(part, Self::Now))
+    }
+
+    /// Puts `time` in place of `now()`.
+    pub fn replace_now(&mut self, time: &Self) {
+        self.rewrite(&mut |part| {
+            if *part == Self::Now {
+                part.clone_from(time);
+            }
+        });
     }
 
     /// The columns that it reads.

@@ -35,7 +35,7 @@ pub enum Function {
     Divide,
     Modulo,
     Negate,
-    /// Always fails, with its argument as the message.
+    /// Fails, with its first argument as the message, unless an argument is null.
     Raise(Code),
     Math(MathFunction),
     Text(TextFunction),

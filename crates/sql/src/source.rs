@@ -39,13 +39,7 @@ fn evaluate(relation: &Relation, now: &Expr) -> Result<Option<Chunk>> {
         _ => return Ok(None),
     };
     let Some(rows) = evaluate(input, now)? else { return Ok(None) };
-    for expr in map.filter.iter_mut().chain(&mut map.project) {
-        expr.rewrite(&mut |part| {
-            if *part == Expr::Now {
-                part.clone_from(now);
-            }
-        });
-    }
+    map.filter.iter_mut().chain(&mut map.project).for_each(|expr| expr.replace_now(now));
     let mapped = map.apply(&rows);
     mapped.failures.into_iter().next().map_or(Ok(Some(mapped.rows)), |(_, error)| Err(error))
 }

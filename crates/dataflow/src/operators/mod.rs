@@ -5,6 +5,7 @@
 //! workers.
 
 mod arrange;
+mod clock;
 mod distinct;
 mod join;
 mod number;
@@ -62,6 +63,10 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<Format> {
     match graph.node(id) {
         Node::Table(table) => table::formats(table),
         Node::Temporal { .. } => vec![Format::schedule(layouts)],
+        Node::Clock { input, .. } => {
+            let layouts = graph.layouts(*input);
+            vec![Format::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[]).seldom_read()]
+        }
         Node::Arrange { key, .. } => vec![Format::new(layouts, key, &[])],
         Node::Distinct { .. } => vec![Format::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[])],
         Node::Sum { keys, .. } => vec![Format::new(layouts, &(0..*keys).collect::<Vec<_>>(), &[]).unique()],
@@ -83,6 +88,7 @@ pub(crate) fn build<'a>(
     match graph.node(id) {
         Node::Table(table) => Box::new(table::Table::new(table, own, now)),
         Node::Temporal { .. } => Box::new(temporal::Temporal::new(&own[0], now)),
+        Node::Clock { grain_ms, .. } => Box::new(clock::Clock::new(&own[0], *grain_ms, now)),
         Node::Arrange { .. } => Box::new(arrange::Arrange(own[0].clone())),
         Node::Distinct { .. } => Box::new(distinct::Distinct(own[0].clone())),
         Node::Sum { .. } => Box::new(sum::Sum(own[0].clone())),
@@ -127,6 +133,9 @@ pub(crate) fn content(
         }
         Node::Table(table) => table::content(table, &state(id), now),
         Node::Temporal { input } => Box::new(of(*input).map(move |rows| temporal::visible(&rows, now))),
+        &Node::Clock { grain_ms, .. } => {
+            Box::new(state(id).scan().map(move |rows| clock::beside(&rows, clock::reading(now, grain_ms))))
+        }
         Node::Distinct { .. } => Box::new(state(id).scan().map(|counts| distinct::content(&counts))),
         Node::Join { left, right, kind } => join::content(&state(*left), state(*right), *kind),
         Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => Box::new(state(id).scan()),

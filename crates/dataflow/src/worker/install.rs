@@ -76,7 +76,7 @@ impl Worker {
             inputs.extend(is_empty.then(|| (port, self.content(input))));
         }
         match node {
-            Node::Temporal { .. } => inputs.push((1, self.clock.subscribe(now.next()))),
+            Node::Temporal { .. } | Node::Clock { .. } => inputs.push((1, self.clock.subscribe(now.next()))),
             // It never changes, but its views complete tick by tick like any others.
             Node::Constant { .. } => inputs.push((0, self.clock.subscribe(now.next()))),
             Node::Table(table) => {

@@ -1,14 +1,16 @@
 //! Solves comparisons for `now()`: at which instants can `date_trunc('day', now()) - interval '1 hour' > #2` turn?
 //!
 //! `moving > fixed` is `moving >=` the next value after `fixed`, so one question is enough: when does `moving` reach a
-//! value? `crossings.rs` answers it. See `journal/planning-now.md`.
+//! value? `crossings.rs` answers it, and `grain.rs` is for where it can't. See `journal/planning-now.md`.
 
 mod crossings;
+mod grain;
 mod micros;
 
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use self::crossings::Crossings;
+pub(crate) use self::grain::read_clock;
 pub(crate) use self::micros::{instant, offset_from_column};
 
 /// One end of a row's life: `now() >= from`, or `now() < until`.

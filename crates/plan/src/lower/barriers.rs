@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 
 use deltaflow_scalar::Expr;
 
+use crate::clock::turning_points;
 use crate::{Operator, Relation};
 
 /// The most operators that are lowered again for each reader.
@@ -41,9 +42,24 @@ pub(super) fn find(root: &Relation) -> HashSet<Relation> {
     barriers
 }
 
-/// Inlined, it might put `now()` on both sides of a comparison, which could then not be solved for it.
+/// The parts that the root reads in more than one way.
+pub(super) fn repeated(root: &Relation) -> HashSet<Relation> {
+    let (mut seen, mut repeated) = (HashSet::new(), HashSet::new());
+    for part in root.parts().into_iter().rev() {
+        for input in part.operator().inputs() {
+            if !seen.insert(input) || repeated.contains(part) {
+                repeated.insert(input.clone());
+            }
+        }
+    }
+    repeated
+}
+
+/// Inlined, it might put `now()` on both sides of a comparison, which could then not be solved for it. One that
+/// can't be solved as it stands has nothing to lose, and `now() - at` may yet meet the comparison that it is for.
 fn projects_now(part: &Relation) -> bool {
-    matches!(part.operator(), Operator::Project { exprs, .. } if exprs.iter().any(Expr::mentions_now))
+    let Operator::Project { exprs, .. } = part.operator() else { return false };
+    exprs.iter().any(Expr::mentions_now) && exprs.iter().all(|expr| turning_points(expr).is_some())
 }
 
 impl Bulk {

@@ -50,6 +50,7 @@ pub(crate) fn lower(relation: &Relation, surroundings: Surroundings<'_>) -> Lowe
         graph: Graph::default(),
         facts: HashMap::new(),
         barriers: barriers::find(relation),
+        repeated: barriers::repeated(relation),
         lowered_barriers: HashMap::new(),
         wishes: Wishes::new(),
     };
@@ -63,6 +64,7 @@ struct Lowering<'a> {
     graph: Graph,
     facts: HashMap<NodeId, Facts>,
     barriers: HashSet<Relation>,
+    repeated: HashSet<Relation>,
     lowered_barriers: HashMap<Relation, Stream>,
     wishes: Wishes,
 }
@@ -117,7 +119,6 @@ impl Lowering<'_> {
             Operator::Intersect { left, right, all } => {
                 self.lower_set(sets::Keep::Intersect, left, right, *all, request)
             }
-            Operator::AtMostOne { .. } => unreachable!("it is rewritten before lowering"),
         }
     }
 

@@ -2,13 +2,15 @@
 //!
 //! A filter that bounds `now()` from one side becomes an end of the row's life. Anything else that compares it, under
 //! `OR`, `NOT` or `CASE`, is constant between a few turning points. The row is then copied once for each stretch
-//! between them, and the stretch's start stands in for `now()`.
+//! between them, and the stretch's start stands in for `now()`. Where the turning points can't be worked out, a clock
+//! is put beside each row, and the row is computed again whenever that moves.
 
+use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
 use super::{Lowering, Needed, Stream, columns_read};
 use crate::Node;
-use crate::clock::{Bound, instant, offset_from_column, turning_points};
+use crate::clock::{Bound, instant, offset_from_column, read_clock, turning_points};
 use crate::exprs::{call, case, inline, intern, opaque_columns};
 
 impl Lowering<'_> {
@@ -22,7 +24,10 @@ impl Lowering<'_> {
 
         match (bounds.is_empty(), request.filter.iter().chain(&request.project).any(Expr::mentions_now)) {
             (true, false) => self.apply(rows, request),
-            (true, true) => self.apply_by_stretches(rows, &request),
+            (true, true) => match request.filter.iter().chain(&request.project).map(turning_points).collect() {
+                Some::<Vec<_>>(points) => self.apply_by_stretches(rows, &request, points.concat()),
+                None => self.apply_by_clock(rows, &request),
+            },
             (false, _) => {
                 let (kept, request) = split_off_sure_columns(&rows, request);
                 let project = kept.into_iter().chain(lifetime(&bounds)).collect();
@@ -59,12 +64,19 @@ impl Lowering<'_> {
         Stream::of(self.add(Node::Temporal { input }), &rows.types())
     }
 
-    fn apply_by_stretches(&mut self, rows: Stream, request: &Map) -> Stream {
-        let exprs = request.filter.iter().chain(&request.project);
-        let mut points: Vec<Expr> = exprs
-            .flat_map(|expr| turning_points(expr).expect("other uses of now() are refused"))
-            .map(within_time)
-            .collect();
+    fn apply_by_clock(&mut self, rows: Stream, request: &Map) -> Stream {
+        let needed = Needed::new(columns_read(request));
+        let rows = self.settle(&rows.select(needed.0.iter().copied()));
+        let mut request = needed.relocate_map(request);
+        let clock = |column| Expr::Column(column, Type::TimestampTz);
+        let grain_ms = read_clock(request.filter.iter_mut().chain(&mut request.project), &clock(rows.width()));
+        let mut timed = rows.on(self.add(Node::Clock { input: rows.node, grain_ms }));
+        timed.map.project.push(clock(self.graph.layouts(rows.node).len()));
+        self.apply(timed, request)
+    }
+
+    fn apply_by_stretches(&mut self, rows: Stream, request: &Map, points: Vec<Expr>) -> Stream {
+        let mut points: Vec<Expr> = points.into_iter().map(within_time).collect();
         points.push(instant(0));
         points.sort();
         points.dedup();
@@ -84,13 +96,7 @@ impl Lowering<'_> {
 
         let mut request = needed.relocate_map(request);
         let [from, until] = [0, 1].map(|end| stretches.column(needed.0.len() + end));
-        for expr in request.filter.iter_mut().chain(&mut request.project) {
-            expr.rewrite(&mut |part| {
-                if *part == Expr::Now {
-                    *part = from.clone();
-                }
-            });
-        }
+        request.filter.iter_mut().chain(&mut request.project).for_each(|expr| expr.replace_now(&from));
         request.filter.extend([Expr::Now.compare(Comparison::Ge, from), Expr::Now.compare(Comparison::Lt, until)]);
         self.apply(stretches, request)
     }

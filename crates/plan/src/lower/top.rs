@@ -66,6 +66,10 @@ impl Lowering<'_> {
         } else {
             filter = take_filters(&mut request, |column| window.group.contains(&column));
         }
+        // All who read one ranking must see its ties broken alike, whichever columns each of them wants.
+        if window.ranking == Ranking::RowNumber && self.repeated.contains(input) {
+            columns.extend(0..input.width());
+        }
         columns.remove(&input.width());
         let mut needed = Needed::new(columns);
         let rows = self.lower(input, needed.request(input, filter));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use deltaflow_model::Type;
 use deltaflow_plan::{Operator, Relation};
-use deltaflow_scalar::Expr;
+use deltaflow_scalar::{Expr, Function};
 
 /// Names one column throughout a statement. In an [`Expr`] it is a column number too large to be a position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -114,10 +114,13 @@ pub(crate) fn free_variables(relation: &Relation) -> BTreeSet<Variable> {
 
 /// Whether some row might make it report an error.
 pub(crate) fn can_fail(relation: &Relation) -> bool {
-    let fails = |part: &Relation| {
-        matches!(part.operator(), Operator::AtMostOne { .. }) || expressions(part).into_iter().any(Expr::can_fail)
-    };
-    relation.parts().into_iter().any(fails)
+    relation.parts().into_iter().flat_map(expressions).any(Expr::can_fail)
+}
+
+/// Whether it reads the value of a subquery that may have several rows.
+pub(super) fn may_find_several(relation: &Relation) -> bool {
+    let raises = |part: &Expr| matches!(part, Expr::Call(Function::Raise(_), ..));
+    relation.parts().into_iter().flat_map(expressions).any(|expr| expr.any(&raises))
 }
 
 /// The expressions of the relation's own operator.

@@ -12,7 +12,7 @@ use deltaflow_scalar::{Expr, Function};
 use super::Binder;
 use super::subquery::{Kind, Subquery};
 use crate::algebra::decorrelate::{join, join_on_demand};
-use crate::algebra::{Rows, Variable, at_most_one_row, can_fail, check_size, project};
+use crate::algebra::{Rows, Variable, can_fail, check_size, project};
 
 /// The subqueries that some expressions read, each with the branches that a row must take to need it.
 type Demands = BTreeMap<Variable, Vec<Expr>>;
@@ -71,6 +71,14 @@ impl Binder<'_> {
                     path.push(choice.clone().test_null());
                 }
             }
+            // Their terms have no order, so any plain one may spare the subqueries in all the others.
+            Expr::And(terms) | Expr::Or(terms) => {
+                let is_plain =
+                    |term: &&Expr| !(self.has_subquery(term) || term.can_fail() || term.columns().is_empty());
+                let decides = |term: &Expr| if matches!(expr, Expr::Or(_)) { term.clone() } else { !term.clone() };
+                path.extend(terms.iter().filter(is_plain).map(|term| !decides(term).test_true()));
+                terms.iter().for_each(|term| self.note_demands(term, path, demands));
+            }
             Expr::Column(..) => Variable::of(expr).into_iter().for_each(|read| self.note_demand(read, path, demands)),
             _ => expr.children().for_each(|child| self.note_demands(child, path, demands)),
         }
@@ -92,7 +100,7 @@ impl Binder<'_> {
             let path = demands.get(&variable).map_or(&[][..], Vec::as_slice);
             let read = path.iter().flat_map(Variable::all_in).chain(subquery.free.iter().copied());
             rows = self.define(rows, source, read.collect(), demands)?;
-            rows = subquery.join_to(&rows, source, variable, path);
+            rows = subquery.join_to(&rows, source, path);
             check_size(&rows.relation)?;
         }
         Ok(rows)
@@ -130,16 +138,16 @@ impl Binder<'_> {
 
 impl Subquery {
     /// Each row followed by the subquery's value, which need only be right for the rows that take `path`.
-    fn join_to(&self, rows: &Rows, source: &Rows, variable: Variable, path: &[Expr]) -> Rows {
+    fn join_to(&self, rows: &Rows, source: &Rows, path: &[Expr]) -> Rows {
         let relation = match self.kind {
             Kind::Value => self.relation.clone(),
             Kind::Exists => self.relation.clone().project(vec![Expr::boolean(true)]).distinct(),
         };
-        let inner = Rows { relation, variables: vec![variable] };
-        let joined = if at_most_one_row(&inner.relation) && (path.is_empty() || !can_fail(&inner.relation)) {
+        let inner = Rows { relation, variables: vec![self.value] };
+        let joined = if self.count.is_none() && (path.is_empty() || !can_fail(&inner.relation)) {
             join(rows, source, &inner, JoinType::Left, Expr::boolean(true))
         } else {
-            join_on_demand(rows, &rows.clone().filter(in_turn(path)), &inner)
+            join_on_demand(rows, &rows.clone().filter(in_turn(path)), &inner, self.count)
         };
         if self.kind == Kind::Value {
             return joined;

@@ -101,8 +101,8 @@ impl Binder<'_> {
     }
 
     fn aggregation(&mut self, input: Rows, keys: Keys, mut aggregates: Vec<(Variable, Aggregate)>) -> Result<Rows> {
-        let arguments = aggregates.iter().flat_map(|(_, call)| call.filter.iter().chain([&call.argument]));
-        let input = self.with_subqueries(input, keys.iter().map(|(key, _)| key).chain(arguments))?;
+        let arguments = aggregates.iter().map(|(_, call)| call.filtered_argument()).collect_vec();
+        let input = self.with_subqueries(input, keys.iter().map(|(key, _)| key).chain(&arguments))?;
         let (relation, positions) = input.with(keys.iter().map(|(key, _)| key.clone().canonical()));
         let mut variables = Vec::new();
         for (key, variable) in keys {

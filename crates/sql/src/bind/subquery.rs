@@ -12,14 +12,17 @@ use sqlparser::ast;
 
 use super::operand::Operand;
 use super::{Binder, Query};
-use crate::algebra::{Variable, free_variables, project};
+use crate::algebra::{Variable, at_most_one_row, free_variables, project};
 use crate::errors::syntax;
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 pub(super) struct Subquery {
     pub kind: Kind,
     pub relation: Relation,
     pub free: BTreeSet<Variable>,
+    pub value: Variable,
+    /// How many rows it has, unless that is sure to be at most one. It comes before `value`.
+    pub count: Option<Variable>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,7 +37,9 @@ impl Binder<'_> {
         let query = self.query_of_width(query, width)?;
         let value = |(column, field): (usize, &Field)| {
             let relation = project(query.relation.clone(), vec![query.relation.column(column)]);
-            self.note_subquery(Kind::Value, relation).read(field.ty)
+            let Subquery { value, count, .. } = self.note_subquery(Kind::Value, relation);
+            let value = value.read(field.ty);
+            if let Some(count) = count { value.unless_several(count.read(Type::Int8)) } else { value }
         };
         Ok(query.fields.iter().enumerate().map(value).collect())
     }
@@ -45,7 +50,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn any_exist(&mut self, relation: Relation) -> Expr {
-        self.note_subquery(Kind::Exists, relation).read(Type::Bool)
+        self.note_subquery(Kind::Exists, relation).value.read(Type::Bool)
     }
 
     /// The rows and the test, if `expr` asks whether any of some rows pass a test.
@@ -96,13 +101,16 @@ impl Binder<'_> {
         }
     }
 
-    fn note_subquery(&mut self, kind: Kind, relation: Relation) -> Variable {
-        let subquery = Subquery { kind, free: free_variables(&relation), relation };
-        let known = self.subqueries.iter().find(|(_, known)| **known == subquery).map(|(variable, _)| *variable);
-        known.unwrap_or_else(|| {
-            let variable = self.new_variable("?column?", kind == Kind::Value);
-            self.subqueries.insert(variable, subquery);
-            variable
-        })
+    fn note_subquery(&mut self, kind: Kind, relation: Relation) -> &Subquery {
+        let known = self.subqueries.values().find(|known| known.kind == kind && known.relation == relation);
+        let value = known.map(|known| known.value).unwrap_or_else(|| {
+            let count =
+                (kind == Kind::Value && !at_most_one_row(&relation)).then(|| self.new_variable("?column?", true));
+            let value = self.new_variable("?column?", kind == Kind::Value);
+            let subquery = Subquery { kind, free: free_variables(&relation), relation, value, count };
+            self.subqueries.extend(count.into_iter().chain([value]).map(|variable| (variable, subquery.clone())));
+            value
+        });
+        &self.subqueries[&value]
     }
 }

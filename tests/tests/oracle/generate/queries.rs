@@ -98,11 +98,24 @@ impl<'a> Writer<'a> {
         let quotient = format!("12 / (q.c{divisor} - {})", self.literal(Kind::Int));
         let filter = format!("WHERE {} = {}", member.sql, self.literal(member.kind));
         let filter = if self.dice.percent(60) { &filter } else { "" };
-        let (sql, rest) = match self.dice.roll(4) {
+        let (sql, rest) = match self.dice.roll(5) {
             0 => (format!("{}({quotient})::bigint", self.dice.pick(&["sum", "max"])), format!("{filter} GROUP BY 1")),
-            1 if query.size < 200 => {
+            1 | 2 if query.size < 200 => {
                 let same_key = format!("{} IS NOT DISTINCT FROM {}", key.sql.replace('q', "twin"), key.sql);
-                (format!("(SELECT c{divisor} FROM q twin WHERE {same_key})"), String::new())
+                let only = format!("(SELECT c{divisor} FROM q twin WHERE {same_key})");
+                let guard = format!("{} = {}", member.sql, self.literal(member.kind));
+                match self.dice.roll(6) {
+                    0 => {
+                        (format!("CASE WHEN {guard} THEN {only} WHEN q.c{divisor} = 1 THEN {only} END"), String::new())
+                    }
+                    1 => (format!("({guard} OR {only} = 1)::int"), String::new()),
+                    2 => (format!("max({only}) FILTER (WHERE {guard})"), "GROUP BY 1".into()),
+                    3 => {
+                        let (within, same_key) = (only.replace("q.", "p."), same_key.replace("twin", "p"));
+                        (format!("(SELECT max({within}) FROM q p WHERE {same_key})"), filter.into())
+                    }
+                    _ => (only, filter.into()),
+                }
             }
             _ => (quotient, filter.into()),
         };

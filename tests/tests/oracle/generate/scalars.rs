@@ -92,7 +92,9 @@ impl Writer<'_> {
             (Int, 3) => format!("({} * {})", operand(Int), self.literal(Int)),
             (Int | Money | Number | Float | Span, 4) => format!("({} + {})", operand(kind), self.literal(kind)),
             (Money | Number, 0..2) => format!("({} * {})", operand(kind), operand(Int)),
-            (Span, 0..=2) => format!("({} - {})", operand(Time), operand(Time)),
+            (Span, 2) => format!("({} - {})", self.moment(), operand(Time)),
+            (Time, 2) => format!("date_bin('2 seconds', {}, '2000-01-01')", self.moment()),
+            (Span, 0..2) => format!("({} - {})", operand(Time), operand(Time)),
             (Int | Money | Number | Float | Span, _) => format!("({} - {})", operand(kind), operand(kind)),
             (Huge, _) => format!("({} / 2)", operand(Huge)),
             (Text, 0..2) => format!("({} || {})", operand(Text), operand(self.dice.pick(&[Text, Int]))),
@@ -102,7 +104,7 @@ impl Writer<'_> {
             (Time, 0..2) => {
                 format!("date_trunc('{}', {})", self.dice.pick(&["second", "minute", "month"]), operand(Time))
             }
-            (Time, 2..4) => format!("date_bin('5 seconds', {}, '2000-01-01')", operand(Time)),
+            (Time, 3..5) => format!("date_bin('5 seconds', {}, '2000-01-01')", operand(Time)),
             (Time, _) => format!("({} + {})", operand(Time), operand(Span)),
             (Date, _) => format!("({})::date", operand(Time)),
         }
@@ -125,12 +127,19 @@ impl Writer<'_> {
     }
 
     fn temporal_condition(&self) -> String {
-        // Only one side of a comparison may move with the clock.
-        let time = Some(self.term(Kind::Time).sql)
-            .filter(|sql| !sql.contains("now()"))
-            .unwrap_or_else(|| self.operand(Kind::Time));
+        let time = self.term(Kind::Time).sql;
         let order = self.dice.pick(&[">", ">", ">", ">=", ">=", "<", "<", "<=", "=", "<>"]);
-        match self.dice.roll(20) {
+        match self.dice.roll(24) {
+            20 => format!("{} {order} least({time}, {})", self.moment(), self.moment()),
+            21 => format!("date_part('epoch', {} - {time}) {order} {}", self.moment(), self.operand(Kind::Float)),
+            22 => {
+                let field = self.dice.pick(&["second", "minute", "hour", "dow", "year"]);
+                format!("extract({field} FROM {}) {order} extract({field} FROM {time})", self.moment())
+            }
+            23 => {
+                let template = self.dice.pick(&["SS", "HH24:MI", "YYYY"]);
+                format!("to_char({}, '{template}') {order} to_char({time}, '{template}')", self.moment())
+            }
             0..6 => format!("{time} + {} {order} now()", self.window()),
             6..8 => format!("{time} BETWEEN now() - {} AND {}", self.window(), self.moment()),
             8..10 => format!("{} {order} {time}", self.moment()),

@@ -54,10 +54,7 @@ struct Builder<'a> {
 impl Builder<'_> {
     fn call(mut self, call: &Aggregate) -> Expr {
         use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min, Sum};
-        let mut value = match &call.filter {
-            Some(filter) => case(filter.clone(), call.argument.clone(), Expr::null(call.argument.ty())),
-            None => call.argument.clone(),
-        };
+        let mut value = call.filtered_argument();
         let original = value.clone();
         if call.distinct && matches!(call.function, Count | Sum | Avg) {
             let distinct = self.distinct.insert(value.canonical());

@@ -14,12 +14,12 @@ mod lift;
 
 use std::collections::{BTreeSet, HashSet};
 
-use deltaflow_model::SortKey;
+use deltaflow_model::{SortKey, Type};
 use deltaflow_plan::{Aggregate, AggregateFunction, JoinType, Operator, Relation, Window};
 use deltaflow_scalar::Expr;
 
-use super::rows::expressions;
-use super::{Rows, Variable, at_most_one_row, exactly_one_row, project};
+use super::rows::{expressions, may_find_several};
+use super::{Rows, Variable, exactly_one_row, project};
 
 /// How a relation depends on the rows that it is to be joined to.
 struct Correlation<'a> {
@@ -46,12 +46,16 @@ pub(crate) fn join(outer: &Rows, source: &Rows, inner: &Rows, kind: JoinType, on
     let always_matches = kind == JoinType::Left && on == Expr::boolean(true) && exactly_one_row(&inner.relation);
     let kind = if always_matches { JoinType::Inner } else { kind };
     let correlation = Correlation::new(outer, &inner.relation);
+    // Lifted, it would be computed for all values, and could fail for one that no outer row has.
+    let may_lift = correlation.parts.is_empty() || !may_find_several(&inner.relation);
     if kind == JoinType::Inner
+        && may_lift
         && let Some(total) = correlation.lift_total()
     {
         return total.join_to(outer, &inner.variables, JoinType::Left).filter(on);
     }
-    let mut lifted = correlation.lift().unwrap_or_else(|| correlation.over_domain(outer, source));
+    let lifted = if may_lift { correlation.lift() } else { None };
+    let mut lifted = lifted.unwrap_or_else(|| correlation.over_domain(outer, source));
     lifted.condition.push(lifted.read(inner.place(on)));
     if kind == JoinType::Left {
         lifted = lifted.null_unless_matched();
@@ -59,17 +63,20 @@ pub(crate) fn join(outer: &Rows, source: &Rows, inner: &Rows, kind: JoinType, on
     lifted.join_to(outer, &inner.variables, kind)
 }
 
-/// Each row of `outer`, followed by the one row that `inner` holds for it, or by nulls. More than one is an error.
+/// Each row of `outer`, followed by the row that `inner` holds for it, or by nulls. If there may be several, `count`
+/// names one more column, which says how many.
 ///
 /// It is computed only for the values that the `asking` rows have, so that no others can make it fail.
-pub(crate) fn join_on_demand(outer: &Rows, asking: &Rows, inner: &Rows) -> Rows {
+pub(crate) fn join_on_demand(outer: &Rows, asking: &Rows, inner: &Rows, count: Option<Variable>) -> Rows {
     let correlation = Correlation::new(outer, &inner.relation);
     let mut lifted = correlation.over_domain(outer, asking);
-    if !at_most_one_row(&inner.relation) {
-        let group = (0..correlation.variables.len()).collect();
-        lifted.relation = Operator::AtMostOne { input: lifted.relation, group }.into();
+    if count.is_some() {
+        let (keys, value) = (correlation.variables.len(), lifted.outputs.remove(0));
+        let any = if value.ty() == Type::Bool { AggregateFunction::BoolOr } else { AggregateFunction::Min };
+        let calls = vec![Aggregate::new(any, value), Aggregate::count_rows()];
+        lifted = Lifted::after_keys(lifted.relation.aggregate((0..keys).collect(), calls), keys, lifted.condition);
     }
-    lifted.join_to(outer, &inner.variables, JoinType::Left)
+    lifted.join_to(outer, &inner.variables.iter().copied().chain(count).collect::<Vec<_>>(), JoinType::Left)
 }
 
 impl<'a> Correlation<'a> {
@@ -153,7 +160,6 @@ fn for_each_key(part: &Relation, input: Relation, keys: usize, moved: impl Fn(Ex
             Operator::Top { input, window: within_keys(window), offset: *offset, limit: *limit }.into()
         }
         Operator::Number { window, .. } => Operator::Number { input, window: within_keys(window) }.into(),
-        Operator::AtMostOne { group, .. } => Operator::AtMostOne { input, group: keyed(group) }.into(),
         _ => unreachable!("only grouping operators are run for each key"),
     }
 }

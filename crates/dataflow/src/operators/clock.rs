@@ -1,0 +1,41 @@
+//! Puts the time beside each row, for the uses of `now()` whose effect on a row can't be foreseen.
+//!
+//! This is the one operator whose work follows the rows that it holds: when the time moves on, they all change.
+
+use deltaflow_model::{Chunk, CommitTime};
+
+use super::{Operator, Pieces};
+use crate::arrangement::Arrangement;
+
+/// Its second input is the clock, which makes it step at every tick.
+pub(super) struct Clock {
+    /// Without the time.
+    rows: Arrangement,
+    grain_ms: u64,
+    shown: CommitTime,
+}
+
+impl Clock {
+    pub(super) fn new(rows: &Arrangement, grain_ms: u64, now: CommitTime) -> Self {
+        Self { rows: rows.clone(), grain_ms, shown: reading(now, grain_ms) }
+    }
+}
+
+impl Operator for Clock {
+    fn step(&mut self, now: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let new = reading(now, self.grain_ms);
+        let old = std::mem::replace(&mut self.shown, new);
+        let held = (old != new).then(|| self.rows.latest().scan()).into_iter().flatten();
+        let moved = held.map(move |rows| Chunk::concat(&[beside(&rows, new), beside(&rows, old).negate()]));
+        let changes = (!changes[0].is_empty()).then(|| self.rows.apply(now, &Chunk::concat(&changes[0])));
+        Box::new(moved.chain(changes.map(|rows| beside(&rows, new))))
+    }
+}
+
+pub(super) fn reading(now: CommitTime, grain_ms: u64) -> CommitTime {
+    CommitTime(now.0 - now.0 % grain_ms)
+}
+
+pub(super) fn beside(rows: &Chunk, time: CommitTime) -> Chunk {
+    rows.with_columns([rows.columns(), &[vec![time.as_event_time().0; rows.len()].into()]].concat())
+}

@@ -1,0 +1,84 @@
+//! How often an expression of `now()` can change, where we can't tell from the row when it will.
+//!
+//! `extract(hour FROM now())` is the same whether it is given the time or the start of the hour. That hour is its
+//! *grain*: its rows need to be looked at again only as each new one begins.
+
+use deltaflow_model::Type;
+use deltaflow_scalar::{Expr, Function, TimeFunction, Unit};
+
+use super::micros::{DAY, months_and_micros};
+use super::turning_points;
+
+const TICK: i64 = 1000;
+const SECOND: i64 = 1000 * TICK;
+const MINUTE: i64 = 60 * SECOND;
+const HOUR: i64 = 60 * MINUTE;
+
+/// Has `exprs` read `clock` wherever their use of `now()` has no turning points. Returns the grain, in milliseconds,
+/// to which that must give the time.
+pub(crate) fn read_clock<'a>(exprs: impl Iterator<Item = &'a mut Expr>, clock: &Expr) -> u64 {
+    let micros = exprs.map(|expr| replace(expr, clock)).fold(0, gcd);
+    (if micros % TICK == 0 { micros / TICK } else { 1 }).unsigned_abs()
+}
+
+/// Returns the grain in microseconds, or zero if it had nothing to replace.
+fn replace(expr: &mut Expr, clock: &Expr) -> i64 {
+    if turning_points(expr).is_some() {
+        return 0;
+    }
+    let Some(grain) = grain_of(expr) else {
+        return expr.children_mut().map(|child| replace(child, clock)).fold(0, gcd);
+    };
+    expr.replace_now(clock);
+    grain
+}
+
+/// If `expr` is `now()`, or a call that drops its lesser digits.
+fn grain_of(expr: &Expr) -> Option<i64> {
+    let Expr::Call(function, operands, ty) = expr else { return (*expr == Expr::Now).then_some(TICK) };
+    let (instant, grain) = match (function, &operands[..]) {
+        (Function::Cast, [instant]) if *ty == Type::Date => (instant, DAY),
+        (Function::Time(TimeFunction::DateTrunc(Unit::Second)), [instant]) => (instant, SECOND),
+        (Function::Time(TimeFunction::DateTrunc(unit) | TimeFunction::Extract(unit)), [instant]) => match unit {
+            Unit::Microsecond | Unit::Millisecond | Unit::Second | Unit::Epoch => return None,
+            Unit::Minute => (instant, MINUTE),
+            Unit::Hour => (instant, HOUR),
+            _ => (instant, DAY),
+        },
+        (Function::Time(TimeFunction::ToChar), [instant, template]) => (instant, finest_field(template.as_text()?)),
+        (Function::Time(TimeFunction::DateBin), [stride, instant, origin]) => {
+            (instant, gcd(fixed_length(stride)?, origin.as_word()?))
+        }
+        _ => return None,
+    };
+    Some(gcd(grain, offset(instant)?)).filter(|&grain| grain > 0)
+}
+
+/// If `instant` is `now()` plus some constants: a length of which they are all multiples.
+fn offset(instant: &Expr) -> Option<i64> {
+    match instant {
+        Expr::Now => Some(0),
+        Expr::Call(Function::Cast, operands, Type::Timestamp | Type::TimestampTz) => offset(&operands[0]),
+        Expr::Call(Function::Add | Function::Subtract, operands, Type::Timestamp | Type::TimestampTz) => {
+            Some(gcd(offset(&operands[0])?, fixed_length(&operands[1])?))
+        }
+        _ => None,
+    }
+}
+
+/// Of a literal interval. Months move a time by whole days.
+fn fixed_length(interval: &Expr) -> Option<i64> {
+    let months = interval.as_interval()?.months;
+    let micros = months_and_micros(interval.clone()).1.as_word()?;
+    Some(if months == 0 { micros } else { gcd(micros, DAY) })
+}
+
+fn finest_field(template: &str) -> i64 {
+    let fields = [("MS", TICK), ("US", TICK), ("SS", SECOND), ("MI", MINUTE), ("HH", HOUR), ("AM", HOUR), ("PM", HOUR)];
+    let template = template.to_ascii_uppercase();
+    fields.into_iter().find(|(pattern, _)| template.contains(pattern)).map_or(DAY, |(_, grain)| grain)
+}
+
+fn gcd(this: i64, that: i64) -> i64 {
+    if that == 0 { this.checked_abs().unwrap_or(1) } else { gcd(that, this.wrapping_rem(that)) }
+}
