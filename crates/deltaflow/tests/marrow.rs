@@ -38,7 +38,7 @@ fn marrows_answers_are_right_after_kill_9() {
 
 #[test]
 fn marrows_answers_are_right_with_many_producers_and_dashboards() {
-    let report = bench(12_000, "--seconds 3 --producers 200 --dashboards 60");
+    let report = bench(12_000, "--seconds 3 --producers 200 --dashboards 60 --processes 2");
     assert!(report.contains("dashboards") && report.contains("right, in 22 views"), "{report}");
 }
 

@@ -1,13 +1,16 @@
-//! Lets several machines drive one engine.
+//! Lets several machines, or several processes on one, drive one engine.
 //!
 //! The traffic needs no coordination beyond a seed and a start time. But the first lane, which measures and checks,
 //! needs the others' receipts. They leave them in a table of the engine's, the one place that all lanes can reach.
 
+use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
+use tokio::process::Command;
+use tokio::task::JoinSet;
 
 use super::options::{Load, Target};
 use super::share::{self, Share};
@@ -24,6 +27,23 @@ pub(super) async fn prepare(client: &Client, lane: Lane) -> Result<()> {
     if lane.count > 1 {
         let columns = "lane int, page int, content text NOT NULL, PRIMARY KEY (lane, page)";
         client.sql(&format!("CREATE TABLE bench_shares ({columns})")).await?;
+    }
+    Ok(())
+}
+
+/// Runs the other lanes that `--processes` asks for, to their end. Dropping this stops them.
+pub(super) async fn run_others(client: &Client, load: &Load, begin_ms: u64) -> Result<()> {
+    let mut others = JoinSet::new();
+    for index in 1..load.processes {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("bench").args(load.shared_arguments()).args(["--lane", &Lane { index, ..load.lane }.to_string()]);
+        command.args(["--start-at", &(begin_ms / 1000).to_string(), "--http", &client.addresses().join(",")]);
+        command.envs(client.token().map(|token| ("DELTAFLOW_TOKEN", token))).stdout(Stdio::null());
+        let mut process = command.kill_on_drop(true).spawn().context("starting another lane")?;
+        others.spawn(async move { process.wait().await });
+    }
+    while let Some(status) = others.join_next().await {
+        ensure!(status??.success(), "another lane has failed");
     }
     Ok(())
 }

@@ -21,7 +21,8 @@ pub use self::options::Options;
 use self::report::Report;
 
 /// Fails if an answer was wrong or a limit was missed. If this future is dropped, the engine that it started is stopped.
-pub async fn run(options: Options) -> Result<()> {
+pub async fn run(mut options: Options) -> Result<()> {
+    options.load.lane.count *= options.load.processes;
     let Options { load, target, .. } = &options;
     if options.sql {
         print!("{}", load.traffic().schema.sql());

@@ -14,7 +14,7 @@ Examples:
   deltaflow bench --rate 50000                        one process, for a minute
   deltaflow bench --nodes 12 --find-max               the highest rate that a cluster holds
   deltaflow bench --rate 50000 --hold 50000000 --kill-after 30     recovery from kill -9
-  deltaflow bench --producers 10000 --dashboards 500   many clients, within one process's open files
+  deltaflow bench --producers 39000 --dashboards 2000 --processes 3 --nodes 14 -- --gateways 4     many clients
   deltaflow bench --http HOST:7070 --lane 1/4 --start-at TIME      one of four machines' share")]
 pub struct Options {
     /// Prints Marrow's tables and views, and does nothing else.
@@ -77,6 +77,9 @@ pub(super) struct Load {
     /// Creates three more views halfway through.
     #[arg(long, conflicts_with = "kill_after")]
     pub late_views: bool,
+    /// Divides the load among this many processes on this machine, since one may open only so many files.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u64).range(1..), conflicts_with = "lane")]
+    pub processes: u64,
     /// This machine's share. Give all the same load options. Lane 0 creates the views, measures and checks.
     #[arg(long, value_name = "I/N", default_value_t = Lane::ONLY, hide_default_value = true, requires = "start_at")]
     pub lane: Lane,
@@ -120,6 +123,25 @@ impl Load {
     pub(super) fn traffic(&self) -> Traffic {
         let schema = Schema { lateness_s: self.lateness, retention_s: self.retention, views: self.views as usize };
         Traffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks }
+    }
+
+    /// The options that another lane needs, to send its share of the same stream.
+    pub(super) fn shared_arguments(&self) -> impl Iterator<Item = String> + use<> {
+        let always = [
+            ("rate", self.rate),
+            ("seconds", self.seconds),
+            ("warmup", self.warmup),
+            ("seed", self.seed),
+            ("views", self.views.into()),
+            ("lateness", self.lateness.into()),
+            ("retention", self.retention.into()),
+            ("trucks", self.trucks),
+            ("dashboards", self.dashboards),
+            ("hold", self.hold),
+        ];
+        let crowd = [("producers", self.producers), ("requests", self.requests)];
+        let crowd = crowd.into_iter().filter_map(|(name, value)| Some((name, value?)));
+        always.into_iter().chain(crowd).map(|(name, value)| format!("--{name}={value}"))
     }
 
     /// Of a stream whose first batch is due at `begin_ms`.

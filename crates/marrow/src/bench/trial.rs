@@ -24,6 +24,8 @@ use crate::sender::{self, LOADING, Sent};
 pub(super) const LONG_GRACE: Duration = Duration::from_secs(120);
 /// Lets the first batches be made before they are due.
 const HEAD_START_MS: u64 = 300;
+/// Other lanes must also be started, and set up their producers.
+const LANES_HEAD_START_S: u64 = 3;
 
 /// Gives no report if the engine is still behind, `grace` after the last row was due.
 pub(super) async fn run(load: &Load, target: &Target, grace: Duration) -> Result<Option<Report>> {
@@ -62,7 +64,8 @@ impl Trial<'_> {
         let mut watcher = Watcher::start(self.client.clone());
         watcher.catch_up().await?;
 
-        let begin_ms = load.start_at.map_or(now_ms() + HEAD_START_MS, |seconds| seconds * 1000);
+        let start_at = load.start_at.or((load.processes > 1).then(|| now_ms() / 1000 + LANES_HEAD_START_S));
+        let begin_ms = start_at.map_or(now_ms() + HEAD_START_MS, |seconds| seconds * 1000);
         ensure!(begin_ms > now_ms(), "setting up took until after --start-at: choose a later time");
         let measured_ms = load.measured_ms(begin_ms);
         eprintln!("sending {} scans a second for {} + {} s", grouped(load.rate), load.warmup, load.seconds);
@@ -111,8 +114,10 @@ impl Trial<'_> {
         watcher: &mut Watcher,
     ) -> Result<(Share, Option<u64>)> {
         let streaming = share::perform(&self.client, self.load, begin_ms);
-        let everything = async { tokio::try_join!(streaming, self.ask_late(measured_ms), self.strike(measured_ms)) };
-        let (mut share, late_views_at, killed_at_ms) = tokio::select! {
+        let others = lanes::run_others(&self.client, self.load, begin_ms);
+        let everything =
+            async { tokio::try_join!(streaming, others, self.ask_late(measured_ms), self.strike(measured_ms)) };
+        let (mut share, (), late_views_at, killed_at_ms) = tokio::select! {
             outcome = everything => outcome?,
             Err(failure) = watcher.reach(u64::MAX) => return Err(failure),
         };

@@ -35,8 +35,11 @@ impl Gateways {
 
     /// The same gateways, for a client that stays with the one whose turn it is now.
     pub(super) fn settle(&self) -> Self {
-        let addresses = self.all.iter().map(|gateway| gateway.address.clone()).collect();
-        Self { turn: self.turn.fetch_add(1, Relaxed).into(), habit: Habit::Stays, ..Self::new(addresses) }
+        Self { turn: self.turn.fetch_add(1, Relaxed).into(), habit: Habit::Stays, ..Self::new(self.addresses()) }
+    }
+
+    pub(super) fn addresses(&self) -> Vec<String> {
+        self.all.iter().map(|gateway| gateway.address.clone()).collect()
     }
 
     /// If all are shunned, picks the one that failed longest ago.

@@ -47,6 +47,14 @@ impl Client {
         Ok(Self { http: connection_pool()?, gateways: Arc::new(self.gateways.settle()), token: self.token.clone() })
     }
 
+    pub(crate) fn addresses(&self) -> Vec<String> {
+        self.gateways.addresses()
+    }
+
+    pub(crate) fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
     /// Runs a script. If its answer is lost it runs again, so a `CREATE` may then be refused as a repeat.
     pub(crate) async fn sql(&self, script: &str) -> Result<Answer> {
         let body = Bytes::copy_from_slice(script.as_bytes());

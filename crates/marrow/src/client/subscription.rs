@@ -10,7 +10,6 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use reqwest::{Method, Response};
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Client, RETRY_PAUSE, is_passing, refusal};
@@ -37,7 +36,7 @@ pub(crate) struct Progress {
 /// One view's changes at one time. They stay text until asked for, since most readers want few of them.
 pub(crate) struct Changes {
     pub view: String,
-    json: Bytes,
+    line: Bytes,
 }
 
 struct Connection {
@@ -51,10 +50,8 @@ struct Connection {
 }
 
 #[derive(Deserialize)]
-struct Line<'a> {
+struct Line {
     view: Option<String>,
-    #[serde(borrow)]
-    changes: Option<&'a RawValue>,
     complete: Option<u64>,
     sealed: Option<u64>,
 }
@@ -103,7 +100,24 @@ impl Subscription {
 impl Changes {
     /// Each row, with how many copies of it came, or went if negative.
     pub(crate) fn rows<'a, Row: Deserialize<'a>>(&'a self) -> Result<Vec<(i64, Row)>> {
-        serde_json::from_slice(&self.json).with_context(|| format!("reading the changes of {}", self.view))
+        #[derive(Deserialize)]
+        struct Rows<Row> {
+            changes: Vec<(i64, Row)>,
+        }
+        let rows = serde_json::from_slice(&self.line).map(|rows: Rows<Row>| rows.changes);
+        rows.with_context(|| format!("reading the changes of {}", self.view))
+    }
+}
+
+impl Line {
+    /// A line that begins with a plain name of a view is read no further. Dashboards are sent gigabytes of those.
+    fn skim(text: &[u8]) -> serde_json::Result<Self> {
+        if let Some(rest) = text.strip_prefix(br#"{"view":""#)
+            && let Some(end) = memchr::memchr2(b'"', b'\\', rest).filter(|&end| rest[end] == b'"')
+        {
+            return Ok(Self { view: Some(String::from_utf8_lossy(&rest[..end]).into()), complete: None, sealed: None });
+        }
+        serde_json::from_slice(text)
     }
 }
 
@@ -116,11 +130,10 @@ impl Connection {
     /// Reads up to a declaration later than `known`. Gives nothing if the connection breaks or has no news for too long.
     async fn progress(&mut self, known: Option<u64>, patience: Duration) -> Result<Option<Progress>> {
         while let Some(text) = self.line(patience).await {
-            let line: Line = serde_json::from_slice(&text).context("reading a line of the subscription")?;
-            match line {
-                Line { view: Some(view), changes: Some(changes), .. } => {
+            match Line::skim(&text).context("reading a line of the subscription")? {
+                Line { view: Some(view), .. } => {
                     self.last_news = Instant::now();
-                    self.undeclared.push(Changes { view, json: text.slice_ref(changes.get().as_bytes()) });
+                    self.undeclared.push(Changes { view, line: text });
                 }
                 Line { complete: Some(complete), sealed, .. } if Some(complete) > known => {
                     self.last_news = Instant::now();
