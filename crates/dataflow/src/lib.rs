@@ -21,6 +21,7 @@ pub use arrangement::{Memory, Page, Run};
 pub use crossing::{Inbox, Parcel};
 pub use engine::{Engine, Shape};
 pub use protocol::{Changes, Command, NodeStats, Opening, Report, STATE_VERSION, TraceId, WorkerState, WorkerStats};
+pub use worker::Heritage;
 
 /// About how many rows an operator handles before the worker may turn to another: enough to spread the fixed cost of
 /// a chunk thin, and few enough to stay in cache.

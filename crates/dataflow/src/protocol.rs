@@ -7,7 +7,7 @@ use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
 use deltaflow_plan::{Graph, NodeId, ViewPlan};
 use serde::{Deserialize, Serialize};
 
-use crate::{Parcel, Run};
+use crate::{Heritage, Parcel, Run};
 
 /// Commands take effect in order. The first is a tick, and each of the others is as of the last tick before it.
 pub enum Command {
@@ -74,10 +74,11 @@ pub struct Changes {
 /// Changes whenever a [`WorkerState`] that was saved before would be misread.
 pub const STATE_VERSION: u32 = 2;
 
-/// All that one worker holds. It only fits the same worker in a cell of the same size.
+/// All that one worker holds. In a cell of another size, see [`WorkerState::inherit`].
 #[derive(Clone, Default)]
 pub struct WorkerState {
     pub traces: Vec<(TraceId, Vec<Arc<Run>>)>,
+    pub heritage: Option<Heritage>,
 }
 
 /// One of a node's arrangements.

@@ -58,6 +58,16 @@ impl Route {
         }
     }
 
+    /// Of the `rows` that a `place` was given, those that aren't copies of another's.
+    pub fn originals(&self, rows: &Chunk, among: Among, place: usize) -> Chunk {
+        match self {
+            Self::All => Self::Hash(Vec::new()).share(rows, among, place),
+            Self::Cover(columns) => Self::Hash(columns.clone()).share(rows, among, place),
+            Self::Across { route, .. } => route.originals(rows, among, place),
+            Self::Stay | Self::Hash(_) | Self::Scatter(_) => rows.clone(),
+        }
+    }
+
     /// How many neighbouring places get each row.
     fn copies(&self, among: Among) -> usize {
         match self {

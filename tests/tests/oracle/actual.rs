@@ -1,14 +1,13 @@
-//! Our answers: a script played to an engine, which may crash and go back to a checkpoint.
+//! Our answers: a script played to some cells, which may crash and go back to a checkpoint, perhaps at another size.
 
 use std::collections::BTreeMap;
 
 use deltaflow_dataflow::Changes;
-use deltaflow_model::{Chunk, CommitTime, Type, ViewId};
+use deltaflow_model::{CommitTime, Type, ViewId};
 use deltaflow_plan::Item;
 use deltaflow_tests::dice::Dice;
 use deltaflow_tests::rig::{Rig, Size};
 
-use crate::generate::START;
 use crate::script::{Question, Step};
 
 /// All that was reported of one view or one-off query.
@@ -21,19 +20,18 @@ pub(crate) struct Record<'a> {
 }
 
 /// Without `faults`, it waits after each step, and never crashes.
-pub(crate) fn from_engine<'a>(script: &'a [Step], size: Size, faults: Option<&Dice>) -> Vec<Record<'a>> {
-    let mut player = Player { rig: Rig::start(size, START), records: BTreeMap::new() };
-    let (mut next, mut checkpointed, mut crashes) = (0, 0, 0);
-    while let Some(step) = script.get(next) {
-        player.take(step, next);
-        next += 1;
-        match faults.map(|dice| dice.roll(20)) {
-            None | Some(0..5) => drop(player.rig.settle()),
-            Some(5..9) => {
-                player.rig.checkpoint();
-                checkpointed = next;
+pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice>) -> Vec<Record<'a>> {
+    let (mut player, mut crashes) = (Player { rig, records: BTreeMap::new() }, 0);
+    for (index, step) in script.iter().enumerate() {
+        player.take(step, index);
+        let rig = &mut player.rig;
+        match faults.map(|dice| (dice.roll(20), dice)) {
+            None | Some((0..5, _)) => drop(rig.settle()),
+            Some((5..9, dice)) => (0..rig.twins()).filter(|_| dice.percent(80)).for_each(|twin| rig.checkpoint(twin)),
+            Some((9..12, dice)) if crashes < 6 && index > script.len() / 4 => {
+                rig.crash(dice.roll(rig.twins()), dice.percent(40).then(|| any_size(dice)));
+                crashes += 1;
             }
-            Some(9..13) if crashes < 4 && player.rig.restore() => (next, crashes) = (checkpointed, crashes + 1),
             _ => {}
         }
     }
@@ -43,10 +41,14 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], size: Size, faults: Option<&Di
         if record.changes.is_empty() {
             record.changes = history.get(&id).cloned().unwrap_or_default();
         }
-        record.changes.values_mut().for_each(|changes| changes.rows = Chunk::sort(&changes.rows, &[]));
         record
     };
     player.records.into_iter().map(finish).collect()
+}
+
+pub(crate) fn any_size(dice: &Dice) -> Size {
+    let (processes, threads) = dice.pick(&[(1, 2), (1, 3), (1, 4), (1, 4), (2, 1), (2, 2), (1, 1)]);
+    Size { processes, threads, memory_bytes: dice.pick(&[1 << 20, 1 << 30, 1 << 30]) }
 }
 
 struct Player<'a> {

@@ -3,7 +3,8 @@
 //! ```text
 //! seed ─▶ script ─┬─▶ PostgreSQL, after every tick ───────────────────────┐
 //!                 ├─▶ one worker, a step at a time ───────────────────────┼─▶ compare
-//!                 └─▶ several, in a hurry, with checkpoints and crashes ──┘
+//!                 ├─▶ several, in a hurry, with checkpoints and crashes ──┤
+//!                 └─▶ the same, cut among several cells and their twins ──┘
 //! ```
 //! `DELTAFLOW_SEEDS=100..5000` runs other seeds. Given just one, a failing script is shortened before it is printed.
 
@@ -19,7 +20,7 @@ use std::thread;
 
 use deltaflow_tests::dice::{Dice, seeds};
 use deltaflow_tests::postgres::Postgres;
-use deltaflow_tests::rig::Size;
+use deltaflow_tests::rig::{Rig, Size};
 use expected::Expected;
 use itertools::Itertools;
 use postgres::Client;
@@ -74,22 +75,27 @@ fn try_seed(client: &mut Client, seed: u64, shorten: bool) -> Result<(), String>
 
 fn play(client: &mut Client, script: &[Step], seed: u64) -> Result<(), String> {
     let dice = Dice::new(!seed);
-    let (processes, threads) = dice.pick(&[(1, 2), (1, 3), (1, 4), (1, 4), (2, 1), (2, 2), (1, 1)]);
-    let memory_bytes = dice.pick(&[1 << 20, 1 << 30, 1 << 30]);
+    let mergers = dice.roll(3);
+    let count = dice.within(1..=4).max(2 - mergers as i64) + mergers as i64;
+    let cells = dice.several(count..=count, || dice.several(1..=2, || actual::any_size(&dice)));
     let mut stage = String::from("in PostgreSQL");
     let outcome = catch_unwind(AssertUnwindSafe(|| {
         let Some(expected) = expected::from_postgres(client, script).map(Expected::without_dull_queries) else {
             return eprintln!("Seed {seed} is too slow for PostgreSQL.");
         };
-        let mut run = |size, faults| {
-            stage = format!("on {size:?}, {} faults", if Option::is_some(&faults) { "with" } else { "without" });
-            let records = actual::from_engine(&expected.script, size, faults);
+        let mut run = |cells: &[Vec<Size>], mergers, faults| {
+            let with = if Option::is_some(&faults) { "with" } else { "without" };
+            stage = format!("on {cells:?}, {mergers} of them mergers, {with} faults");
+            let rig = Rig::layered(cells, mergers, Dice::new(seed), generate::START);
+            let records = actual::from_engine(&expected.script, rig, faults);
             records.iter().for_each(|record| check::against_postgres(record, &expected.answers[&record.question.name]));
             records
         };
-        let calm = run(Size::one_process(1), None);
-        let troubled = run(Size { processes, threads, memory_bytes }, Some(&dice));
-        troubled.iter().zip_eq(&calm).for_each(|(record, twin)| check::against_twin(record, twin));
+        let calm = run(&[vec![Size::one_process(1)]], 0, None);
+        for (cells, mergers) in [(&[vec![actual::any_size(&dice)]][..], 0), (&cells, mergers)] {
+            let troubled = run(cells, mergers, Some(&dice));
+            troubled.iter().zip_eq(&calm).for_each(|(record, twin)| check::against_twin(record, twin));
+        }
     }));
     outcome.map_err(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

@@ -81,7 +81,7 @@ impl Assembly {
         for stored_traces in manifest.workers {
             let mut runs = |runs: Vec<Stored>| runs.iter().map(|run| self.run(run)).collect::<io::Result<_>>();
             let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, runs(stored)?)));
-            workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()? });
+            workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()?, heritage: None });
         }
         let views = manifest.views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
         let head = manifest.position.map(|position| Head { position, views });

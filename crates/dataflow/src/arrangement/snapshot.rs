@@ -37,6 +37,11 @@ struct Hit<'a> {
 }
 
 impl Snapshot {
+    /// `runs` are oldest first.
+    pub(crate) fn new(format: Format, runs: Vec<Arc<Run>>) -> Self {
+        Self { format: Rc::new(format), runs }
+    }
+
     pub(crate) fn format(&self) -> &Rc<Format> {
         &self.format
     }

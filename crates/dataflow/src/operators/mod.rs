@@ -147,6 +147,17 @@ pub(crate) fn content(
     }
 }
 
+/// Prepared rows from which an empty operator would come to the same `state`: all of its arrangements, as of `now`.
+pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snapshot>) -> Pieces {
+    let fullest = state.last().expect("the node keeps state");
+    match graph.node(id) {
+        Node::Table(table) => table::content(table, &state[0], now),
+        Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::Top { .. } => Box::new(fullest.scan()),
+        Node::Number { .. } => Box::new(fullest.scan().map(|rows| rows.project(0..rows.width() - 1))),
+        node => unreachable!("no rows are routed to {node}"),
+    }
+}
+
 fn one(piece: Chunk) -> Pieces {
     Box::new(std::iter::once(piece))
 }

@@ -104,6 +104,8 @@ impl Harness {
         let (time, waiting) = (*earliest.key(), earliest.get_mut());
         let changes = match self.operator.pace() {
             Pace::AsItComes => Some(waiting.take_all()),
+            // Content has no order to keep, and may be a whole table.
+            Pace::WholeTimes if time == self.opening => waiting.take_part(time < frontier),
             Pace::InParts if time <= frontier => waiting.take_part(time < frontier),
             Pace::InParts | Pace::WholeTimes => (time < frontier).then(|| waiting.take_all()),
         };

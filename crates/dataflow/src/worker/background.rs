@@ -67,6 +67,11 @@ impl Background {
         self.waiting.push((Gathering::new(time, sources, 1), node, Delivery { time, outlet, recipient }));
     }
 
+    /// Sends `rows` to `outlet` and closes it, likewise.
+    pub(super) fn deliver(&mut self, rows: Pieces, time: CommitTime, outlet: Outlet, recipient: Weak<Subscription>) {
+        self.reading.push_back((rows, Delivery { time, outlet, recipient }));
+    }
+
     /// Has these `arrangements` looked at, in place of any that are still waiting to be.
     pub(super) fn tidy<'a>(&mut self, arrangements: impl Iterator<Item = &'a Arrangement>) {
         self.untidy = arrangements.cloned().collect();
@@ -139,7 +144,7 @@ impl Gathering {
 
     fn take_state(&mut self) -> WorkerState {
         let snapshots = std::mem::take(&mut self.gathered).into_iter();
-        WorkerState { traces: snapshots.map(|(trace, snapshot)| (trace, snapshot.runs)).collect() }
+        WorkerState { traces: snapshots.map(|(trace, snapshot)| (trace, snapshot.runs)).collect(), heritage: None }
     }
 }
 

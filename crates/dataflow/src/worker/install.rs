@@ -29,6 +29,7 @@ impl Worker {
         self.installs += 1;
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));
         self.restored.clear();
+        self.heritage = None;
     }
 
     /// `opening` says what is first sent between cells.
@@ -50,10 +51,11 @@ impl Worker {
         let (operator, meter) = (operators::build(&self.graph, id, now, arrangements_of), Rc::default());
 
         self.export(id, &*operator, opening);
-        let inlets = match self.graph.crossing(id) {
+        let mut inlets = match self.graph.crossing(id) {
             _ if !runs_here => return,
             Some((input, route)) => {
-                assert_eq!(is_empty, opening == Opening::Content, "{id} would miss what other cells sent it before");
+                let is_new = is_empty && self.heritage.is_none();
+                assert_eq!(is_new, opening == Opening::Content, "{id} would miss what other cells sent it before");
                 vec![self.import(id, self.graph.tier(input), route.clone(), opening)]
             }
             None => {
@@ -61,6 +63,7 @@ impl Worker {
                 self.connect(scope, inputs, node.route(), &*operator, &meter)
             }
         };
+        inlets.extend(self.inherit(scope, id, &meter));
         let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
         self.nodes.insert(id, Installed { running, arrangements, opening: now });
         if let Node::Table(_) = node {

@@ -4,6 +4,7 @@
 
 mod background;
 mod crossing;
+mod heritage;
 mod install;
 mod mailbox;
 mod sink;
@@ -24,6 +25,7 @@ use timely::communication::Allocator;
 
 use self::background::Background;
 pub(crate) use self::crossing::Arrival;
+pub use self::heritage::Heritage;
 use self::mailbox::Mailbox;
 use self::sink::Sink;
 use crate::arrangement::Arrangement;
@@ -86,6 +88,8 @@ struct Worker {
     background: Background,
     /// State from a checkpoint, until the first install claims it.
     restored: BTreeMap<TraceId, Vec<Arc<Run>>>,
+    /// Likewise, if the checkpoint was taken with another number of workers.
+    heritage: Option<Heritage>,
     installs: u64,
     /// For the collector, until the mailbox takes them.
     events: Rc<RefCell<Vec<Event>>>,
@@ -138,6 +142,7 @@ impl Worker {
             sinks: BTreeMap::new(),
             background: Background::default(),
             restored: state.traces.into_iter().collect(),
+            heritage: state.heritage,
             installs: 0,
             events: Rc::default(),
             agenda: Agenda::default(),

@@ -1,0 +1,61 @@
+//! Takes up the state of a cell that had another number of workers.
+//!
+//! Only tables, and nodes that other cells feed, hold what this cell can't work out again. Their old rows are routed
+//! to their new workers as if they were opening content. All other nodes then catch up with those, as a new view does.
+
+use std::rc::Rc;
+
+use deltaflow_plan::{Among, Node, NodeId, Route};
+
+use super::Worker;
+use crate::arrangement::Snapshot;
+use crate::operators::{self, Pieces};
+use crate::wiring::{Inlet, Meter, Outlet, Scope, exchange};
+use crate::{TraceId, WorkerState};
+
+/// The states of some of a cell's former `workers`. Each former worker has exactly one heir, and any will do.
+#[derive(Clone)]
+pub struct Heritage {
+    workers: usize,
+    states: Vec<(usize, WorkerState)>,
+}
+
+impl WorkerState {
+    /// A state for each of a process's `threads`, given some of the `states` of a cell of so many `workers`, each with
+    /// its worker's index. Between them, the new cell's processes must be given each state once.
+    pub fn inherit(states: Vec<(usize, Self)>, workers: usize, threads: usize) -> Vec<Self> {
+        let mut heritages = vec![Heritage { workers, states: Vec::new() }; threads];
+        states.into_iter().enumerate().for_each(|(index, state)| heritages[index % threads].states.push(state));
+        heritages.into_iter().map(|heritage| Self { traces: Vec::new(), heritage: Some(heritage) }).collect()
+    }
+}
+
+impl Worker {
+    /// The way in for the node's former rows, if it is to be given any.
+    pub(super) fn inherit(&mut self, scope: Scope<'_>, id: NodeId, meter: &Rc<Meter>) -> Option<Inlet> {
+        let route = match self.graph.node(id) {
+            Node::Table(table) => Route::Hash(table.placement()),
+            _ => self.graph.crossing(id)?.1.clone(),
+        };
+        let Heritage { workers, states } = self.heritage.as_ref()?;
+        let mut former: Vec<Pieces> = Vec::new();
+        for (worker, state) in states {
+            let formats = operators::formats(&self.graph, id).into_iter().enumerate();
+            let snapshot = |(index, format)| {
+                let trace = state.traces.iter().find(|(trace, _)| *trace == TraceId { node: id, index });
+                Snapshot::new(format, trace.expect("a checkpoint holds every table and crossing").1.clone())
+            };
+            let rows = operators::input(&self.graph, id, self.now, formats.map(snapshot).collect());
+            let (route, among, worker) = (route.clone(), Among::Workers(*workers), *worker);
+            former.push(Box::new(rows.map(move |rows| route.originals(&rows, among, worker))));
+        }
+
+        let outlet = Outlet::default();
+        let rows = outlet.subscribe(self.now);
+        self.background.deliver(Box::new(former.into_iter().flatten()), self.now, outlet, Rc::downgrade(&rows));
+        Some(match scope.peers() {
+            1 => Inlet::new(0, rows, None),
+            _ => exchange(scope, vec![rows], route, Box::new(|rows| rows), Rc::clone(meter), self.now),
+        })
+    }
+}

@@ -1,0 +1,253 @@
+//! SQL in, changes out: the binder, the planner and the engines of one cell or many, with commit times that the test
+//! chooses.
+//!
+//! Nothing waits unless it says so, so ticks, new views and checkpoints overlap as they do in a cluster.
+
+mod faults;
+mod post;
+mod twin;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use deltaflow_dataflow::{Changes, Engine, Report, WorkerStats};
+use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
+use deltaflow_plan::{Catalog, CatalogChange, Cut, Item, Migration, Place, Planner, choose_plans};
+use deltaflow_scalar::text;
+use deltaflow_sql::{Source, Statement};
+use itertools::Itertools;
+
+use self::post::Post;
+pub use self::twin::Size;
+use self::twin::Twin;
+use crate::dice::Dice;
+
+/// Only a hung engine is silent for this long.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+pub struct Rig {
+    twins: Vec<Twin>,
+    post: Post,
+    /// Each with the twin that it is from.
+    reports: mpsc::Receiver<(usize, Report)>,
+    reporter: mpsc::Sender<(usize, Report)>,
+    /// Stands in for the log.
+    journal: Vec<Entry>,
+    position: Position,
+    /// The views that the engines are to report on.
+    running: BTreeSet<ViewId>,
+    history: History,
+    /// A log changes the catalog once a tick at most. Cells rely on that, so these wait for the next tick.
+    due_drops: Vec<Migration>,
+    due_checkpoints: Vec<usize>,
+}
+
+/// Every view's changes at each time that it has completed.
+pub type History = BTreeMap<ViewId, BTreeMap<CommitTime, Changes>>;
+
+/// Rows for a table, as text.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub table: String,
+    pub op: Op,
+    pub rows: Vec<Vec<Option<String>>>,
+}
+
+#[derive(Clone)]
+struct Position {
+    time: CommitTime,
+    catalog: Catalog,
+    planner: Planner,
+}
+
+#[derive(Clone)]
+enum Entry {
+    Tick(CommitTime, Vec<(TableId, Op, Chunk)>),
+    Migration(Migration),
+}
+
+impl Rig {
+    /// One cell, with no twin.
+    pub fn start(size: Size, time: CommitTime) -> Self {
+        Self::layered(&[vec![size]], 0, Dice::new(0), time)
+    }
+
+    /// `cells` has the size of each twin of each cell, of which the last few are `mergers`. The `dice` shuffle the post.
+    pub fn layered(cells: &[Vec<Size>], mergers: usize, dice: Dice, time: CommitTime) -> Self {
+        let (cut, (reporter, reports)) = (Cut { leaves: cells.len() - mergers, mergers }, mpsc::channel());
+        let twins = cells.iter().enumerate().flat_map(|(cell, sizes)| sizes.iter().map(move |&size| (cell, size)));
+        let start = |(name, (cell, size))| Twin::start(Place { cut, cell }, size, None, name, &reporter);
+        let (twins, post) = (twins.enumerate().map(start).collect(), Post::new(dice));
+        let position = Position { time, catalog: Catalog::default(), planner: Planner::default() };
+        let (journal, running, history, due_drops, due_checkpoints) = Default::default();
+        let mut rig =
+            Self { twins, post, reports, reporter, journal, position, running, history, due_drops, due_checkpoints };
+        rig.tick(time, &[]);
+        rig
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.position.catalog
+    }
+
+    pub fn time(&self) -> CommitTime {
+        self.position.time
+    }
+
+    /// Runs `CREATE`s and `DROP`s as one change of the catalog.
+    pub fn define(&mut self, script: &str) -> Result<()> {
+        let mut draft = self.catalog().clone();
+        let mut change = CatalogChange { version: draft.version(), edits: Vec::new() };
+        for statement in deltaflow_sql::parse(script)? {
+            let Statement::Define { edits, .. } = statement.bind(&draft, &[], self.time())? else {
+                panic!("not a definition: {script}");
+            };
+            edits.iter().try_for_each(|edit| draft.edit(edit))?;
+            change.edits.extend(edits);
+        }
+        change.edits.extend(choose_plans(&mut draft));
+        self.position.catalog.apply(&change)?;
+        let migration = self.position.planner.follow(&self.position.catalog);
+        self.migrate(migration);
+        Ok(())
+    }
+
+    /// Waits for the answer to a one-off query, and gives its types too. Gives nothing if it needs no dataflow.
+    pub fn query(&mut self, id: ViewId, sql: &str) -> Result<Option<(Vec<Type>, Changes)>> {
+        let statement = deltaflow_sql::parse(sql)?.remove(0).bind(self.catalog(), &[], self.time())?;
+        let Statement::Select { source: Source::Query { relation, .. }, fields } = statement else { return Ok(None) };
+        let (graph, plan) = self.position.planner.query(&relation, self.time())?;
+        self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() });
+        self.wait_until(|rig| rig.history.contains_key(&id));
+        self.migrate(Migration { dropped_views: vec![id], ..Migration::default() });
+        Ok(Some((fields.iter().map(|field| field.ty).collect(), self.history[&id][&self.time()].clone())))
+    }
+
+    pub fn tick(&mut self, time: CommitTime, batches: &[Batch]) {
+        let encode = |batch: &Batch| {
+            let table = self.table(&batch.table);
+            (table.id, batch.op, batch.to_chunk(table))
+        };
+        let batches = batches.iter().map(encode).collect();
+        std::mem::take(&mut self.due_drops).into_iter().for_each(|drops| self.append(Entry::Migration(drops)));
+        for twin in std::mem::take(&mut self.due_checkpoints).into_iter().unique() {
+            self.begin_checkpoint(twin);
+        }
+        self.append(Entry::Tick(time, batches));
+        self.position.time = time;
+    }
+
+    /// Waits for every view to complete the last tick.
+    pub fn settle(&mut self) -> &History {
+        self.wait_until(|rig| {
+            let is_applied = rig.twins.iter().all(|twin| twin.applied == rig.time());
+            is_applied && rig.running.iter().all(|&view| rig.has_completed(view, rig.time()))
+        });
+        &self.history
+    }
+
+    pub fn stats(&self) -> Vec<WorkerStats> {
+        self.twins.iter().flat_map(|twin| &twin.engines).flat_map(Engine::stats).collect()
+    }
+
+    pub fn workers(&self) -> usize {
+        self.twins.iter().map(|twin| twin.size.workers()).sum()
+    }
+
+    pub fn table(&self, name: &str) -> &Table {
+        self.catalog().get(name).and_then(Item::as_table).expect("the table exists")
+    }
+
+    fn is_whole(&self) -> bool {
+        self.twins[0].place.is_whole()
+    }
+
+    fn has_completed(&self, view: ViewId, time: CommitTime) -> bool {
+        self.history.get(&view).is_some_and(|times| times.contains_key(&time))
+    }
+
+    fn migrate(&mut self, mut migration: Migration) {
+        self.running.extend(migration.views.iter().map(|(view, _)| view));
+        self.running.retain(|view| !migration.dropped_views.contains(view));
+        if !self.is_whole() {
+            let dropped_tables = std::mem::take(&mut migration.dropped_tables);
+            let dropped_views = std::mem::take(&mut migration.dropped_views);
+            self.due_drops.push(Migration { dropped_tables, dropped_views, ..Migration::default() });
+        }
+        self.append(Entry::Migration(migration));
+    }
+
+    fn append(&mut self, entry: Entry) {
+        self.twins.iter_mut().for_each(|twin| twin.follow(&entry));
+        self.journal.push(entry);
+    }
+
+    fn wait_until(&mut self, done: impl Fn(&Self) -> bool) {
+        while !done(self) {
+            let heard = match self.post.next() {
+                Some((twin, parcel)) => {
+                    self.twins[twin].engines[0].inbox().put(parcel);
+                    self.reports.try_recv().ok()
+                }
+                None => self.reports.recv_timeout(PATIENCE).ok().or_else(|| panic!("it hangs: {}", self.outstanding())),
+            };
+            heard.into_iter().for_each(|(twin, report)| self.hear(twin, report));
+        }
+    }
+
+    fn outstanding(&self) -> String {
+        let completed = |view| self.history.get(view).and_then(|times| times.keys().next_back().copied());
+        let behind = self.running.iter().map(|view| (view, completed(view))).filter(|&(_, at)| at != Some(self.time()));
+        let twin = |twin: &Twin| {
+            let checkpoint = twin.taking.as_ref().map(|it| (it.position.time, it.states.keys().collect_vec()));
+            format!("\n  applied {}, sent before {}, checkpoint {checkpoint:?}", twin.applied, twin.sent_before)
+        };
+        format!("at {}, views behind {:?}{}", self.time(), behind.collect_vec(), self.twins.iter().map(twin).join(""))
+    }
+
+    fn hear(&mut self, from: usize, report: Report) {
+        const ASKED: &str = "each worker answers once for each checkpoint";
+        let twin = &mut self.twins[from];
+        match report {
+            Report::Completed { time, views } => {
+                for (view, Changes { rows, errors }) in views {
+                    assert!(twin.place.is_front_of(view), "{view:?} was reported by {:?}", twin.place);
+                    let (times, changes) =
+                        (self.history.entry(view).or_default(), Changes { rows: rows.sort(&[]), errors });
+                    let is_in_order = times.contains_key(&time) || times.keys().next_back() < Some(&time);
+                    assert!(is_in_order, "{view:?} completed {time} out of order");
+                    assert!(
+                        *times.entry(time).or_insert(changes.clone()) == changes,
+                        "twins differ on {view:?} at {time}"
+                    );
+                }
+            }
+            Report::Applied(time) => twin.applied = time,
+            Report::Sent { before } => twin.sent_before = before,
+            Report::Parcel { to, parcel } => {
+                self.post.send(from, to, self.twins.iter().positions(|twin| twin.place.cell == to), &parcel);
+            }
+            Report::Checkpoint { worker, state, .. } => {
+                drop(twin.taking.as_mut().expect(ASKED).states.insert(worker, state))
+            }
+            Report::CheckpointAbandoned { .. } => twin.taking.as_mut().expect(ASKED).abandoned += 1,
+            Report::Overflowed(views) => panic!("{views:?} changed by more than a view may at one time"),
+            Report::Failed(reason) => panic!("the engine failed: {reason}"),
+        }
+    }
+}
+
+impl Batch {
+    fn to_chunk(&self, table: &Table) -> Chunk {
+        let mut scratch = Vec::new();
+        let mut value = |text: &Option<String>, ty| match text {
+            Some(text) => text::parse(text, ty, &mut scratch).expect("the value suits its column").to_value(),
+            None => Value::Null,
+        };
+        let mut row = |texts: &[Option<String>]| {
+            texts.iter().zip_eq(&table.fields).map(|(text, field)| value(text, field.ty)).collect_vec()
+        };
+        Chunk::from_rows(&table.layouts(), self.rows.iter().map(|texts| (row(texts), 1)))
+    }
+}

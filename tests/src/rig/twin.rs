@@ -1,0 +1,132 @@
+//! One copy of one cell: its processes, though all in this one, joined by real sockets.
+
+use std::collections::BTreeMap;
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, mpsc};
+
+use deltaflow_dataflow::{Command, Engine, Memory, Opening, Page, Report, Run, Shape, WorkerState};
+use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_plan::{Migration, Place};
+use itertools::Itertools;
+
+use super::{Entry, Position};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    pub processes: usize,
+    /// In each process.
+    pub threads: usize,
+    /// For all the processes together. The rest of their state goes to disk.
+    pub memory_bytes: usize,
+}
+
+pub(super) struct Twin {
+    pub(super) place: Place,
+    pub(super) size: Size,
+    /// One for each process.
+    pub(super) engines: Vec<Engine>,
+    pub(super) applied: CommitTime,
+    pub(super) sent_before: CommitTime,
+    pub(super) taking: Option<Checkpoint>,
+    pub(super) taken: Option<Checkpoint>,
+}
+
+#[derive(Clone)]
+pub(super) struct Checkpoint {
+    pub(super) position: Position,
+    /// How many entries of the journal it covers.
+    pub(super) entries: usize,
+    /// The views whose content is known as of then.
+    pub(super) opened: Vec<ViewId>,
+    pub(super) states: BTreeMap<usize, WorkerState>,
+    /// How many workers gave it up.
+    pub(super) abandoned: usize,
+}
+
+impl Size {
+    pub fn one_process(threads: usize) -> Self {
+        Self { processes: 1, threads, memory_bytes: usize::MAX }
+    }
+
+    pub fn workers(self) -> usize {
+        self.processes * self.threads
+    }
+}
+
+impl Twin {
+    /// Its reports go to `reports` under its `name`.
+    pub(super) fn start(
+        place: Place,
+        size: Size,
+        from: Option<Checkpoint>,
+        name: usize,
+        reports: &mpsc::Sender<(usize, Report)>,
+    ) -> Self {
+        let Size { processes, threads, memory_bytes } = size;
+        let memory = Memory::new(memory_bytes, std::env::temp_dir());
+        let saved = from.iter().flat_map(|checkpoint| checkpoint.states.values());
+        let saved = saved.map(|state| through_bytes(state.clone(), &memory)).collect_vec();
+        let start = |(process, peers)| {
+            let states = match saved.len() {
+                0 => Vec::new(),
+                workers if workers == size.workers() => saved[process * threads..][..threads].to_vec(),
+                workers => {
+                    let own = saved.iter().cloned().enumerate().skip(process).step_by(processes);
+                    WorkerState::inherit(own.collect(), workers, threads)
+                }
+            };
+            let (shape, reports) =
+                (Shape { place, threads, memory: Arc::clone(&memory), process, peers }, reports.clone());
+            Engine::start(shape, states, move |report| drop(reports.send((name, report))))
+        };
+        let engines = mesh(processes).into_iter().enumerate().map(start).collect();
+        let (applied, sent_before) = Default::default();
+        let mut twin = Self { place, size, engines, applied, sent_before, taking: None, taken: from.clone() };
+        if let Some(Checkpoint { position, opened, .. }) = from {
+            twin.send(Command::Tick { time: position.time, batches: Vec::new() });
+            twin.migrate(position.planner.everything(), &opened);
+        }
+        twin
+    }
+
+    pub(super) fn follow(&mut self, entry: &Entry) {
+        match entry.clone() {
+            Entry::Tick(time, batches) => self.send(Command::Tick { time, batches }),
+            Entry::Migration(migration) => self.migrate(migration, &[]),
+        }
+    }
+
+    pub(super) fn send(&mut self, command: Command) {
+        self.engines[0].send(command);
+    }
+
+    fn migrate(&mut self, migration: Migration, opened: &[ViewId]) {
+        let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
+        let opening = |view| if opened.contains(&view) { Opening::Changes } else { Opening::Content };
+        let views = views.into_iter().map(|(view, plan)| (view, plan, opening(view))).collect();
+        self.send(Command::Install { graph, tables, views });
+        self.send(Command::Drop { tables: dropped_tables, views: dropped_views });
+    }
+}
+
+fn mesh(processes: usize) -> Vec<Vec<Option<TcpStream>>> {
+    let mut peers: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
+    for (this, that) in (0..processes).tuple_combinations() {
+        let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
+        peers[this][that] = Some(listener.local_addr().and_then(TcpStream::connect).expect("it is listening"));
+        peers[that][this] = Some(listener.accept().expect("we have just connected").0);
+    }
+    peers
+}
+
+/// A state as it would come back from a disk.
+fn through_bytes(mut state: WorkerState, memory: &Arc<Memory>) -> WorkerState {
+    let reread =
+        |page: &Arc<Page>| postcard::from_bytes(&postcard::to_stdvec(page).expect("it encodes")).expect("it decodes");
+    for run in state.traces.iter_mut().flat_map(|(_, runs)| runs) {
+        let mut copy = Run::new(memory, run.bytes());
+        run.pages().iter().for_each(|page| copy.push_page(reread(page)));
+        *run = Arc::new(copy);
+    }
+    state
+}
