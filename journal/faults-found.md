@@ -19,8 +19,8 @@ views go on, and no answer is wrong. When the view comes first and the rows seco
 made a single row, or none yet, so they tripped no budget of memory either. A restart led to the same place by another road: a
 straggler is left out of checkpoints, so it came back as a view that had not begun, and its 90 s never ran out.
 
-**Fix.** A view that is catching up has a budget of work for each row that its tables hold (`crates/cluster/src/cell/catch_up.rs`),
-counted over all the processes of its cell. The last row has passed since views that change by too much at one time are suspended.
+**Fix.** A view that stands still, new or not, has a budget of work for each row that its tables hold
+(`crates/cluster/src/cell/stall.rs`), counted over all the processes of its cell. The last row has passed since views that change by too much at one time are suspended.
 
 ## A store says that it has caught up while its files are damaged, and acknowledged rows are lost
 

@@ -111,6 +111,6 @@ pub struct NodeStats {
     pub spilled_bytes: usize,
     /// How far it trails the last tick. It holds back the compaction of the arrangements it reads by as much.
     pub compaction_lag: Duration,
-    /// If it has yet to take in all of its inputs' content, how many rows it has.
-    pub catching_up: Option<u64>,
+    /// The updates that it has taken in since it last completed a time. For a new node, those are its inputs' content.
+    pub absorbed: u64,
 }

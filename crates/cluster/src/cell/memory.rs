@@ -3,14 +3,7 @@
 use std::collections::HashMap;
 
 use deltaflow_model::ViewId;
-use deltaflow_plan::{Graph, Node, NodeId, ViewPlan};
-
-/// The nodes that a view keeps alive. Tables would be there without it.
-pub(super) fn footprint(graph: &Graph, plan: &ViewPlan) -> Vec<NodeId> {
-    let mut nodes = graph.reachable(plan.selections().map(|selection| selection.node));
-    nodes.retain(|&node| !matches!(graph.node(node), Node::Table(_)));
-    nodes
-}
+use deltaflow_plan::NodeId;
 
 /// The view that holds more than all else together, if there is one. Each is charged an equal share of every node in
 /// its footprint. When none stands out, it is the machine that is too small, and stopping a view would not help.
@@ -24,6 +17,8 @@ pub(super) fn hog(bytes: &HashMap<NodeId, usize>, footprints: &[(ViewId, Vec<Nod
 
 #[cfg(test)]
 mod tests {
+    use deltaflow_plan::Node;
+
     use super::*;
 
     #[test]

@@ -9,16 +9,17 @@
 //! Invariant: what a cell declares depends on the log alone, never on when or from what it was started. So a cell is
 //! never repaired: at its first failure it is dropped, and another is made.
 
-mod catch_up;
 mod checkpoints;
 mod currency;
 mod driver;
+mod footprint;
 mod memory;
 mod opening;
 mod pace;
 mod process;
 mod publisher;
 mod queries;
+mod stall;
 mod suspension;
 
 use std::sync::Arc;

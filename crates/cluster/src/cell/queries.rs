@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use deltaflow_dataflow::{Command, Opening};
 use deltaflow_model::{Error, Result, ViewId};
-use deltaflow_plan::{Graph, NodeId, Relation, ViewPlan};
+use deltaflow_plan::{Graph, Relation, ViewPlan};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use super::memory::footprint;
+use super::footprint::Footprint;
 use super::publisher::Publisher;
 use crate::feed::Content;
 
@@ -25,7 +25,7 @@ pub(super) struct Query {
 /// Those that are running.
 #[derive(Default)]
 pub(super) struct Queries {
-    pub(super) footprints: BTreeMap<ViewId, Vec<NodeId>>,
+    pub(super) footprints: BTreeMap<ViewId, Footprint>,
     begun: u64,
     abandoned: JoinSet<ViewId>,
 }
@@ -34,7 +34,7 @@ impl Queries {
     pub(super) fn begin(&mut self, query: Query, graph: Graph, plan: ViewPlan, publisher: &Publisher) -> Command {
         let id = ViewId(FIRST_ID + self.begun);
         self.begun += 1;
-        self.footprints.insert(id, footprint(&graph, &plan));
+        self.footprints.insert(id, Footprint::of(&graph, &plan));
         publisher.expect_answer(id, query.answer);
         self.abandoned.spawn(async move {
             query.abandoned.await.ok();

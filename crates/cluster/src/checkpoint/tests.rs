@@ -8,6 +8,7 @@ use std::{fs, io};
 use deltaflow_dataflow::Memory;
 use tempfile::TempDir;
 
+use super::manifest::{MANIFEST, Manifest};
 use super::*;
 use crate::feed::tests::{count, counters};
 use crate::feed::{Feed, View};
@@ -95,6 +96,16 @@ async fn a_file_that_is_altered_cut_short_or_missing_is_noticed() {
         fs::write(&file, whole).unwrap();
     }
     assert!(bench.load(id).await.is_ok());
+}
+
+#[tokio::test]
+async fn state_of_another_version_is_refused() {
+    let mut bench = Bench::new();
+    let id = bench.run_and_save().unwrap();
+    let path = bench.path().join(id.name());
+    let manifest: Manifest = MANIFEST.decode(&fs::read(&path).unwrap()).unwrap();
+    fs::write(&path, MANIFEST.encode(&Manifest { state_version: manifest.state_version + 1, ..manifest })).unwrap();
+    assert!(bench.load(id).await.unwrap_err().to_string().contains("version"));
 }
 
 #[tokio::test]

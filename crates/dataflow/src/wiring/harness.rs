@@ -76,7 +76,11 @@ impl Harness {
 
         let unstepped = self.waiting.keys().next().map_or(frontier, |&time| frontier.min(time));
         self.operator.advance_to(unstepped);
-        self.outlet.advance_to(self.emitting.as_ref().map_or(unstepped, |&(time, _)| unstepped.min(time)));
+        let unfinished = self.emitting.as_ref().map_or(unstepped, |&(time, _)| unstepped.min(time));
+        if unfinished > self.outlet.frontier().max(self.opening) {
+            self.meter.updates_at_last_time.set(self.meter.updates.get());
+        }
+        self.outlet.advance_to(unfinished);
         self.meter.charge(began);
         yielded
     }

@@ -27,6 +27,8 @@ pub(crate) use self::outlet::{Outlet, Subscription};
 pub(crate) struct Meter {
     pub(crate) busy: Cell<Duration>,
     pub(crate) updates: Cell<u64>,
+    /// What `updates` was when the operator last completed a time.
+    pub(crate) updates_at_last_time: Cell<u64>,
 }
 
 impl Meter {

@@ -29,6 +29,6 @@ fn node_stats(node: NodeId, installed: &Installed, now: CommitTime) -> NodeStats
         bytes: size.memory_bytes,
         spilled_bytes: size.disk_bytes,
         compaction_lag: now.since(frontier.max(installed.opening)),
-        catching_up: (frontier <= installed.opening).then(|| meter.updates.get()),
+        absorbed: meter.updates.get() - meter.updates_at_last_time.get(),
     }
 }

@@ -42,8 +42,8 @@ pub(super) struct Driver {
     running: Duration,
     woke: Instant,
     queries: Queries,
-    /// Since when each view that has yet to begin has been catching up.
-    catching_up: HashMap<ViewId, Duration>,
+    /// Where each view and query stood at the last rounds, and since when.
+    standing: HashMap<ViewId, (Option<CommitTime>, Duration)>,
     suspending: JoinSet<()>,
     host: Host,
     writer: Writer,
@@ -69,7 +69,7 @@ impl Driver {
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::default(),
-            catching_up: HashMap::new(),
+            standing: HashMap::new(),
             suspending: JoinSet::new(),
             host,
             writer,

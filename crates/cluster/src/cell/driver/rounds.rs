@@ -7,8 +7,9 @@ use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::NodeId;
 
 use super::Driver;
-use crate::cell::catch_up::CatchUp;
+use crate::cell::footprint::Footprint;
 use crate::cell::pace::RUNAWAY_AFTER;
+use crate::cell::stall::Stall;
 use crate::cell::{memory, suspension};
 use crate::stats::Usage;
 
@@ -19,41 +20,51 @@ impl Driver {
             let vitals = self.vitals.lock();
             vitals.members.values().cloned().chain([self.host.usage(&vitals.workers)]).collect()
         };
-        let catching_up = self.survey_catching_up(&usages);
-        self.note_progress(done, &catching_up);
+        let stalls = self.survey_stalls(&usages);
+        self.note_progress(done, &stalls);
         for view in self.publisher.take_overflowed() {
             self.stop(view, "it changed by more at one time than memory has room for".into());
         }
         while self.suspending.try_join_next().is_some() {}
         if self.suspending.is_empty() {
-            let verdicts = catching_up.into_iter().filter_map(|(view, progress)| Some((view, progress.over_budget()?)));
+            let verdicts = stalls.into_iter().filter_map(|(view, stall)| Some((view, stall.over_budget()?)));
             let hogs = usages.iter().filter_map(|usage| self.hog(usage));
             let over: HashMap<_, _> = verdicts.chain(hogs).chain(self.oversized()).collect();
             over.into_iter().chain(self.runaways()).for_each(|(view, reason)| self.stop(view, reason));
         }
     }
 
-    fn survey_catching_up(&mut self, usages: &[Usage]) -> Vec<(ViewId, CatchUp)> {
+    /// The views and queries that have not moved since the last rounds.
+    fn survey_stalls(&mut self, usages: &[Usage]) -> Vec<(ViewId, Stall)> {
         let views = self.publisher.feed.listing().views;
-        let waiting = views.values().filter(|view| view.complete().is_none()).map(|view| view.id());
-        self.catching_up = waiting.map(|id| (id, *self.catching_up.get(&id).unwrap_or(&self.running))).collect();
+        let queries = self.queries.footprints.keys().map(|&query| (query, None));
+        let stands = views.values().map(|view| (view.id(), view.complete())).chain(queries).map(|(id, complete)| {
+            let before = self.standing.get(&id).copied();
+            (id, before.filter(|&(then, _)| then == complete).unwrap_or((complete, self.running)))
+        });
+        self.standing = stands.collect();
 
         let nodes = || usages.iter().flat_map(|usage| &usage.nodes);
-        let rows = by_node(nodes(), |node| node.rows);
-        let absorbed = by_node(nodes(), |node| node.catching_up.unwrap_or(0) as usize);
-        let survey = |(&view, &since)| {
-            let (graph, plan) = (self.planner.graph(), self.planner.plan(view)?);
-            Some((view, CatchUp::of(graph, plan, &rows, &absorbed, self.running - since)))
-        };
-        self.catching_up.iter().filter_map(survey).collect()
+        let (rows, absorbed) = (by_node(nodes(), |node| node.rows), by_node(nodes(), |node| node.absorbed as usize));
+        let stalled = self.standing.iter().filter(|(_, (_, since))| *since < self.running);
+        let survey =
+            |(&id, &(_, since))| Some((id, Stall::of(&self.footprint(id)?, &rows, &absorbed, self.running - since)));
+        stalled.filter_map(survey).collect()
     }
 
-    fn note_progress(&self, done: CommitTime, catching_up: &[(ViewId, CatchUp)]) {
+    /// `None` for a view that is suspended.
+    fn footprint(&self, id: ViewId) -> Option<Footprint> {
+        let of_view = self.planner.plan(id).map(|plan| Footprint::of(self.planner.graph(), plan));
+        of_view.or_else(|| self.queries.footprints.get(&id).cloned())
+    }
+
+    fn note_progress(&self, done: CommitTime, stalls: &[(ViewId, Stall)]) {
         // For a moment after the start, the writer knows less of the log than the checkpoint did.
         let lag = Some(self.writer.latest().time).filter(|&latest| latest >= done).map(|latest| latest.since(done));
+        let catching_up = stalls.iter().filter(|(view, _)| self.standing[view].0.is_none());
         let mut vitals = self.vitals.lock();
         vitals.lag = lag.or(vitals.lag);
-        vitals.catching_up = catching_up.iter().map(|(view, progress)| (*view, progress.absorbed as u64)).collect();
+        vitals.catching_up = catching_up.map(|(view, stall)| (*view, stall.absorbed as u64)).collect();
     }
 
     fn runaways(&mut self) -> Vec<(ViewId, String)> {
@@ -71,9 +82,7 @@ impl Driver {
 
     fn hog(&self, usage: &Usage) -> Option<(ViewId, String)> {
         let resource = usage.shortage.as_ref()?;
-        let footprint = |view| Some((view, memory::footprint(self.planner.graph(), self.planner.plan(view)?)));
-        let views = self.position.catalog.materialized_views().filter_map(|view| footprint(view.id));
-        let footprints: Vec<_> = views.chain(self.queries.footprints.clone()).collect();
+        let footprints: Vec<_> = self.standing.keys().filter_map(|&id| Some((id, self.footprint(id)?.nodes))).collect();
         let (hog, held) = memory::hog(&by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes), &footprints)?;
         Some((hog, format!("it holds {} MiB on a node that is running out of {resource}", held >> 20)))
     }

@@ -1,20 +1,24 @@
-//! Tells a new view that is slow because its tables are large from one that will never finish.
+//! Tells a view that stands still because its tables are large from one that will never finish.
 //!
-//! No length of time can do that, on a machine that may be busy. So the measure is work: how many rows the view's
-//! operators have taken in for each row that its tables hold.
+//! A view stands still while it catches up or works through one wide change, and so does a one-off query until it
+//! answers. Meanwhile it holds back the compaction of all that it reads. No length of time can tell the two kinds apart,
+//! on a machine that may be busy. So the measure is work: how many rows the view's operators have taken in, since it
+//! last moved, for each row that its tables hold.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
-use deltaflow_plan::{Graph, Node, NodeId, ViewPlan};
+use deltaflow_plan::NodeId;
+
+use super::footprint::Footprint;
 
 /// Any view may take this long,
 const GRACE: Duration = Duration::from_secs(45);
 /// and after that go on for as long as no operator has taken in this many times its tables' rows.
 const MOST_FAN_OUT: usize = 1000;
 
-/// How far a view that has yet to begin has got.
-pub(super) struct CatchUp {
+/// The work that a view has done towards its next complete time.
+pub(super) struct Stall {
     /// By all its operators.
     pub(super) absorbed: usize,
     absorbed_by_busiest: usize,
@@ -22,30 +26,27 @@ pub(super) struct CatchUp {
     taken: Duration,
 }
 
-impl CatchUp {
+impl Stall {
     pub(super) fn of(
-        graph: &Graph,
-        plan: &ViewPlan,
+        footprint: &Footprint,
         rows: &HashMap<NodeId, usize>,
         absorbed: &HashMap<NodeId, usize>,
         taken: Duration,
     ) -> Self {
-        let nodes = graph.reachable(plan.selections().map(|selection| selection.node));
-        let tables = nodes.iter().filter(|&&node| matches!(graph.node(node), Node::Table(_)));
-        let absorbed = || nodes.iter().filter_map(|node| absorbed.get(node).copied());
+        let absorbed = || footprint.nodes.iter().filter_map(|node| absorbed.get(node).copied());
         Self {
             absorbed: absorbed().sum(),
             absorbed_by_busiest: absorbed().max().unwrap_or(0),
-            table_rows: tables.filter_map(|table| rows.get(table)).sum(),
+            table_rows: footprint.tables.iter().filter_map(|table| rows.get(table)).sum(),
             taken,
         }
     }
 
-    /// The reason to suspend the view, if there is one.
+    /// The reason to stop the view, if there is one.
     pub(super) fn over_budget(&self) -> Option<String> {
         let Self { absorbed_by_busiest: made, table_rows, taken, .. } = *self;
         (taken > GRACE && made / MOST_FAN_OUT > table_rows.max(MOST_FAN_OUT))
-            .then(|| format!("it has made {made} rows out of its tables' {table_rows}, and has still not caught up"))
+            .then(|| format!("it has made {made} rows out of its tables' {table_rows}, and has still not finished"))
     }
 }
 
@@ -55,7 +56,7 @@ mod tests {
 
     fn is_over(table_rows: usize, made: usize, seconds: u64) -> bool {
         let taken = Duration::from_secs(seconds);
-        CatchUp { absorbed: made, absorbed_by_busiest: made, table_rows, taken }.over_budget().is_some()
+        Stall { absorbed: made, absorbed_by_busiest: made, table_rows, taken }.over_budget().is_some()
     }
 
     #[test]
