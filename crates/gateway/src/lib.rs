@@ -24,5 +24,6 @@ mod postgres;
 mod read;
 mod session;
 
+pub use decode::{Decoded, Format as BatchFormat};
 pub use gateway::Gateway;
 pub use listener::Listener;

@@ -18,14 +18,14 @@ pub(crate) const MOST_ROWS: usize = 100_000;
 pub(crate) const MOST_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Format {
+pub enum Format {
     Ndjson,
     Csv,
     Arrow,
 }
 
 #[derive(Debug)]
-pub(crate) struct Decoded {
+pub struct Decoded {
     /// The well-formed rows, in the order sent.
     pub rows: Chunk,
     /// The position in the body of each other row, rising, and what is wrong with it.
@@ -33,7 +33,7 @@ pub(crate) struct Decoded {
 }
 
 impl Format {
-    pub(crate) fn decode(self, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
+    pub fn decode(self, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
         let mut sheet = Sheet::new(table, op);
         match self {
             Self::Ndjson => ndjson::read(&body, &mut sheet)?,

@@ -15,7 +15,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
 
 use self::gateways::Gateways;
-pub(crate) use self::producer::{Producer, Receipt, Upload};
+pub(crate) use self::producer::{Producer, Receipt, Upload, arrow_stream};
 pub(crate) use self::subscription::{Progress, Subscription};
 
 /// How long a request is tried for.

@@ -74,14 +74,17 @@ impl Upload {
     }
 
     fn new(path: String, rows: &RecordBatch) -> Self {
-        Self { path, body: arrow_stream(rows).expect("plain columns can be written to memory").into() }
+        Self { path, body: arrow_stream(rows) }
     }
 }
 
-fn arrow_stream(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
-    let mut writer = StreamWriter::try_new(Vec::new(), &rows.schema())?;
-    writer.write(rows)?;
-    writer.into_inner()
+pub(crate) fn arrow_stream(rows: &RecordBatch) -> Bytes {
+    let write = || -> Result<Vec<u8>, ArrowError> {
+        let mut writer = StreamWriter::try_new(Vec::new(), &rows.schema())?;
+        writer.write(rows)?;
+        writer.into_inner()
+    };
+    write().expect("plain columns can be written to memory").into()
 }
 
 fn says_too_late(body: &[u8]) -> bool {

@@ -1,28 +1,31 @@
-//! What each operator of Marrow's plan costs: the dataflow alone, fed one tick after another as fast as it goes.
+//! What each operator of a workload's plan costs: the dataflow alone, fed one tick after another as fast as it goes.
 //!
 //! `cargo bench --bench operators -- --help`. It ends with a checksum of all output, which no speed-up may change.
 
+mod script;
+
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use arrow_array::cast::AsArray;
-use arrow_array::types::{Int32Type, Int64Type, TimestampMicrosecondType};
 use clap::Parser;
 use deltaflow_dataflow::{Command, Engine, Opening, Report, Shape, WorkerStats};
-use deltaflow_marrow::{Schema, rehearsal};
-use deltaflow_model::{Chunk, Column, CommitTime, Field, Op, Strings, TableId, Type, ValueRef};
-use deltaflow_plan::{Catalog, Item, NodeId, Planner, choose_plans};
-use deltaflow_sql::Statement;
+use deltaflow_marrow::Schema;
+use deltaflow_model::{Chunk, CommitTime, Op, TableId};
+use deltaflow_plan::{Catalog, Node, NodeId, Planner, Route};
 use itertools::Itertools;
+
+use self::script::{START, Script, decode};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const START: CommitTime = CommitTime(1_800_001_000_000);
-
 #[derive(Parser)]
 struct Options {
+    /// Play this file from workloads/record.py, in place of Marrow's traffic
+    #[arg(long, conflicts_with_all = ["rate", "retention"])]
+    recording: Option<PathBuf>,
     /// Scans in each second of commit time
     #[arg(long, default_value_t = 400_000)]
     rate: u64,
@@ -55,19 +58,22 @@ struct Rig {
 
 fn main() {
     let options = Options::parse();
-    let lateness_s = Schema::default().lateness_s.min(options.retention * 4 / 5);
-    let schema = Schema { retention_s: options.retention, lateness_s, ..Schema::default() };
-    let (catalog, mut planner) = (bind(&schema.sql()), Planner::default());
+    let seconds = options.warmup + options.seconds;
+    let Script { catalog, batches } = match &options.recording {
+        Some(path) => Script::recorded(path),
+        None => Script::marrow(options.rate, options.retention, seconds),
+    };
+    let mut planner = Planner::default();
     let mut rig = Rig::start(options.workers, &mut planner, &catalog);
 
-    let batches = rehearsal::batches(schema, options.rate, START.0, 1000 * (options.warmup + options.seconds));
+    let batches = batches.take_while(|batch| batch.due_ms < START.0 + 1000 * seconds);
     let (mut now, mut before, mut latencies) = (START, None, Vec::new());
     for (tick, batches) in &batches.chunk_by(|batch| (batch.due_ms - START.0) / options.tick_ms) {
         now = now.next().max(CommitTime(START.0 + (tick + 1) * options.tick_ms));
         if before.is_none() && now.since(START).as_secs() >= options.warmup {
             (before, latencies) = (Some(rig.stats()), Vec::new());
         }
-        latencies.push(rig.tick(now, batches.map(|batch| convert(&catalog, &batch)).collect()));
+        latencies.push(rig.tick(now, batches.map(|batch| decode(&catalog, batch)).collect()));
     }
 
     print_costs(&planner, &before.expect("the warm-up ends"), &rig.stats(), &options);
@@ -136,6 +142,12 @@ fn print_costs(planner: &Planner, before: &[WorkerStats], after: &[WorkerStats],
         }
         println!("{cores:5.3} {updates:10.0} {rows:10.0} {:6.1}  {name:.120}", bytes / 1e6);
     }
+    let by_kind = costs.iter().into_group_map_by(|&(&id, _)| kind(planner.graph().node(id)));
+    println!("cores  updates/s      nodes  kind");
+    for (kind, nodes) in by_kind.into_iter().sorted_by(|(a, _), (b, _)| a.cmp(b)) {
+        let [cores, updates] = [0, 1].map(|figure| nodes.iter().map(|(_, cost)| cost[figure]).sum::<f64>());
+        println!("{cores:5.3} {updates:10.0} {:10}  {kind}", nodes.len());
+    }
     let busy = after.iter().zip(before).map(|(after, before)| (after.busy - before.busy).as_secs_f64() / seconds);
     let (busiest, total) = (busy.clone().fold(0.0, f64::max), busy.sum::<f64>());
     println!("{} operators take {all_cores:.2} cores and hold {:.0} MB", costs.len(), all_bytes / 1e6);
@@ -145,29 +157,8 @@ fn print_costs(planner: &Planner, before: &[WorkerStats], after: &[WorkerStats],
     );
 }
 
-fn bind(script: &str) -> Catalog {
-    let mut catalog = Catalog::default();
-    for statement in deltaflow_sql::parse(script).expect("Marrow's SQL parses") {
-        let Ok(Statement::Define { edits, .. }) = statement.bind(&catalog, &[], START) else {
-            panic!("not a definition")
-        };
-        edits.iter().for_each(|edit| catalog.edit(edit).expect("it was bound against this catalog"));
-    }
-    choose_plans(&mut catalog);
-    catalog
-}
-
-fn convert(catalog: &Catalog, batch: &rehearsal::Batch) -> (TableId, Op, Chunk) {
-    let table = catalog.get(batch.table).and_then(Item::as_table).expect("the table exists");
-    let column = |field: &Field| match (batch.rows.column_by_name(&field.name), field.ty) {
-        (None, ty) => Column::repeat(ty.layout(), ValueRef::Null, batch.rows.num_rows()),
-        (Some(array), Type::Text) => array.as_string::<i32>().iter().flatten().collect::<Strings>().into(),
-        (Some(array), Type::Int8) => array.as_primitive::<Int64Type>().values().to_vec().into(),
-        (Some(array), Type::Int4) => {
-            array.as_primitive::<Int32Type>().values().iter().map(|&int| int.into()).collect::<Vec<i64>>().into()
-        }
-        (Some(array), _) => array.as_primitive::<TimestampMicrosecondType>().values().to_vec().into(),
-    };
-    let rows = Chunk::new(table.fields.iter().map(column).collect(), vec![1; batch.rows.num_rows()]);
-    (table.id, if batch.deletes { Op::Delete } else { Op::Upsert }, rows)
+fn kind(node: &Node) -> String {
+    let is_exchanged = node.route().is_some_and(|route| *route != Route::Stay);
+    let name: String = format!("{node:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+    name + if is_exchanged { ", after an exchange" } else { "" }
 }
