@@ -22,5 +22,22 @@ A worker's share of a time is complete once its own inputs' shares are, unless r
 are run in order by a small agenda, and hand each other their frontiers directly. It also made the code simpler: an operator's
 input is always a subscription to an outlet, where before it was a stream within a dataflow and a subscription between them.
 
+## And then it was the exchanges
+
+**Problem.** Idle still cost twice the goal, and `workloads/unlike_views.py` has 1,561 exchanges where Marrow has 83. Each was a pair of timely
+operators, whose every message and capability was accounted for on every worker, and each sent a chunk of its own to each worker.
+
+**Options.** `cargo bench --bench operators -- --workers 12`, in cores, on a busy 32-core Xeon, one run each and with equal checksums.
+
+| option | 100 scans/s | 400,000 scans/s |
+| --- | --- | --- |
+| each exchange a timely dataflow edge (commit `8623c5f`) | 0.53 | 6.73 |
+| all exchanges on one timely channel, each followed by its sender's frontier (chosen) | 0.23 | 5.14 |
+
+We had passed over this option above as "timely's job". But timely's protocol is for graphs with cycles, on channels that may reorder. Ours have
+neither, and then all it takes is the least of twelve numbers: `crates/dataflow/src/wiring/exchange.rs`. Three things came with it. A worker sends another
+one message a sweep, not one an exchange. Within a process, a share is a range of one chunk and not a chunk of its own. And between processes
+a chunk is packed once, where timely's `Bincode` did it three times.
+
 **Wrong guesses.** We first divided chunks among workers inside a timely pact. That hung: a pact must keep a message's count
 of records, and with one worker it is bypassed. And a timely worker made without a timer never parks.

@@ -35,15 +35,19 @@ impl Chunk {
 
     /// The rows of all `parts`, of which there must be at least one.
     pub fn concat(parts: &[Self]) -> Self {
-        let first = match parts {
-            [] => panic!("no chunks to take a layout from"),
-            [only] => return only.clone(),
-            [first, ..] => first,
-        };
-        let len = parts.iter().map(Self::len).sum();
+        Self::concat_slices(parts.iter().map(|part| (part, 0..part.len())))
+    }
+
+    /// Some rows of each of `parts`, of which there must be at least one.
+    pub fn concat_slices<'a>(parts: impl Iterator<Item = (&'a Self, Range<usize>)> + Clone) -> Self {
+        let (first, first_rows) = parts.clone().next().expect("there is a chunk to take a layout from");
+        let len = parts.clone().map(|(_, rows)| rows.len()).sum();
+        if len == first.len() && len == first_rows.len() {
+            return first.clone();
+        }
         let join = |pick: &dyn Fn(&Self) -> &Column| {
             let mut builder = ColumnBuilder::new(pick(first).layout(), len);
-            parts.iter().for_each(|part| builder.extend_from(pick(part), 0..part.len()));
+            parts.clone().for_each(|(part, rows)| builder.extend_from_slice(pick(part), rows));
             builder.finish()
         };
         let columns = (0..first.width()).map(|index| join(&|part| part.column(index))).collect();
@@ -128,15 +132,7 @@ impl Chunk {
     }
 
     pub fn slice(&self, rows: Range<usize>) -> Self {
-        if rows.len() == self.len() {
-            return self.clone();
-        }
-        let slice = |column: &Column| {
-            let mut builder = ColumnBuilder::new(column.layout(), rows.len());
-            builder.extend_from(column, rows.clone());
-            builder.finish()
-        };
-        Self { columns: self.columns.iter().map(slice).collect(), diffs: slice(&self.diffs) }
+        Self::concat_slices(std::iter::once((self, rows)))
     }
 
     /// Cuts the chunk into pieces of at most `rows` rows.

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a null's slot holds zero or the empty string, so kernels may read it without looking at the mask.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{Layout, Strings, ValueRef};
@@ -198,6 +199,16 @@ impl ColumnBuilder {
             Values::Strings(strings) => strings.extend_from(source.strings(), rows.clone()),
         }
         self.extend_nulls(start, source.nulls().map(|nulls| rows.map(|row| nulls[row])));
+    }
+
+    /// The same, for rows that lie side by side.
+    pub fn extend_from_slice(&mut self, source: &Column, rows: Range<usize>) {
+        let start = self.len();
+        match &mut self.values {
+            Values::Words(words) => words.extend_from_slice(&source.words()[rows.clone()]),
+            Values::Strings(strings) => strings.extend_from(source.strings(), rows.clone()),
+        }
+        self.extend_nulls(start, source.nulls().map(|nulls| nulls[rows].iter().copied()));
     }
 
     pub fn finish(mut self) -> Column {

@@ -2,6 +2,8 @@
 //!
 //! Invariant: that depends on the row's values alone, so a retraction follows the row that it undoes.
 
+use std::ops::Range;
+
 use deltaflow_model::Chunk;
 use serde::{Deserialize, Serialize};
 
@@ -34,18 +36,23 @@ pub enum Among {
 impl Route {
     /// The share of each place that gets any, with the rows in their order.
     pub fn divide(&self, rows: &Chunk, among: Among) -> Vec<(usize, Chunk)> {
+        let (dealt, shares) = self.deal(rows, among);
+        shares.into_iter().map(|(place, share)| (place, dealt.slice(share))).collect()
+    }
+
+    /// The same, with the shares laid end to end in one chunk.
+    pub fn deal(&self, rows: &Chunk, among: Among) -> (Chunk, Vec<(usize, Range<usize>)>) {
         let (count, copies) = (among.count(), self.copies(among));
-        let Some(firsts) = self.first_places(rows, among) else {
-            return (0..copies).filter(|_| !rows.is_empty()).map(|place| (place, rows.clone())).collect();
+        let (dealt, ends) = match self.first_places(rows, among) {
+            Some(firsts) => sort_by_place(rows, &firsts, count),
+            None => (rows.clone(), vec![rows.len()]),
         };
-        let mut shares: Vec<Vec<u32>> = (0..count).map(|_| Vec::with_capacity(rows.len() * 5 / 4 / count)).collect();
-        rows.positions().zip(firsts).for_each(|(row, place)| shares[place as usize].push(row));
-        let mut divided = Vec::new();
-        for (first, positions) in shares.into_iter().enumerate().filter(|(_, positions)| !positions.is_empty()) {
-            let share = if positions.len() == rows.len() { rows.clone() } else { rows.gather(&positions) };
-            divided.extend((first..first + copies).map(|place| (place % count, share.clone())));
-        }
-        divided
+        let starts = [0].into_iter().chain(ends.iter().copied());
+        let shares = starts.zip(&ends).map(|(start, &end)| start..end).enumerate().filter(|(_, rows)| !rows.is_empty());
+        let copy = |(first, rows): (usize, Range<usize>)| {
+            (first..first + copies).map(move |place| (place % count, rows.clone()))
+        };
+        (dealt, shares.flat_map(copy).collect())
     }
 
     /// What [`divide`](Self::divide) gives to one `place`.
@@ -120,4 +127,17 @@ impl Among {
         };
         (bits * count) >> 16
     }
+}
+
+/// The rows by their `places`, and where each place's end.
+fn sort_by_place(rows: &Chunk, places: &[u64], count: usize) -> (Chunk, Vec<usize>) {
+    let mut next = vec![0; count];
+    places.iter().for_each(|&place| next[place as usize] += 1);
+    next.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
+    let mut order = vec![0; rows.len()];
+    for (row, &place) in rows.positions().zip(places) {
+        order[next[place as usize]] = row;
+        next[place as usize] += 1;
+    }
+    (if order.is_sorted() { rows.clone() } else { rows.gather(&order) }, next)
 }

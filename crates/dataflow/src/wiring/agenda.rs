@@ -20,7 +20,7 @@ type Due = RefCell<BTreeMap<u64, Weak<Task>>>;
 /// Keeps an operator running. Dropping it frees the operator's state at once.
 pub(crate) struct Running {
     pub(crate) outlet: Rc<Outlet>,
-    pub(crate) meter: Rc<Meter>,
+    pub(crate) meter: Meter,
     _task: Rc<Task>,
 }
 
@@ -34,7 +34,7 @@ impl Agenda {
     /// An operator's inputs must be launched before it.
     pub(crate) fn launch(&mut self, harness: Harness) -> Running {
         self.launched += 1;
-        let (outlet, meter) = (Rc::clone(&harness.outlet), Rc::clone(&harness.meter));
+        let (outlet, meter) = (Rc::clone(&harness.outlet), harness.meter.clone());
         let task = Rc::new(Task { number: self.launched, is_due: false.into(), harness: harness.into() });
         for inlet in &task.harness.borrow().inlets {
             let (task, due) = (Rc::downgrade(&task), Rc::clone(&self.due));

@@ -1,104 +1,108 @@
-//! Sends rows to the workers that they belong on, and learns from timely when all of a time's have come.
+//! Sends rows to the workers that they belong on, and says when all of a time's have come.
+//!
+//! Each worker follows its rows with its frontier, on a channel that keeps their order. So once every worker's
+//! frontier has passed a time, that time's rows are all here. That is the whole protocol, since plans have no cycles.
 
+use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
-use std::time::Instant;
+use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
 use deltaflow_plan::{Among, Route};
-use timely::container::NoopBuilder;
-use timely::dataflow::Stream;
-use timely::dataflow::channels::pact;
-use timely::dataflow::operators::Operator;
-use timely::dataflow::operators::generic::source;
-use timely::scheduling::Activator;
+use serde::{Deserialize, Serialize};
 
-use super::{Inlet, Meter, Outlet, Subscription};
-use crate::operators::Preparation;
+use super::Outlet;
+use super::post::{ExchangeId, Outbox};
+use crate::PIECE_ROWS;
+use crate::operators::{Operator, Pace, Pieces, Preparation};
 
-/// A timely dataflow whose times are commit times.
-pub(crate) type Scope<'scope> = timely::dataflow::Scope<'scope, u64>;
-
-/// Some rows, and the worker that they are for.
-type Share = (u64, Chunk);
-
-/// This worker's end of an exchange. Once every worker has dropped its own, timely forgets the exchange.
-struct Exchange {
-    inputs: Vec<Rc<Subscription>>,
-    route: Route,
-    prepare: Preparation,
-    meter: Rc<Meter>,
-    sender: Activator,
-    output: Outlet,
+/// One worker's rows, among all that were sent at once. Within a process they are not copied until they arrive.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Chunk", into = "Chunk")]
+pub(super) struct Share {
+    sent: Arc<Chunk>,
+    rows: Range<usize>,
 }
 
-/// Prepares the changes of `inputs` for an operator, whose `meter` is charged, and brings each to the operator's
-/// instance on the worker that `route` names. Changes come at `from` and later.
-pub(crate) fn exchange(
-    scope: Scope<'_>,
-    inputs: Vec<Rc<Subscription>>,
-    route: Route,
-    prepare: Preparation,
-    meter: Rc<Meter>,
-    from: CommitTime,
-) -> Inlet {
-    let (shares, exchange) =
-        send(scope, |sender| Exchange { inputs, route, prepare, meter, sender, output: Outlet::default() });
-    let receiver = Rc::downgrade(&exchange);
-    shares.sink(pact::Exchange::new(|(worker, _): &Share| *worker), "Receive", move |(input, frontier)| {
-        let exchange = receiver.upgrade();
-        input.for_each(|stamp, shares| {
-            let time = CommitTime(*stamp.least().expect("a message has a time"));
-            shares
-                .drain(..)
-                .for_each(|(_, rows)| exchange.iter().for_each(|exchange| exchange.output.send(time, &rows)));
-        });
-        let frontier = frontier.frontier().first().copied().map_or(CommitTime::END, CommitTime);
-        exchange.inspect(|exchange| exchange.output.advance_to(frontier));
-    });
-    Inlet { port: 0, subscription: exchange.output.subscribe(from), prepare: None, _source: Some(exchange) }
+pub(super) struct Sender {
+    pub(super) id: ExchangeId,
+    pub(super) route: Route,
+    pub(super) prepare: Preparation,
+    pub(super) outbox: Rc<RefCell<Outbox>>,
 }
 
-/// The operator that sends an exchange's rows. It holds a capability for as long as this worker may send more.
-fn send<'scope>(
-    scope: Scope<'scope>,
-    make: impl FnOnce(Activator) -> Exchange,
-) -> (Stream<'scope, u64, Vec<Share>>, Rc<Exchange>) {
-    let mut made = None;
-    let shares = source::<_, NoopBuilder<_>, _, _>(scope, "Send", |capability, info| {
-        let exchange = made.insert(Rc::new(make(scope.activator_for(info.address))));
-        for input in &exchange.inputs {
-            let sender = exchange.sender.clone();
-            input.on_news(move || sender.activate());
+pub(super) struct Receiver {
+    /// Each worker's.
+    frontiers: Vec<CommitTime>,
+    /// Put off, so that the operator gets one chunk and not one from each worker.
+    held: Vec<(CommitTime, Share)>,
+    held_rows: usize,
+    pub(super) outlet: Outlet,
+}
+
+impl Operator for Sender {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let outbox = &mut *self.outbox.borrow_mut();
+        let (sent, shares) =
+            self.route.deal(&(self.prepare)(Chunk::concat(&changes[0])), Among::Workers(outbox.workers()));
+        let sent = Arc::new(sent);
+        for (worker, rows) in shares {
+            outbox.send(worker, self.id, time, Share { sent: Arc::clone(&sent), rows });
         }
-        let (exchange, workers, mut capability) = (Rc::downgrade(exchange), scope.peers(), Some(capability));
-        move |output| {
-            let (Some(exchange), Some(held), began) = (exchange.upgrade(), &mut capability, Instant::now()) else {
-                return capability = None;
-            };
-            for input in &exchange.inputs {
-                input.drain(|time, rows| {
-                    output
-                        .session_with_builder(&held.delayed(&time.0))
-                        .give_container(&mut exchange.divide(rows, workers));
-                });
-            }
-            held.downgrade(&exchange.inputs.iter().map(|input| input.frontier().0).min().expect("there is an input"));
-            exchange.meter.charge(began);
-        }
-    });
-    (shares, made.expect("a source is constructed at once"))
-}
+        Box::new(std::iter::empty())
+    }
 
-impl Exchange {
-    fn divide(&self, rows: Chunk, workers: usize) -> Vec<Share> {
-        let shares = self.route.divide(&(self.prepare)(rows), Among::Workers(workers));
-        shares.into_iter().map(|(worker, rows)| (worker as u64, rows)).collect()
+    fn advance_to(&mut self, frontier: CommitTime) {
+        self.outbox.borrow_mut().advance(self.id, frontier);
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::AsItComes
     }
 }
 
-/// The sender must run once more, to give up its capability.
-impl Drop for Exchange {
-    fn drop(&mut self) {
-        self.sender.activate();
+impl Receiver {
+    pub(super) fn new(workers: usize) -> Self {
+        let frontiers = vec![CommitTime::default(); workers];
+        Self { frontiers, held: Vec::new(), held_rows: 0, outlet: Outlet::default() }
+    }
+
+    pub(super) fn take(&mut self, time: CommitTime, share: Share) {
+        self.held_rows += share.rows.len();
+        self.held.push((time, share));
+        if self.held_rows >= PIECE_ROWS {
+            self.pass_on();
+        }
+    }
+
+    pub(super) fn advance(&mut self, worker: usize, frontier: CommitTime) {
+        self.frontiers[worker] = frontier;
+        if self.frontiers.iter().all(|&frontier| frontier > self.outlet.frontier()) {
+            self.pass_on();
+            self.outlet.advance_to(*self.frontiers.iter().min().expect("there is a worker"));
+        }
+    }
+
+    fn pass_on(&mut self) {
+        self.held.sort_by_key(|&(time, _)| time);
+        for shares in self.held.chunk_by(|(this, _), (that, _)| this == that) {
+            let parts = shares.iter().map(|(_, share)| (&*share.sent, share.rows.clone()));
+            self.outlet.send(shares[0].0, &Chunk::concat_slices(parts));
+        }
+        self.held.clear();
+        self.held_rows = 0;
+    }
+}
+
+impl From<Chunk> for Share {
+    fn from(rows: Chunk) -> Self {
+        Self { rows: 0..rows.len(), sent: Arc::new(rows) }
+    }
+}
+
+impl From<Share> for Chunk {
+    fn from(share: Share) -> Self {
+        share.sent.slice(share.rows)
     }
 }

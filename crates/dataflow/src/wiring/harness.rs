@@ -23,9 +23,11 @@ pub(crate) struct Harness {
     /// The time as of which the operator was made. What comes at this time is its inputs' content, not a change.
     opening: CommitTime,
     waiting: BTreeMap<CommitTime, Waiting>,
+    /// No more steps will come before this time.
+    unstepped: CommitTime,
     emitting: Option<(CommitTime, Pieces)>,
     pub(super) outlet: Rc<Outlet>,
-    pub(super) meter: Rc<Meter>,
+    pub(super) meter: Meter,
 }
 
 /// One stream into an operator.
@@ -36,7 +38,7 @@ pub(crate) struct Inlet {
     /// Unless that was done on the way here.
     pub(super) prepare: Option<Preparation>,
     /// What must live for the subscription to be fed.
-    pub(super) _source: Option<Rc<dyn std::any::Any>>,
+    pub(super) _source: Option<Box<dyn std::any::Any>>,
 }
 
 impl Inlet {
@@ -46,7 +48,7 @@ impl Inlet {
 }
 
 impl Harness {
-    pub(crate) fn new(operator: Box<dyn Operator>, inlets: Vec<Inlet>, opening: CommitTime, meter: Rc<Meter>) -> Self {
+    pub(crate) fn new(operator: Box<dyn Operator>, inlets: Vec<Inlet>, opening: CommitTime, meter: Meter) -> Self {
         let ports = inlets.iter().map(|inlet| inlet.port + 1).max().expect("an operator has an input");
         Self {
             operator,
@@ -54,6 +56,7 @@ impl Harness {
             ports,
             opening,
             waiting: BTreeMap::new(),
+            unstepped: CommitTime::default(),
             emitting: None,
             outlet: Rc::default(),
             meter,
@@ -75,7 +78,9 @@ impl Harness {
         }
 
         let unstepped = self.waiting.keys().next().map_or(frontier, |&time| frontier.min(time));
-        self.operator.advance_to(unstepped);
+        if unstepped > std::mem::replace(&mut self.unstepped, unstepped) {
+            self.operator.advance_to(unstepped);
+        }
         let unfinished = self.emitting.as_ref().map_or(unstepped, |&(time, _)| unstepped.min(time));
         if unfinished > self.outlet.frontier().max(self.opening) {
             self.meter.updates_at_last_time.set(self.meter.updates.get());

@@ -1,4 +1,4 @@
-//! A worker's two ends of a route between cells. Timely plays no part: rows leave by a sink, and come back as orders.
+//! A worker's two ends of a route between cells. Rows leave by a sink, and come back as orders.
 
 use std::rc::Rc;
 
@@ -33,7 +33,7 @@ impl Worker {
         let inlets = inputs.into_iter().map(|rows| Inlet::new(0, rows, Some(operator.preparation()))).collect();
         self.announce(Event::SinkAdded(id));
         self.announce(Event::Exporting { node, route, round, first: opening.first_time(self.now) });
-        let sink = Sink::launch(&mut self.agenda, id, self.timely.index(), inlets, Rc::clone(&self.events));
+        let sink = Sink::launch(&mut self.agenda, id, self.index, inlets, Rc::clone(&self.events));
         self.sinks.insert(id, sink);
     }
 

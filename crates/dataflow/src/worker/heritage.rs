@@ -10,7 +10,7 @@ use deltaflow_plan::{Among, Node, NodeId, Route};
 use super::Worker;
 use crate::arrangement::Snapshot;
 use crate::operators::{self, Pieces};
-use crate::wiring::{Inlet, Meter, Outlet, Scope, exchange};
+use crate::wiring::{Inlet, Meter, Outlet};
 use crate::{TraceId, WorkerState};
 
 /// The states of some of a cell's former `workers`. Each former worker has exactly one heir, and any will do.
@@ -32,7 +32,7 @@ impl WorkerState {
 
 impl Worker {
     /// The way in for the node's former rows, if it is to be given any.
-    pub(super) fn inherit(&mut self, scope: Scope<'_>, id: NodeId, meter: &Rc<Meter>) -> Option<Inlet> {
+    pub(super) fn inherit(&mut self, id: NodeId, meter: &Meter) -> Option<Inlet> {
         let route = match self.graph.node(id) {
             Node::Table(table) => Route::Hash(table.placement()),
             _ => self.graph.crossing(id)?.1.clone(),
@@ -53,9 +53,6 @@ impl Worker {
         let outlet = Outlet::default();
         let rows = outlet.subscribe(self.now);
         self.background.deliver(Box::new(former.into_iter().flatten()), self.now, outlet, Rc::downgrade(&rows));
-        Some(match scope.peers() {
-            1 => Inlet::new(0, rows, None),
-            _ => exchange(scope, vec![rows], route, Box::new(|rows| rows), Rc::clone(meter), self.now),
-        })
+        Some(self.post.open(&mut self.agenda, [rows].into_iter(), (route, Box::new(|rows| rows)), meter, self.now))
     }
 }

@@ -1,4 +1,4 @@
-//! Starts the nodes and sinks that a change to the catalog adds, with one timely dataflow for all their exchanges.
+//! Starts the nodes and sinks that a change to the catalog adds.
 //!
 //! A new node gets two things from each input: the changes after the current time, which it shares with every other
 //! reader, and, if it keeps state, the input's content at that time, which the [`Background`](super::Background) reads
@@ -15,7 +15,7 @@ use super::{Installed, Worker};
 use crate::arrangement::Arrangement;
 use crate::collector::{Event, NewView, Purpose, SinkId, Watch};
 use crate::operators::{self, Operator, Preparation};
-use crate::wiring::{Harness, Inlet, Meter, Outlet, Scope, Subscription, exchange};
+use crate::wiring::{Harness, Inlet, Meter, Outlet, Subscription};
 use crate::{Opening, TraceId};
 
 impl Worker {
@@ -24,8 +24,7 @@ impl Worker {
         let mut new = graph.reachable(tables.iter().copied().chain(selected));
         new.retain(|&id| !self.graph.contains(id));
         let opening = views.first().map_or(Opening::Content, |&(.., opening)| opening);
-        let mut timely = self.timely.clone();
-        timely.dataflow(|scope| new.into_iter().for_each(|id| self.add_node(scope, graph.node(id), opening)));
+        new.into_iter().for_each(|id| self.add_node(graph.node(id), opening));
         self.installs += 1;
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));
         self.restored.clear();
@@ -33,7 +32,7 @@ impl Worker {
     }
 
     /// `opening` says what is first sent between cells.
-    fn add_node(&mut self, scope: Scope<'_>, node: &Node, opening: Opening) {
+    fn add_node(&mut self, node: &Node, opening: Opening) {
         let (id, now) = (self.graph.add(node.clone()), self.now);
         let runs_here = self.place.is_in(self.graph.tier(id));
         if !runs_here && self.graph.crossing(id).is_none() {
@@ -48,7 +47,7 @@ impl Worker {
         let arrangements: Vec<_> = formats.into_iter().enumerate().map(restore).collect();
 
         let arrangements_of = |of: NodeId| if of == id { &arrangements[..] } else { &self.nodes[&of].arrangements[..] };
-        let (operator, meter) = (operators::build(&self.graph, id, now, arrangements_of), Rc::default());
+        let (operator, meter) = (operators::build(&self.graph, id, now, arrangements_of), Meter::default());
 
         self.export(id, &*operator, opening);
         let mut inlets = match self.graph.crossing(id) {
@@ -60,10 +59,10 @@ impl Worker {
             }
             None => {
                 let inputs = self.subscribe(id, node, is_empty);
-                self.connect(scope, inputs, node.route(), &*operator, &meter)
+                self.connect(inputs, node.route(), &*operator, &meter)
             }
         };
-        inlets.extend(self.inherit(scope, id, &meter));
+        inlets.extend(self.inherit(id, &meter));
         let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
         self.nodes.insert(id, Installed { running, arrangements, opening: now });
         if let Node::Table(_) = node {
@@ -92,24 +91,24 @@ impl Worker {
     }
 
     fn connect(
-        &self,
-        scope: Scope<'_>,
+        &mut self,
         inputs: Vec<(usize, Rc<Subscription>)>,
         route: Option<&Route>,
         operator: &dyn Operator,
-        meter: &Rc<Meter>,
+        meter: &Meter,
     ) -> Vec<Inlet> {
+        let place = self.place;
         let preparation = || -> Preparation {
-            let (prepare, place) = (operator.preparation(), self.place);
+            let prepare = operator.preparation();
             match route.cloned() {
                 // Every cell has all of these rows, so this one need only drop the others' shares.
                 Some(Route::Across { to, route }) => Box::new(move |rows| place.share(&prepare(rows), &route, to)),
                 _ => prepare,
             }
         };
-        if let Some(route) = route.filter(|&route| *route != Route::Stay && scope.peers() > 1) {
-            let inputs = inputs.into_iter().map(|(_, subscription)| subscription).collect();
-            return vec![exchange(scope, inputs, route.clone(), preparation(), Rc::clone(meter), self.now)];
+        if let Some(route) = route.filter(|&route| *route != Route::Stay && self.post.has_peers()) {
+            let inputs = inputs.into_iter().map(|(_, subscription)| subscription);
+            return vec![self.post.open(&mut self.agenda, inputs, (route.clone(), preparation()), meter, self.now)];
         }
         let inlet = |(port, subscription)| Inlet::new(port, subscription, route.map(|_| preparation()));
         inputs.into_iter().map(inlet).collect()
@@ -160,7 +159,7 @@ impl Worker {
             let sink = Sink::launch(
                 &mut self.agenda,
                 id,
-                self.timely.index(),
+                self.index,
                 vec![Inlet::new(0, rows, None)],
                 Rc::clone(&self.events),
             );

@@ -20,7 +20,6 @@ use std::time::{Duration, Instant};
 use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
 use deltaflow_plan::{Graph, NodeId, Place, ViewPlan};
 use serde::{Deserialize, Serialize};
-use timely::WorkerConfig;
 use timely::communication::Allocator;
 
 use self::background::Background;
@@ -31,7 +30,7 @@ use self::sink::Sink;
 use crate::arrangement::Arrangement;
 use crate::collector::{Event, Purpose, SinkId};
 use crate::engine::Shared;
-use crate::wiring::{Agenda, Outlet, Running};
+use crate::wiring::{Agenda, Network, Outlet, Post, Running};
 use crate::{Memory, Opening, Report, Run, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy.
@@ -67,7 +66,9 @@ pub(crate) struct Leader {
 }
 
 struct Worker {
-    timely: timely::worker::Worker,
+    /// Among the workers of its cell.
+    index: usize,
+    post: Post,
     /// The time of the last tick.
     now: CommitTime,
     /// Sends an empty chunk at every tick.
@@ -105,12 +106,11 @@ struct Installed {
 }
 
 pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &Shared) {
-    let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, Some(Instant::now()));
-    let mut mailbox = Mailbox::new(&mut timely, leader);
-    let mut worker = Worker::new(timely, shared, state);
+    let (index, mut network) = (allocator.index(), Network::new(allocator));
+    let mut mailbox = Mailbox::new(&mut network, leader);
+    let mut worker = Worker::new(index, Post::new(index, network.channel()), shared, state);
     let mut next_rounds = Instant::now();
 
-    // The worker never steps again once it is told to stop, so no peer takes its end for the completion of all times.
     while !shared.stopping.load(Ordering::Relaxed) {
         while let Some(order) = mailbox.next() {
             worker.obey(order);
@@ -122,14 +122,15 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
             shared.publish(stats::gather(&worker));
             worker.background.tidy(worker.nodes.values().flat_map(|node| &node.arrangements));
         }
-        worker.timely.step_or_park(Some(if has_more { Duration::ZERO } else { ROUNDS_EVERY }));
+        network.turn(if has_more { Duration::ZERO } else { ROUNDS_EVERY });
     }
 }
 
 impl Worker {
-    fn new(timely: timely::worker::Worker, shared: &Shared, state: WorkerState) -> Self {
+    fn new(index: usize, post: Post, shared: &Shared, state: WorkerState) -> Self {
         Self {
-            timely,
+            index,
+            post,
             now: CommitTime::default(),
             clock: Outlet::default(),
             memory: Arc::clone(&shared.memory),
@@ -152,8 +153,10 @@ impl Worker {
 
     /// Says whether there is more to do at once.
     fn work(&mut self, report: &dyn Fn(Report)) -> bool {
+        self.post.receive();
         self.agenda.sweep(self.now);
-        let has_more = self.background.work(&self.graph, self.timely.index(), report);
+        self.post.send();
+        let has_more = self.background.work(&self.graph, self.index, report);
         has_more || self.agenda.has_work()
     }
 
@@ -184,8 +187,8 @@ impl Worker {
         }
     }
 
-    /// Workers drop a node at different moments, so for a while some may run it on a part of its input. Nothing comes
-    /// of that: the first worker is the first to drop it, and a checkpoint that still waits for it is abandoned.
+    /// Workers drop a node at different moments. Until they do, the later ones find that its exchange completes no more
+    /// times, and a checkpoint that still waits for it is abandoned.
     fn remove(&mut self, tables: &[TableId], views: Vec<ViewId>) {
         self.tables.retain(|table, _| !tables.contains(table));
         for view in &views {
@@ -206,6 +209,7 @@ impl Worker {
         for (_, node) in self.nodes.extract_if(.., |&id, _| !self.graph.contains(id)) {
             self.retired_updates += node.running.meter.updates.get();
         }
+        self.post.forget_closed();
     }
 
     /// The nodes of the tables and of `views`.
@@ -216,7 +220,7 @@ impl Worker {
 
     /// Tells the collector of something that every worker does.
     fn announce(&self, event: Event) {
-        if self.timely.index() == 0 {
+        if self.index == 0 {
             self.events.borrow_mut().push(event);
         }
     }

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 
 use crate::collector::{Event, Purpose, SinkId};
 use crate::operators::{Operator, Pace, Pieces};
-use crate::wiring::{Agenda, Harness, Inlet, Running};
+use crate::wiring::{Agenda, Harness, Inlet, Meter, Running};
 
 /// Serves all the views that select from one node, however many they are.
 pub(super) struct Sink {
@@ -30,7 +30,6 @@ struct Forward {
     worker: usize,
     members: Rc<RefCell<Members>>,
     events: Rc<RefCell<Vec<Event>>>,
-    frontier: CommitTime,
 }
 
 impl Sink {
@@ -42,9 +41,9 @@ impl Sink {
         events: Rc<RefCell<Vec<Event>>>,
     ) -> Self {
         let members = Rc::default();
-        let forward = Forward { id, worker, members: Rc::clone(&members), events, frontier: CommitTime::default() };
+        let forward = Forward { id, worker, members: Rc::clone(&members), events };
         // It emits nothing, so its opening time is of no account.
-        let harness = Harness::new(Box::new(forward), inlets, CommitTime::default(), Rc::default());
+        let harness = Harness::new(Box::new(forward), inlets, CommitTime::default(), Meter::default());
         Self { members, _running: agenda.launch(harness) }
     }
 
@@ -76,9 +75,7 @@ impl Operator for Forward {
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {
-        if frontier > std::mem::replace(&mut self.frontier, frontier) {
-            self.events.borrow_mut().push(Event::Advanced { sink: self.id, worker: self.worker, frontier });
-        }
+        self.events.borrow_mut().push(Event::Advanced { sink: self.id, worker: self.worker, frontier });
     }
 
     fn pace(&self) -> Pace {

@@ -11,7 +11,7 @@ use crate::{NodeStats, WorkerStats};
 pub(super) fn gather(worker: &Worker) -> WorkerStats {
     let nodes: Vec<_> = worker.nodes.iter().map(|(&id, node)| node_stats(id, node, worker.now)).collect();
     WorkerStats {
-        worker: worker.timely.index(),
+        worker: worker.index,
         busy: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
         updates: worker.retired_updates + nodes.iter().map(|node| node.updates).sum::<u64>(),
         nodes,
