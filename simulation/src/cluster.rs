@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_cluster::Seating;
+use deltaflow_cluster::{Seating, Seats};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{Link, Log, Sequencer, Writer};
 use deltaflow_model::{Code, Error, Result};
@@ -137,7 +137,9 @@ impl Cluster {
             Node::Sequencer(sequencer) => sequencer.catch_up().await,
             Node::Gateway(writer) => writer.head().await.map(drop),
             Node::Cell(..) => Ok(()),
-            Node::Worker(worker) => worker.seating.caught_up().map_err(|why| Error::new(Code::Unavailable, why)),
+            Node::Worker(worker) => {
+                Seating::caught_up(&*worker).await.map_err(|why| Error::new(Code::Unavailable, why))
+            }
         };
         while machine.role != Role::Etcd && self.call(machine, check).await.is_err() {
             sleep(Duration::from_millis(100)).await;
@@ -190,8 +192,10 @@ impl Wiring<'_> {
     }
 
     async fn run_worker(&self) {
-        let seating = Seating::new(self.process.machine.number, self.cluster.processes_per_cell);
-        let worker = Worker::new(seating, self.addresses(Role::Worker, "worker"), id());
+        let peers = self.addresses(Role::Worker, "worker");
+        let machines = Vec::from_iter(peers.iter().map(String::as_str));
+        let seats = Seats::new(&machines, peers.len(), self.cluster.processes_per_cell, Duration::from_millis(200));
+        let worker = Worker::new(Seating::new(self.process.machine.number), seats, peers, id());
         self.offer(Node::Worker(worker.clone()));
         worker.run(self.listen("worker"), id()).await;
     }

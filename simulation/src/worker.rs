@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_cluster::{Founder, Seating, Standing};
+use deltaflow_cluster::{Founder, Seating, Seats, Standing};
 use deltaflow_model::{Code, Error};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies};
 use futures::StreamExt;
@@ -20,7 +20,8 @@ use crate::machine::millis;
 use crate::network::Listener;
 
 pub(crate) struct Worker {
-    pub(crate) seating: Seating,
+    seating: Seating,
+    seats: Seats,
     peers: Vec<Client<Control>>,
     pub(crate) leading: Mutex<Option<Cell>>,
 }
@@ -50,9 +51,9 @@ enum Request {
 }
 
 impl Worker {
-    pub(crate) fn new(seating: Seating, peers: Vec<String>, cluster: ClusterId) -> Arc<Self> {
-        let peers = peers.into_iter().map(|address| Client::new(address, cluster)).collect();
-        Arc::new(Self { seating, peers, leading: Mutex::default() })
+    pub(crate) fn new(seating: Seating, seats: Seats, peers: Vec<String>, cluster: ClusterId) -> Arc<Self> {
+        let peers = peers.into_iter().map(|address| Client::on_demand(address, cluster)).collect();
+        Arc::new(Self { seating, seats, peers, leading: Mutex::default() })
     }
 
     pub(crate) async fn run(self: Arc<Self>, listener: Listener, cluster: ClusterId) {
@@ -63,7 +64,10 @@ impl Worker {
     }
 
     pub(crate) fn standing(&self) -> Standing {
-        self.seating.standing(self.leading.lock().as_ref().map(|cell| cell.caught_up))
+        match self.leading.lock().clone() {
+            Some(Cell { members, caught_up, .. }) => Standing::Leading { members, caught_up },
+            None => self.seating.standing(),
+        }
     }
 
     async fn answer(self: Arc<Self>, request: Request, replies: Replies<Control>) {
@@ -99,6 +103,10 @@ impl Worker {
 }
 
 impl Founder for Worker {
+    fn seats(&self) -> Seats {
+        self.seats.clone()
+    }
+
     async fn standings(&self) -> Vec<Standing> {
         let answers = join_all(self.peers.iter().map(|peer| peer.call(&Request::Standing))).await;
         answers.into_iter().map(|answer| answer.unwrap_or(Standing::Absent)).collect()

@@ -4,15 +4,16 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use deltaflow_dataflow::Shape;
-use deltaflow_model::{CommitTime, Error, Result};
+use deltaflow_model::{CommitTime, Error, Result, ViewId};
 use deltaflow_plan::Relation;
+use tokio::sync::watch;
 
 use crate::cell::{Cell, Restored, restore};
 use crate::checkpoint::{Incarnation, PartId, choose};
 use crate::mirror::Mirror;
 use crate::stats::Vitals;
 use crate::threads::Task;
-use crate::{Content, Feed, Host, ProcessStats, Topology};
+use crate::{Content, Host, ProcessStats, Topology, View};
 
 /// What a lone process is called in metrics.
 const LOCAL: &str = "local";
@@ -40,15 +41,17 @@ impl Cells {
     }
 
     /// Follows whichever cells the topology's workers form, on the current Tokio runtime.
-    pub fn remote(topology: &Topology) -> Self {
+    pub fn remote(topology: watch::Receiver<Topology>) -> Self {
         Self(Arc::new(Place::Remote(Mirror::start(topology))))
     }
 
-    pub fn feed(&self) -> &Feed {
-        match &*self.0 {
+    /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
+    pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<View>> {
+        let feed = match &*self.0 {
             Place::Local(cell, _) => &cell.feed,
-            Place::Remote(mirror) => &mirror.feed,
-        }
+            Place::Remote(mirror) => mirror.feed_of(id),
+        };
+        feed.view(id, listed_at).await
     }
 
     /// Runs a one-off query at one complete time, `at_least` or later. Dropping the future cancels it.
@@ -59,7 +62,7 @@ impl Cells {
         }
     }
 
-    /// Whether a cell that has caught up with the log is being heard from.
+    /// Whether every view is being heard of, from a cell that has caught up with the log.
     pub fn is_ready(&self) -> bool {
         match &*self.0 {
             Place::Local(cell, _) => cell.is_caught_up(),
@@ -68,10 +71,10 @@ impl Cells {
     }
 
     /// The latest from each process of each cell.
-    pub fn stats(&self) -> Vec<ProcessStats> {
+    pub async fn stats(&self) -> Vec<ProcessStats> {
         match &*self.0 {
             Place::Local(cell, _) => vec![cell.vitals.lock().stats(LOCAL)],
-            Place::Remote(mirror) => mirror.stats(),
+            Place::Remote(mirror) => mirror.stats().await,
         }
     }
 

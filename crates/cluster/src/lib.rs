@@ -1,7 +1,7 @@
 //! Turns the log into views, and keeps doing so while machines fail.
 //!
 //! A cell follows the log through a dataflow, and writes a [`Feed`]. A gateway reads that through [`Cells`]: either
-//! the feed of a cell in its own process, or a mirror of those of the two twin cells that [`Worker`]s form.
+//! the feed of a cell in its own process, or a mirror of those of the twin cells that [`Worker`]s form.
 
 mod cell;
 mod cells;
@@ -10,17 +10,21 @@ mod feed;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod host;
+mod leaders;
 mod mirror;
 mod placement;
 mod stats;
 mod threads;
+mod topology;
 
 pub use cells::Cells;
 pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
+pub use deltaflow_plan::Cut;
 pub use feed::{Advance, Content, Feed, Subscription, Update, View};
 pub use host::Host;
-pub use placement::{Founder, Listeners, Seating, Standing, Topology, Worker, WorkerAddress};
+pub use placement::{Founder, Listeners, Seating, Seats, Standing, Worker};
 pub use stats::ProcessStats;
+pub use topology::{Topology, WorkerAddress};
 
 #[cfg(test)]
 mod tests;

@@ -1,12 +1,10 @@
-//! `deltaflow cluster`: a whole cluster on this machine.
+//! `deltaflow cluster`: this machine's nodes of a cluster, which may be all of them.
 
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{LocalCluster, NodeName, Shape};
-
-use crate::process;
+use deltaflow_launcher::{LocalCluster, NodeName, Resize, Shape};
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Command {
@@ -15,13 +13,21 @@ pub enum Command {
         /// The folder that holds the cluster. If there is none in it, one is made.
         dir: PathBuf,
         #[command(flatten)]
-        shape: Shape,
+        shape: Box<Shape>,
         /// The secret that clients must present. Without one, whoever can connect may do anything.
         #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
         token: Option<String>,
     },
     /// Starts one node if it isn't running, and waits until the cluster could lose another.
     Start { dir: PathBuf, name: NodeName },
+    /// Adds or drains workers while the cluster serves, and waits until its cells have changed over.
+    Resize {
+        dir: PathBuf,
+        #[command(flatten)]
+        resize: Resize,
+    },
+    /// Stops and starts every node in turn while the cluster serves, as after an upgrade.
+    Restart { dir: PathBuf },
     /// Stops every node. Their data stays, and `up` resumes from it.
     Down { dir: PathBuf },
     /// Lists the nodes, and fails unless they have all caught up.
@@ -31,7 +37,7 @@ pub enum Command {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up { dir, shape, token } => {
-            let cluster = LocalCluster::open_or_create(&dir, &shape, process::cores())?;
+            let cluster = LocalCluster::open_or_create(&dir, &shape)?;
             cluster.start(&cluster.names(), token.as_deref())?;
             cluster.wait_for(&cluster.names()).await?;
             let listing = cluster.listing()?;
@@ -46,15 +52,23 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             println!("{name} has caught up");
             Ok(())
         }
+        Command::Resize { dir, resize } => {
+            LocalCluster::open(&dir)?.resize(&resize).await?;
+            println!("{} nodes are ready", resize.nodes);
+            Ok(())
+        }
+        Command::Restart { dir } => {
+            let announce = |wave: &[NodeName]| match wave {
+                [one] => println!("restarting {one}"),
+                _ => println!("restarting {} and {} workers of other squads", wave[0], wave.len() - 1),
+            };
+            LocalCluster::open(&dir)?.restart(announce).await
+        }
         Command::Down { dir } => LocalCluster::open(&dir)?.stop().await,
         Command::Status { dir } => {
-            let nodes = LocalCluster::open(&dir)?.status().await?;
-            println!("{:<14}{:>8}  {:<16}STATE", "NODE", "PID", "ADDRESS");
-            for (node, state) in &nodes {
-                let state = state.as_ref().map_or_else(String::as_str, |()| "caught up");
-                println!("{:<14}{:>8}  {:<16}{state}", node.name, node.process.pid, node.address);
-            }
-            ensure!(nodes.iter().all(|(_, state)| state.is_ok()), "not every node has caught up");
+            let status = LocalCluster::open(&dir)?.status().await?;
+            print!("{status}");
+            ensure!(status.has_caught_up(), "not every node has caught up");
             Ok(())
         }
     }

@@ -19,7 +19,7 @@ enum Command {
     Demo(demo::Options),
     /// Runs one node of a cluster.
     Node(Box<node::Options>),
-    /// Runs a whole cluster on this machine.
+    /// Runs a cluster on this machine, or this machine's share of one.
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Measures freshness and cost under Marrow's load, and checks the answers.
@@ -31,7 +31,8 @@ fn main() -> ExitCode {
     // These two speak to the terminal themselves, and routine news would get in their way.
     let logging =
         if matches!(command, Command::Demo(_) | Command::Cluster(_)) { "error" } else { "warn,deltaflow=info" };
-    process::run(logging, async {
+    let size = if let Command::Node(options) = &command { options.size() } else { process::Size::Usual };
+    process::run(logging, size, async {
         match command {
             Command::Serve(options) => serve::run(options).await,
             Command::Demo(options) => demo::run(options).await,

@@ -4,10 +4,11 @@
 //! leave a node that passes its health check while it does nothing.
 
 use std::io::IsTerminal;
-use std::num::NonZeroUsize;
 use std::process::ExitCode;
+use std::time::Duration;
 use std::{panic, thread};
 
+use deltaflow_launcher::cores;
 use deltaflow_model::Error;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -15,15 +16,31 @@ use tracing_subscriber::EnvFilter;
 
 /// These threads only move bytes and wait. More of them would take turns on the cores that the workers need.
 const MOST_ASYNC_THREADS: usize = 4;
+const SMALL_BLOCKING_THREADS: usize = 4;
+const SMALL_KEEP_ALIVE: Duration = Duration::from_secs(1);
 const RUNTIME_THREAD_NAME: &str = "runtime";
 
+#[derive(Clone, Copy, Debug)]
+pub enum Size {
+    Usual,
+    /// One of perhaps a thousand on its machine, so that every thread and every page counts.
+    Small,
+}
+
 /// Runs a command to its end, and reports its failure. `DELTAFLOW_LOG` overrides the filter in `logging`.
-pub fn run(logging: &str, command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+pub fn run(logging: &str, size: Size, command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     start_logging(logging);
     exit_on_panic();
     allow_many_connections();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS))
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    match size {
+        Size::Usual => runtime.worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS)),
+        Size::Small => {
+            shun_huge_pages();
+            runtime.worker_threads(1).max_blocking_threads(SMALL_BLOCKING_THREADS).thread_keep_alive(SMALL_KEEP_ALIVE)
+        }
+    };
+    let runtime = runtime
         .thread_name(RUNTIME_THREAD_NAME)
         .enable_all()
         .build()
@@ -59,11 +76,6 @@ pub fn explain(Error { message, detail, hint, .. }: Error) -> anyhow::Error {
 pub fn shun_huge_pages() {
     #[cfg(target_os = "linux")]
     rustix::thread::disable_transparent_huge_pages(true).ok();
-}
-
-/// How many cores this process may use.
-pub fn cores() -> usize {
-    thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
 fn start_logging(default: &str) {

@@ -112,7 +112,7 @@ impl Server {
 
 /// Half the cores, which leaves the rest to the gateway and the log.
 pub fn default_workers() -> usize {
-    (process::cores() / 2).clamp(1, MOST_DEFAULT_WORKERS)
+    (deltaflow_launcher::cores() / 2).clamp(1, MOST_DEFAULT_WORKERS)
 }
 
 /// The budget for the views' state, given what the operator `asked` for.

@@ -82,7 +82,7 @@ impl Follower {
         let mut feeds = Vec::new();
         let subscription = gateway.while_cells_live(async {
             for view in &views {
-                feeds.push(gateway.cells.feed().view(view.id, head.time).await?);
+                feeds.push(gateway.cells.view(view.id, head.time).await?);
             }
             match after {
                 _ if feeds.is_empty() => Ok(None),

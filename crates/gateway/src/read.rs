@@ -28,7 +28,7 @@ pub(crate) struct Answer {
 impl Gateway {
     pub(crate) async fn read_view(&self, head: &Position, view: &View, as_of: Option<CommitTime>) -> Result<Answer> {
         let content = self.while_cells_live(async {
-            let feed = self.cells.feed().view(view.id, head.time).await?;
+            let feed = self.cells.view(view.id, head.time).await?;
             match as_of {
                 Some(time) => feed.read_as_of(declared(time, head)?).await,
                 None => feed.read(head.time).await,

@@ -1,5 +1,7 @@
 //! What this machine has to offer.
 
+use std::net::UdpSocket;
+
 use bytesize::ByteSize;
 
 /// For a system that won't say what it has.
@@ -12,4 +14,14 @@ pub fn usual_memory() -> ByteSize {
     let machine = number("/proc/meminfo", 1).map_or(ASSUMED_MEMORY, ByteSize::kib);
     let containers = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
     ByteSize(containers.into_iter().filter_map(|path| number(path, 0)).fold(machine.0, u64::min) / 2)
+}
+
+/// How many cores this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, std::num::NonZeroUsize::get)
+}
+
+/// Whether a node on this machine could listen at `host`.
+pub(crate) fn has_address(host: &str) -> bool {
+    UdpSocket::bind(format!("{host}:0")).is_ok()
 }

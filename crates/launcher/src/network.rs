@@ -92,9 +92,13 @@ impl Network {
 
     /// Removes whatever is there.
     pub(crate) fn remove(&self, roster: &Roster) -> Result<()> {
-        let is_ours = self.owner().is_some_and(|owner| owner == self.cluster_name);
-        let mut script = Vec::new();
-        for (number, (node, _)) in roster.nodes().enumerate() {
+        self.remove_nodes(roster, |_| true)?;
+        if self.is_ours() { ip(&[], format!("link delete {}", self.bridge())) } else { Ok(()) }
+    }
+
+    pub(crate) fn remove_nodes(&self, roster: &Roster, goes: impl Fn(NodeName) -> bool) -> Result<()> {
+        let (is_ours, mut script) = (self.is_ours(), Vec::new());
+        for (number, (node, _)) in roster.nodes().enumerate().filter(|(_, (node, _))| goes(*node)) {
             // A namespace lingers, and its link with it, for as long as any of its sockets does.
             if is_ours && link_folder(&self.port(number)).exists() {
                 script.push(format!("link delete {}", self.port(number)));
@@ -103,8 +107,11 @@ impl Network {
                 script.push(format!("netns delete {}", self.namespace(node)));
             }
         }
-        script.extend(is_ours.then(|| format!("link delete {}", self.bridge())));
         ip(&[], script.join("\n"))
+    }
+
+    fn is_ours(&self) -> bool {
+        self.owner().is_some_and(|owner| owner == self.cluster_name)
     }
 
     /// The name of the cluster that has this subnet now.

@@ -1,17 +1,17 @@
 //! Who is in a cluster, and where. Every node is given the same roster.
 
-use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::Path;
-use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use deltaflow_quorum::Witnesses;
-use deltaflow_quorum::etcd::MemberAddress;
 use deltaflow_wire::ClusterId;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+
+use crate::{Address, NodeName, Role};
 
 /// The flags have the names of the TOML file's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
@@ -38,9 +38,18 @@ pub struct Roster {
     /// The nodes that clients talk to.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub gateways: Vec<Address>,
-    /// The nodes that maintain the views. They form a cell and its twin, and the rest are spares.
+    /// The nodes that maintain the views. Each squad of them forms a cell and its twin, and the rest are spares.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub workers: Vec<Address>,
+    /// Among how many squads the workers are dealt, in turn, and the work divided [default: 1].
+    #[arg(long, value_name = "N")]
+    pub squads: Option<usize>,
+    /// How many of the squads hold no tables, and only merge what the others find [default: 0].
+    #[arg(long, value_name = "N")]
+    pub mergers: Option<usize>,
+    /// How many workers, at the end of their list, are to leave their cells so that they can be removed [default: 0].
+    #[arg(long, value_name = "N")]
+    pub draining: Option<usize>,
     /// How many workers make a cell [default: 1].
     #[arg(long, value_name = "N")]
     pub processes_per_cell: Option<usize>,
@@ -51,40 +60,9 @@ pub struct Roster {
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "in_bytes")]
     pub memory: Option<ByteSize>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Gateway,
-    Etcd,
-    Store,
-    Sequencer,
-    Worker,
-}
-
-/// A role, and a place in the roster's list for that role: `worker-0`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct NodeName {
-    pub role: Role,
-    pub number: usize,
-}
-
-/// `HOST:PORT`. The node listens on that port and on the two after it.
-///
-/// | role      | first   | second   | third  |
-/// | --------- | ------- | -------- | ------ |
-/// | gateway   | HTTP    | Postgres | health |
-/// | etcd      | clients | peers    |        |
-/// | store     | blobs   | witness  | health |
-/// | sequencer | notices | witness  | health |
-/// | worker    | control | exchange | health |
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Address {
-    pub host: String,
-    pub port: u16,
+    /// The time between ticks. Each costs every worker something, however few rows it brings [default: 50].
+    #[arg(long, value_name = "MS")]
+    pub tick_ms: Option<u64>,
 }
 
 impl Roster {
@@ -107,10 +85,33 @@ impl Roster {
             (1..=MOST_PROCESSES_PER_CELL).contains(&per_cell),
             "a cell has 1 to {MOST_PROCESSES_PER_CELL} processes"
         );
-        ensure!(self.workers.len() >= per_cell, "the cluster needs at least {per_cell} `workers`, to form a cell");
+        ensure!(self.mergers.unwrap_or(0) < self.squads(), "some of the `squads` must not be `mergers`");
+        let fewest = per_cell * self.squads() + self.draining.unwrap_or(0);
+        ensure!(
+            self.workers.len() >= fewest,
+            "the cluster needs at least {fewest} `workers`, to form a cell in each squad"
+        );
+        ensure!(self.tick_ms.is_none_or(|tick| TICKS_MS.contains(&tick)), "`tick-ms` must be in {TICKS_MS:?}");
         ensure!(self.threads != Some(0), "a worker needs at least one thread");
         ensure!(self.nodes().map(|(_, address)| address).all_unique(), "two nodes have the same address");
         Ok(())
+    }
+
+    /// Whether running nodes can go over from this roster to the `next`, or else why not.
+    pub fn check_change(&self, next: &Self) -> Result<()> {
+        next.check()?;
+        let Self { workers, draining, processes_per_cell, .. } = self.clone();
+        ensure!(
+            *self == Self { workers, draining, processes_per_cell, ..next.clone() },
+            "only `workers`, `draining` and `processes-per-cell` can change without a restart"
+        );
+        let are_in_place = self.workers.iter().zip(&next.workers).all(|(now, next)| now == next);
+        ensure!(are_in_place, "workers can be added and removed only at the end of their list");
+        Ok(())
+    }
+
+    pub fn squads(&self) -> usize {
+        self.squads.unwrap_or(1)
     }
 
     pub fn id(&self) -> ClusterId {
@@ -158,90 +159,8 @@ impl Roster {
 
 /// Beyond this, a cell spends its ticks on keeping its processes in step.
 pub(crate) const MOST_PROCESSES_PER_CELL: usize = 16;
-
-impl Address {
-    pub const PORTS: u16 = 3;
-
-    pub fn first(&self) -> String {
-        self.to_string()
-    }
-
-    pub fn second(&self) -> String {
-        format!("{}:{}", self.host, self.port + 1)
-    }
-
-    pub fn health(&self) -> String {
-        format!("{}:{}", self.host, self.port + 2)
-    }
-
-    pub fn as_etcd_member(&self) -> MemberAddress {
-        MemberAddress { client: self.first(), peer: self.second() }
-    }
-}
-
-impl FromStr for Address {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let parsed =
-            text.rsplit_once(':').and_then(|(host, port)| Some(Self { host: host.into(), port: port.parse().ok()? }));
-        parsed
-            .filter(|address| !address.host.is_empty() && (1..=u16::MAX - Self::PORTS).contains(&address.port))
-            .ok_or_else(|| format!("{text:?} is not of the form HOST:PORT"))
-    }
-}
-
-impl FromStr for NodeName {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let parse = |(role, number): (&str, &str)| {
-            Some(Self { role: Role::from_str(role, false).ok()?, number: number.parse().ok()? })
-        };
-        let roles = Role::value_variants().iter().format(", ");
-        let hint = || format!("{text:?} is not a node's name, which is a role ({roles}) and a number, as in worker-0");
-        text.split_once('-').and_then(parse).ok_or_else(hint)
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.to_possible_value().expect("no role is hidden").get_name())
-    }
-}
-
-impl fmt::Display for NodeName {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{}-{}", self.role, self.number))
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{}:{}", self.host, self.port))
-    }
-}
-
-/// Has files spell a value as the command line does.
-macro_rules! stored_as_text {
-    ($($name:ty),*) => {$(
-        impl TryFrom<String> for $name {
-            type Error = String;
-
-            fn try_from(text: String) -> Result<Self, String> {
-                text.parse()
-            }
-        }
-
-        impl From<$name> for String {
-            fn from(value: $name) -> Self {
-                value.to_string()
-            }
-        }
-    )*};
-}
-
-stored_as_text!(Address, NodeName);
+/// A batch must be admitted within a few seconds, and a cell that is silent for two counts as stuck.
+pub(crate) const TICKS_MS: RangeInclusive<u64> = 10..=1000;
 
 /// A size would otherwise be written rounded.
 fn in_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {

@@ -1,18 +1,19 @@
 //! Divides a number of processes among the roles, so that the cluster can lose any one of them.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use deltaflow_quorum::Witnesses;
+use itertools::Itertools;
 
 use crate::machine::usual_memory;
 use crate::roster::MOST_PROCESSES_PER_CELL;
+use crate::sizing::{self, PAIR};
 use crate::{Address, Roster};
 
 const ETCD_MEMBERS: usize = 3;
 const STORES: usize = 3;
-/// Of whatever needs no quorum.
-const PAIR: usize = 2;
-const MOST_THREADS_PER_CELL: usize = 8;
 
 /// How a new cluster is laid out. One that exists keeps the shape that it has.
 #[derive(Clone, Debug, clap::Args)]
@@ -26,18 +27,39 @@ pub struct Shape {
     /// Gives each node a network namespace and an address of its own. Needs root and `ip`.
     #[arg(long)]
     pub isolate: bool,
+    /// Spreads the nodes over three or more like machines. Run the same command on each, and it starts its own.
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS", requires = "name", conflicts_with = "isolate")]
+    pub machines: Vec<String>,
+    /// Puts the workers on these machines instead.
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS", requires = "machines")]
+    pub worker_machines: Vec<String>,
+    /// Tells this cluster's nodes and data from any other's. Never use a name twice [default: a random one].
+    #[arg(long)]
+    pub name: Option<String>,
     /// How many of the nodes are gateways.
     #[arg(long, value_name = "N", default_value_t = PAIR)]
     pub gateways: usize,
-    /// How many workers make a cell [default: as many as leave a twin and a spare].
+    /// How many are stores.
+    #[arg(long, value_name = "N", default_value_t = STORES)]
+    pub stores: usize,
+    /// Among how many squads the workers and the work are divided, for good [default: one for every nine workers].
+    #[arg(long, value_name = "N")]
+    pub squads: Option<usize>,
+    /// How many of the squads hold no tables, and only merge what the others find.
+    #[arg(long, value_name = "N")]
+    pub mergers: Option<usize>,
+    /// How many workers make a cell [default: as many as leave each squad a twin and a spare].
     #[arg(long, value_name = "N")]
     pub processes_per_cell: Option<usize>,
-    /// How many threads each worker runs [default: so that each cell has a quarter of the cores].
+    /// How many threads each worker runs [default: by the cores of its machine, and how many share them].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
     /// How much of the views' state each worker keeps in memory [default: so that the cells have half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
+    /// The time between ticks [default: 50, or more if the workers are too many for the cores].
+    #[arg(long, value_name = "MS")]
+    pub tick_ms: Option<u64>,
     /// The client URLs of an etcd that you run yourself, in place of three nodes.
     #[arg(long, value_delimiter = ',', value_name = "URLS")]
     pub etcd_urls: Vec<String>,
@@ -46,16 +68,36 @@ pub struct Shape {
     pub bucket: Option<String>,
 }
 
+/// How a cluster's workers change. It keeps its squads, and their cells grow or shrink.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Resize {
+    /// How many processes to run from now on.
+    #[arg(long, value_name = "N")]
+    pub nodes: usize,
+    /// Where the new workers go [default: beside the old].
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
+    pub worker_machines: Vec<String>,
+    /// How many workers make a cell [default: the same share of its squad as before].
+    #[arg(long, value_name = "N")]
+    pub processes_per_cell: Option<usize>,
+}
+
 impl Shape {
-    /// `host` gives the address of each node in turn, gateways first.
+    /// Unless there are `machines`, `host` gives the address of each node in turn, gateways first.
     pub(crate) fn roster(&self, name: String, cores: usize, host: impl Fn(usize) -> String) -> Result<Roster> {
         let etcd = if self.etcd_urls.is_empty() { ETCD_MEMBERS } else { 0 };
-        let (stores, sequencers) = if self.bucket.is_none() { (STORES, PAIR) } else { (0, Witnesses::COUNT) };
+        let (stores, sequencers) = if self.bucket.is_none() { (self.stores, PAIR) } else { (0, Witnesses::COUNT) };
         let gateways = self.gateways;
         ensure!(gateways >= PAIR, "with fewer than {PAIR} gateways the cluster could not lose one");
+        let worker_machines = if self.worker_machines.is_empty() { &self.machines } else { &self.worker_machines };
+        if !self.machines.is_empty() {
+            let fewest = etcd.max(stores).max(sequencers);
+            ensure!(self.machines.iter().unique().count() >= fewest, "to lose any machine it needs {fewest} of them");
+            ensure!(worker_machines.iter().unique().count() >= PAIR, "twins need {PAIR} machines for their workers");
+        }
 
         let others = etcd + stores + sequencers + gateways;
-        let fewest_workers = PAIR * self.processes_per_cell.unwrap_or(1);
+        let fewest_workers = PAIR * self.processes_per_cell.unwrap_or(1) * self.squads.unwrap_or(1);
         let fewest = others + fewest_workers;
         let nodes = self.nodes.unwrap_or(fewest);
         ensure!(
@@ -64,15 +106,18 @@ impl Shape {
              etcd, {stores} stores, {sequencers} sequencers, {gateways} gateways and {fewest_workers} workers)\n\
              hint: `deltaflow serve` runs everything in one process."
         );
-        let workers = nodes - others;
-        let per_cell = self.processes_per_cell.unwrap_or(((workers - 1) / PAIR).clamp(1, MOST_PROCESSES_PER_CELL));
-        let threads = self.threads.unwrap_or(((cores / 4).min(MOST_THREADS_PER_CELL) / per_cell.max(1)).max(1));
-        let memory = self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / (PAIR * per_cell.max(1)) as u64));
+        let (workers, machines) = (nodes - others, worker_machines.len().max(1));
+        let squads = self.squads.unwrap_or_else(|| sizing::squads(workers, self.processes_per_cell)).max(1);
+        let per_cell =
+            self.processes_per_cell.unwrap_or_else(|| sizing::processes_per_cell(workers / squads, machines));
+        let seated = (PAIR * per_cell.max(1) * squads).div_ceil(machines);
 
-        let ports = u16::try_from(nodes).ok().and_then(|nodes| nodes.checked_mul(Address::PORTS));
-        ports.and_then(|ports| self.base_port.checked_add(ports)).context("the nodes' ports would run past 65535")?;
-        let mut addresses =
-            (0..nodes).map(|node| Address { host: host(node), port: self.base_port + node as u16 * Address::PORTS });
+        let host = |node: usize| match node.checked_sub(others) {
+            _ if self.machines.is_empty() => host(node),
+            None => self.machines[node % self.machines.len()].clone(),
+            Some(worker) => sizing::machine_of(worker, squads, worker_machines).clone(),
+        };
+        let mut addresses = addresses(0..nodes, self.base_port, host)?.into_iter();
         let mut take = |count| addresses.by_ref().take(count).collect();
         let roster = Roster {
             name,
@@ -83,10 +128,52 @@ impl Shape {
             workers: take(workers),
             etcd_urls: self.etcd_urls.clone(),
             bucket: self.bucket.clone(),
+            squads: Some(squads),
+            mergers: self.mergers,
+            draining: None,
             processes_per_cell: Some(per_cell),
-            threads: Some(threads),
-            memory: Some(memory),
+            threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, seated, machines))),
+            memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / seated as u64))),
+            tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, seated, squads)),
         };
         roster.check().map(|()| roster)
     }
+}
+
+impl Resize {
+    /// The roster while the cells change over: any workers that are to go are still listed, and draining. `host` gives
+    /// a new node's address, if it is to have one of its own.
+    pub(crate) fn roster(&self, old: &Roster, host: impl Fn(usize) -> Option<String>) -> Result<Roster> {
+        let (nodes, squads) = (old.nodes().count(), old.squads());
+        let others = nodes - old.workers.len();
+        let (before, after) = (old.workers.len() - old.draining.unwrap_or(0), self.nodes.saturating_sub(others));
+        let in_proportion = old.processes_per_cell() * (after / squads) / (before / squads);
+        let per_cell = self.processes_per_cell.unwrap_or(in_proportion.clamp(1, MOST_PROCESSES_PER_CELL));
+        let fewest = others + PAIR * per_cell * squads;
+        ensure!(
+            self.nodes >= fewest,
+            "{} nodes are too few: for each cell to have a twin it needs {fewest}",
+            self.nodes
+        );
+
+        let host = |node: usize| match node - others {
+            worker if !self.worker_machines.is_empty() => {
+                sizing::machine_of(worker, squads, &self.worker_machines).clone()
+            }
+            worker => host(node).unwrap_or_else(|| old.workers[worker % before.min(PAIR * squads)].host.clone()),
+        };
+        let last_port = old.nodes().map(|(_, address)| address.port).max().unwrap_or_default();
+        let mut roster = old.clone();
+        roster.workers.extend(addresses(nodes..self.nodes, last_port + Address::PORTS, host)?);
+        roster.draining = Some(roster.workers.len() - after).filter(|&draining| draining > 0);
+        roster.processes_per_cell = Some(per_cell);
+        old.check_change(&roster).map(|()| roster)
+    }
+}
+
+fn addresses(nodes: Range<usize>, first_port: u16, host: impl Fn(usize) -> String) -> Result<Vec<Address>> {
+    let ports = u16::try_from(nodes.len()).ok().and_then(|nodes| nodes.checked_mul(Address::PORTS));
+    let end = ports.and_then(|ports| first_port.checked_add(ports)).context("the nodes' ports would run past 65535")?;
+    let ports = (first_port..end).step_by(Address::PORTS.into());
+    Ok(nodes.zip(ports).map(|(node, port)| Address { host: host(node), port }).collect())
 }

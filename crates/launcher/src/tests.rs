@@ -1,6 +1,7 @@
 use clap::Parser;
+use itertools::Itertools;
 
-use crate::{Roster, Shape};
+use crate::{Resize, Roster, Shape};
 
 #[derive(Parser)]
 struct Flags {
@@ -37,4 +38,37 @@ fn a_bucket_and_the_users_etcd_replace_nodes() {
 fn a_roster_survives_its_file() {
     let roster = roster("--nodes 13").unwrap();
     assert_eq!(toml::from_str::<Roster>(&toml::to_string(&roster).unwrap()).unwrap(), roster);
+}
+
+#[test]
+fn a_thousand_nodes_make_few_enough_squads_that_each_may_talk_to_all() {
+    let roster = roster("--nodes 1000").unwrap();
+    let (squad, others) = (roster.workers.len().div_ceil(roster.squads()), 1000 - roster.workers.len());
+    assert!(2 * (roster.squads() - 1) + squad + others <= 128);
+    assert_eq!(roster.processes_per_cell(), 8);
+    assert!(2 * roster.squads() * roster.processes_per_cell() >= 800, "most workers are in cells");
+}
+
+#[test]
+fn on_several_machines_each_squad_has_two_and_no_two_stores_share_one() {
+    let machines = (0..25).map(|machine| format!("m{machine}")).join(",");
+    let roster = roster(&format!("--nodes 1000 --name test --machines {machines} --stores 5")).unwrap();
+    assert!(roster.stores.iter().map(|store| &store.host).all_unique());
+    for squad in 0..roster.squads() {
+        let counts = roster.workers.iter().skip(squad).step_by(roster.squads()).counts_by(|worker| &worker.host);
+        assert!(counts.len() == 2 && counts.values().all(|&workers| workers > roster.processes_per_cell()));
+    }
+}
+
+#[test]
+fn doubling_the_workers_doubles_the_cells_and_halving_them_drains_the_new() {
+    let resize = |old: &Roster, nodes| {
+        Resize { nodes, worker_machines: Vec::new(), processes_per_cell: None }.roster(old, |_| None).unwrap()
+    };
+    let shape = |it: &Roster| (it.squads(), it.processes_per_cell(), it.workers.len(), it.draining);
+    let first = roster("--nodes 100").unwrap();
+    let doubled = resize(&first, 190);
+    let halved = resize(&doubled, 100);
+    assert_eq!([&first, &doubled, &halved].map(shape), [(10, 4, 90, None), (10, 8, 180, None), (10, 4, 180, Some(90))]);
+    assert_eq!(resize(&halved, 100), halved);
 }

@@ -44,10 +44,15 @@ pub(crate) type Roster = BTreeMap<ViewId, Option<Error>>;
 
 impl Feed {
     pub(crate) fn new() -> Self {
-        let feed = Self(Arc::default());
-        let listing = Arc::downgrade(&feed.0);
-        spawn_vital("feed-keeper", move || keep_tidy(&listing));
-        feed
+        Self::several(1).remove(0)
+    }
+
+    /// One thread keeps them all tidy, for as long as they all last.
+    pub(crate) fn several(count: usize) -> Vec<Self> {
+        let feeds = Vec::from_iter((0..count).map(|_| Self(Arc::default())));
+        let listings = Vec::from_iter(feeds.iter().map(|feed| Arc::downgrade(&feed.0)));
+        spawn_vital("feed-keeper", move || keep_tidy(&listings));
+        feeds
     }
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
@@ -104,10 +109,12 @@ impl Listing {
 }
 
 /// Runs on a thread of its own, so that summing up a large view delays no tick.
-fn keep_tidy(listing: &Weak<watch::Sender<Listing>>) {
-    while let Some(views) = listing.upgrade().map(|listing| listing.borrow().views.clone()) {
-        views.values().for_each(|view| view.tidy());
-        drop(views);
+fn keep_tidy(listings: &[Weak<watch::Sender<Listing>>]) {
+    loop {
+        for listing in listings {
+            let Some(views) = listing.upgrade().map(|listing| listing.borrow().views.clone()) else { return };
+            views.values().for_each(|view| view.tidy());
+        }
         std::thread::sleep(TIDY_EVERY);
     }
 }

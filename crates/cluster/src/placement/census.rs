@@ -1,88 +1,106 @@
-//! What one worker makes of what all the workers are doing.
+//! What one worker makes of what all the workers of its squad are doing.
 
 use serde::{Deserialize, Serialize};
 
-/// A cell and its twin.
-const CELLS: usize = 2;
+use super::seats::{CELLS, Seats};
 
 /// What a worker is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     /// Dead, paused or cut off, as far as can be told.
     Absent,
     Idle,
     Assisting,
     Leading {
+        /// Itself first.
+        members: Vec<usize>,
         caught_up: bool,
     },
 }
 
-/// By worker.
 #[derive(Clone, Debug)]
-pub(super) struct Census(pub(super) Vec<Standing>);
+pub(super) struct Census {
+    pub(super) seats: Seats,
+    /// By rank.
+    pub(super) standings: Vec<Standing>,
+}
+
+struct Cell<'a> {
+    leader: usize,
+    members: &'a [usize],
+    caught_up: bool,
+    /// If not, it was founded before workers were added or drained.
+    fits: bool,
+}
 
 impl Census {
     pub(super) fn all_answered(&self) -> bool {
-        !self.0.contains(&Standing::Absent)
+        !self.standings.contains(&Standing::Absent)
     }
 
     /// The members of the cell that worker `me` should found, if any, with itself first.
-    pub(super) fn cell_to_found(&self, me: usize, processes: usize) -> Option<Vec<usize>> {
-        let cells = self.0.iter().filter(|standing| matches!(standing, Standing::Leading { .. })).count();
-        let members: Vec<usize> = self.those(Standing::Idle).take(processes).collect();
-        (cells < CELLS && members.len() == processes && members[0] == me).then_some(members)
+    pub(super) fn cell_to_found(&self, me: usize) -> Option<Vec<usize>> {
+        let is_wanted = self.cells_beside(me).filter(|cell| cell.fits).count() < self.seats.cells_a_side();
+        let members = Vec::from_iter(self.free_beside(me, &[]).take(self.seats.processes_per_cell));
+        (is_wanted && self.seats.fit(&members) && members[0] == me).then_some(members)
     }
 
-    /// Whether the cell that `me` leads should make way, as after a partition has healed. It never does so for a cell
-    /// that has yet to catch up.
+    /// Whether there are cells enough without the one that `me` leads, as after a partition has healed. A cell that has
+    /// yet to catch up doesn't count.
     pub(super) fn is_surplus(&self, me: usize) -> bool {
-        self.those(Standing::Leading { caught_up: true }).take_while(|&leader| leader != me).count() >= CELLS
+        let Some(mine) = self.cell_of(me) else { return false };
+        let precedence = |cell: &Cell<'_>| (!cell.fits, !cell.caught_up, cell.leader);
+        let is_better = |cell: &Cell<'_>| cell.caught_up && precedence(cell) < precedence(&mine);
+        self.cells_beside(me).filter(is_better).count() >= self.seats.cells_a_side()
+    }
+
+    /// Whether the cell that `me` leads is of an old shape, and should now give its workers to one of the new. Twins
+    /// take turns at this, and each leaves the other to carry on.
+    pub(super) fn should_make_way(&self, me: usize) -> bool {
+        let Some(mine) = self.cell_of(me).filter(|mine| !mine.fits) else { return false };
+        let carries_on = |cell: Cell<'_>| cell.caught_up && (cell.fits || cell.leader > me || !mine.caught_up);
+        self.cells().any(carries_on)
+            && self.cells().all(|cell| cell.caught_up || !cell.fits)
+            && self.free_beside(me, mine.members).count() >= self.seats.processes_per_cell
     }
 
     pub(super) fn any_caught_up(&self) -> bool {
-        self.0.contains(&Standing::Leading { caught_up: true })
+        self.cells().any(|cell| cell.caught_up)
     }
 
     /// Whether as many cells are caught up as these workers can make, or else why not.
-    pub(super) fn is_whole(&self, processes: usize) -> Result<(), String> {
-        let wanted = CELLS.min(self.0.len() / processes);
-        match self.those(Standing::Leading { caught_up: true }).count() {
+    pub(super) fn is_whole(&self) -> Result<(), String> {
+        let wanted = CELLS.min(self.seats.staying / self.seats.processes_per_cell);
+        if self.cells().any(|cell| !cell.fits) {
+            return Err("its cells are changing size".into());
+        }
+        match self.cells().filter(|cell| cell.caught_up).count() {
             caught_up if caught_up >= wanted => Ok(()),
             caught_up => Err(format!("{caught_up} of {wanted} cells have caught up with the log")),
         }
     }
 
-    fn those(&self, standing: Standing) -> impl Iterator<Item = usize> {
-        (0..self.0.len()).filter(move |&worker| self.0[worker] == standing)
+    fn cell_of(&self, leader: usize) -> Option<Cell<'_>> {
+        let Standing::Leading { members, caught_up } = self.standings.get(leader)? else { return None };
+        Some(Cell { leader, members, caught_up: *caught_up, fits: self.seats.fit(members) })
+    }
+
+    fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
+        (0..self.standings.len()).filter_map(|leader| self.cell_of(leader))
+    }
+
+    fn cells_beside(&self, me: usize) -> impl Iterator<Item = Cell<'_>> {
+        self.cells().filter(move |cell| self.seats.are_on_one_side(cell.leader, me))
+    }
+
+    /// Those who could join a cell on this worker's side, if the `released` were idle too.
+    fn free_beside(&self, me: usize, released: &[usize]) -> impl Iterator<Item = usize> {
+        let is_free =
+            |worker: &usize| self.standings.get(*worker) == Some(&Standing::Idle) || released.contains(worker);
+        (0..self.seats.staying).filter(is_free).filter(move |&worker| self.seats.are_on_one_side(worker, me))
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::Standing::{Absent, Assisting, Idle};
-    use super::*;
-
-    const CURRENT: Standing = Standing::Leading { caught_up: true };
-    const BEHIND: Standing = Standing::Leading { caught_up: false };
-
-    #[test]
-    fn the_first_idle_worker_replaces_a_lost_cell_using_a_spare() {
-        let census = Census(vec![Absent, Idle, CURRENT, Assisting, Idle, Idle]);
-        assert_eq!(census.cell_to_found(1, 2), Some(vec![1, 4]));
-        assert_eq!(census.cell_to_found(4, 2), None);
-    }
-
-    #[test]
-    fn no_cell_is_founded_short_of_members_or_beside_two_others() {
-        assert_eq!(Census(vec![Absent, Idle, CURRENT, Assisting]).cell_to_found(1, 2), None);
-        assert_eq!(Census(vec![Idle, BEHIND, CURRENT]).cell_to_found(0, 1), None);
-    }
-
-    #[test]
-    fn of_three_cells_one_makes_way_and_only_for_two_that_are_caught_up() {
-        let surplus = |census: Vec<_>| (0..3).filter(|&me| Census(census.clone()).is_surplus(me)).collect::<Vec<_>>();
-        assert_eq!(surplus(vec![CURRENT, CURRENT, CURRENT]), [2]);
-        assert_eq!(surplus(vec![BEHIND, CURRENT, CURRENT]), [0]);
-        assert_eq!(surplus(vec![BEHIND, BEHIND, CURRENT]), [0; 0]);
-    }
-}
+#[path = "census_tests.rs"]
+mod tests;

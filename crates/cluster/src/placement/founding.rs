@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::protocol::{Charter, Control, Membership, Request, Response};
 use super::{Node, mesh};
+use crate::WorkerAddress;
 use crate::cell::{Cell, Process, Restored, STATS_EVERY, restore};
 use crate::checkpoint::{CheckpointId, Choice, Incarnation, PartId, Pieces, choose};
 use crate::stats::Usage;
@@ -25,12 +26,17 @@ enum Ending {
 
 /// Founds a cell and leads it for as long as it lasts.
 pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut HashSet<CheckpointId>) -> Error {
+    let squad = node.squad();
+    if members.iter().any(|&member| member >= squad.len()) {
+        return Error::new(Code::Cancelled, "workers have been removed");
+    }
     let (cell, helm) = Cell::new(node.vitals.clone());
-    node.leading.send_replace(Some(cell));
-    let incarnation = Incarnation::new(members.len(), node.topology.threads);
-    let held = parts_held(node).await;
+    node.leading.send_replace(Some((cell, members.clone())));
+    let incarnation = Incarnation::new(members.len(), node.topology.borrow().threads);
+    let held = parts_held(node, &squad).await;
     passed_over.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
-    let charter = Charter { start_from: choose(incarnation, &members, &held, passed_over), incarnation, members };
+    let charter =
+        Charter { start_from: choose(incarnation, &members, &held, passed_over), incarnation, squad, members };
     match &charter.start_from {
         Some(Choice { checkpoint, sources }) => {
             tracing::info!(members = ?charter.members, ?sources, "founding a cell from {checkpoint}");
@@ -90,10 +96,10 @@ fn usage(node: &Node) -> Usage {
 
 /// Lasts as long as the member does.
 async fn invite(node: &Node, charter: &Charter, process: usize, parts_saved: &Semaphore) -> Ending {
-    let worker = charter.members[process];
-    let name = &node.topology.workers[worker].name;
+    let worker = charter.member(process);
+    let name = &worker.name;
     let lost = |how: String| Ending::Failed(Error::new(Code::Unavailable, format!("lost {name}: {how}")));
-    let mut news = match node.peers[worker].stream(&Request::Join { charter: charter.clone(), process }).await {
+    let mut news = match node.peer(worker).stream(&Request::Join { charter: charter.clone(), process }).await {
         Ok(news) => news,
         Err(error) => return lost(error.to_string()),
     };
@@ -115,9 +121,10 @@ async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(S
     let restored = match &charter.start_from {
         None => Restored::default(),
         Some(choice) => {
-            let (part, source) = (PartId { checkpoint: choice.checkpoint, process }, choice.sources[process]);
+            let (part, source) =
+                (PartId { checkpoint: choice.checkpoint, process }, &charter.squad[choice.sources[process]]);
             let restored = async { restore(&node.host, part, pieces(node, source, part).await?).await }.await;
-            let holder = &node.topology.workers[source].name;
+            let holder = &source.name;
             restored.map_err(|error| Ending::CannotRestore(format!("{} on {holder}: {error}", part.checkpoint)))?
         }
     };
@@ -136,11 +143,11 @@ async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(S
     ))
 }
 
-async fn pieces(node: &Node, source: usize, part: PartId) -> io::Result<Pieces> {
-    if source == node.index {
+async fn pieces(node: &Node, source: &WorkerAddress, part: PartId) -> io::Result<Pieces> {
+    if source.name == node.name {
         return node.host.folder.read(part).await;
     }
-    let responses = node.peers[source].stream(&Request::Fetch(part)).await.map_err(io::Error::other)?;
+    let responses = node.peer(source).stream(&Request::Fetch(part)).await.map_err(io::Error::other)?;
     let pieces = stream::try_unfold(responses, async |mut responses| match responses.next().await {
         Ok(Some(Response::Piece(piece))) => Ok(Some((piece, responses))),
         Ok(_) => Ok(None),
@@ -149,8 +156,9 @@ async fn pieces(node: &Node, source: usize, part: PartId) -> io::Result<Pieces> 
     Ok(pieces.boxed())
 }
 
-async fn parts_held(node: &Node) -> Vec<(usize, PartId)> {
-    let answers = futures::future::join_all(node.peers.iter().map(|peer| peer.call(&Request::Parts))).await;
+async fn parts_held(node: &Node, squad: &[WorkerAddress]) -> Vec<(usize, PartId)> {
+    let answers =
+        futures::future::join_all(squad.iter().map(async |it| node.peer(it).call(&Request::Parts).await)).await;
     let mut held = Vec::new();
     for (worker, answer) in answers.into_iter().enumerate() {
         if let Ok(Response::Parts(parts)) = answer {

@@ -27,7 +27,7 @@ pub(super) async fn connect(
     process: usize,
 ) -> io::Result<Vec<Option<std::net::TcpStream>>> {
     let earlier = futures::future::join_all((0..process).map(|earlier| async move {
-        let address = &node.topology.workers[charter.members[earlier]].exchange;
+        let address = &charter.member(earlier).exchange;
         loop {
             match dial(address, &greeting(node, charter, process)).await {
                 Ok(socket) => return Some(socket),
@@ -68,7 +68,7 @@ async fn welcome(node: &Node, charter: &Charter, first: usize) -> io::Result<Vec
 
 /// Equally long for every process of a cell.
 fn greeting(node: &Node, charter: &Charter, process: usize) -> bytes::Bytes {
-    GREETING.encode(&(node.topology.cluster, charter.incarnation, (process as u32).to_le_bytes()))
+    GREETING.encode(&(node.cluster, charter.incarnation, (process as u32).to_le_bytes()))
 }
 
 fn into_blocking(socket: TcpStream) -> io::Result<std::net::TcpStream> {

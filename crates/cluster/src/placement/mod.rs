@@ -1,6 +1,6 @@
-//! Makes two cells out of whichever workers are alive, with no coordinator.
+//! Makes two cells out of whichever of a squad's workers are alive, with no coordinator.
 //!
-//! Each worker keeps asking the others what they are doing. While there are fewer than two cells, the first idle
+//! Each worker that is idle or leads keeps asking the others what they are doing. While there are fewer than two cells, the first idle
 //! worker founds one, and invites the next few to join it. A member belongs for exactly as long as its invitation's
 //! connection lasts, so one that dies, pauses or is cut off ends the cell for all, and they are idle again.
 //!
@@ -13,46 +13,29 @@ mod founding;
 mod mesh;
 mod protocol;
 mod seating;
+mod seats;
 mod service;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::Error;
+use deltaflow_plan::Place;
 use deltaflow_wire::{Client, ClusterId};
-use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 
 pub use self::census::Standing;
 pub(crate) use self::protocol::{Control, Request, Response};
 pub use self::seating::{Founder, Seating};
-use crate::Host;
+pub(crate) use self::seats::CELLS;
+pub use self::seats::Seats;
 use crate::cell::Cell;
 use crate::checkpoint::CheckpointId;
 use crate::stats::Vitals;
 use crate::threads::Task;
-
-/// The same on every node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Topology {
-    pub cluster: ClusterId,
-    /// Those that two cells have no need of are spares.
-    pub workers: Vec<WorkerAddress>,
-    pub processes_per_cell: usize,
-    /// In each process.
-    pub threads: usize,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WorkerAddress {
-    pub name: String,
-    /// The `host:port` for gateways and for placement.
-    pub control: String,
-    /// The `host:port` for the rows that a cell's processes exchange.
-    pub exchange: String,
-}
+use crate::{Host, Topology, WorkerAddress};
 
 /// Bound to a worker's two addresses.
 pub struct Listeners {
@@ -67,28 +50,34 @@ pub struct Worker {
 }
 
 struct Node {
-    topology: Topology,
-    index: usize,
+    topology: watch::Receiver<Topology>,
+    cluster: ClusterId,
+    name: String,
+    place: Place,
     host: Host,
-    /// One for each worker, this one included.
-    peers: Vec<Client<Control>>,
+    /// By address, so that one census after another uses the same links.
+    peers: parking_lot::Mutex<HashMap<String, Client<Control>>>,
     seating: Seating,
     exchange: TcpListener,
-    /// The cell whose first process this is.
-    leading: watch::Sender<Option<Cell>>,
+    /// The cell whose first process this is, and its members.
+    leading: watch::Sender<Option<(Cell, Vec<usize>)>>,
     vitals: Vitals,
     /// The checkpoints that could not be restored.
     passed_over: Mutex<HashSet<CheckpointId>>,
 }
 
 impl Worker {
-    /// Starts worker `index` of the topology, on the current Tokio runtime.
-    pub fn start(host: Host, topology: Topology, index: usize, listeners: Listeners) -> Self {
+    /// Starts worker `index` of the topology, on the current Tokio runtime. Workers may be added and drained later.
+    pub fn start(host: Host, topology: watch::Receiver<Topology>, index: usize, listeners: Listeners) -> Self {
+        let first = topology.borrow().clone();
+        let (place, rank) = first.post_of(index);
         let node = Arc::new(Node {
-            peers: topology.workers.iter().map(|worker| Client::new(&worker.control, topology.cluster)).collect(),
-            seating: Seating::new(index, topology.processes_per_cell),
             topology,
-            index,
+            cluster: first.cluster,
+            name: first.workers[index].name.clone(),
+            place,
+            peers: Default::default(),
+            seating: Seating::new(rank),
             host,
             exchange: listeners.exchange,
             leading: watch::Sender::default(),
@@ -98,9 +87,9 @@ impl Worker {
         Self { task: Task::spawn(node.clone().run(listeners.control)), node }
     }
 
-    /// Whether the cluster could now lose any worker, or else why not.
-    pub fn caught_up(&self) -> Result<(), String> {
-        self.node.seating.caught_up()
+    /// Whether the cluster could now lose any worker of this one's squad, or else why not.
+    pub async fn caught_up(&self) -> Result<(), String> {
+        Seating::caught_up(&*self.node).await
     }
 
     /// Resolves if the log can't be read, for a reason that trying again won't cure. The process should then exit.
@@ -114,23 +103,39 @@ impl Node {
         let node = self.clone();
         let handle = move |request, replies| service::handle(node.clone(), request, replies);
         tokio::select! {
-            () = deltaflow_wire::serve::<Control, _, _>(control, self.topology.cluster, handle) => unreachable!("serving never ends"),
+            () = deltaflow_wire::serve::<Control, _, _>(control, self.cluster, handle) => unreachable!("serving never ends"),
             error = self.seating.take_part(&*self) => error,
         }
     }
 
     fn standing(&self) -> Standing {
-        self.seating.standing(self.leading.borrow().as_ref().map(Cell::is_caught_up))
+        match &*self.leading.borrow() {
+            Some((cell, members)) => Standing::Leading { members: members.clone(), caught_up: cell.is_caught_up() },
+            None => self.seating.standing(),
+        }
+    }
+
+    /// By rank, this worker included.
+    fn squad(&self) -> Vec<WorkerAddress> {
+        self.topology.borrow().squad(self.place.cell).cloned().collect()
+    }
+
+    fn peer(&self, worker: &WorkerAddress) -> Client<Control> {
+        self.peers.lock().entry(worker.control.clone()).or_insert_with(|| worker.client(self.cluster)).clone()
     }
 }
 
 impl Founder for Node {
+    fn seats(&self) -> Seats {
+        self.topology.borrow().seats(self.place.cell)
+    }
+
     async fn standings(&self) -> Vec<Standing> {
-        let ask = async |peer: &Client<Control>| match peer.call(&Request::Standing).await {
+        let ask = async |worker| match self.peer(&worker).call(&Request::Standing).await {
             Ok(Response::Standing(standing)) => standing,
             _ => Standing::Absent,
         };
-        futures::future::join_all(self.peers.iter().map(ask)).await
+        futures::future::join_all(self.squad().into_iter().map(ask)).await
     }
 
     async fn lead(&self, members: Vec<usize>) -> Error {

@@ -9,6 +9,7 @@ use deltaflow_wire::{Format, Protocol};
 use serde::{Deserialize, Serialize};
 
 use super::census::Standing;
+use crate::WorkerAddress;
 use crate::checkpoint::{Choice, Incarnation, PartId};
 use crate::feed::{Content, Positions};
 use crate::stats::{ProcessStats, Usage};
@@ -37,8 +38,6 @@ pub(crate) enum Request {
         charter: Charter,
         process: usize,
     },
-    /// Answered once the worker leads a cell, however long that takes.
-    AwaitLeading,
     /// A stream of bulletins, for a feed that has got this far.
     Follow(Positions),
     Query {
@@ -54,7 +53,6 @@ pub(crate) enum Response {
     Parts(Vec<PartId>),
     Piece(Bytes),
     Membership(Membership),
-    Leading,
     /// The end of an encoded bulletin. A view may be larger than any message, so pieces of it may have come before.
     Bulletin {
         end: Bytes,
@@ -67,7 +65,9 @@ pub(crate) enum Response {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Charter {
     pub(super) incarnation: Incarnation,
-    /// The worker that is each process.
+    /// By rank, as the founder knows it. The others may have yet to hear of new workers.
+    pub(super) squad: Vec<WorkerAddress>,
+    /// The rank of the worker that is each process.
     pub(super) members: Vec<usize>,
     /// With none, the cell starts from the log's tables.
     pub(super) start_from: Option<Choice>,
@@ -80,4 +80,10 @@ pub(crate) enum Membership {
     /// It is done with its part of the latest checkpoint, saved or not.
     PartSaved,
     Usage(Usage),
+}
+
+impl Charter {
+    pub(super) fn member(&self, process: usize) -> &WorkerAddress {
+        &self.squad[self.members[process]]
+    }
 }

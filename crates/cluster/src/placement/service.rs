@@ -20,14 +20,12 @@ const PIECE_BYTES: usize = 1 << 20;
 pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<Control>) {
     let response = match request {
         Request::Standing => Some(Response::Standing(node.standing())),
-        Request::Stats => (node.standing() != Standing::Idle)
-            .then(|| Response::Stats(node.vitals.lock().stats(&node.topology.workers[node.index].name))),
+        Request::Stats => {
+            (node.standing() != Standing::Idle).then(|| Response::Stats(node.vitals.lock().stats(&node.name)))
+        }
         Request::Parts => Some(Response::Parts(node.host.folder.parts().await)),
         Request::Fetch(part) => return send_part(&node, part, &replies).await,
         Request::Join { charter, process } => return founding::join(&node, charter, process, replies).await,
-        Request::AwaitLeading => {
-            node.leading.subscribe().wait_for(Option::is_some).await.ok().map(|_| Response::Leading)
-        }
         Request::Follow(known) => while_leading(&node, |cell| send_feed(cell, known, &replies)).await.and(None),
         Request::Query { relation, at_least } => {
             while_leading(&node, |cell| async move { Response::Answer(cell.query(relation, at_least).await) }).await
@@ -41,7 +39,7 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
 /// Does `work` with the cell that this worker leads, and gives up if there is none, or as soon as that ends.
 async fn while_leading<F: Future>(node: &Node, work: impl FnOnce(Cell) -> F) -> Option<F::Output> {
     let mut leading = node.leading.subscribe();
-    let cell = leading.borrow_and_update().clone()?;
+    let (cell, _) = leading.borrow_and_update().clone()?;
     tokio::select! {
         done = work(cell) => Some(done),
         _ = leading.changed() => None,

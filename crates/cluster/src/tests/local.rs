@@ -38,10 +38,10 @@ async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
     let mut world = World::new().await;
     let cells = start(&world, "cell", 2);
     let stamp = world.churn().await;
-    let nodes = || cells.stats()[0].workers.iter().map(|worker| worker.nodes.len()).sum::<usize>();
+    let nodes = async || cells.stats().await[0].workers.iter().map(|worker| worker.nodes.len()).sum::<usize>();
     patiently(world.view(&cells, "loads").await.unwrap().reach(stamp)).await.unwrap();
-    until(async || cells.stats()[0].workers.iter().filter(|worker| worker.nodes.len() > 1).count() == 2).await;
-    let nodes_before = nodes();
+    until(async || cells.stats().await[0].workers.iter().filter(|worker| worker.nodes.len() > 1).count() == 2).await;
+    let nodes_before = nodes().await;
 
     let relation = world.bind("SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub");
     let answer = patiently(cells.query(relation, stamp)).await.unwrap();
@@ -50,9 +50,9 @@ async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
     let endless = world.bind("SELECT max(a.id + b.id * c.id + d.id) FROM parcels a, parcels b, parcels c, parcels d");
     tokio::select! {
         answer = cells.query(endless, stamp) => panic!("it has finished: {answer:?}"),
-        () = until(async || nodes() > nodes_before) => {}
+        () = until(async || nodes().await > nodes_before) => {}
     }
-    until(async || nodes() == nodes_before).await;
+    until(async || nodes().await == nodes_before).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -116,7 +116,7 @@ impl World {
 
     async fn view(&self, cells: &Cells, name: &str) -> Result<Arc<View>> {
         let head = self.writer.head().await.unwrap();
-        patiently(cells.feed().view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
+        patiently(cells.view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
     }
 
     /// Waits until `name`'s folder has a checkpoint at `time` or later, and one before that to fall back on.
@@ -164,10 +164,11 @@ fn add(mut rows: Rows, changes: &Chunk) -> Rows {
 
 /// How many updates a node's operators had taken in by the time that they were all running.
 async fn work_done(cells: &Cells, node: &str) -> u64 {
-    let workers = || cells.stats().into_iter().filter(|stats| stats.node == node).flat_map(|stats| stats.workers);
+    let workers =
+        async || cells.stats().await.into_iter().filter(|stats| stats.node == node).flat_map(|stats| stats.workers);
     let is_running = |worker: WorkerStats| worker.nodes.len() > 1 && worker.nodes.iter().any(|node| node.rows > 0);
-    until(async || workers().map(is_running).reduce(|all, this| all && this) == Some(true)).await;
-    workers().map(|worker| worker.updates).sum()
+    until(async || workers().await.map(is_running).reduce(|all, this| all && this) == Some(true)).await;
+    workers().await.map(|worker| worker.updates).sum()
 }
 
 async fn patiently<T>(work: impl Future<Output = T>) -> T {

@@ -5,12 +5,13 @@ use std::sync::mpsc;
 
 use deltaflow_wire::ClusterId;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
 
 use super::*;
-use crate::{Listeners, Topology, Worker, WorkerAddress};
+use crate::{Cut, Listeners, Topology, Worker, WorkerAddress};
 
 struct Cluster {
-    topology: Topology,
+    topology: watch::Sender<Topology>,
     /// Held throughout, so that no other test takes a dead worker's ports.
     ports: Vec<[TcpListener; 2]>,
     nodes: Vec<Option<Node>>,
@@ -26,11 +27,16 @@ impl Cluster {
         let ports: Vec<_> = (0..workers).map(|_| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap())).collect();
         let address = |(index, ports): (usize, &[TcpListener; 2])| {
             let [control, exchange] = ports.each_ref().map(|port| port.local_addr().unwrap().to_string());
-            WorkerAddress { name: format!("worker-{index}"), control, exchange }
+            WorkerAddress { name: format!("worker-{index}"), machine: "here".into(), control, exchange }
         };
-        let addresses = ports.iter().enumerate().map(address).collect();
-        let topology =
-            Topology { cluster: ClusterId::named("test"), workers: addresses, processes_per_cell, threads: 2 };
+        let topology = watch::Sender::new(Topology {
+            cluster: ClusterId::named("test"),
+            cut: Cut::WHOLE,
+            workers: ports.iter().enumerate().map(address).collect(),
+            draining: 0,
+            processes_per_cell,
+            threads: 2,
+        });
         let mut cluster = Self { topology, ports, nodes: (0..workers).map(|_| None).collect() };
         (0..workers).for_each(|index| cluster.revive(world, index));
         cluster.whole().await;
@@ -44,9 +50,13 @@ impl Cluster {
             port.set_nonblocking(true).unwrap();
             tokio::net::TcpListener::from_std(port.try_clone().unwrap()).unwrap()
         });
-        let host = world.host(&self.topology.workers[index].name);
-        let worker = Worker::start(host, self.topology.clone(), index, Listeners { control, exchange });
+        let host = world.host(&self.topology.borrow().workers[index].name);
+        let worker = Worker::start(host, self.topology.subscribe(), index, Listeners { control, exchange });
         self.nodes[index] = Some(Node { worker, runtime: Some(runtime) });
+    }
+
+    fn gateway(&self) -> Cells {
+        Cells::remote(self.topology.subscribe())
     }
 
     fn kill(&mut self, index: usize) {
@@ -62,7 +72,9 @@ impl Cluster {
 
     /// Waits until every living worker finds two cells caught up.
     async fn whole(&self) {
-        until(async || self.nodes.iter().flatten().all(|node| node.worker.caught_up().is_ok())).await;
+        for node in self.nodes.iter().flatten() {
+            until(async || node.worker.caught_up().await.is_ok()).await;
+        }
     }
 }
 
@@ -76,7 +88,7 @@ impl Drop for Node {
 async fn at_work(gateway: &Cells, count: usize, absent: Option<usize>) -> Vec<usize> {
     let mut workers = Vec::new();
     until(async || {
-        let running = gateway.stats().into_iter().filter(|stats| !stats.workers.is_empty());
+        let running = gateway.stats().await.into_iter().filter(|stats| !stats.workers.is_empty());
         workers = running.map(|stats| stats.node["worker-".len()..].parse().unwrap()).collect();
         workers.len() == count && absent.is_none_or(|absent| !workers.contains(&absent))
     })
@@ -88,7 +100,7 @@ async fn at_work(gateway: &Cells, count: usize, absent: Option<usize>) -> Vec<us
 async fn a_subscription_never_notices_each_worker_dying_in_turn_and_returning_with_an_empty_disk() {
     let mut world = World::new().await;
     let mut cluster = Cluster::start(&world, 4, 2).await;
-    let gateway = Cells::remote(&cluster.topology);
+    let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
     for victim in 0..4 {
         auditor.audit(&mut world).await;
@@ -114,7 +126,7 @@ async fn a_spare_takes_the_place_of_a_frozen_worker_and_the_two_do_not_both_stay
     for (workers, processes) in [(3, 1), (5, 2)] {
         let mut world = World::new().await;
         let cluster = Cluster::start(&world, workers, processes).await;
-        let gateway = Cells::remote(&cluster.topology);
+        let gateway = cluster.gateway();
         let mut auditor = Auditor::open(&world, &gateway).await;
         let victim = at_work(&gateway, 2 * processes, None).await[1];
 
@@ -134,7 +146,7 @@ async fn a_spare_takes_the_place_of_a_frozen_worker_and_the_two_do_not_both_stay
 async fn a_subscription_resumes_on_a_new_gateway_after_every_worker_has_died() {
     let mut world = World::new().await;
     let mut cluster = Cluster::start(&world, 4, 2).await;
-    let mut auditor = Auditor::open(&world, &Cells::remote(&cluster.topology)).await;
+    let mut auditor = Auditor::open(&world, &cluster.gateway()).await;
     let stamp = world.churn().await;
     for index in 0..4 {
         world.checkpointed(&format!("worker-{index}"), stamp).await;
@@ -143,7 +155,7 @@ async fn a_subscription_resumes_on_a_new_gateway_after_every_worker_has_died() {
     world.churn().await;
 
     (0..4).rev().for_each(|index| cluster.revive(&world, index));
-    let gateway = Cells::remote(&cluster.topology);
+    let gateway = cluster.gateway();
     auditor.resume(&world, &gateway).await;
     auditor.audit(&mut world).await;
     until(async || gateway.is_ready()).await;
@@ -159,7 +171,7 @@ async fn a_worker_with_an_empty_disk_starts_from_its_twins_checkpoint() {
     std::fs::remove_dir_all(world.directory.path().join("worker-1")).ok();
 
     cluster.revive(&world, 1);
-    let gateway = Cells::remote(&cluster.topology);
+    let gateway = cluster.gateway();
     assert_eq!(work_done(&gateway, "worker-1").await, 0);
     cluster.kill(0);
     Auditor::open(&world, &gateway).await.audit(&mut world).await;
@@ -173,7 +185,7 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
     world.define(&format!("CREATE MATERIALIZED VIEW wide AS {wide}")).await;
     let cluster = Cluster::start(&world, 2, 1).await;
     world.churn().await;
-    let (stamp, gateway) = (world.churn().await, Cells::remote(&cluster.topology));
+    let (stamp, gateway) = (world.churn().await, cluster.gateway());
     let content = patiently(world.view(&gateway, "wide").await.unwrap().read(stamp)).await.unwrap();
     assert_eq!(content.rows.len(), world.truth[&stamp].len().pow(2));
 }

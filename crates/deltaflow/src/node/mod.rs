@@ -4,6 +4,7 @@
 
 mod folder;
 mod roles;
+mod topology;
 
 use std::path::PathBuf;
 
@@ -13,7 +14,7 @@ use deltaflow_launcher::{NodeName, Role, Roster, health};
 
 use self::folder::Claim;
 use self::roles::Node;
-use crate::process;
+use crate::process::{self, Size};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -31,18 +32,32 @@ pub struct Options {
     /// For etcd, after two or three members have lost their disks: found it anew. Empty all three folders first.
     #[arg(long)]
     pub refound: bool,
-    /// A TOML file that describes the cluster, in place of the flags below.
+    /// A TOML file that describes the cluster, in place of the flags below. Workers can be added and drained by changing it.
     #[arg(long, value_name = "FILE", conflicts_with = "Roster")]
     pub config: Option<PathBuf>,
     #[command(flatten, next_help_heading = "The cluster, described alike to every node")]
     pub roster: Roster,
 }
 
+impl Options {
+    /// A worker of one thread, among many, is small. A roster that can't be read is reported when the node is run.
+    pub fn size(&self) -> Size {
+        let is_small = self.node.role == Role::Worker
+            && self.read_roster().is_ok_and(|it| it.squads() > 1 && it.threads == Some(1));
+        if is_small { Size::Small } else { Size::Usual }
+    }
+
+    fn read_roster(&self) -> anyhow::Result<Roster> {
+        self.config.as_deref().map_or_else(|| Ok(self.roster.clone()), Roster::read)
+    }
+}
+
 /// Serves until the operator interrupts, or a part fails.
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let Options { node: name, data, token, refound, config, roster, check: _ } = options;
-    let roster = config.as_deref().map_or(Ok(roster), Roster::read)?;
+    let roster = options.read_roster()?;
+    let Options { node: name, data, token, refound, config, .. } = options;
     roster.check()?;
+    anyhow::ensure!(roster.squads() == 1, "this release runs only one squad");
     let address = roster.address(name)?.clone();
     let Some(data) = data else {
         return health::ask(&roster, name).await.map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));
@@ -54,7 +69,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         process::shun_huge_pages();
     }
 
-    let node = Node { number: name.number, address, data, roster };
+    let node = Node { number: name.number, address, data, config, roster };
     let serving = async {
         match name.role {
             Role::Etcd => node.become_etcd(refound).await,

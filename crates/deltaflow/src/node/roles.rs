@@ -4,26 +4,30 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use deltaflow_cluster::{Cells, Host, Listeners, Topology, Worker, WorkerAddress};
+use deltaflow_cluster::{Cells, Host, Listeners, Worker};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_launcher::health::{self, CaughtUp};
 use deltaflow_launcher::{Address, Role, Roster};
 use deltaflow_log::local::Folder;
-use deltaflow_log::{BlobStore, Link, Log, Sequencer, SystemClock, Writer};
+use deltaflow_log::{BlobStore, Link, Log, Sequencer, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member};
 use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, Witness, Witnesses};
 use tokio::net::{TcpListener, lookup_host};
 
+use super::topology;
 use crate::process::explain;
-use crate::serve::{default_workers, memory_bytes};
+use crate::serve::memory_bytes;
 
 pub(super) struct Node {
     /// Its place among those of its role.
     pub(super) number: usize,
     pub(super) address: Address,
     pub(super) data: PathBuf,
+    /// The file that the roster came from.
+    pub(super) config: Option<PathBuf>,
     pub(super) roster: Roster,
 }
 
@@ -58,7 +62,8 @@ impl Node {
     pub(super) async fn run_sequencer(self) -> Result<()> {
         let witness = self.start_witness(Role::Sequencer).await?;
         let clock = Arc::new(MedianClock::start(Arc::new(SystemClock), &self.witnesses()));
-        let sequencer = Arc::new(Sequencer::start(self.log().await?, clock, self.number as u32));
+        let tick = self.roster.tick_ms.map_or(TICK, Duration::from_millis);
+        let sequencer = Arc::new(Sequencer::ticking_every(tick, self.log().await?, clock, self.number as u32));
         tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.roster.id()));
         let check = {
             let sequencer = sequencer.clone();
@@ -76,11 +81,17 @@ impl Node {
     pub(super) async fn run_worker(self) -> Result<()> {
         let (control, exchange) = (listen(self.address.first()).await?, listen(self.address.second()).await?);
         let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(self.roster.memory));
-        let worker = Worker::start(host, self.topology(), self.number, Listeners { control, exchange });
+        let topology = self.topology();
+        let worker = Worker::start(host, topology.subscribe(), self.number, Listeners { control, exchange });
         let worker = Arc::new(worker);
         let check = {
             let worker = worker.clone();
-            move || std::future::ready(worker.caught_up())
+            move || {
+                // Whoever has just changed the roster is asking about the new one.
+                topology.refresh();
+                let worker = worker.clone();
+                async move { worker.caught_up().await }
+            }
         };
         tokio::select! {
             outcome = self.report(check) => outcome,
@@ -91,7 +102,7 @@ impl Node {
     pub(super) async fn run_gateway(self, token: Option<String>) -> Result<()> {
         let (http, postgres) = (admit(self.address.first()).await?, admit(self.address.second()).await?);
         let writer = Writer::start(self.log().await?, self.link());
-        let gateway = Gateway::new(writer, Cells::remote(&self.topology()), token.as_deref());
+        let gateway = Gateway::new(writer, Cells::remote(self.topology().subscribe()), token.as_deref());
         tokio::spawn(gateway.clone().serve(http, postgres));
         self.report(move || {
             let gateway = gateway.clone();
@@ -148,16 +159,8 @@ impl Node {
         Link::connect(self.roster.sequencers.iter().map(Address::first), self.roster.id())
     }
 
-    fn topology(&self) -> Topology {
-        let workers = self.roster.nodes().filter(|(name, _)| name.role == Role::Worker).map(|(name, address)| {
-            WorkerAddress { name: name.to_string(), control: address.first(), exchange: address.second() }
-        });
-        Topology {
-            cluster: self.roster.id(),
-            workers: workers.collect(),
-            processes_per_cell: self.roster.processes_per_cell(),
-            threads: self.roster.threads.unwrap_or_else(default_workers),
-        }
+    fn topology(&self) -> Arc<topology::Source> {
+        topology::Source::start(self.roster.clone(), self.config.clone())
     }
 }
 

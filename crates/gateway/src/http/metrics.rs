@@ -13,7 +13,7 @@ use deltaflow_plan::Catalog;
 use crate::Gateway;
 
 pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse {
-    let (mut page, processes) = (Page::default(), gateway.cells.stats());
+    let (mut page, processes) = (Page::default(), gateway.cells.stats().await);
     workers(&mut page, &processes);
     operators(&mut page, &processes);
     cells(&mut page, &processes, &gateway.writer.latest().catalog);

@@ -1,4 +1,4 @@
-//! A whole cluster on this machine: each node a process of its own, with its own folder and its own sockets.
+//! This machine's nodes of a cluster, which may be all of them: each a process of its own, with its own folder and its own sockets.
 //!
 //! ```text
 //! DIR/cluster.toml    the roster, which every node reads
@@ -7,8 +7,11 @@
 //! DIR/worker-0.log    what it printed
 //! ```
 
+mod upkeep;
+
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -16,19 +19,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use deltaflow_quorum::etcd;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::health::{self, CaughtUp};
 use crate::network::Network;
-use crate::{Address, ListedNode, Listing, NodeName, Process, Role, Roster, Shape};
+use crate::status::NodeStatus;
+use crate::{Address, ListedNode, Listing, NodeName, Process, Role, Roster, Shape, Status, cores, health, machine};
 
 const ROSTER_FILE: &str = "cluster.toml";
 const GATEWAYS_HOST: &str = "127.0.0.1";
 /// Connections within a machine all come from 127.0.0.1, so none can take a port at this address while its node is down.
 const OTHERS_HOST: &str = "127.0.0.2";
 const POLL_EVERY: Duration = Duration::from_millis(100);
+/// Asking a thousand nodes at once would slow the very start that it waits for.
+const ASKED_AT_ONCE: usize = 16;
 const REPORT_EVERY: Duration = Duration::from_secs(15);
 const STATUS_PATIENCE: Duration = Duration::from_secs(3);
 /// A member that had to start from its disk exits on learning that the disk is out of date. Its next start mends that.
@@ -51,29 +57,37 @@ impl LocalCluster {
     }
 
     /// Lays out a new cluster in the folder, unless it holds one.
-    pub fn open_or_create(folder: &Path, shape: &Shape, cores: usize) -> Result<Self> {
+    pub fn open_or_create(folder: &Path, shape: &Shape) -> Result<Self> {
         if !folder.join(ROSTER_FILE).exists() {
-            let name = format!("deltaflow-{:08x}", RandomState::new().hash_one(folder) as u32);
+            let random = || format!("deltaflow-{:08x}", RandomState::new().hash_one(folder) as u32);
+            let name = shape.name.clone().unwrap_or_else(random);
             let network = shape.isolate.then(|| Network::unused(&name)).transpose()?;
             let host = |node| match &network {
                 Some(network) => network.host(node),
                 None if node < shape.gateways => GATEWAYS_HOST.into(),
                 None => OTHERS_HOST.into(),
             };
-            let roster = shape.roster(name, cores, host)?;
+            let shape = Shape { squads: shape.squads.or(Some(1)), ..shape.clone() };
+            let roster = shape.roster(name, cores(), host)?;
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-            fs::write(folder.join(ROSTER_FILE), toml::to_string_pretty(&roster)?)?;
-            File::open(folder.join(ROSTER_FILE))?.sync_all()?;
+            write_roster(folder, &roster)?;
         }
         let cluster = Self::open(folder)?;
-        let (nodes, place) = (cluster.names().len(), folder.display());
-        ensure!(shape.nodes.is_none_or(|asked| asked == nodes), "{place} holds a cluster of {nodes} nodes already");
+        let (nodes, place) = (cluster.roster.nodes().count(), folder.display());
+        ensure!(
+            shape.nodes.is_none_or(|asked| asked == nodes),
+            "{place} holds a cluster of {nodes} nodes already\nhint: `deltaflow cluster resize` adds and drains workers."
+        );
+        ensure!(!cluster.names().is_empty(), "none of the cluster's nodes has one of this machine's addresses");
         ensure!(!shape.isolate || cluster.network.is_some(), "{place} holds a cluster whose nodes are not isolated");
         Ok(cluster)
     }
 
+    /// Of the nodes on this machine.
     pub fn names(&self) -> Vec<NodeName> {
-        self.roster.nodes().map(|(name, _)| name).collect()
+        let hosts = self.roster.nodes().map(|(_, address)| &address.host).unique();
+        let here = Vec::from_iter(hosts.filter(|host| self.is_here(host)));
+        self.roster.nodes().filter(|(_, address)| here.contains(&&address.host)).map(|(name, _)| name).collect()
     }
 
     pub fn listing(&self) -> Result<Listing> {
@@ -105,20 +119,24 @@ impl LocalCluster {
 
     /// Returns once each of these nodes has caught up, and fails if one exits instead.
     pub async fn wait_for(&self, names: &[NodeName]) -> Result<()> {
-        try_join_all(names.iter().map(|&name| self.wait_for_one(name))).await.map(drop)
+        stream::iter(names).map(Ok).try_for_each_concurrent(ASKED_AT_ONCE, |&name| self.wait_for_one(name)).await
     }
 
-    pub async fn status(&self) -> Result<Vec<(ListedNode, CaughtUp)>> {
-        let check = async |node: ListedNode| {
-            let state = if node.process.is_alive() {
-                let answer = timeout(STATUS_PATIENCE, health::ask(&self.roster, node.name)).await;
+    /// Of every node, on whichever machine.
+    pub async fn status(&self) -> Result<Status> {
+        let listing = self.listing()?;
+        let check = async |(name, address): (NodeName, &Address)| {
+            let process = listing.node(name).map(|node| node.process);
+            let state = if process.is_none_or(Process::is_alive) {
+                let answer = timeout(STATUS_PATIENCE, health::ask(&self.roster, name)).await;
                 answer.unwrap_or_else(|_| Err("catching up".into()))
             } else {
                 Err("not running".into())
             };
-            (node, state)
+            NodeStatus { name, address: address.clone(), pid: process.map(|process| process.pid), state }
         };
-        Ok(join_all(self.listing()?.nodes.into_iter().map(check)).await)
+        let nodes = stream::iter(self.roster.nodes()).map(check).buffered(ASKED_AT_ONCE).collect().await;
+        Ok(Status { roster: self.roster.clone(), nodes })
     }
 
     /// Kills every node, which is safe since whatever was acknowledged is on disk, and removes the namespaces.
@@ -132,15 +150,19 @@ impl LocalCluster {
         let mut restarts = if name.role == Role::Etcd { ETCD_RESTARTS } else { 0 };
         let mut report_at = Instant::now() + REPORT_EVERY;
         while let Err(why_not) = health::ask(&self.roster, name).await {
-            let process = self.listing()?.node(name).with_context(|| format!("{name} was never started"))?.process;
-            if !process.is_alive() {
+            let process = self.listing()?.node(name).map(|node| node.process);
+            if process.is_some_and(|process| !process.is_alive()) {
                 restarts = restarts.checked_sub(1).with_context(|| self.last_words(name))?;
                 sleep(RESTART_AFTER).await;
                 self.start(&[name], None)?;
                 report_at = Instant::now() + REPORT_EVERY;
             } else if Instant::now() > report_at {
                 eprintln!("waiting for {name}: {why_not}");
-                if name.role == Role::Etcd && !process.is_paused() && self.is_left_out_of_etcd(name).await {
+                if name.role == Role::Etcd
+                    && let Some(process) = process
+                    && !process.is_paused()
+                    && self.is_left_out_of_etcd(name).await
+                {
                     eprintln!("{name} does not follow the other members, so it will join them anew");
                     process.kill().await;
                 }
@@ -153,7 +175,7 @@ impl LocalCluster {
 
     /// A member that was out of touch while the others forgot part of their log never follows them again.
     async fn is_left_out_of_etcd(&self, name: NodeName) -> bool {
-        let members = self.names().into_iter().filter(|member| member.role == Role::Etcd);
+        let members = (0..self.roster.etcd.len()).map(|number| NodeName { role: Role::Etcd, number });
         let as_feared = async |member| health::ask(&self.roster, member).await.is_err() == (member == name);
         !join_all(members.map(as_feared)).await.contains(&false)
     }
@@ -165,6 +187,7 @@ impl LocalCluster {
 
     fn spawn(&self, name: NodeName, token: Option<&str>) -> Result<ListedNode> {
         let address = self.roster.address(name)?.host.clone();
+        ensure!(self.is_here(&address), "{name} belongs on the machine at {address}; run this there");
         let (data, netns) = (self.folder.join(name.to_string()), self.network.as_ref().map(|net| net.namespace(name)));
         let program = std::env::current_exe()?;
         let mut command = Command::new(if netns.is_some() { Path::new("ip") } else { &program });
@@ -185,14 +208,26 @@ impl LocalCluster {
         Ok(ListedNode { name, role: name.role, process: Process::with_id(pid), data, address, netns })
     }
 
+    fn is_here(&self, host: &str) -> bool {
+        self.network.is_some() || machine::has_address(host)
+    }
+
     fn log_file(&self, name: NodeName) -> PathBuf {
         self.folder.join(format!("{name}.log"))
     }
 
     /// Keeps two commands from starting the same node, or from overwriting each other's listing.
     fn lock(&self) -> Result<File> {
-        let file = File::open(self.folder.join(ROSTER_FILE))?;
+        let file = File::open(&self.folder)?;
         file.lock()?;
         Ok(file)
     }
+}
+
+/// Running nodes read it too, and see the old one or the new, never a part.
+fn write_roster(folder: &Path, roster: &Roster) -> Result<()> {
+    let mut draft = File::create(folder.join(ROSTER_FILE).with_extension("draft"))?;
+    draft.write_all(toml::to_string_pretty(roster)?.as_bytes())?;
+    draft.sync_all()?;
+    Ok(fs::rename(folder.join(ROSTER_FILE).with_extension("draft"), folder.join(ROSTER_FILE))?)
 }

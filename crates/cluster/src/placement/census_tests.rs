@@ -1,0 +1,88 @@
+//! A squad is drawn with a letter for each worker. The members of a cell share one, which is a capital once the cell has
+//! caught up; `.` is idle and `-` is absent.
+
+use std::time::Duration;
+
+use super::*;
+
+/// `machines` has a letter for each worker too, and those beyond its end are draining.
+fn census(drawing: &str, machines: &str, processes_per_cell: usize) -> Census {
+    let standing = |(worker, letter): (usize, char)| match letter {
+        '.' => Standing::Idle,
+        '-' => Standing::Absent,
+        _ if drawing.find(letter) != Some(worker) => Standing::Assisting,
+        _ => Standing::Leading {
+            members: drawing.match_indices(letter).map(|(member, _)| member).collect(),
+            caught_up: letter.is_uppercase(),
+        },
+    };
+    let machine = |worker| machines.get(worker..=worker).unwrap_or("z");
+    let all = Vec::from_iter((0..drawing.len()).map(machine));
+    let seats = Seats::new(&all, machines.len(), processes_per_cell, Duration::ZERO);
+    Census { seats, standings: drawing.chars().enumerate().map(standing).collect() }
+}
+
+/// What becomes of a squad, step by step, until nobody has anything to do.
+fn story(start: &str, machines: &str, processes_per_cell: usize) -> String {
+    let (mut steps, mut names) = (vec![start.to_owned()], 'p'..);
+    loop {
+        let now = &steps[steps.len() - 1];
+        let (census, mut next) = (census(now, machines, processes_per_cell), now.to_uppercase());
+        for (me, letter) in now.to_uppercase().chars().enumerate() {
+            if let Some(members) = census.cell_to_found(me) {
+                let name = names.next().unwrap().to_string();
+                members.into_iter().for_each(|member| next.replace_range(member..=member, &name));
+            } else if census.is_surplus(me) || census.should_make_way(me) {
+                next = next.replace(letter, ".");
+            }
+        }
+        if next == *now {
+            return steps.join(" ");
+        }
+        steps.push(next);
+    }
+}
+
+#[test]
+fn the_first_idle_worker_replaces_a_lost_cell_using_a_spare() {
+    assert_eq!(story("-.AA..", "mmmmmm", 2), "-.AA.. -pAAp. -PAAP.");
+}
+
+#[test]
+fn no_cell_is_founded_short_of_members_or_beside_two_others() {
+    assert_eq!(story("-.AA", "mmmm", 2), "-.AA");
+    assert_eq!(story(".aB", "mmm", 1), ".aB .AB");
+}
+
+#[test]
+fn of_three_cells_one_makes_way_and_only_for_two_that_are_caught_up() {
+    assert_eq!(story("ABC", "mmm", 1), "ABC AB.");
+    assert_eq!(story("aBC", "mmm", 1), "aBC .BC");
+    assert_eq!(story("abC", "mmm", 1), "abC ABC AB.");
+}
+
+#[test]
+fn twins_never_share_a_machine() {
+    assert_eq!(story("......", "mnmnmn", 2), "...... pqpq.. PQPQ..");
+    assert_eq!(story("-A.A..", "mnmnmn", 2), "-A.A.. -ApAp. -APAP.");
+    assert_eq!(story("-A-A...", "mnmnmnn", 2), "-A-A...");
+}
+
+#[test]
+fn a_spare_with_a_machine_to_itself_helps_either_cell() {
+    assert_eq!(story("-A.", "mno", 1), "-A. -Ap -AP");
+    assert_eq!(story("A-.", "mno", 1), "A-. A-p A-P");
+}
+
+#[test]
+fn workers_are_added_while_one_cell_or_another_carries_on() {
+    assert_eq!(story("AB..", "mmmm", 2), "AB.. .Bpp .BPP ..PP qqPP QQPP");
+    assert_eq!(story("AB..", "mnmn", 2), "AB.. .B.. pBp. PBP. P.P. PqPq PQPQ");
+    assert_eq!(story("AB--", "mnmn", 2), "AB--");
+}
+
+#[test]
+fn workers_are_drained_while_one_cell_or_another_carries_on() {
+    assert_eq!(story("ABAB", "mn", 1), "ABAB .B.B pB.B PB.B P... Pq.. PQ..");
+    assert_eq!(story("aaBB", "mm", 1), "aaBB ..BB p.BB PqBB PQBB PQ..");
+}

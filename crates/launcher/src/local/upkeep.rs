@@ -1,0 +1,62 @@
+//! Adds, drains and restarts nodes while the cluster goes on serving.
+//!
+//! Invariant: a node is stopped only when the cluster could lose it. Either command may be interrupted and run again.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use itertools::Itertools;
+
+use super::{LocalCluster, write_roster};
+use crate::{NodeName, Resize, Role};
+
+/// A cell counts as caught up while it is still a few seconds behind. It is given this long to close the gap.
+const SETTLE: Duration = Duration::from_secs(3);
+
+impl LocalCluster {
+    /// Rewrites the roster, which the workers act on by themselves, and starts or stops this machine's share of the
+    /// difference. The drained workers' folders hold nothing that is still needed, but are left alone.
+    pub async fn resize(&mut self, resize: &Resize) -> Result<()> {
+        self.roster = resize.roster(&self.roster, |node| self.network.as_ref().map(|network| network.host(node)))?;
+        write_roster(&self.folder, &self.roster)?;
+        let (here, staying) = (self.names(), self.roster.workers.len() - self.roster.draining.unwrap_or(0));
+        let workers = |numbers: std::ops::Range<usize>| numbers.map(|number| NodeName { role: Role::Worker, number });
+        let draining = Vec::from_iter(workers(staying..self.roster.workers.len()).filter(|name| here.contains(name)));
+        self.start(&Vec::from_iter(workers(0..staying).filter(|name| here.contains(name))), None)?;
+
+        let mut listing = self.listing()?;
+        let running = draining.iter().copied().filter(|&name| listing.is_alive(name));
+        self.wait_for(&Vec::from_iter(workers(0..staying).chain(running))).await?;
+
+        let _lock = self.lock()?;
+        listing = self.listing()?;
+        let drained = Vec::from_iter(listing.nodes.extract_if(.., |node| draining.contains(&node.name)));
+        join_all(drained.iter().map(|node| node.process.kill())).await;
+        if let Some(network) = &self.network {
+            network.remove_nodes(&self.roster, |name| draining.contains(&name))?;
+        }
+        listing.write(&self.folder)?;
+        self.roster.workers.truncate(staying);
+        self.roster.draining = None;
+        write_roster(&self.folder, &self.roster)
+    }
+
+    /// Stops and starts each of this machine's nodes: a worker of every squad at once, and the others one by one.
+    pub async fn restart(&self, mut on_wave: impl FnMut(&[NodeName])) -> Result<()> {
+        let names = self.names();
+        self.wait_for(&Vec::from_iter(self.roster.nodes().map(|(name, _)| name))).await?;
+        let (workers, others): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.role == Role::Worker);
+        let by_rank = workers.into_iter().into_group_map_by(|worker| worker.number / self.roster.squads());
+        let by_rank = by_rank.into_iter().sorted_by_key(|&(rank, _)| rank).map(|(_, wave)| wave);
+        for wave in others.into_iter().map(|name| vec![name]).chain(by_rank) {
+            on_wave(&wave);
+            let listing = self.listing()?;
+            join_all(wave.iter().filter_map(|&name| listing.node(name)).map(|node| node.process.kill())).await;
+            self.start(&wave, None)?;
+            self.wait_for(&wave).await?;
+            tokio::time::sleep(SETTLE).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! How a cluster's nodes are doing, on one screen however many they are.
+
+use std::fmt;
+
+use itertools::Itertools;
+
+use crate::health::CaughtUp;
+use crate::{Address, NodeName, Roster};
+
+/// More nodes than this are counted by role, and only so many of those that need attention are listed.
+const MOST_LINES: usize = 24;
+
+pub struct Status {
+    pub(crate) roster: Roster,
+    /// In the roster's order.
+    pub(crate) nodes: Vec<NodeStatus>,
+}
+
+pub(crate) struct NodeStatus {
+    pub(crate) name: NodeName,
+    pub(crate) address: Address,
+    /// If it is on this machine.
+    pub(crate) pid: Option<u32>,
+    pub(crate) state: CaughtUp,
+}
+
+impl Status {
+    pub fn has_caught_up(&self) -> bool {
+        self.nodes.iter().all(|node| node.state.is_ok())
+    }
+
+    fn sum_up(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<14}{:>8}{:>11}{:>10}", "ROLE", "NODES", "CAUGHT UP", "MACHINES")?;
+        for nodes in self.nodes.chunk_by(|node, next| node.name.role == next.name.role) {
+            let caught_up = nodes.iter().filter(|node| node.state.is_ok()).count();
+            let machines = nodes.iter().map(|node| &node.address.host).unique().count();
+            writeln!(f, "{:<14}{:>8}{caught_up:>11}{machines:>10}", nodes[0].name.role.to_string(), nodes.len())?;
+        }
+        let (squads, per_cell) = (self.roster.squads(), self.roster.processes_per_cell());
+        writeln!(f, "\nThe workers are in {squads} squads, each of which forms twin cells of {per_cell}.")
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut listed = Vec::from_iter(&self.nodes);
+        if listed.len() > MOST_LINES {
+            self.sum_up(f)?;
+            listed.retain(|node| node.state.is_err());
+            if listed.is_empty() {
+                return Ok(());
+            }
+            writeln!(f)?;
+            // A rare complaint is more likely to be a cause, and a common one its effect.
+            let alike = self.nodes.iter().map(|node| &node.state).counts();
+            listed.sort_by_key(|node| alike[&node.state]);
+        }
+        writeln!(f, "{:<14}{:>8}  {:<16}STATE", "NODE", "PID", "ADDRESS")?;
+        for NodeStatus { name, address, pid, state } in listed.iter().take(MOST_LINES) {
+            let (pid, state) = (pid.iter().join(""), state.as_ref().map_or_else(String::as_str, |()| "caught up"));
+            writeln!(f, "{name:<14}{pid:>8}  {:<16}{state}", address.host)?;
+        }
+        match listed.len().saturating_sub(MOST_LINES) {
+            0 => Ok(()),
+            more => writeln!(f, "and {more} more"),
+        }
+    }
+}
