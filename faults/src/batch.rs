@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use crate::record::{Millis, clock};
-use crate::schema::{FLOOD_ROWS, LATENESS, Table};
+use crate::schema::{BACKLOG_AGE, BACKLOG_ROWS, FLOOD_ROWS, LATENESS, Table};
 
 #[derive(Serialize, Deserialize, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct BatchName {
@@ -47,8 +47,9 @@ impl Batch {
         Self { name, table, is_delete, rows }
     }
 
-    pub(crate) fn wave(name: BatchName, wave: u64) -> Self {
-        Self { name, table: Table::Flood, is_delete: false, rows: vec![vec![json!(wave), json!(clock())]] }
+    pub(crate) fn wave(table: Table, name: BatchName, wave: u64) -> Self {
+        let age = if table == Table::Backlog { BACKLOG_AGE } else { 0 };
+        Self { name, table, is_delete: false, rows: vec![vec![json!(wave), json!(clock() - age)]] }
     }
 
     /// Other content under the same name.
@@ -64,10 +65,11 @@ impl Batch {
 
     /// The content type and the body.
     pub(crate) fn encode(&self) -> (&'static str, String) {
-        if self.table == Table::Flood {
+        if let Table::Flood | Table::Backlog = self.table {
+            let rows = if self.table == Table::Flood { FLOOD_ROWS } else { BACKLOG_ROWS };
             let rest = format!(",{},{}\n", self.rows[0][0], timestamp(&self.rows[0][1]));
             let mut body = String::from("n,wave,at\n");
-            (0..FLOOD_ROWS).for_each(|n| write!(body, "{n}{rest}").expect("a string takes any text"));
+            (0..rows).for_each(|n| write!(body, "{n}{rest}").expect("a string takes any text"));
             return ("text/csv", body);
         }
         let field = |(&column, value): (&&str, &Value)| {
@@ -93,7 +95,7 @@ fn draw_row(table: Table, is_delete: bool, rng: &mut Rng) -> Vec<Value> {
         }
         Table::Stock => vec![item, json!(Some(rng.u8(..5)).filter(|&shelf| shelf > 0))],
         Table::Sales => vec![member, item, json!(rng.u8(..100)), json!(clock() - draw_age(rng))],
-        Table::Takings | Table::Flood => vec![json!(rng.u8(..8)), json!(rng.u32(..1_000_000))],
+        Table::Takings | Table::Flood | Table::Backlog => vec![json!(rng.u8(..8)), json!(rng.u32(..1_000_000))],
     }
 }
 

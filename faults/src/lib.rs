@@ -43,7 +43,7 @@ pub struct Options {
     #[arg(long, value_name = "PATH", required_unless_present = "http")]
     pub bin: Option<PathBuf>,
     /// The gateways of an engine that someone else runs and breaks. The suite's tables there are dropped first
-    #[arg(long, value_name = "ADDRS", value_delimiter = ',', conflicts_with_all = ["bin", "shape", "isolate", "drives", "faults"])]
+    #[arg(long, value_name = "ADDRS", value_delimiter = ',', conflicts_with_all = ["bin", "shape", "isolate", "drives", "bucket", "faults"])]
     pub http: Vec<String>,
     /// That engine's token
     #[arg(long, conflicts_with = "bin")]
@@ -56,6 +56,9 @@ pub struct Options {
     /// Gives each node a disk of its own, which can lose power, hang, die or fill. Needs root and loop devices
     #[arg(long)]
     pub drives: bool,
+    /// Has a cluster keep its rows under s3://BUCKET, in place of stores. The AWS_* variables say how to reach it
+    #[arg(long, value_name = "URL")]
+    pub bucket: Option<String>,
     /// Only these faults [default: all that apply, but for lose-every-disk and lying-disks]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(FAULTS.iter().map(|fault| fault.name)))]
     pub faults: Vec<String>,

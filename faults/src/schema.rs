@@ -9,6 +9,10 @@ pub(crate) const SALES_RETENTION: Millis = 14_000;
 pub(crate) const FLOOD_RETENTION: Millis = 8_000;
 /// A row of `flood` in the record, and in SQLite, stands for this many in the engine, with `n` counting up from 0.
 pub(crate) const FLOOD_ROWS: usize = 5_000;
+pub(crate) const BACKLOG_RETENTION: Millis = 60_000;
+/// The same for `backlog`. With this many rows, and this old, a batch is admitted by other rules than live ones.
+pub(crate) const BACKLOG_ROWS: usize = 20_000;
+pub(crate) const BACKLOG_AGE: Millis = 30_000;
 
 pub(crate) const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS members (name text PRIMARY KEY, club text NOT NULL, credit int NOT NULL);
@@ -19,11 +23,13 @@ pub(crate) const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS takings (till int NOT NULL, amount int NOT NULL) WITH (append_only = true);
     CREATE TABLE IF NOT EXISTS flood (n int NOT NULL, wave bigint NOT NULL, at timestamptz)
       WITH (append_only = true, event_time = 'at', retention = '8 seconds');
+    CREATE TABLE IF NOT EXISTS backlog (n int NOT NULL, wave bigint NOT NULL, at timestamptz)
+      WITH (append_only = true, event_time = 'at', retention = '60 seconds');
     CREATE TABLE IF NOT EXISTS debits (transfer bigint NOT NULL);
     CREATE TABLE IF NOT EXISTS refunds (transfer bigint NOT NULL);";
 
 pub(crate) const DROP_TABLES: &str =
-    "DROP TABLE IF EXISTS members, stock, sales, takings, flood, debits, refunds CASCADE";
+    "DROP TABLE IF EXISTS members, stock, sales, takings, flood, backlog, debits, refunds CASCADE";
 
 pub(crate) const SQLITE_TABLES: &str = "
     CREATE TABLE members (name text PRIMARY KEY, club text, credit int);
@@ -31,6 +37,7 @@ pub(crate) const SQLITE_TABLES: &str = "
     CREATE TABLE sales (member text, item text, amount int, at int);
     CREATE TABLE takings (till int, amount int);
     CREATE TABLE flood (wave int, at int);
+    CREATE TABLE backlog (wave int, at int);
     CREATE TABLE clock (now int);
     CREATE INDEX stock_by_item ON stock (item, shelf);
     CREATE INDEX sales_by_member ON sales (member, at, amount);
@@ -51,6 +58,8 @@ pub(crate) enum Table {
     Takings,
     /// Bulk, for load.
     Flood,
+    /// Bulk that comes late, and all at once.
+    Backlog,
 }
 
 impl Table {
@@ -61,6 +70,7 @@ impl Table {
             Self::Sales => "sales",
             Self::Takings => "takings",
             Self::Flood => "flood",
+            Self::Backlog => "backlog",
         }
     }
 
@@ -70,7 +80,7 @@ impl Table {
             Self::Stock => &["item", "shelf"],
             Self::Sales => &["member", "item", "amount", "at"],
             Self::Takings => &["till", "amount"],
-            Self::Flood => &["wave", "at"],
+            Self::Flood | Self::Backlog => &["wave", "at"],
         }
     }
 }
@@ -99,7 +109,7 @@ const fn portable(name: &'static str, sql: &'static str) -> View {
 }
 
 /// The views that exist throughout. The others exist only as short-lived copies, which need operators of their own.
-pub(crate) const STANDING: &[View] = VIEWS.split_at(13).0;
+pub(crate) const STANDING: &[View] = VIEWS.split_at(14).0;
 
 /// The view that a row can break.
 pub(crate) const FALLIBLE: &str = "shares";
@@ -158,6 +168,11 @@ pub(crate) const VIEWS: &[View] = &[
         name: "waves",
         sql: "SELECT wave, count(DISTINCT n) AS different, sum(n) AS total FROM flood GROUP BY wave",
         sqlite: "SELECT wave, 5000, 5000 * 4999 / 2 FROM flood",
+    },
+    View {
+        name: "uploads",
+        sql: "SELECT wave, count(*) AS held, max(n) AS last, sum(n) AS total FROM backlog GROUP BY wave",
+        sqlite: "SELECT wave, 20000, 19999, 20000 * 19999 / 2 FROM backlog",
     },
     // Each transaction inserts its number into both tables.
     View {

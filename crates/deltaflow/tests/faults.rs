@@ -52,6 +52,7 @@ fn options(shape: Shape, seed: u16) -> Options {
         shape,
         isolate: false,
         drives: false,
+        bucket: None,
         faults: Vec::new(),
         seed: seed.into(),
         seconds: 90,

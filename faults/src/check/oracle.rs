@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::writes::Applied;
 use crate::record::Millis;
-use crate::schema::{FLOOD_RETENTION, SALES_RETENTION, SQLITE_TABLES, Table, VIEWS, View};
+use crate::schema::{BACKLOG_RETENTION, FLOOD_RETENTION, SALES_RETENTION, SQLITE_TABLES, Table, VIEWS, View};
 
 /// A multiset of rows, as the sum of their hashes, so that changes can be added to it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -105,7 +105,9 @@ impl<'a> Oracle<'a> {
         self.sqlite.execute("UPDATE clock SET now = ?", [time])?;
         self.sqlite.execute("DELETE FROM sales WHERE at <= ?", [time - SALES_RETENTION])?;
         self.sqlite.execute("DELETE FROM flood WHERE at <= ?", [time - FLOOD_RETENTION])?;
-        for table in due.iter().map(|applied| applied.batch.table).chain([Table::Sales, Table::Flood]).unique() {
+        self.sqlite.execute("DELETE FROM backlog WHERE at <= ?", [time - BACKLOG_RETENTION])?;
+        let expiring = [Table::Sales, Table::Flood, Table::Backlog];
+        for table in due.iter().map(|applied| applied.batch.table).chain(expiring).unique() {
             VIEWS.iter().positions(|view| view.reads(table)).for_each(|view| self.known[view] = None);
         }
         Ok(())
@@ -131,6 +133,7 @@ fn statement(table: Table, is_delete: bool) -> &'static str {
         Table::Sales => "INSERT INTO sales VALUES (?, ?, ?, ?)",
         Table::Takings => "INSERT INTO takings VALUES (?, ?)",
         Table::Flood => "INSERT INTO flood VALUES (?, ?)",
+        Table::Backlog => "INSERT INTO backlog VALUES (?, ?)",
     }
 }
 

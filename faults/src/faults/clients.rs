@@ -7,12 +7,26 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use itertools::Itertools;
 
-use super::Nemesis;
+use super::{ANY_ROLE, Nemesis};
 use crate::record::{Promise, Violation, clock};
+use crate::schema::Table;
+use crate::{PATIENCE, stalled, wait_until};
 
 pub(super) fn overload(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.announce(&[]);
     Ok(nemesis.load.overload()?)
+}
+
+/// Late rows wait their turn to be admitted, and a node crashes while they do.
+pub(super) fn upload_backlog(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(ANY_ROLE);
+    let is_taken = nemesis.load.send_waves(Table::Backlog, 10);
+    nemesis.sleep(0..700);
+    nemesis.crash(&[node])?;
+    nemesis.endure()?;
+    nemesis.restart_the_dead()?;
+    ensure!(wait_until(PATIENCE, is_taken), stalled("a backlog to be taken"));
+    Ok(())
 }
 
 /// Subscribes to megabytes, on every gateway, and reads none of it.

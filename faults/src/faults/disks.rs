@@ -10,8 +10,10 @@ use rustix::process::Signal;
 
 use super::{ANY_ROLE, Nemesis};
 use crate::record::{Promise, Violation, clock};
+use crate::schema::Table;
 use crate::system::disk::{self, Damage};
 use crate::system::shim::Switch;
+use crate::wait_until;
 
 /// The roles whose disks hold something, stores twice over since theirs hold the data.
 pub(super) const KEEPERS: &[&str] = &["store", "store", "etcd", "worker"];
@@ -74,6 +76,18 @@ pub(super) fn kill_all_and_lose_one(nemesis: &mut Nemesis) -> Result<()> {
     backup.map_or_else(|| disk::empty(data), |backup| disk::copy(&backup, data))
 }
 
+/// Every disk of etcd is lost, and an operator founds it anew. Half the time only the witnesses' disks remember.
+pub(super) fn refound_etcd(nemesis: &mut Nemesis) -> Result<()> {
+    let members = nemesis.system.with_role("etcd");
+    nemesis.announce(&members);
+    let victims = if nemesis.rng.bool() { nemesis.everyone() } else { members.clone() };
+    nemesis.crash(&victims)?;
+    members.iter().try_for_each(|&member| wipe(nemesis, member))?;
+    let _founders: Vec<_> = members.iter().map(|&member| nemesis.system.refound(member)).try_collect()?;
+    victims.iter().filter(|node| !members.contains(node)).try_for_each(|&node| nemesis.system.launch(node))?;
+    nemesis.endure()
+}
+
 pub(super) fn roll_back_all(nemesis: &mut Nemesis) -> Result<()> {
     let nodes = nemesis.everyone();
     nemesis.announce(&nodes);
@@ -134,7 +148,7 @@ pub(super) fn stall_syncs(nemesis: &mut Nemesis) -> Result<()> {
     };
     set(nemesis, STALL)?;
     let stalled_at = clock();
-    let is_acknowledged = nemesis.load.is_acknowledged_within(Duration::from_millis(1_500));
+    let is_acknowledged = wait_until(Duration::from_millis(1_500), nemesis.load.send_waves(Table::Flood, 1));
     let what = "a batch was acknowledged before it could have been synced".to_owned();
     ensure!(!is_acknowledged || clock() >= stalled_at + STALL, Violation { promise: Promise::KeptOnce, what });
     set(nemesis, 0)

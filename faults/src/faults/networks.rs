@@ -1,7 +1,6 @@
 //! Faults of the network. Unless it says otherwise, clients still reach every gateway, and may be told stale things.
 
 use anyhow::Result;
-use itertools::Itertools;
 
 use super::{ANY_ROLE, Nemesis};
 use crate::system::network;
@@ -27,7 +26,7 @@ pub(super) fn cut_one_way(nemesis: &mut Nemesis) -> Result<()> {
 
 /// One node of each role, which could pass for a cluster. The rest have all that they need.
 pub(super) fn cut_minority(nemesis: &mut Nemesis) -> Result<()> {
-    let minority = ANY_ROLE.iter().map(|role| nemesis.pick(&[role])).collect_vec();
+    let minority = nemesis.one_of_each_role();
     nemesis.announce(&minority);
     split(nemesis, &minority)?;
     nemesis.endure()?;

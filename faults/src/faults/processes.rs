@@ -111,6 +111,18 @@ pub(super) fn kill_all(nemesis: &mut Nemesis) -> Result<()> {
     crash(nemesis, &nemesis.everyone())
 }
 
+/// A machine that runs one node of each role fails, and half the time is replaced by one with empty disks.
+pub(super) fn lose_machine(nemesis: &mut Nemesis) -> Result<()> {
+    let nodes = nemesis.one_of_each_role();
+    crash(nemesis, &nodes)?;
+    nemesis.endure()?;
+    if nemesis.rng.bool() {
+        nemesis.note("their disks are emptied too".into());
+        nodes.iter().try_for_each(|&node| disk::empty(&nemesis.node(node).data))?;
+    }
+    Ok(())
+}
+
 /// Outlasts the lateness, so that batches in doubt are too late by the time that they are resent.
 pub(super) fn long_outage(nemesis: &mut Nemesis) -> Result<()> {
     kill_all(nemesis)?;
@@ -120,7 +132,7 @@ pub(super) fn long_outage(nemesis: &mut Nemesis) -> Result<()> {
 
 /// One node of each role is dead or paused until the log has deleted the place where it left off.
 pub(super) fn long_absence(nemesis: &mut Nemesis) -> Result<()> {
-    let nodes = ANY_ROLE.iter().map(|role| nemesis.pick(&[role])).collect_vec();
+    let nodes = nemesis.one_of_each_role();
     nemesis.announce(&nodes);
     for &node in &nodes {
         if nemesis.rng.bool() { nemesis.kill(&[node]) } else { nemesis.node(node).pause() }

@@ -15,12 +15,14 @@ use anyhow::Result;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::client::Client;
 use self::subscriber::Habit;
 use crate::record::{Event, Millis, Reading, Recorder, Violation, clock};
+use crate::schema::Table;
 use crate::{PATIENCE, stalled, wait_until};
 
 const PRODUCERS: usize = 6;
@@ -100,12 +102,12 @@ impl Load {
         self.await_complete(when)
     }
 
-    /// Sends one more batch, and tells whether it is answered that soon. It is seen through either way.
-    pub(crate) fn is_acknowledged_within(&self, limit: Duration) -> bool {
-        let mut client = self.client();
-        let sending =
-            self.finishing.spawn_on(async move { producer::send_wave(&mut client).await }, self.runtime.handle());
-        wait_until(limit, || sending.is_finished())
+    /// Sends more bulk, all at once, and returns a way to ask whether all is answered. It is seen through either way.
+    pub(crate) fn send_waves(&self, table: Table, waves: usize) -> impl Fn() -> bool + use<> {
+        let send = |mut client| async move { producer::send_wave(&mut client, table).await };
+        let sendings: Vec<_> =
+            (0..waves).map(|_| self.finishing.spawn_on(send(self.client()), self.runtime.handle())).collect();
+        move || sendings.iter().all(JoinHandle::is_finished)
     }
 
     /// The other clients would just avoid a gateway that never recovers.

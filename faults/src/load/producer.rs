@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use super::{Client, nap};
 use crate::batch::{Batch, BatchName};
 use crate::record::{Event, Exchange, clock};
-use crate::schema::FLOOD_ROWS;
+use crate::schema::{FLOOD_ROWS, Table};
 
 /// Sends small batches, and does all that a nervous or confused producer might.
 pub(super) async fn produce(mut client: Client) {
@@ -45,7 +45,7 @@ pub(super) async fn pour(mut client: Client, rows_per_second: u32) {
     let pourers = (0..CONNECTIONS).map(|place| (place, client.fork())).map(async |(place, mut client)| {
         let mut turns = tokio::time::interval_at((Instant::now() + period * place / CONNECTIONS).into(), period);
         while client.shared.stop.run_until_cancelled(turns.tick()).await.is_some() {
-            send_wave(&mut client).await;
+            send_wave(&mut client, Table::Flood).await;
         }
     });
     join_all(pourers).await;
@@ -60,7 +60,7 @@ pub(super) async fn overload(mut client: Client) {
         senders.spawn(async move {
             let mut waves = 0;
             while Instant::now() < measured_until {
-                send_wave(&mut sender).await;
+                send_wave(&mut sender, Table::Flood).await;
                 waves += 1;
             }
             waves
@@ -75,7 +75,7 @@ pub(super) async fn overload(mut client: Client) {
     let mut senders = JoinSet::new();
     for mut sender in (0..(2.0 * 3.0 * capacity) as u32).map(|_| client.fork()) {
         turns.tick().await;
-        senders.spawn(async move { send_wave(&mut sender).await });
+        senders.spawn(async move { send_wave(&mut sender, Table::Flood).await });
     }
     senders.join_all().await;
 }
@@ -89,9 +89,9 @@ pub(super) async fn transfer(mut client: Client) {
     }
 }
 
-pub(super) async fn send_wave(client: &mut Client) {
+pub(super) async fn send_wave(client: &mut Client, table: Table) {
     let wave = client.shared.fresh_number();
-    let batch = Batch::wave(BatchName { producer: format!("wave-{wave}"), sequence: 1 }, wave);
+    let batch = Batch::wave(table, BatchName { producer: format!("wave-{wave}"), sequence: 1 }, wave);
     client.shared.record(Event::Sending(batch.clone()));
     deliver(client, &batch).await;
 }

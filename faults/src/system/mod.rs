@@ -18,7 +18,7 @@ use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 
 use self::drive::Drive;
-pub(crate) use self::process::Node;
+pub(crate) use self::process::{Node, Stray};
 use self::shim::Shim;
 use crate::{Options, PATIENCE, stalled, wait_until};
 
@@ -38,6 +38,7 @@ pub(crate) struct System {
     folder: PathBuf,
     base_port: u16,
     memory: String,
+    bucket: Option<String>,
     server: Option<Child>,
     pub shape: Shape,
     pub is_isolated: bool,
@@ -62,6 +63,7 @@ impl System {
             folder: folder.to_owned(),
             base_port: options.base_port,
             memory: options.memory.clone(),
+            bucket: options.bucket.as_ref().map(|bucket| format!("{bucket}/{}", fastrand::u64(..))),
             server: None,
             shape: options.shape,
             is_isolated: options.isolate,
@@ -92,8 +94,10 @@ impl System {
         }
         let mut up = self.cluster_command("up")?;
         if self.nodes.is_empty() {
-            let (nodes, per_cell) = if self.shape == Shape::Cluster { ("12", "1") } else { ("15", "2") };
-            up.args(["--nodes", nodes, "--processes-per-cell", per_cell, "--threads", "2", "--memory", &self.memory]);
+            let (workers, per_cell) = if self.shape == Shape::Cluster { (2, "1") } else { (5, "2") };
+            let nodes = (workers + if self.bucket.is_some() { 8 } else { 10 }).to_string();
+            up.args(["--nodes", &nodes, "--processes-per-cell", per_cell, "--threads", "2", "--memory", &self.memory]);
+            up.args(self.bucket.iter().flat_map(|bucket| ["--bucket", bucket]));
             up.args(["--base-port", &self.base_port.to_string()]).args(self.is_isolated.then_some("--isolate"));
         }
         let mut up = up.spawn()?;
@@ -121,7 +125,20 @@ impl System {
         Ok(())
     }
 
+    /// Runs an etcd member as a founder. The launcher doesn't know of it, so it lasts only until it is dropped.
+    pub(crate) fn refound(&self, member: usize) -> Result<Stray> {
+        let node = &self.nodes[member];
+        let namespace = node.netns.iter().flat_map(|namespace| ["ip", "netns", "exec", namespace]);
+        let log = File::options().append(true).open(node.data.with_extension("log"))?;
+        let mut command = Command::new("env");
+        command.args(namespace).arg(&self.binary).args(["node", &node.name, "--refound", "--data"]).arg(&node.data);
+        command.arg("--config").arg(self.folder.join("cluster/cluster.toml"));
+        Ok(Stray(command.stdout(log.try_clone()?).stderr(log).spawn()?))
+    }
+
+    /// With a bucket the sequencers are the witnesses, and so suffer what is meant for the stores.
     pub(crate) fn with_role(&self, role: &str) -> Vec<usize> {
+        let role = if role == "store" && self.bucket.is_some() { "sequencer" } else { role };
         (0..self.nodes.len()).filter(|&node| self.nodes[node].role == role).collect()
     }
 

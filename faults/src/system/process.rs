@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Child;
 
 use anyhow::Result;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
@@ -69,5 +70,14 @@ impl Node {
             fs::read_to_string(thread.path().join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
         };
         threads.into_iter().flatten().flatten().filter_map(state).collect()
+    }
+}
+
+/// A process that ends with its handle.
+pub(crate) struct Stray(pub(super) Child);
+
+impl Drop for Stray {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).expect("it is our own child");
     }
 }

@@ -1,0 +1,84 @@
+//! Every fault by name, with what it needs and how often it is dealt.
+
+use anyhow::Result;
+
+use super::{Nemesis, clients, disks, drives, networks, processes};
+
+pub(crate) struct Fault {
+    pub name: &'static str,
+    pub(super) needs: Needs,
+    /// How many of it are in a deck. The slow ones are few.
+    pub(super) weight: usize,
+    pub(super) inject: fn(&mut Nemesis) -> Result<()>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Needs {
+    Nothing,
+    Drives,
+    DrivesInCluster,
+    Cluster,
+    Isolation,
+    /// A cluster, and five minutes.
+    LongRun,
+}
+
+const fn fault(name: &'static str, needs: Needs, weight: usize, inject: fn(&mut Nemesis) -> Result<()>) -> Fault {
+    Fault { name, needs, weight, inject }
+}
+
+pub(crate) const FAULTS: &[Fault] = &[
+    fault("kill", Needs::Nothing, 5, processes::kill),
+    fault("terminate", Needs::Nothing, 2, processes::terminate),
+    fault("pause", Needs::Nothing, 4, processes::pause),
+    fault("long-pause", Needs::Nothing, 1, processes::pause_for_long),
+    fault("stutter", Needs::Nothing, 2, processes::stutter),
+    fault("crash-recovering", Needs::Nothing, 4, processes::crash_while_recovering),
+    fault("crash-checkpointing", Needs::Nothing, 1, processes::crash_while_checkpointing),
+    fault("crash-folding", Needs::Nothing, 1, processes::crash_while_folding),
+    fault("crash-defining", Needs::Nothing, 2, processes::crash_while_defining),
+    fault("kill-role", Needs::Cluster, 4, processes::kill_role),
+    fault("kill-all", Needs::Cluster, 2, processes::kill_all),
+    fault("lose-machine", Needs::Cluster, 3, processes::lose_machine),
+    fault("long-outage", Needs::LongRun, 1, processes::long_outage),
+    fault("long-absence", Needs::LongRun, 1, processes::long_absence),
+    fault("storm", Needs::Cluster, 3, processes::storm),
+    fault("wrong-clock", Needs::Nothing, 3, processes::wrong_clock),
+    fault("cut", Needs::Isolation, 4, networks::cut),
+    fault("cut-one-way", Needs::Isolation, 3, networks::cut_one_way),
+    fault("cut-minority", Needs::Isolation, 2, networks::cut_minority),
+    fault("cut-at-random", Needs::Isolation, 3, networks::cut_at_random),
+    fault("flap", Needs::Isolation, 2, networks::flap),
+    fault("lose-packets", Needs::Isolation, 2, networks::lose_packets),
+    fault("congestion", Needs::Isolation, 2, networks::congest),
+    fault("empty-disk", Needs::Nothing, 4, disks::empty),
+    fault("empty-each-in-turn", Needs::Cluster, 1, disks::empty_each_in_turn),
+    fault("empty-all-workers", Needs::Cluster, 2, disks::empty_all_workers),
+    fault("old-disk", Needs::Cluster, 4, disks::old),
+    fault("forgetful-majority", Needs::Cluster, 2, disks::forgetful_majority),
+    fault("kill-all-lose-disk", Needs::Cluster, 2, disks::kill_all_and_lose_one),
+    fault("refound-etcd", Needs::Cluster, 1, disks::refound_etcd),
+    fault("flip-bits", Needs::Nothing, 3, disks::flip_bits),
+    fault("truncate", Needs::Nothing, 3, disks::truncate),
+    fault("damage-each-in-turn", Needs::Cluster, 1, disks::damage_each_in_turn),
+    fault("rot", Needs::Cluster, 1, disks::rot),
+    fault("slow-disk", Needs::Nothing, 2, disks::slow),
+    fault("stalled-syncs", Needs::Nothing, 2, disks::stall_syncs),
+    fault("failed-sync", Needs::Nothing, 2, disks::fail_syncs),
+    fault("failed-write", Needs::Nothing, 2, disks::fail_writes),
+    fault("full-disk", Needs::Drives, 1, drives::fill),
+    fault("hung-disk", Needs::Drives, 2, drives::hang),
+    fault("dead-disk", Needs::Drives, 2, drives::unplug),
+    fault("power-loss", Needs::Drives, 3, drives::lose_power),
+    fault("blackout", Needs::Drives, 3, drives::black_out),
+    fault("blackout-after-crash", Needs::Drives, 2, drives::black_out_after_crash),
+    fault("blackout-after-repair", Needs::DrivesInCluster, 2, drives::black_out_after_repair),
+    fault("overload", Needs::Nothing, 1, clients::overload),
+    fault("backlog", Needs::Nothing, 3, clients::upload_backlog),
+    fault("stuck-subscriber", Needs::Nothing, 1, clients::stop_reading),
+    fault("exploding-view", Needs::Nothing, 1, clients::explode),
+    fault("exploding-query", Needs::Nothing, 1, clients::explode_once),
+    // Nothing survives these. They are here to show that the checks can fail.
+    fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
+    fault("lying-disks", Needs::Drives, 0, drives::lie),
+];
