@@ -65,7 +65,9 @@ impl Worker {
 
     pub(crate) fn standing(&self) -> Standing {
         match self.leading.lock().clone() {
-            Some(Cell { members, caught_up, .. }) => Standing::Leading { members, caught_up },
+            Some(Cell { members, caught_up, .. }) => {
+                Standing::Leading { members, trails: caught_up.then(Default::default) }
+            }
             None => self.seating.standing(),
         }
     }

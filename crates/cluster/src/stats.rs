@@ -62,6 +62,11 @@ impl Readings {
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {
-        self.current_as_of.is_some_and(|moment| moment.elapsed() < CAUGHT_UP_WITHIN)
+        self.trails().is_some()
+    }
+
+    /// How far the cell is behind the log, if it is caught up.
+    pub(crate) fn trails(&self) -> Option<Duration> {
+        self.current_as_of.map(|moment| moment.elapsed()).filter(|&behind| behind < CAUGHT_UP_WITHIN)
     }
 }

@@ -132,7 +132,7 @@ impl Shape {
             mergers: self.mergers,
             draining: None,
             processes_per_cell: Some(per_cell),
-            threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, seated, machines))),
+            threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, seated, machines, squads))),
             memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / seated as u64))),
             tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, seated, squads)),
         };

@@ -11,7 +11,7 @@ const MOST_SQUADS: usize = 50;
 const PROCESSES_PER_CELL: usize = 4;
 /// Timely takes two threads for each other process of the cell, so beyond this a worker has over twenty.
 const SMALL_CELL: usize = 8;
-const MOST_THREADS_PER_CELL: usize = 8;
+const MOST_THREADS_PER_CELL: usize = 12;
 /// What a worker takes of a core for each tick, and more for each squad that its cell writes to, with slack.
 const TICK_COST_US: usize = 8_000;
 const TICK_COST_A_SQUAD_US: usize = 200;
@@ -29,9 +29,14 @@ pub(crate) fn processes_per_cell(squad: usize, machines: usize) -> usize {
     (squad.saturating_sub(machines.min(PAIR)) / PAIR).clamp(1, most)
 }
 
-/// For each of the workers that are `seated` on one machine. If it is the only one, half of it is left for the rest.
-pub(crate) fn threads(cores: usize, seated: usize, machines: usize) -> usize {
-    let cores = if machines == 1 { (cores / PAIR).min(PAIR * MOST_THREADS_PER_CELL) } else { cores };
+/// For each of the workers that are `seated` on one machine. If it is the only one, some of it is left for the rest. A
+/// lone pair of twins gets more than it needs to keep up, since one that has failed catches up only by what is spare.
+pub(crate) fn threads(cores: usize, seated: usize, machines: usize, squads: usize) -> usize {
+    let cores = match (machines, squads) {
+        (1, 1) => (cores * 3 / 4).min(PAIR * MOST_THREADS_PER_CELL),
+        (1, _) => cores / PAIR,
+        _ => cores,
+    };
     (cores / seated).max(1)
 }
 

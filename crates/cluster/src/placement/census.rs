@@ -1,8 +1,15 @@
 //! What one worker makes of what all the workers of its squad are doing.
 
+use std::time::Duration;
+
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::seats::{CELLS, Seats};
+
+/// A twin that trails the other by more than this could not yet take over unnoticed. It allows for the quarter of a second
+/// between a cell's looks at the log.
+const LEVEL_WITHIN: Duration = Duration::from_millis(350);
 
 /// What a worker is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +21,8 @@ pub enum Standing {
     Leading {
         /// Itself first.
         members: Vec<usize>,
-        caught_up: bool,
+        /// How far it trails the log, if that is so little that it counts as caught up.
+        trails: Option<Duration>,
     },
 }
 
@@ -29,6 +37,7 @@ struct Cell<'a> {
     leader: usize,
     members: &'a [usize],
     caught_up: bool,
+    trails: Option<Duration>,
     /// If not, it was founded before workers were added or drained.
     fits: bool,
 }
@@ -68,21 +77,26 @@ impl Census {
         self.cells().any(|cell| cell.caught_up)
     }
 
-    /// Whether as many cells are caught up as these workers can make, or else why not.
+    /// Whether as many cells are caught up, and level with each other, as these workers can make, or else why not.
     pub(super) fn is_whole(&self) -> Result<(), String> {
         let wanted = CELLS.min(self.seats.staying / self.seats.processes_per_cell);
         if self.cells().any(|cell| !cell.fits) {
             return Err("its cells are changing size".into());
         }
-        match self.cells().filter(|cell| cell.caught_up).count() {
-            caught_up if caught_up >= wanted => Ok(()),
-            caught_up => Err(format!("{caught_up} of {wanted} cells have caught up with the log")),
+        match self.cells().filter_map(|cell| cell.trails).k_smallest(wanted).collect_vec()[..] {
+            ref caught_up if caught_up.len() < wanted => {
+                Err(format!("{} of {wanted} cells have caught up with the log", caught_up.len()))
+            }
+            [first, .., last] if last - first > LEVEL_WITHIN => {
+                Err(format!("one cell is still {:.1?} behind its twin", last - first))
+            }
+            _ => Ok(()),
         }
     }
 
     fn cell_of(&self, leader: usize) -> Option<Cell<'_>> {
-        let Standing::Leading { members, caught_up } = self.standings.get(leader)? else { return None };
-        Some(Cell { leader, members, caught_up: *caught_up, fits: self.seats.fit(members) })
+        let Standing::Leading { members, trails } = self.standings.get(leader)? else { return None };
+        Some(Cell { leader, members, caught_up: trails.is_some(), trails: *trails, fits: self.seats.fit(members) })
     }
 
     fn cells(&self) -> impl Iterator<Item = Cell<'_>> {

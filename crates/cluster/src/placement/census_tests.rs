@@ -1,8 +1,6 @@
 //! A squad is drawn with a letter for each worker. The members of a cell share one, which is a capital once the cell has
 //! caught up; `.` is idle and `-` is absent.
 
-use std::time::Duration;
-
 use super::*;
 
 /// `machines` has a letter for each worker too, and those beyond its end are draining.
@@ -13,7 +11,7 @@ fn census(drawing: &str, machines: &str, processes_per_cell: usize) -> Census {
         _ if drawing.find(letter) != Some(worker) => Standing::Assisting,
         _ => Standing::Leading {
             members: drawing.match_indices(letter).map(|(member, _)| member).collect(),
-            caught_up: letter.is_uppercase(),
+            trails: letter.is_uppercase().then_some(Duration::ZERO),
         },
     };
     let machine = |worker| machines.get(worker..=worker).unwrap_or("z");
@@ -59,6 +57,18 @@ fn of_three_cells_one_makes_way_and_only_for_two_that_are_caught_up() {
     assert_eq!(story("ABC", "mmm", 1), "ABC AB.");
     assert_eq!(story("aBC", "mmm", 1), "aBC .BC");
     assert_eq!(story("abC", "mmm", 1), "abC ABC AB.");
+}
+
+#[test]
+fn a_squad_is_whole_only_once_its_twins_are_level_however_overloaded_both_are() {
+    let is_whole = |trails_ms: [u64; 2]| {
+        let lead = |(leader, ms)| Standing::Leading { members: vec![leader], trails: Some(Duration::from_millis(ms)) };
+        let standings = trails_ms.into_iter().enumerate().map(lead).collect();
+        Census { standings, ..census("AB", "mm", 1) }.is_whole().is_ok()
+    };
+    assert!(is_whole([100, 300]));
+    assert!(!is_whole([2500, 100]));
+    assert!(is_whole([2500, 2300]));
 }
 
 #[test]

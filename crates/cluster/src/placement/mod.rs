@@ -110,7 +110,9 @@ impl Node {
 
     fn standing(&self) -> Standing {
         match &*self.leading.borrow() {
-            Some((cell, members)) => Standing::Leading { members: members.clone(), caught_up: cell.is_caught_up() },
+            Some((cell, members)) => {
+                Standing::Leading { members: members.clone(), trails: cell.vitals.lock().trails() }
+            }
             None => self.seating.standing(),
         }
     }
