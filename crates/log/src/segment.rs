@@ -16,7 +16,7 @@ use crate::BlobName;
 use crate::entry::Admission;
 use crate::lateness::ADMISSION_WINDOW;
 
-const FORMAT: Format = Format::new("segment", 1);
+const FORMAT: Format = Format::new("segment", 2);
 pub(crate) const FOLDER: &str = "segments";
 const ROWS_EXTENSION: &str = "rows";
 

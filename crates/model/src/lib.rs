@@ -19,7 +19,7 @@ pub use chunk::{Chunk, Diff};
 pub use column::{Column, ColumnBuilder};
 pub use error::{Code, Error, Result};
 pub use order::{RowOrder, SortKey};
-pub use packed::{Packed, PackedWords};
+pub use packed::{Packed, PackedWords, Unpacker, bounds};
 pub use strings::Strings;
 pub use table::{Op, Table, TableId, ViewId};
 pub use time::{CommitTime, EventTime};

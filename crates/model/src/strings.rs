@@ -98,6 +98,36 @@ impl Strings {
         (view[INLINE] != IN_HEAP).then(|| u128::from_be_bytes(view))
     }
 
+    /// The first eight bytes of each string, as a word that is never out of order.
+    pub fn heads(&self) -> Vec<i64> {
+        let head = |index: usize| {
+            let bytes = if self.views[index][INLINE] == IN_HEAP { self.get(index) } else { &self.views[index] };
+            i64::from_be_bytes(*bytes.first_chunk().expect("both are longer than a word")) ^ i64::MIN
+        };
+        (0..self.len()).map(head).collect()
+    }
+
+    /// Whether every string is short enough to be a [number](Self::inline).
+    pub(crate) fn are_inline(&self) -> bool {
+        self.heap.is_empty()
+    }
+
+    /// Whether some string has this [number](Self::inline).
+    pub(crate) fn is_inline(number: u128) -> bool {
+        let len = number as u8;
+        usize::from(len) <= INLINE && (number >> 8) << 8 << (8 * len) == 0
+    }
+
+    /// Appends the strings that have these [numbers](Self::inline).
+    pub(crate) fn extend_inline(&mut self, numbers: impl Iterator<Item = u128>) {
+        self.views.extend(numbers.map(u128::to_be_bytes));
+    }
+
+    pub(crate) fn shrink_to_fit(&mut self) {
+        self.views.shrink_to_fit();
+        self.heap.shrink_to_fit();
+    }
+
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.views) + self.heap.len()
     }

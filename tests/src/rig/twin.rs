@@ -124,7 +124,7 @@ fn through_bytes(mut state: WorkerState, memory: &Arc<Memory>) -> WorkerState {
     let reread =
         |page: &Arc<Page>| postcard::from_bytes(&postcard::to_stdvec(page).expect("it encodes")).expect("it decodes");
     for run in state.traces.iter_mut().flat_map(|(_, runs)| runs) {
-        let mut copy = Run::new(memory, run.bytes());
+        let mut copy = Run::new(memory);
         run.pages().iter().for_each(|page| copy.push_page(reread(page)));
         *run = Arc::new(copy);
     }

@@ -89,7 +89,7 @@ impl Assembly {
     }
 
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
-        let mut run = Run::new(&self.memory, stored.iter().map(|extent| extent.bytes).sum());
+        let mut run = Run::new(&self.memory);
         for _ in stored {
             let Piece::Pages(pages) = self.piece()? else { return Err(cut_short()) };
             pages.into_iter().for_each(|page| run.push_page(page));

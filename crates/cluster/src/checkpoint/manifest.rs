@@ -13,7 +13,7 @@ use super::{CheckpointId, Incarnation, PartId};
 use crate::feed::{Outline, Update};
 
 pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 3);
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 1);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 2);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {

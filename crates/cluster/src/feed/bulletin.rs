@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use super::{Feed, Listing, News, Roster, View};
 use crate::threads::blocking_if;
 
-const FORMAT: Format = Format::new("bulletin", 1);
+const FORMAT: Format = Format::new("bulletin", 2);
 /// A bulletin stops growing at this size, so that a newcomer's first few don't hog the sender.
 const BULLETIN_BYTES: usize = 2 << 20;
 

@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Packed};
+use deltaflow_model::{Chunk, Unpacker};
 use itertools::Itertools;
 
-use super::format::Format;
+use super::format::{Format, with_words};
 use super::mark::Mark;
 use super::page::{PAGE_ROWS, Page};
+use super::rank::Rank;
 use super::run::Run;
 use crate::PIECE_ROWS;
 
@@ -44,8 +45,16 @@ impl Cursor {
     pub(crate) fn next_piece(&mut self, rows: usize) -> Option<Chunk> {
         let cuts = self.cuts(|lane| lane.passed + rows)?;
         self.pass(cuts);
-        let piece = self.take();
-        Some(if piece.diffs().iter().any(|&diff| diff < 0) { piece.consolidate() } else { piece })
+        let (ranks, piece) = self.take();
+        let has = |sign: i64| piece.diffs().iter().any(|diff| diff.signum() == sign);
+        Some(if self.format.is_unique && (has(0) || has(-1)) {
+            // Once every run has had its say, a key's diff is its number of rows.
+            self.format.merge(&piece, &ranks).rows
+        } else if has(-1) && has(1) {
+            piece.consolidate()
+        } else {
+            piece
+        })
     }
 
     /// Passes rows until the next piece has about `rows`, or until what comes next is a whole page that no other run's
@@ -66,14 +75,21 @@ impl Cursor {
         None
     }
 
-    /// The rows that have been passed, just as they lie in the runs.
-    pub(super) fn take(&mut self) -> Chunk {
-        let extents = self.lanes.iter().flat_map(|lane| lane.run.extents(lane.start..lane.passed));
-        let extents: Vec<_> = extents.map(|(page, rows)| (page.rows(), rows)).collect();
-        let parts = extents.iter().map(|(page, rows)| (&**page, rows.clone()));
-        let piece = Packed::gather(self.format.layouts.iter().copied().enumerate(), self.passed_rows(), parts);
-        self.lanes.iter_mut().for_each(|lane| lane.start = lane.passed);
-        piece
+    /// The rows that have been passed and their ranks, just as they lie in the runs.
+    pub(super) fn take(&mut self) -> (Vec<Rank>, Chunk) {
+        let mut ranks = Vec::with_capacity(self.passed_rows());
+        let mut unpacker = Unpacker::new(self.format.layouts.iter().copied().enumerate(), self.passed_rows());
+        for lane in &mut self.lanes {
+            for (page, rows) in lane.run.extents(std::mem::replace(&mut lane.start, lane.passed)..lane.passed) {
+                page.index.unpack(rows.clone(), &mut ranks);
+                unpacker.push(&page.rows(), rows);
+            }
+        }
+        let rows = match (unpacker.finish(), self.format.word_key()) {
+            (rows, Some(key)) => with_words(&rows, key, ranks.clone()),
+            (rows, None) => rows,
+        };
+        (ranks, rows)
     }
 
     pub(super) fn is_done(&self) -> bool {

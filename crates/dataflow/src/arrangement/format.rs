@@ -1,14 +1,18 @@
 //! The order in which an arrangement keeps its rows.
 //!
-//! Rows are sorted by *rank*, which is a hash of their key, and then by their columns, key first. So a key is found
-//! without comparing values, whatever its type, and the rows under it can still be read in the order of an `ORDER BY`.
+//! Rows are sorted by the *rank* of their key, and then by their columns, key first. So a key is found without
+//! comparing values, whatever its type, and the rows under it can still be read in the order of an `ORDER BY`.
+//!
+//! Where a key has at most one row, a run holds only the key's last change, and the newest run with the key has the
+//! last word. The diff then says how the number of rows changed: 1 for a new key, 0 for a row that replaces another,
+//! and -1 for a key that has gone.
 
 use std::ops::Range;
 
-use deltaflow_model::{Chunk, Diff, Layout, RowOrder, SortKey};
+use deltaflow_model::{Chunk, Column, Diff, Layout, Packed, RowOrder, SortKey, Value};
 
-/// The high half of a key's hash. Rows are routed to workers by the low half.
-pub(crate) type Rank = u32;
+use super::rank::{Rank, ranks};
+use super::sort::{Order, sort};
 
 #[derive(Debug)]
 pub(crate) struct Format {
@@ -16,9 +20,9 @@ pub(crate) struct Format {
     pub(crate) key: Vec<usize>,
     /// A total order that begins with the key's columns.
     pub(crate) order: Vec<SortKey>,
-    /// Whether there is no key, the order begins with a commit time, and a row may be forgotten once that has passed.
+    /// Whether the key is a commit time, and a row may be forgotten once that has passed.
     pub(super) is_schedule: bool,
-    /// Whether, after each insertion, no key has more than one row. The newest run with a key then has the last word.
+    /// Whether, after each insertion, no key has more than one row.
     pub(super) is_unique: bool,
     /// How many runs are merged at once, where few rows cancel. Each run makes every lookup slower.
     pub(super) fan_in: usize,
@@ -61,7 +65,7 @@ impl Format {
 
     /// For rows of these `layouts`, each followed by the commit time at which it is due.
     pub(crate) fn schedule(layouts: &[Layout]) -> Self {
-        let by_time = Self::new(&[layouts, &[Layout::Word]].concat(), &[], &[SortKey::ascending(layouts.len())]);
+        let by_time = Self::new(&[layouts, &[Layout::Word]].concat(), &[layouts.len()], &[]);
         Self { is_schedule: true, ..by_time.seldom_read() }
     }
 
@@ -70,46 +74,133 @@ impl Format {
         &self.order[..self.order.iter().take_while(|term| self.key.contains(&term.column)).count()]
     }
 
-    pub(crate) fn ranks(&self, rows: &Chunk) -> Vec<Rank> {
-        rows.hashes(self.key.iter().copied()).into_iter().map(|hash| (hash >> 32) as Rank).collect()
-    }
-
     pub(crate) fn sort(&self, rows: &Chunk) -> Sorted {
-        self.sort_ranked(rows, &self.ranks(rows))
+        self.sort_ranked(rows, &ranks(rows, &self.key))
     }
 
     /// For `rows` that are sorted and consolidated already.
     pub(crate) fn as_sorted(&self, rows: Chunk) -> Sorted {
         debug_assert!(self.sort(&rows).rows == rows, "rows were taken for sorted that are not");
-        Sorted { ranks: self.ranks(&rows), rows }
-    }
-
-    /// Sorts and consolidates by `ranks`, in place of the rows' own.
-    pub(crate) fn sort_ranked(&self, rows: &Chunk, ranks: &[Rank]) -> Sorted {
-        let mut entries: Vec<u64> = ranks.iter().zip(0..).map(|(&rank, row)| u64::from(rank) << 32 | row).collect();
-        // The stable sort is the one that merges sorted runs.
-        entries.sort();
-        let mut sorted: Vec<u32> = entries.into_iter().map(|entry| entry as u32).collect();
-
-        let (order, diffs) = (RowOrder::new(rows, rows, &self.order), rows.diffs());
-        let mut picks = Picks::with_capacity(rows.len());
-        let mut pick = |equals: &[u32]| {
-            picks.push(equals[0] as usize, equals.iter().map(|&row| diffs[row as usize]).fold(0, Diff::wrapping_add));
-        };
-        for ties in sorted.chunk_by_mut(|&left, &right| ranks[left as usize] == ranks[right as usize]) {
-            if ties.len() == 1 { pick(ties) } else { order.sort(ties, &mut pick) }
-        }
-        Sorted { ranks: picks.rows.iter().map(|&row| ranks[row as usize]).collect(), rows: picks.gather(rows) }
+        Sorted { ranks: ranks(&rows, &self.key), rows }
     }
 
     pub(crate) fn groups(&self, Sorted { ranks, rows }: Sorted) -> Groups {
-        let key = RowOrder::new(&rows, &rows, self.key_terms());
-        let begins = |row: usize| row == 0 || ranks[row] != ranks[row - 1] || !key.equal(row, row - 1);
-        let mut starts: Vec<u32> = rows.positions().filter(|&row| begins(row as usize)).collect();
-        let ranks = starts.iter().map(|&row| ranks[row as usize]).collect();
+        let mut starts = self.group_starts(&ranks, &rows);
+        let ranks = if starts.len() == ranks.len() { ranks } else { gather(&ranks, &starts) };
         starts.push(rows.positions().end);
         Groups { rows, key: self.key.clone(), ranks, starts }
     }
+
+    /// The terms by which the rows of a run differ.
+    pub(super) fn stored_order(&self) -> &[SortKey] {
+        if self.is_unique { self.key_terms() } else { &self.order }
+    }
+
+    /// Sorts and consolidates by `groups`, each of which stands for one key.
+    pub(super) fn sort_by_group(&self, rows: &Chunk, groups: &[Rank]) -> Sorted {
+        add_up(rows, groups, sort(rows, groups, &self.order[self.key_terms().len()..], true), false)
+    }
+
+    /// Some `changes` as a run holds them.
+    pub(super) fn for_run(&self, changes: &Sorted) -> Option<Sorted> {
+        let (Sorted { ranks, rows }, diffs) = (changes, changes.rows.diffs());
+        if !self.is_unique || !diffs.contains(&-1) {
+            return None;
+        }
+        let mut picks = Picks { rows: self.group_starts(ranks, rows), diffs: Vec::new() };
+        let ends = picks.rows.iter().skip(1).copied().chain([rows.positions().end]);
+        let is_alone = picks.rows.iter().zip(ends).map(|(&start, end)| (start as usize, end - start == 1));
+        picks.diffs = is_alone.map(|(start, is_alone)| diffs[start] * Diff::from(is_alone)).collect();
+        for (row, &diff) in picks.rows.iter_mut().zip(&picks.diffs) {
+            *row += u32::from(diff == 0 && diffs[*row as usize] < 0);
+        }
+        Some(Sorted { ranks: gather(ranks, &picks.rows), rows: picks.gather(rows) })
+    }
+
+    /// What one run would hold in place of these `rows`, which come from several, oldest first.
+    pub(super) fn merge(&self, rows: &Chunk, ranks: &[Rank]) -> Sorted {
+        if !self.is_unique {
+            return self.sort_ranked(rows, ranks);
+        }
+        let terms = if self.rank_is_key(rows) { &[] } else { self.key_terms() };
+        add_up(rows, ranks, sort(rows, ranks, terms, false), true)
+    }
+
+    /// The column of a key that is one word, and so is its own rank. Pages hold only which of its values are null.
+    pub(super) fn word_key(&self) -> Option<usize> {
+        self.key.first().copied().filter(|&column| self.key.len() == 1 && self.layouts[column] == Layout::Word)
+    }
+
+    /// `rows` as pages hold them.
+    pub(super) fn strip_key(&self, rows: &Chunk) -> Chunk {
+        self.word_key().map_or_else(|| rows.clone(), |key| with_words(rows, key, vec![0; rows.len()]))
+    }
+
+    /// A value of a page's `row`, which has this `rank`.
+    pub(super) fn value(&self, rank: Rank, rows: &Packed, column: usize, row: usize) -> Value {
+        match rows.get(column, row) {
+            Value::Word(_) if self.word_key() == Some(column) => Value::Word(rank),
+            value => value,
+        }
+    }
+
+    /// Whether `rows` that share a rank share their key. A null has the rank of zero.
+    fn rank_is_key(&self, rows: &Chunk) -> bool {
+        self.key.is_empty() || self.word_key().is_some_and(|key| rows.column(key).nulls().is_none())
+    }
+
+    fn sort_ranked(&self, rows: &Chunk, ranks: &[Rank]) -> Sorted {
+        if self.rank_is_key(rows) {
+            return self.sort_by_group(rows, ranks);
+        }
+        add_up(rows, ranks, sort(rows, ranks, &self.order, false), false)
+    }
+
+    /// The first of each key's sorted `rows`.
+    fn group_starts(&self, ranks: &[Rank], rows: &Chunk) -> Vec<u32> {
+        let key = (!self.rank_is_key(rows)).then(|| RowOrder::new(rows, rows, self.key_terms()));
+        let (mut starts, mut len) = (vec![0; rows.len() + 1], rows.len().min(1));
+        for (row, pair) in (1..).zip(ranks.windows(2)) {
+            starts[len] = row as u32;
+            len += match &key {
+                Some(key) => usize::from(pair[0] != pair[1] || !key.equal(row, row - 1)),
+                None => usize::from(pair[0] != pair[1]),
+            };
+        }
+        starts.truncate(len);
+        starts
+    }
+}
+
+/// `rows` with other words in `column`, except where it is null.
+pub(super) fn with_words(rows: &Chunk, column: usize, words: Vec<i64>) -> Chunk {
+    let (mut columns, words) = (rows.columns().to_vec(), Column::from(words));
+    columns[column] = match rows.column(column).nulls() {
+        Some(nulls) => words.with_nulls(nulls),
+        None => words,
+    };
+    rows.with_columns(columns)
+}
+
+/// The last of each set of rows that tie, with the sum of their diffs. Where that is zero it is left out, unless
+/// `replaces` and it is no retraction.
+fn add_up(rows: &Chunk, ranks: &[Rank], order: Order, replaces: bool) -> Sorted {
+    let (Order { rows: mut picked, is_last }, diffs) = (order, rows.diffs());
+    let (mut sums, mut sum, mut len) = (vec![0; picked.len()], 0 as Diff, 0);
+    for (at, is_last) in is_last.into_iter().enumerate() {
+        let diff = diffs[picked[at] as usize];
+        sum = sum.wrapping_add(diff);
+        (picked[len], sums[len]) = (picked[at], sum);
+        len += usize::from(is_last & ((sum != 0) | (replaces & (diff >= 0))));
+        sum *= Diff::from(!is_last);
+    }
+    let mut picks = Picks { rows: picked, diffs: sums };
+    picks.truncate(len);
+    Sorted { ranks: gather(ranks, &picks.rows), rows: picks.gather(rows) }
+}
+
+fn gather(ranks: &[Rank], rows: &[u32]) -> Vec<Rank> {
+    rows.iter().map(|&row| ranks[row as usize]).collect()
 }
 
 impl Groups {

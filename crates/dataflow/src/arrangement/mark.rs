@@ -2,10 +2,11 @@
 
 use std::cmp::Ordering;
 
-use deltaflow_model::{Chunk, CommitTime, SortKey, Value, ValueRef};
+use deltaflow_model::{Chunk, CommitTime, Packed, SortKey, Value};
 use serde::{Deserialize, Serialize};
 
-use super::format::{Format, Rank};
+use super::format::Format;
+use super::rank::Rank;
 
 /// A rank, and values for the first few terms of a [`Format`]'s order. It ties with every row that begins so.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,27 +22,37 @@ impl Mark {
         Self { rank, values: values.collect() }
     }
 
-    /// Where the rows due at `time` stand in a [schedule](Format::schedule), whose rows all have the rank zero.
+    /// Where the rows due at `time` stand in a [schedule](Format::schedule).
     pub(crate) fn of_time(time: CommitTime) -> Self {
-        Self { rank: 0, values: vec![Value::Word(time.0.try_into().unwrap_or(i64::MAX))] }
+        Self { rank: time.0.try_into().unwrap_or(Rank::MAX), values: Vec::new() }
+    }
+
+    pub(super) fn of_packed_row(format: &Format, rank: Rank, rows: &Packed, row: usize) -> Self {
+        let values = format.stored_order().iter().map(|term| format.value(rank, rows, term.column, row));
+        Self { rank, values: values.collect() }
     }
 
     /// How a mark that has every term compares with this one.
     pub(super) fn compare_mark(&self, format: &Format, whole: &Self) -> Ordering {
-        whole.rank.cmp(&self.rank).then_with(|| self.compare_values(format, |term, _| whole.values[term].as_ref()))
+        let terms = format.order.iter().zip(&whole.values).zip(&self.values);
+        let orders = terms.map(|((term, left), right)| compare(term, left, right));
+        whole.rank.cmp(&self.rank).then_with(|| first_difference(orders))
     }
 
-    /// How a row of this mark's rank compares with it, given the row's value for each term's position and column.
-    pub(super) fn compare_values<'a>(&self, format: &Format, row: impl Fn(usize, usize) -> ValueRef<'a>) -> Ordering {
-        let terms = format.order.iter().zip(&self.values).enumerate();
-        let mut orders =
-            terms.map(|(position, (term, value))| compare(term, row(position, term.column), value.as_ref()));
-        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    /// How a row of this mark's rank compares with it.
+    pub(super) fn compare_row(&self, format: &Format, rows: &Packed, row: usize) -> Ordering {
+        let terms = format.order.iter().zip(&self.values);
+        let value = |term: &SortKey| format.value(self.rank, rows, term.column, row);
+        first_difference(terms.map(|(term, marked)| compare(term, &value(term), marked)))
     }
 }
 
-fn compare(term: &SortKey, left: ValueRef<'_>, right: ValueRef<'_>) -> Ordering {
-    let involves_null = left == ValueRef::Null || right == ValueRef::Null;
+fn first_difference(mut orders: impl Iterator<Item = Ordering>) -> Ordering {
+    orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+}
+
+fn compare(term: &SortKey, left: &Value, right: &Value) -> Ordering {
+    let involves_null = *left == Value::Null || *right == Value::Null;
     let reversed = if involves_null { term.nulls_first } else { term.descending };
-    if reversed { right.cmp(&left) } else { left.cmp(&right) }
+    if reversed { right.cmp(left) } else { left.cmp(right) }
 }

@@ -21,6 +21,11 @@ use super::page::PAGE_ROWS;
 use super::run::Run;
 use super::{Moment, Size};
 
+/// Fewer rows cost less to merge than one more run costs its lookups.
+const FEWEST_LISTED_ROWS: usize = 1024;
+/// Fuel is counted in rows merged.
+const FUEL_TO_PASS_A_PAGE: isize = 64;
+
 /// Some runs, oldest first, as the spine holds them.
 #[derive(Clone)]
 pub(super) struct Batch {
@@ -49,27 +54,30 @@ impl Merger<Batch> for Merge {
         let forgotten =
             |run: &Run| if format.is_schedule { run.seek(&format, 0..run.len(), &since, Ordering::is_lt) } else { 0 };
 
-        let size: Size = runs.iter().map(|run| run.size()).sum();
-        let dead_rows = size.cancelling_rows() + runs.iter().map(|run| forgotten(run)).sum::<usize>();
-        if runs.len() < format.fan_in && size.rows > PAGE_ROWS && dead_rows < size.rows / 4 {
+        // What later runs take back may be in older batches. Only an oldest run that takes little back is sure to have it.
+        let (size, oldest): (Size, _) = (runs.iter().map(|run| run.size()).sum(), runs[0].size());
+        let at_risk = oldest.rows.saturating_sub(oldest.undone_rows());
+        let dead_rows = (size.undone_rows() - oldest.undone_rows()).min(at_risk)
+            + runs.iter().map(|run| forgotten(run)).sum::<usize>();
+        if runs.len() < format.fan_in && size.rows > FEWEST_LISTED_ROWS && dead_rows < size.rows / 4 {
             return Self::PutOff(Batch { runs: runs.into(), format });
         }
         let unmerged = Cursor::new(&format, &runs, |run| forgotten(run)..run.len());
-        let merged = Run::new(runs[0].memory(), runs.iter().map(|run| run.bytes()).sum());
+        let merged = Run::new(runs[0].memory());
         Self::UnderWay { format, unmerged, merged }
     }
 
     fn work(&mut self, _: &Batch, _: &Batch, fuel: &mut isize) {
         if let Self::UnderWay { format, unmerged, merged } = self {
             while *fuel > 0 && !unmerged.is_done() {
-                // Rows that arrive nearly in order, as those waiting to expire do, are taken over page by page.
+                // Rows that arrive nearly in order, as serial numbers and due times do, are taken over page by page.
                 if let Some(page) = unmerged.pass_until_page(4 * PAGE_ROWS) {
-                    *fuel -= page.len as isize;
+                    *fuel -= FUEL_TO_PASS_A_PAGE;
                     merged.push_page(page);
                 } else {
-                    let rows = unmerged.take();
+                    let (ranks, rows) = unmerged.take();
                     *fuel -= rows.len() as isize;
-                    merged.push_rows(format, &format.sort(&rows));
+                    merged.push_rows(format, &format.merge(&rows, &ranks));
                 }
             }
             if !unmerged.is_done() {

@@ -2,18 +2,21 @@
 //!
 //! An arrangement is a differential trace. Differential's spine decides when batches merge and meters out the work,
 //! and its agents let any number of readers hold compaction back to what they still need. The batches are our own:
-//! [`Run`]s of bit-packed columns, in the order of a hash of the key, and read many keys at a time.
+//! [`Run`]s of bit-packed rows, in the order of a rank of the key, and read many keys at a time.
 //! `journal/arrangements.md` says why.
 
 mod cursor;
+mod disk;
 mod format;
 mod index;
 mod mark;
+mod memory;
 mod merge;
 mod page;
+mod rank;
 mod run;
 mod snapshot;
-mod spill;
+mod sort;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -29,11 +32,11 @@ use timely::progress::{Antichain, Stamp};
 
 pub(crate) use self::format::{Format, Groups, Picks, Sorted};
 pub(crate) use self::mark::Mark;
+pub use self::memory::Memory;
 use self::merge::Batch;
 pub use self::page::Page;
 pub use self::run::Run;
 pub(crate) use self::snapshot::{Found, Snapshot};
-pub use self::spill::Memory;
 use crate::PIECE_ROWS;
 
 /// A commit time, and how many runs came before at that time: a node's opening content arrives in many.
@@ -67,14 +70,15 @@ pub(crate) struct Reader {
 pub(crate) struct Size {
     pub(crate) rows: usize,
     retractions: usize,
-    pub(crate) memory_bytes: usize,
-    pub(crate) disk_bytes: usize,
+    replacements: usize,
+    /// In memory and on disk.
+    pub(crate) bytes: usize,
 }
 
 impl Size {
-    /// At most how many of the rows would be gone if they were all merged.
-    fn cancelling_rows(self) -> usize {
-        2 * self.retractions.min(self.rows - self.retractions)
+    /// How many rows would be gone if these were merged with all that came before.
+    fn undone_rows(self) -> usize {
+        2 * self.retractions + self.replacements
     }
 }
 
@@ -104,8 +108,8 @@ impl Arrangement {
     /// Adds changes that happen at `time`, which is no earlier than any before.
     pub(crate) fn insert(&self, time: CommitTime, changes: &Sorted) {
         if !changes.rows.is_empty() {
-            let mut run = Run::new(&self.memory, 0);
-            run.push_rows(&self.format, changes);
+            let mut run = Run::new(&self.memory);
+            run.push_rows(&self.format, self.format.for_run(changes).as_ref().unwrap_or(changes));
             self.append(time, Arc::new(run));
         }
     }
@@ -136,12 +140,17 @@ impl Arrangement {
         self.latest().runs.iter().map(|run| run.size()).sum()
     }
 
+    /// About how many of its bytes are only on disk.
+    pub(crate) fn spilled_bytes(&self) -> usize {
+        if self.memory.has_spilled() { self.latest().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
+    }
+
     /// Merges a little if over half of a large arrangement would cancel, and says whether it did. Left to itself the
     /// spine merges only as input comes, and so would keep for ever the rows of a table that has gone quiet and expired.
     pub(crate) fn tidy(&self) -> bool {
         let size = self.size();
         // A schedule's retractions are changes to come, and need have nothing to cancel.
-        if self.format.is_schedule || size.rows < 8 * PIECE_ROWS || size.cancelling_rows() < size.rows / 2 {
+        if self.format.is_schedule || size.rows < 8 * PIECE_ROWS || size.undone_rows() < size.rows / 2 {
             return false;
         }
         let head = &mut *self.head.borrow_mut();

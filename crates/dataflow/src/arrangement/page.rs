@@ -1,96 +1,160 @@
-//! About a thousand sorted rows: packed, in memory or on disk, behind an index that is always in memory.
+//! A few thousand sorted rows: packed, in memory or on disk, behind an index that is always in memory.
 
-use std::borrow::Cow;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
-use deltaflow_model::Packed;
+use deltaflow_model::{Chunk, Packed};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::format::{Format, Sorted};
+use super::disk::{Disk, Spilled};
 use super::index::Index;
 use super::mark::Mark;
-use super::spill::{SpillFile, Spilled};
+use super::memory::Memory;
+use super::rank::Rank;
 
-pub(super) const PAGE_ROWS: usize = 1024;
+pub(super) const PAGE_ROWS: usize = 2048;
 
-/// The unit in which a [`Run`](super::Run) is merged, spilled and saved.
+/// The unit in which a [`Run`](super::Run) is merged, spilled and saved. Many runs may have it, one after another.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
     pub(super) index: Index,
     /// The last row, so that a search can pass the page by without reading it.
     pub(super) last: Mark,
     pub(super) len: usize,
-    /// How many of the rows have a negative diff.
+    /// How many of the rows have a negative diff, and how many have none.
     pub(super) retractions: usize,
+    pub(super) replacements: usize,
     rows: Rows,
+    /// What it is charged to, once it is in a run.
+    #[serde(skip)]
+    memory: OnceLock<Arc<Memory>>,
+    /// By that memory's clock.
+    #[serde(skip)]
+    used_at: AtomicU64,
 }
 
+/// In memory, on disk, or both.
 #[derive(Debug)]
-enum Rows {
-    InMemory(Packed),
-    OnDisk(Spilled),
+struct Rows {
+    bytes: usize,
+    held: RwLock<Option<Packed>>,
+    spilled: OnceLock<Spilled>,
 }
 
 impl Page {
-    /// Of some of the `sorted` rows: at least one, and no more than a page holds.
-    pub(super) fn new(format: &Format, sorted: &Sorted, rows: Range<usize>) -> Self {
+    /// Of some of the `rows`, which are sorted: at least one, and no more than a page holds.
+    pub(super) fn new(ranks: &[Rank], rows: &Chunk, range: Range<usize>, last: Mark) -> Self {
+        let diffs = rows.diffs()[range.clone()].iter();
         Self {
-            index: Index::new(&sorted.ranks[rows.clone()]),
-            last: Mark::of_row(format, sorted.ranks[rows.end - 1], &sorted.rows, rows.end - 1, format.order.len()),
-            len: rows.len(),
-            retractions: sorted.rows.diffs()[rows.clone()].iter().filter(|&&diff| diff < 0).count(),
-            rows: Rows::InMemory(Packed::of_rows(&sorted.rows, rows)),
+            index: Index::new(&ranks[range.clone()]),
+            last,
+            len: range.len(),
+            retractions: diffs.clone().filter(|&&diff| diff < 0).count(),
+            replacements: diffs.filter(|&&diff| diff == 0).count(),
+            rows: Packed::of_rows(rows, range).into(),
+            memory: OnceLock::new(),
+            used_at: AtomicU64::new(0),
         }
     }
 
-    #[inline]
-    pub(super) fn rows(&self) -> Cow<'_, Packed> {
-        self.rows.load()
+    /// Charges the page to `memory`, unless it was charged before.
+    pub(super) fn settle(self: &Arc<Self>, memory: &Arc<Memory>) {
+        if self.memory.get().is_none() {
+            self.memory.get_or_init(|| Arc::clone(memory));
+            self.used_at.store(memory.clock(), Relaxed);
+            memory.admit(self, self.index_bytes() + self.rows.bytes);
+        }
     }
 
-    /// Has the disk start on the rows, if that is where they are, so that many reads can overlap.
+    /// The rows, which stay in memory for at least as long as they are borrowed.
+    #[inline]
+    pub(super) fn rows(self: &Arc<Self>) -> MappedRwLockReadGuard<'_, Packed> {
+        let memory = self.memory.get().expect("a page is read through its run");
+        self.used_at.store(memory.clock(), Relaxed);
+        let held = RwLockReadGuard::try_map(self.rows.held.read(), Option::as_ref).ok();
+        held.unwrap_or_else(|| self.bring_back(memory))
+    }
+
+    /// Has the disk start on the rows, if only it has them, so that many reads can overlap.
+    #[inline]
     pub(super) fn prefetch(&self) {
-        if let Rows::OnDisk(spilled) = &self.rows {
+        if let Some(spilled) = self.rows.spilled.get().filter(|_| !self.is_in_memory()) {
             spilled.prefetch();
         }
     }
 
-    /// The same page with its rows in `file`, unless they are on disk already, or the disk won't take them.
-    pub(super) fn spill(&self, file: &Arc<SpillFile>) -> Option<Self> {
-        let Rows::InMemory(rows) = &self.rows else { return None };
-        let rows = Rows::OnDisk(file.append(rows)?);
-        Some(Self { index: self.index.clone(), last: self.last.clone(), rows, ..*self })
+    /// Leaves the rows to the `disk`, and says how many bytes that freed. It fails if they are being read, or the disk
+    /// won't have them.
+    pub(super) fn evict(&self, disk: &Disk) -> Option<usize> {
+        if self.rows.spilled.get().is_none() {
+            let spilled = disk.write(self.rows.held.try_read()?.as_ref()?)?;
+            self.rows.spilled.get_or_init(|| spilled);
+        }
+        self.rows.held.try_write()?.take().map(|_| self.rows.bytes)
     }
 
-    pub(super) fn memory_bytes(&self) -> usize {
-        let rows = if let Rows::InMemory(rows) = &self.rows { rows.heap_bytes() } else { 0 };
-        size_of::<Self>() + self.index.heap_bytes() + size_of_val(&*self.last.values) + rows
+    pub(super) fn is_in_memory(&self) -> bool {
+        self.rows.held.read().is_some()
     }
 
-    pub(super) fn disk_bytes(&self) -> usize {
-        if let Rows::OnDisk(spilled) = &self.rows { spilled.bytes() } else { 0 }
+    pub(super) fn used_at(&self) -> u64 {
+        self.used_at.load(Relaxed)
+    }
+
+    /// All that stays in memory when the rows go.
+    pub(super) fn index_bytes(&self) -> usize {
+        size_of::<Self>() + self.index.heap_bytes() + size_of_val(&*self.last.values)
+    }
+
+    pub(super) fn row_bytes(&self) -> usize {
+        self.rows.bytes
+    }
+
+    #[cold]
+    fn bring_back(self: &Arc<Self>, memory: &Arc<Memory>) -> MappedRwLockReadGuard<'_, Packed> {
+        let mut held = self.rows.held.write();
+        if held.is_none() {
+            *held = Some(self.rows.read_back());
+            memory.admit(self, self.rows.bytes);
+        }
+        RwLockReadGuard::map(RwLockWriteGuard::downgrade(held), |held| held.as_ref().expect("they were just read"))
+    }
+}
+
+impl Drop for Page {
+    fn drop(&mut self) {
+        let row_bytes = if self.rows.held.get_mut().is_some() { self.rows.bytes } else { 0 };
+        self.memory.get().inspect(|memory| memory.give_back(self.index_bytes() + row_bytes));
     }
 }
 
 impl Rows {
-    #[inline]
-    fn load(&self) -> Cow<'_, Packed> {
-        match self {
-            Self::InMemory(rows) => Cow::Borrowed(rows),
-            Self::OnDisk(spilled) => Cow::Owned(spilled.read()),
-        }
+    fn read_back(&self) -> Packed {
+        self.spilled.get().expect("rows that are not in memory are on disk").read()
     }
 }
 
+impl From<Packed> for Rows {
+    fn from(rows: Packed) -> Self {
+        Self { bytes: rows.heap_bytes(), held: RwLock::new(Some(rows)), spilled: OnceLock::new() }
+    }
+}
+
+/// Saving rows is no use of them, so it neither brings them back nor keeps them here.
 impl Serialize for Rows {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.load().serialize(serializer)
+        if let Some(rows) = &*self.held.read() {
+            return rows.serialize(serializer);
+        }
+        self.read_back().serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Rows {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Packed::deserialize(deserializer).map(Self::InMemory)
+        Packed::deserialize(deserializer).map(Self::from)
     }
 }

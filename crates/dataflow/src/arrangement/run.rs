@@ -7,39 +7,34 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Size;
-use super::format::{Format, Rank, Sorted};
+use super::format::{Format, Sorted};
+use super::index::{Sieve, bisect, gallop};
 use super::mark::Mark;
+use super::memory::Memory;
 use super::page::{PAGE_ROWS, Page};
-use super::spill::{Memory, SpillFile};
+use super::rank::Rank;
 
 /// Part of an arrangement. Once made it never changes, so other threads may read it, and it is saved only once.
 #[derive(Debug)]
 pub struct Run {
     pages: Vec<Arc<Page>>,
-    /// For each page, its last rank and the position after its last row. Kept apart, so that a search stays in cache.
-    last_ranks: Vec<Rank>,
-    ends: Vec<usize>,
+    /// For each page, its sieve and the position after its last row. Kept apart, so that a search stays in cache.
+    outlines: Vec<(Sieve, usize)>,
     size: Size,
     memory: Arc<Memory>,
-    /// Where its pages' rows go, if not in memory.
-    file: Option<Arc<SpillFile>>,
 }
 
 impl Run {
-    /// An empty run, which will grow to about `expected_bytes`.
-    pub fn new(memory: &Arc<Memory>, expected_bytes: usize) -> Self {
-        let (memory, file) = (Arc::clone(memory), memory.file_for(expected_bytes));
-        Self { pages: Vec::new(), last_ranks: Vec::new(), ends: Vec::new(), size: Size::default(), memory, file }
+    pub fn new(memory: &Arc<Memory>) -> Self {
+        Self { pages: Vec::new(), outlines: Vec::new(), size: Size::default(), memory: Arc::clone(memory) }
     }
 
     /// Appends a page whose rows come after all that are here.
     pub fn push_page(&mut self, page: Arc<Page>) {
-        let page = self.file.as_ref().and_then(|file| page.spill(file)).map_or(page, Arc::new);
-        let (memory_bytes, disk_bytes) = (page.memory_bytes(), page.disk_bytes());
-        self.size += Size { rows: page.len, retractions: page.retractions, memory_bytes, disk_bytes };
-        self.memory.take(memory_bytes);
-        self.last_ranks.push(page.index.last);
-        self.ends.push(self.size.rows);
+        page.settle(&self.memory);
+        let Page { len: rows, retractions, replacements, .. } = *page;
+        self.size += Size { rows, retractions, replacements, bytes: page.index_bytes() + page.row_bytes() };
+        self.outlines.push((page.index.sieve.clone(), self.size.rows));
         self.pages.push(page);
     }
 
@@ -49,7 +44,16 @@ impl Run {
 
     /// In memory and on disk.
     pub fn bytes(&self) -> usize {
-        self.size.memory_bytes + self.size.disk_bytes
+        self.size.bytes
+    }
+
+    /// About how many of its bytes are not in memory, going by some of its pages.
+    pub(super) fn spilled_bytes(&self) -> usize {
+        const SAMPLES: usize = 16;
+        let sample = self.pages.iter().step_by(self.pages.len().div_ceil(SAMPLES).max(1));
+        let all: usize = sample.clone().map(|page| page.index_bytes() + page.row_bytes()).sum();
+        let spilled: usize = sample.filter(|page| !page.is_in_memory()).map(|page| page.row_bytes()).sum();
+        (self.size.bytes as f64 * spilled as f64 / all as f64) as usize
     }
 
     pub(super) fn len(&self) -> usize {
@@ -65,10 +69,15 @@ impl Run {
     }
 
     /// Appends rows that come after all that are here, in pages of even size.
-    pub(super) fn push_rows(&mut self, format: &Format, sorted: &Sorted) {
-        let (rows, pages) = (sorted.rows.len(), sorted.rows.len().div_ceil(PAGE_ROWS));
+    pub(super) fn push_rows(&mut self, format: &Format, Sorted { ranks, rows }: &Sorted) {
+        let (stored, pages) = (format.strip_key(rows), rows.len().div_ceil(PAGE_ROWS));
         for page in 0..pages {
-            self.push_page(Arc::new(Page::new(format, sorted, rows * page / pages..rows * (page + 1) / pages)));
+            let (start, end) = (rows.len() * page / pages, rows.len() * (page + 1) / pages);
+            let middle = start + chasm(&ranks[start..end]);
+            for range in [start..middle, middle..end].into_iter().filter(|range| !range.is_empty()) {
+                let last = Mark::of_row(format, ranks[range.end - 1], rows, range.end - 1, format.stored_order().len());
+                self.push_page(Arc::new(Page::new(ranks, &stored, range, last)));
+            }
         }
     }
 
@@ -77,41 +86,43 @@ impl Run {
     ///
     /// Nearly all of the cost is cache misses, so each kind of load has a loop of its own, in which they overlap.
     #[inline]
-    pub(super) fn locate<'a>(&'a self, ranks: &[Rank], mut found: impl FnMut(usize, &'a Page, Range<usize>)) {
-        let mut probes = self.pages_for(ranks);
-        let mut likely = 0;
-        for probe in 0..probes.len() {
-            let (index, page) = probes[probe];
-            probes[likely] = (index, page);
-            likely += usize::from(self.pages[page as usize].index.may_hold(ranks[index as usize]));
-        }
-        let likely = probes[..likely].iter().map(|&(index, page)| (index as usize, page as usize));
+    pub(super) fn locate<'a>(
+        &'a self,
+        ranks: &[Rank],
+        scratch: &mut [(u32, u32)],
+        mut found: impl FnMut(usize, &'a Arc<Page>, Range<usize>),
+    ) {
+        let likely = self.sift(ranks, scratch).iter().map(|&(index, page)| (index as usize, page as usize));
         black_box(likely.clone().fold(0, |sum, (index, page)| sum ^ self.pages[page].index.warm(ranks[index])));
         for (index, first_page) in likely {
-            for (page, &last) in self.pages[first_page..].iter().zip(&self.last_ranks[first_page..]) {
+            for page in &self.pages[first_page..] {
                 let rows = page.index.find(ranks[index]);
                 if !rows.is_empty() {
                     found(index, page, rows);
                 }
-                if last > ranks[index] {
+                if page.index.sieve.last > ranks[index] {
                     break;
                 }
             }
         }
     }
 
-    /// The index of each of the rising `ranks` that isn't past the end, and the first page that could hold it.
-    fn pages_for(&self, ranks: &[Rank]) -> Vec<(u32, u32)> {
-        let ranks = &ranks[..ranks.partition_point(|rank| Some(rank) <= self.last_ranks.last())];
-        let mut page = 0;
-        let probe = |(index, &rank): (u32, &Rank)| {
-            page += usize::from(self.last_ranks[page] < rank);
-            if self.last_ranks[page] < rank {
-                page += self.last_ranks[page..].partition_point(|&last| last < rank);
+    /// The index of each of the rising `ranks` that may be here, and the first page that could hold it. There must be
+    /// room for them all in `likely`.
+    fn sift<'a>(&self, ranks: &[Rank], likely: &'a mut [(u32, u32)]) -> &'a [(u32, u32)] {
+        let (mut page, mut index, mut len) = (0, 0, 0);
+        while let Some(&next) = ranks.get(index) {
+            page = gallop(page..self.outlines.len(), |page| self.outlines[page].0.last < next);
+            let Some((sieve, _)) = self.outlines.get(page) else { break };
+            index = gallop(index..ranks.len(), |index| ranks[index] < sieve.first);
+            for &rank in ranks[index..].iter().take_while(|&&rank| rank <= sieve.last) {
+                likely[len] = (index as u32, page as u32);
+                len += usize::from(sieve.may_hold(rank));
+                index += 1;
             }
-            (index, page as u32)
-        };
-        (0..).zip(ranks).map(probe).collect()
+            page += 1;
+        }
+        &likely[..len]
     }
 
     /// The first of `positions` whose row's comparison with `mark` is not `before`.
@@ -125,22 +136,21 @@ impl Run {
         if positions.is_empty() {
             return positions.start;
         }
-        let pages = self.page_of(positions.start)..self.page_of(positions.end - 1) + 1;
-        let passed = self.pages[pages.clone()].partition_point(|page| before(mark.compare_mark(format, &page.last)));
-        if passed == pages.len() {
-            return positions.end;
-        }
-        let (page, first) = (&self.pages[pages.start + passed], self.start_of(pages.start + passed));
-        let Range { mut start, mut end } = page.index.find(mark.rank);
-        if start < end {
-            let rows = page.rows();
-            while start < end {
-                let middle = start.midpoint(end);
-                let order = mark.compare_values(format, |_, column| rows.get(column, middle));
-                if before(order) { start = middle + 1 } else { end = middle }
-            }
-        }
-        (first + start).clamp(positions.start, positions.end)
+        let is_passed = |page: usize| {
+            let ranks = self.outlines[page].0.last.cmp(&mark.rank);
+            before(ranks.then_with(|| mark.compare_mark(format, &self.pages[page].last)))
+        };
+        let may_hold = |page: usize| self.start_of(page) < positions.end;
+        let index = gallop(self.page_of(positions.start)..self.pages.len(), |page| may_hold(page) && is_passed(page));
+        let Some(page) = self.pages.get(index).filter(|_| may_hold(index)) else { return positions.end };
+        let rows = page.index.find(mark.rank);
+        let row = if rows.is_empty() || mark.values.is_empty() {
+            if before(Ordering::Equal) { rows.end } else { rows.start }
+        } else {
+            let packed = page.rows();
+            bisect(rows, |row| before(mark.compare_row(format, &packed, row)))
+        };
+        (self.start_of(index) + row).clamp(positions.start, positions.end)
     }
 
     /// The row at `position`.
@@ -150,14 +160,14 @@ impl Run {
         if row + 1 == page.len {
             return Cow::Borrowed(&page.last);
         }
-        let rows = page.rows();
-        let values = format.order.iter().map(|term| rows.get(term.column, row).to_value()).collect();
-        Cow::Owned(Mark { rank: page.index.rank_at(row), values })
+        let mut rank = Vec::new();
+        page.index.unpack(row..row + 1, &mut rank);
+        Cow::Owned(Mark::of_packed_row(format, rank[0], &page.rows(), row))
     }
 
     /// The position after the last row of the page that holds `position`.
     pub(super) fn page_end(&self, position: usize) -> usize {
-        self.ends[self.page_of(position)]
+        self.outlines[self.page_of(position)].1
     }
 
     /// The rows at `positions`, page by page.
@@ -166,22 +176,27 @@ impl Run {
         (self.page_of(start)..self.pages.len()).take_while(move |&page| self.start_of(page).max(start) < end).map(
             move |page| {
                 let first = self.start_of(page);
-                (&self.pages[page], start.max(first) - first..end.min(self.ends[page]) - first)
+                (&self.pages[page], start.max(first) - first..end.min(self.outlines[page].1) - first)
             },
         )
     }
 
     fn page_of(&self, position: usize) -> usize {
-        self.ends.partition_point(|&end| end <= position)
+        self.outlines.partition_point(|&(_, end)| end <= position)
     }
 
     fn start_of(&self, page: usize) -> usize {
-        page.checked_sub(1).map_or(0, |previous| self.ends[previous])
+        page.checked_sub(1).map_or(0, |previous| self.outlines[previous].1)
     }
 }
 
-impl Drop for Run {
-    fn drop(&mut self) {
-        self.memory.give_back(self.size.memory_bytes);
-    }
+/// The row after a gap that takes up most of the span of `ranks`, or else zero. New keys and expiring ones make such a
+/// gap, and a page across it would have all its ranks in a few slots.
+fn chasm(ranks: &[Rank]) -> usize {
+    const FEWEST_ROWS: usize = 256;
+    let (first, last) = (ranks[0], ranks[ranks.len() - 1]);
+    let after = ranks.partition_point(|&rank| rank <= first.midpoint(last));
+    let span = last.abs_diff(first);
+    let is_wide = ranks.len() >= FEWEST_ROWS && span > 64 * ranks.len() as u64 && after < ranks.len();
+    if is_wide && ranks[after].abs_diff(ranks[after - 1]) > span / 8 * 7 { after } else { 0 }
 }

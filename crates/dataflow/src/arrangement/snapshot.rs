@@ -1,19 +1,24 @@
 //! An arrangement as of one time, and looking up many keys in it at once.
 
 use std::cmp::Ordering;
+use std::hint::black_box;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Diff, Packed, RowOrder};
+use deltaflow_model::{Chunk, Diff, RowOrder, Unpacker};
 use itertools::Itertools;
 
 use super::cursor::Cursor;
-use super::format::{Format, Groups};
+use super::format::{Format, Groups, with_words};
 use super::mark::Mark;
 use super::page::Page;
+use super::rank::Rank;
 use super::run::Run;
 use crate::PIECE_ROWS;
+
+/// So many pages are held in memory at once while rows are read from them.
+const PAGES_AT_ONCE: usize = 32;
 
 /// The runs that sum to an arrangement's rows at one time. Holding it keeps them alive, but holds back no merge.
 #[derive(Clone)]
@@ -32,7 +37,7 @@ pub(crate) struct Found {
 /// Some rows of one page that have the rank of a group.
 struct Hit<'a> {
     group: u32,
-    page: &'a Page,
+    page: &'a Arc<Page>,
     rows: Range<u32>,
 }
 
@@ -61,7 +66,14 @@ impl Snapshot {
 
     /// All the rows under the keys of `groups`: consolidated, group by group, and in order within each.
     pub(crate) fn lookup(&self, groups: &Groups) -> Found {
-        self.in_order(&self.find(groups, &self.every_column()))
+        let found = self.find(groups, &self.every_column());
+        if !self.format.is_unique {
+            return self.in_order(&found);
+        }
+        let mut rows = vec![u32::MAX; groups.len()];
+        found.groups.iter().zip(0..).for_each(|(&group, row)| rows[group as usize] = row);
+        rows.retain(|&row| row != u32::MAX);
+        found.gather(&rows)
     }
 
     /// How many rows there are under each key of `groups`.
@@ -117,21 +129,25 @@ impl Snapshot {
     /// Where the rows with the ranks of the `wanted` groups are: in every run, or only in the newest that has any.
     fn locate(&self, groups: &Groups, mut wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
         let mut ranks: Vec<_> = wanted.iter().map(|&group| groups.ranks[group as usize]).collect();
-        let (mut hits, mut is_found) = (Vec::with_capacity(wanted.len()), vec![false; wanted.len()]);
-        for run in self.runs.iter().rev() {
-            let earlier_hits = hits.len();
-            run.locate(&ranks, |index, page, rows| {
-                is_found[index] = true;
-                hits.push(Hit { group: wanted[index], page, rows: rows.start as u32..rows.end as u32 });
+        let (mut hits, mut scratch) = (Vec::with_capacity(wanted.len()), vec![(0, 0); wanted.len()]);
+        // For each rank, the newest run that has it.
+        let (mut found_in, mut weeded_hits) = (vec![0; wanted.len()], 0);
+        for (number, run) in self.runs.iter().enumerate().rev() {
+            run.locate(&ranks, &mut scratch, |index, page, rows| {
+                if found_in[index] <= number {
+                    found_in[index] = if only_newest { number } else { 0 };
+                    hits.push(Hit { group: wanted[index], page, rows: rows.start as u32..rows.end as u32 });
+                }
             });
-            if only_newest && hits.len() > earlier_hits {
+            if only_newest && number > 0 && hits.len() - weeded_hits > wanted.len() / 8 {
                 let mut kept = 0;
                 for index in 0..wanted.len() {
                     (wanted[kept], ranks[kept]) = (wanted[index], ranks[index]);
-                    kept += usize::from(!std::mem::take(&mut is_found[index]));
+                    kept += usize::from(std::mem::take(&mut found_in[index]) == 0);
                 }
                 wanted.truncate(kept);
                 ranks.truncate(kept);
+                weeded_hits = hits.len();
             }
         }
         hits
@@ -139,55 +155,36 @@ impl Snapshot {
 
     /// The rows at `hits`, which [`locate`](Self::locate) gave as suits this format.
     fn resolve(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> Found {
-        let (found, collided) = self.read(groups, hits, columns);
+        let (mut found, collided) = self.read(groups, hits, columns);
         if !self.format.is_unique {
             return found;
         }
-        // In the newest run that has a key, a retraction is of the row before and an addition is the row now. But
-        // where another key had the same rank, this one's may lie in an older run.
-        let is_current =
-            |row: usize| found.rows.diffs()[row] > 0 && collided.binary_search(&found.groups[row]).is_err();
-        let current = found.filter(is_current);
-        if collided.is_empty() {
-            return current;
+        // Where another key had the same rank, this one's last word may lie in an older run.
+        if !collided.is_empty() {
+            let others = found.filter(|row| collided.binary_search(&found.groups[row]).is_err());
+            let (all, _) = self.read(groups, &self.locate(groups, collided, false), columns);
+            let newest = all.gather(&all.rows.positions().unique_by(|&row| all.groups[row as usize]).collect_vec());
+            let rows = Chunk::concat(&[others.rows, newest.rows]);
+            found = Found { rows, groups: [others.groups, newest.groups].concat() };
         }
-        let (rest, _) = self.read(groups, &self.locate(groups, collided, false), &self.every_column());
-        let rest = self.in_order(&rest);
-        Found {
-            rows: Chunk::concat(&[current.rows, rest.rows.project(columns.to_vec())]),
-            groups: [current.groups, rest.groups].concat(),
+        if found.rows.diffs().contains(&-1) {
+            found = found.filter(|row| found.rows.diffs()[row] >= 0);
         }
+        Found { rows: found.rows.with_diffs(vec![1; found.groups.len()]), ..found }
     }
 
-    /// Unpacks the hits column by column, so that the cache misses overlap. Rows that have a group's rank but another
-    /// key are left out, and those groups are listed.
+    /// The rows at `hits`. Those that have a group's rank but another key are left out, and those groups are listed.
     fn read(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> (Found, Vec<u32>) {
-        let by_page = || hits.chunk_by(|left, right| std::ptr::eq(left.page, right.page));
-        by_page().for_each(|hits| hits[0].page.prefetch());
-        let (mut rows, mut owners) = (Vec::with_capacity(hits.len()), Vec::with_capacity(hits.len()));
-        let mut pages = Vec::new();
-        for hits in by_page() {
-            let start = rows.len();
-            for hit in hits {
-                for row in hit.rows.clone() {
-                    rows.push(row);
-                    owners.push(hit.group);
-                }
+        let mut found = self.unpack(hits, columns);
+        let key: Vec<usize> =
+            self.format.key.iter().map(|key| columns.iter().position(|c| c == key).expect("the key is read")).collect();
+        if self.format.word_key().is_some() {
+            let ranks = found.groups.iter().map(|&group| groups.ranks[group as usize]).collect();
+            found.rows = with_words(&found.rows, key[0], ranks);
+            if found.rows.column(key[0]).nulls().or(groups.rows.column(groups.key[0]).nulls()).is_none() {
+                return (found, Vec::new());
             }
-            pages.push((hits[0].page.rows(), start..rows.len()));
         }
-        let parts = pages.iter().map(|(page, range)| (&**page, rows[range.clone()].iter().map(|&row| row as usize)));
-        let found = Found {
-            rows: Packed::gather(
-                columns.iter().map(|&column| (column, self.format.layouts[column])),
-                rows.len(),
-                parts,
-            ),
-            groups: owners,
-        };
-
-        let key =
-            self.format.key.iter().map(|key| columns.iter().position(|column| column == key).expect("the key is read"));
         let (held, wanted) = (found.rows.project(key), groups.rows.project(groups.key.clone()));
         let keys = RowOrder::by_columns(&held, &wanted, 0..held.width());
         let matches = |row: usize| keys.equal(row, groups.rows_of(found.groups[row] as usize).start);
@@ -196,21 +193,50 @@ impl Snapshot {
         (if collided.is_empty() { found } else { found.filter(matches) }, collided)
     }
 
+    /// Every row is touched before any is read, so that the cache misses overlap, and so do the disk's reads.
+    fn unpack(&self, hits: &[Hit<'_>], columns: &[usize]) -> Found {
+        let (mut rows, mut owners) = (Vec::with_capacity(hits.len()), Vec::with_capacity(hits.len()));
+        let mut pages = Vec::new();
+        for hits in hits.chunk_by(|left, right| Arc::ptr_eq(left.page, right.page)) {
+            let start = rows.len();
+            for hit in hits {
+                for row in hit.rows.clone() {
+                    rows.push(row);
+                    owners.push(hit.group);
+                }
+            }
+            hits[0].page.prefetch();
+            pages.push((hits[0].page, start..rows.len()));
+        }
+        let layouts = columns.iter().map(|&column| (column, self.format.layouts[column]));
+        let (mut unpacker, mut held) = (Unpacker::new(layouts, rows.len()), Vec::new());
+        for pages in pages.chunks(PAGES_AT_ONCE) {
+            let rows_in = |range: &Range<usize>| rows[range.clone()].iter().map(|&row| row as usize);
+            held.extend(pages.iter().map(|(page, range)| (page.rows(), rows_in(range))));
+            let touched = held.iter().flat_map(|(packed, rows)| rows.clone().map(|row| packed.touch(row)));
+            black_box(touched.fold(0, u8::wrapping_add));
+            held.drain(..).for_each(|(packed, rows)| unpacker.push(&packed, rows));
+        }
+        Found { rows: unpacker.finish(), groups: owners }
+    }
+
     fn every_column(&self) -> Vec<usize> {
         (0..self.format.layouts.len()).collect()
     }
 
     fn in_order(&self, found: &Found) -> Found {
-        let sorted = self.format.sort_ranked(&found.rows, &found.groups);
-        Found { rows: sorted.rows, groups: sorted.ranks }
+        let sorted = self.format.sort_by_group(&found.rows, &found.groups.iter().map(|&g| Rank::from(g)).collect_vec());
+        Found { rows: sorted.rows, groups: sorted.ranks.iter().map(|&group| group as u32).collect() }
     }
 }
 
 impl Found {
     fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
-        let keep: Vec<bool> = (0..self.rows.len()).map(keep).collect();
-        let groups = self.groups.iter().zip(&keep).filter(|&(_, &keep)| keep).map(|(&group, _)| group).collect();
-        Self { rows: self.rows.filter(|row| keep[row]), groups }
+        self.gather(&self.rows.positions().filter(|&row| keep(row as usize)).collect_vec())
+    }
+
+    fn gather(&self, rows: &[u32]) -> Self {
+        Self { rows: self.rows.gather(rows), groups: rows.iter().map(|&row| self.groups[row as usize]).collect() }
     }
 
     /// The rows of each group in turn, for what [`Snapshot::lookup`] found.

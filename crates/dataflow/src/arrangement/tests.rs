@@ -29,24 +29,27 @@ fn random_row(random: &mut Rng) -> Vec<Value> {
 
 #[test]
 fn every_way_of_reading_agrees_with_a_plain_map_through_merges() {
-    assert_eq!(agree_with_a_plain_map(&Memory::unbounded()).disk_bytes, 0);
+    assert_eq!(agree_with_a_plain_map(&Memory::unbounded()), 0);
 }
 
 #[test]
 fn state_beyond_the_budget_is_read_from_disk() {
     let folder = tempfile::tempdir().unwrap();
     let memory = Memory::new(500_000, folder.path().into());
-    let size = agree_with_a_plain_map(&memory);
-    assert!(size.disk_bytes > 500_000 && size.memory_bytes < 500_000, "{size:?}");
-    assert_eq!(memory.used_bytes(), 0);
+    assert!(agree_with_a_plain_map(&memory) > 300_000);
+    // The keeper may have a page in hand.
+    while memory.used_bytes() > 0 {
+        std::thread::yield_now();
+    }
 }
 
 #[test]
 fn state_stays_in_memory_if_the_disk_will_not_have_it() {
-    assert_eq!(agree_with_a_plain_map(&Memory::new(500_000, "/no/such/folder".into())).disk_bytes, 0);
+    assert_eq!(agree_with_a_plain_map(&Memory::new(500_000, "/no/such/folder".into())), 0);
 }
 
-fn agree_with_a_plain_map(memory: &Arc<Memory>) -> Size {
+/// Says how many bytes ended up on disk.
+fn agree_with_a_plain_map(memory: &Arc<Memory>) -> usize {
     let mut random = Rng::with_seed(1);
     let format = Format::new(&LAYOUTS, &[0], &[SortKey { column: 1, descending: true, nulls_first: true }]);
     let (arrangement, mut expected) = (Arrangement::new(format, memory, CommitTime(0), Vec::new()), Rows::new());
@@ -70,25 +73,45 @@ fn agree_with_a_plain_map(memory: &Arc<Memory>) -> Size {
             assert_eq!(tally(snapshot.lookup_in_pieces(Rc::new(probes)).map(|found| found.rows)), wanted);
         }
     }
-    arrangement.size()
+    arrangement.spilled_bytes()
 }
 
+/// Keys of one word, some of them null or far from the rest; and keys of two, so close that many share a rank.
 #[test]
-fn unique_keys_that_share_a_rank_are_told_apart() {
-    let format = Format::new(&[Layout::Word; 2], &[0], &[]).unique();
-    let rows = |keys: &[i64], value, diff| {
-        Chunk::new(vec![keys.to_vec().into(), vec![value; keys.len()].into()], vec![diff; keys.len()])
+fn a_unique_key_has_its_last_row_whatever_came_before() {
+    let one_word = |random: &mut Rng| match random.u32(..100) {
+        0 => vec![[Value::Null, 0.into(), i64::MIN.into(), i64::MAX.into()][random.usize(..4)].clone()],
+        1..30 => vec![((1 << 40) + random.i64(..0) % 3000).into()],
+        _ => vec![random.i64(0..20_000).into()],
     };
-    let sorted = format.sort(&rows(&(0..300_000).collect::<Vec<_>>(), 0, 1));
-    let twin = sorted.ranks.windows(2).position(|pair| pair[0] == pair[1]).expect("some of so many ranks collide");
-    let [first, second] = [twin, twin + 1].map(|row| sorted.rows.column(0).words()[row]);
-
-    let arrangement = Arrangement::new(format, &Memory::unbounded(), CommitTime(0), Vec::new());
-    arrangement.insert(CommitTime(1), &sorted);
-    arrangement.apply(CommitTime(2), &Chunk::concat(&[rows(&[first], 0, -1), rows(&[first], 7, 1)]));
-    let format = arrangement.format();
-    let found = arrangement.latest().lookup(&format.groups(format.sort(&rows(&[first, second], 0, 1))));
-    assert_eq!(found.rows, Chunk::concat(&[rows(&[first], 7, 1), rows(&[second], 0, 1)]));
+    let two_words = |random: &mut Rng| {
+        let word = random.i64(0..30_000);
+        vec![word.into(), (-word).into()]
+    };
+    for (keys, key) in [(1, one_word as fn(&mut Rng) -> Vec<Value>), (2, two_words)] {
+        let (mut random, layouts) = (Rng::with_seed(2), vec![Layout::Word; keys + 1]);
+        let format = Format::new(&layouts, &(0..keys).collect::<Vec<_>>(), &[]).unique();
+        let arrangement = Arrangement::new(format, &Memory::unbounded(), CommitTime(0), Vec::new());
+        let (format, mut held) = (arrangement.format(), BTreeMap::<Vec<Value>, Vec<Value>>::new());
+        for time in (1..80).map(CommitTime) {
+            let (mut changes, mut before) = (Vec::new(), BTreeMap::new());
+            for key in (0..random.usize(..3000)).map(|_| key(&mut random)).collect::<Vec<_>>() {
+                let (old, new) = (held.remove(&key), [&key[..], &[random.i64(0..5).into()]].concat());
+                before.entry(new[..keys].to_vec()).or_insert(old.clone());
+                changes.extend(old.map(|old| (old, -1)));
+                if random.u32(..4) > 0 {
+                    changes.push((new.clone(), 1));
+                    held.insert(key, new);
+                }
+            }
+            let probes = before.keys().map(|key| ([&key[..], &[0.into()]].concat(), 1));
+            let probes = format.groups(format.sort(&Chunk::from_rows(&layouts, probes)));
+            let expected: Rows = before.into_values().flatten().map(|row| (row, 1)).collect();
+            assert_eq!(tally([arrangement.latest().lookup(&probes).rows]), expected);
+            arrangement.apply(time, &Chunk::from_rows(&layouts, changes));
+        }
+        assert_eq!(tally(arrangement.latest().scan()), held.into_values().map(|row| (row, 1)).collect());
+    }
 }
 
 #[test]

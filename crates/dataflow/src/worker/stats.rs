@@ -20,14 +20,15 @@ pub(super) fn gather(worker: &Worker) -> WorkerStats {
 
 fn node_stats(node: NodeId, installed: &Installed, now: CommitTime) -> NodeStats {
     let size: Size = installed.arrangements.iter().map(Arrangement::size).sum();
+    let spilled_bytes: usize = installed.arrangements.iter().map(Arrangement::spilled_bytes).sum();
     let (meter, frontier) = (&installed.running.meter, installed.outlet().frontier());
     NodeStats {
         node,
         busy: meter.busy.get(),
         updates: meter.updates.get(),
         rows: size.rows,
-        bytes: size.memory_bytes,
-        spilled_bytes: size.disk_bytes,
+        bytes: size.bytes - spilled_bytes,
+        spilled_bytes,
         compaction_lag: now.since(frontier.max(installed.opening)),
         absorbed: meter.updates.get() - meter.updates_at_last_time.get(),
     }

@@ -11,7 +11,7 @@ use crate::log::{damaged, unreadable};
 use crate::tasks::{offload, unique_id};
 use crate::{BlobName, Log, TickIndex};
 
-const CHANGES_FORMAT: Format = Format::new("table changes", 1);
+const CHANGES_FORMAT: Format = Format::new("table changes", 2);
 const PARQUET: &str = "parquet";
 
 pub(super) struct Shelf {

@@ -1,156 +1,198 @@
-//! Words stored as their number of strides from a base, in a fixed number of bits each.
+//! Rows of words, each word stored as its number of strides from a base, in a fixed number of bits.
+//!
+//! A row's words lie side by side, so that reading a row costs a cache miss or two however many columns it has.
 
+use std::borrow::Cow;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// Bytes that must follow the last word of a buffer, since each word is read with one eight-byte load.
-pub(super) const PADDING: usize = 8;
-/// The widest word that one such load covers, wherever in its first byte it begins. Wider ones get all 64 bits.
-const WIDEST_UNALIGNED: u32 = 57;
+use super::stride::Stride;
+
+/// Bytes that must follow the last row, since a word is read with one load of up to this many.
+const PADDING: usize = 16;
+/// The widest word that an eight-byte load covers, wherever in its first byte it begins.
+const WIDEST_NARROW: u8 = 57;
 
 /// A list of words in as few bits each as their spread allows, any of which can be read on its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PackedWords {
-    bits: Bits,
-    buffer: bytes::Bytes,
+    field: Field,
+    rows: BitRows,
 }
 
-/// Where a run of words lies in a buffer, and how to read it.
+/// Rows of equal length, end to end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct BitRows {
+    row_bits: u32,
+    buffer: Bytes,
+}
+
+/// Where one word lies in each row, and how to read it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Bits {
+pub(super) struct Field {
     base: i64,
     /// What all the distances from the base are multiples of: an hour, say, for times that are truncated to one.
     stride: u64,
-    start_byte: u32,
+    first_bit: u32,
     width: u8,
+}
+
+/// Takes lists of words, and then weaves them into rows.
+pub(super) struct Loom<'a> {
+    len: usize,
+    row_bits: u32,
+    /// Those that take any room.
+    threads: Vec<(Field, Stride, Cow<'a, [i64]>)>,
 }
 
 impl PackedWords {
     pub fn new(words: &[i64]) -> Self {
-        let mut buffer = Vec::new();
-        let bits = Bits::pack(words, &mut buffer);
-        Self { bits, buffer: finish(buffer) }
+        let mut loom = Loom::new(words.len());
+        Self { field: loom.add(words), rows: loom.weave(0) }
     }
 
     #[inline]
     pub fn get(&self, index: usize) -> i64 {
-        self.bits.get(&self.buffer, index)
+        self.rows.get(self.field, index)
     }
 
-    pub fn heap_bytes(&self) -> usize {
-        self.buffer.len()
-    }
-}
-
-impl Bits {
-    /// Appends `words` to `buffer`. If they are all the same, that takes no room.
-    pub(super) fn pack(words: &[i64], buffer: &mut Vec<u8>) -> Self {
-        let first = words.first().copied().unwrap_or(0);
-        let (base, greatest) = words.iter().fold((first, first), |(min, max), &word| (min.min(word), max.max(word)));
-        let stride = Stride::common(words, base, greatest);
-        let needed = u64::BITS - stride.count(greatest.abs_diff(base)).leading_zeros();
-        let width = if needed > WIDEST_UNALIGNED { u64::BITS } else { needed };
-        let start_byte = buffer.len().try_into().expect("a chunk's words take less than 4 GiB");
-        match (width, stride.size) {
-            (0, _) => {}
-            (_, 1) => append(words.iter().map(|word| word.wrapping_sub(base) as u64), width, buffer),
-            _ => append(words.iter().map(|word| stride.count(word.wrapping_sub(base) as u64)), width, buffer),
-        }
-        Self { base, stride: stride.size, start_byte, width: width as u8 }
-    }
-
-    #[inline]
-    pub(super) fn get(self, buffer: &[u8], index: usize) -> i64 {
-        let bit = index * usize::from(self.width);
-        let at = self.start_byte as usize + bit / 8;
-        let loaded = u64::from_le_bytes(buffer[at..at + 8].try_into().expect("the slice is eight bytes long"));
-        let mask = !u64::MAX.unbounded_shl(self.width.into());
-        self.base.wrapping_add_unsigned((loaded >> (bit % 8) & mask).wrapping_mul(self.stride))
-    }
-
-    #[inline]
-    pub(super) fn unpack(self, buffer: &[u8], indices: impl Iterator<Item = usize>, into: &mut Vec<i64>) {
-        match self.width {
-            0 => into.extend(indices.map(move |_| self.base)),
-            _ => into.extend(indices.map(move |index| self.get(buffer, index))),
-        }
+    pub fn unpack(&self, indices: impl Iterator<Item = usize>, into: &mut Vec<i64>) {
+        self.rows.unpack(self.field, indices, into);
     }
 
     /// Whether every word is zero.
-    pub(super) fn is_zero(self) -> bool {
-        self.width == 0 && self.base == 0
-    }
-
-    /// Whether `len` words can be read from `buffer`.
-    pub(super) fn fits(self, len: usize, buffer: &[u8]) -> bool {
-        self.start_byte as usize + len.saturating_mul(self.width.into()).div_ceil(8) + PADDING <= buffer.len()
-    }
-}
-
-/// Pads a buffer, and gives back the room that it doesn't need.
-pub(super) fn finish(mut buffer: Vec<u8>) -> bytes::Bytes {
-    buffer.extend([0; PADDING]);
-    bytes::Bytes::copy_from_slice(&buffer)
-}
-
-fn append(words: impl ExactSizeIterator<Item = u64>, width: u32, buffer: &mut Vec<u8>) {
-    let (start, bytes) = (buffer.len(), (words.len() * width as usize).div_ceil(8));
-    buffer.resize(start + bytes + PADDING, 0);
-    let (out, mut at, mut pending, mut pending_bits) = (&mut buffer[start..], 0, 0u64, 0);
-    for word in words {
-        pending |= word << pending_bits;
-        pending_bits += width;
-        if pending_bits >= u64::BITS {
-            out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
-            (at, pending_bits) = (at + 8, pending_bits - u64::BITS);
-            pending = word >> 1 >> (width - pending_bits - 1);
-        }
-    }
-    out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
-    buffer.truncate(start + bytes);
-}
-
-/// Divides exactly by multiplying, which is many times as fast.
-#[derive(Clone, Copy)]
-struct Stride {
-    size: u64,
-    /// Of the odd part of `size`, modulo 2^64.
-    inverse: u64,
-}
-
-impl Stride {
-    /// Guesses the whole span, and narrows the guess at each word that doesn't fit. Most columns rule any stride out
-    /// within a word or two.
-    fn common(words: &[i64], base: i64, greatest: i64) -> Self {
-        const SMALLEST_WORTHWHILE: u64 = 256;
-        let span = greatest.abs_diff(base);
-        let (mut size, mut distances) = (span, words.iter().map(|word| word.abs_diff(base)));
-        while size >= SMALLEST_WORTHWHILE {
-            let (stride, most) = (Self::new(size), span / size);
-            match distances.find(|&distance| stride.count(distance) > most) {
-                Some(misfit) => size = gcd(size, misfit),
-                None => return stride,
-            }
-        }
-        Self::new(1)
-    }
-
-    fn new(size: u64) -> Self {
-        // Each round of Newton's method doubles the number of bits that are right.
-        let odd = size >> size.trailing_zeros();
-        let inverse = (0..5).fold(odd, |guess, _| guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess))));
-        Self { size, inverse }
-    }
-
-    /// For a `distance` that is not a multiple, this is greater than for any that is.
     #[inline]
-    fn count(self, distance: u64) -> u64 {
-        distance.wrapping_mul(self.inverse).rotate_right(self.size.trailing_zeros())
+    pub fn is_zero(&self) -> bool {
+        self.field.width == 0 && self.field.base == 0
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.rows.bytes()
     }
 }
 
-fn gcd(mut left: u64, mut right: u64) -> u64 {
-    while right != 0 {
-        (left, right) = (right, left % right);
+impl<'a> Loom<'a> {
+    pub(super) fn new(len: usize) -> Self {
+        Self { len, row_bits: 0, threads: Vec::new() }
     }
-    left
+
+    /// Gives each row one more word. If they are all the same, that takes no room.
+    pub(super) fn add(&mut self, words: impl Into<Cow<'a, [i64]>>) -> Field {
+        let words = words.into();
+        let (base, greatest) = bounds(&words);
+        let stride = Stride::common(&words, base, greatest);
+        let width = u64::BITS - stride.count(greatest.abs_diff(base)).leading_zeros();
+        let field = Field { base, stride: stride.size, first_bit: self.row_bits, width: width as u8 };
+        self.row_bits += width;
+        if width > 0 {
+            self.threads.push((field, stride, words));
+        }
+        field
+    }
+
+    /// Neighbouring fields are first joined into words, since it is placing a word at an odd bit that costs.
+    pub(super) fn weave(self, least_bytes: usize) -> BitRows {
+        let Self { len, row_bits, threads } = self;
+        let bytes = (len * row_bits as usize).div_ceil(8).max(least_bytes);
+        if bytes == 0 {
+            return BitRows { row_bits, buffer: Bytes::from_static(&[0; PADDING]) };
+        }
+        let (mut buffer, mut joined) = (vec![0; bytes + PADDING], vec![0; len]);
+        let mut threads = threads.iter().peekable();
+        while let Some(first_bit) = threads.peek().map(|(field, ..)| field.first_bit) {
+            joined.fill(0);
+            while let Some((field, stride, words)) = threads.next_if(|(field, ..)| field.end_bit() - first_bit <= 64) {
+                let (base, shift) = (field.base, field.first_bit - first_bit);
+                let distances = joined.iter_mut().zip(words.iter().map(|word| word.wrapping_sub(base) as u64));
+                match stride.size {
+                    1 => distances.for_each(|(joined, distance)| *joined |= distance << shift),
+                    _ => distances.for_each(|(joined, distance)| *joined |= stride.count(distance) << shift),
+                }
+            }
+            place(&joined, first_bit as usize, row_bits as usize, &mut buffer);
+        }
+        BitRows { row_bits, buffer: buffer.into() }
+    }
+}
+
+impl BitRows {
+    #[inline]
+    pub(super) fn get(&self, field: Field, row: usize) -> i64 {
+        if field.width > WIDEST_NARROW { self.read::<16>(field, row) } else { self.read::<8>(field, row) }
+    }
+
+    #[inline]
+    pub(super) fn unpack(&self, field: Field, rows: impl Iterator<Item = usize>, into: &mut Vec<i64>) {
+        let (buffer, row_bits) = (&self.buffer[..], self.row_bits);
+        match field.width {
+            0 => into.extend(rows.map(move |_| field.base)),
+            1..=WIDEST_NARROW => into.extend(rows.map(move |row| read::<8>(buffer, row_bits, field, row))),
+            _ => into.extend(rows.map(move |row| read::<16>(buffer, row_bits, field, row))),
+        }
+    }
+
+    /// The first and last byte of `row`, mixed.
+    #[inline]
+    pub(super) fn touch(&self, row: usize) -> u8 {
+        let [start, end] = [row, row + 1].map(|row| row * self.row_bits as usize / 8);
+        self.buffer[start] ^ self.buffer[end]
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Whether `field` can be read in each of `len` rows.
+    pub(super) fn holds(&self, len: usize, field: Field) -> bool {
+        let is_in_row =
+            field.width <= 64 && u64::from(field.first_bit) + u64::from(field.width) <= self.row_bits.into();
+        is_in_row && len.saturating_mul(self.row_bits as usize).div_ceil(8) + PADDING <= self.buffer.len()
+    }
+
+    #[inline]
+    fn read<const BYTES: usize>(&self, field: Field, row: usize) -> i64 {
+        read::<BYTES>(&self.buffer, self.row_bits, field, row)
+    }
+}
+
+impl Field {
+    fn end_bit(self) -> u32 {
+        self.first_bit + u32::from(self.width)
+    }
+}
+
+/// The least and the greatest of `words`.
+pub fn bounds(words: &[i64]) -> (i64, i64) {
+    let widen = |(least, greatest): (i64, i64), word: i64| (least.min(word), greatest.max(word));
+    let first = words.first().copied().unwrap_or(0);
+    // Two at a time, so that a comparison need not wait for the one before.
+    let (pairs, rest) = words.as_chunks();
+    let (even, odd) =
+        pairs.iter().fold(((first, first), (first, first)), |(even, odd), &[a, b]| (widen(even, a), widen(odd, b)));
+    [odd.0, odd.1].iter().chain(rest).copied().fold(even, widen)
+}
+
+#[inline(always)]
+fn read<const BYTES: usize>(buffer: &[u8], row_bits: u32, field: Field, row: usize) -> i64 {
+    let bit = row * row_bits as usize + field.first_bit as usize;
+    let mut loaded = [0; 16];
+    loaded[..BYTES].copy_from_slice(&buffer[bit / 8..bit / 8 + BYTES]);
+    let loaded = u128::from_le_bytes(loaded);
+    let word = if BYTES == 8 { loaded as u64 >> (bit % 8) } else { (loaded >> (bit % 8)) as u64 };
+    let mask = !u64::MAX.unbounded_shl(field.width.into());
+    field.base.wrapping_add_unsigned((word & mask).wrapping_mul(field.stride))
+}
+
+/// Sets the bits of each of `words` in its row, from `first_bit` on.
+fn place(words: &[u64], first_bit: usize, row_bits: usize, buffer: &mut [u8]) {
+    let (cells, _) = buffer.as_chunks_mut::<8>();
+    let mut bit = first_bit;
+    for &word in words {
+        let parts = [word << (bit % 64), word >> 1 >> (63 - bit % 64)];
+        for (cell, part) in cells[bit / 64..bit / 64 + 2].iter_mut().zip(parts) {
+            *cell = (u64::from_le_bytes(*cell) | part).to_le_bytes();
+        }
+        bit += row_bits;
+    }
 }

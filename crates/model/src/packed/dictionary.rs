@@ -7,8 +7,16 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Strings;
 
-/// Returns the distinct strings among `rows`, and for each row its position among them.
-pub(super) fn encode(strings: &Strings, rows: Range<usize>) -> (Strings, Vec<i64>) {
+/// Short strings are only worth listing if each stands for this many rows.
+const LEAST_REPEATS: usize = 8;
+
+/// Returns the distinct strings among `rows`, and for each row its position among them; or nothing, if they are all
+/// short and too many differ.
+pub(super) fn encode(strings: &Strings, rows: Range<usize>) -> Option<(Strings, Vec<i64>)> {
+    let most = if strings.are_inline() { rows.len() / LEAST_REPEATS } else { usize::MAX };
+    if most == 0 {
+        return None;
+    }
     let (mut distinct, mut codes) = (Strings::default(), HashMap::<&[u8], i64>::default());
     // Most columns have a few short values, which this finds at a fraction of the map's cost.
     let mut recent = [(u128::MAX, 0); 64];
@@ -24,10 +32,14 @@ pub(super) fn encode(strings: &Strings, rows: Range<usize>) -> (Strings, Vec<i64
                 distinct.push_from(strings, row);
                 distinct.len() as i64 - 1
             });
+            if distinct.len() > most {
+                return None;
+            }
         }
         *code = *cached_code;
     }
-    (distinct, encoded)
+    distinct.shrink_to_fit();
+    Some((distinct, encoded))
 }
 
 impl Serialize for Strings {

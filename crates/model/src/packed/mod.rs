@@ -1,21 +1,22 @@
 //! A chunk in few bytes, from which any row can still be read without unpacking the others.
 //!
 //! This is the form of rows at rest and on the wire: in arrangements, checkpoints, segments and feeds. Words are
-//! stored as their distance from the column's least, in as many bits as the greatest needs. Strings are stored once
-//! each, and referred to by number.
+//! stored as their distance from the column's least, in as many bits as the greatest needs. Strings that repeat or are
+//! long are stored once each, and referred to by number.
 
 mod bits;
+mod column;
 mod dictionary;
+mod stride;
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::bits::Bits;
-pub use self::bits::PackedWords;
-use crate::column::Values;
-use crate::{Chunk, Column, ColumnBuilder, Diff, Layout, Strings, ValueRef};
+use self::bits::{BitRows, Field, Loom};
+pub use self::bits::{PackedWords, bounds};
+use self::column::PackedColumn;
+use crate::{Chunk, ColumnBuilder, Diff, Layout, Value};
 
 /// Equal values take no room, so a few bytes could stand for more rows than memory holds. The buffer is padded to rule
 /// that out.
@@ -26,17 +27,15 @@ const MOST_VALUES_A_BYTE: usize = 4096;
 pub struct Packed {
     len: usize,
     columns: Box<[PackedColumn]>,
-    diffs: Bits,
-    /// What every [`Bits`] above points into.
-    buffer: Bytes,
+    diffs: Field,
+    rows: BitRows,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct PackedColumn {
-    /// The words themselves, or with a dictionary, positions in it.
-    values: Bits,
-    dictionary: Option<Box<Strings>>,
-    nulls: Bits,
+/// Gathers some rows from each of several [`Packed`] chunks into one [`Chunk`].
+pub struct Unpacker {
+    /// Each with its position in the packed chunks.
+    columns: Vec<(usize, ColumnBuilder)>,
+    diffs: Vec<Diff>,
 }
 
 impl Packed {
@@ -45,23 +44,10 @@ impl Packed {
     }
 
     pub fn of_rows(chunk: &Chunk, rows: Range<usize>) -> Self {
-        let mut buffer = Vec::with_capacity(rows.len() * (chunk.width() + 1) * 4 + 2 * bits::PADDING);
-        let pack = |column: &Column| {
-            let (values, dictionary) = match column.values() {
-                Values::Words(words) => (Bits::pack(&words[rows.clone()], &mut buffer), None),
-                Values::Strings(strings) => {
-                    let (dictionary, codes) = dictionary::encode(strings, rows.clone());
-                    (Bits::pack(&codes, &mut buffer), Some(Box::new(dictionary)))
-                }
-            };
-            let nulls = column.nulls().map_or(&[][..], |nulls| &nulls[rows.clone()]);
-            let nulls: Vec<i64> = nulls.iter().map(|&null| null.into()).collect();
-            PackedColumn { values, dictionary, nulls: Bits::pack(&nulls, &mut buffer) }
-        };
-        let columns = chunk.columns().iter().map(pack).collect();
-        let diffs = Bits::pack(&chunk.diffs()[rows.clone()], &mut buffer);
-        buffer.resize(buffer.len().max(least_bytes(rows.len(), chunk.width())), 0);
-        Self { len: rows.len(), columns, diffs, buffer: bits::finish(buffer) }
+        let (len, mut loom) = (rows.len(), Loom::new(rows.len()));
+        let columns = chunk.columns().iter().map(|column| PackedColumn::new(column, rows.clone(), &mut loom)).collect();
+        let diffs = loom.add(&chunk.diffs()[rows]);
+        Self { len, columns, diffs, rows: loom.weave(least_bytes(len, chunk.width())) }
     }
 
     pub fn len(&self) -> usize {
@@ -77,64 +63,30 @@ impl Packed {
     }
 
     pub fn unpack(&self) -> Chunk {
-        Self::gather(
-            self.columns.iter().map(PackedColumn::layout).enumerate(),
-            self.len,
-            [(self, 0..self.len)].into_iter(),
-        )
+        let mut unpacker = Unpacker::new(self.columns.iter().map(PackedColumn::layout).enumerate(), self.len);
+        unpacker.push(self, 0..self.len);
+        unpacker.finish()
     }
 
-    /// Unpacks some rows from each of several chunks into one of about `len` rows. It has these `columns` of
-    /// theirs, each given by its position and layout.
-    pub fn gather<'a, Rows>(
-        columns: impl Iterator<Item = (usize, Layout)>,
-        len: usize,
-        parts: impl Iterator<Item = (&'a Self, Rows)> + Clone,
-    ) -> Chunk
-    where
-        Rows: Iterator<Item = usize> + Clone,
-    {
-        let column = |(index, layout): (usize, Layout)| {
-            let mut builder = ColumnBuilder::new(layout, len);
-            parts.clone().for_each(|(part, rows)| part.columns[index].unpack(&part.buffer, rows, &mut builder));
-            builder.finish()
-        };
-        let columns = columns.map(column).collect();
-        let mut diffs = Vec::with_capacity(len);
-        parts.for_each(|(part, rows)| part.diffs.unpack(&part.buffer, rows, &mut diffs));
-        Chunk::new(columns, diffs)
+    pub fn get(&self, column: usize, row: usize) -> Value {
+        self.columns[column].get(&self.rows, row)
     }
 
+    /// Brings `row` into the cache, provided that the result is used. In a tight loop, the misses overlap.
     #[inline]
-    pub fn get(&self, column: usize, row: usize) -> ValueRef<'_> {
-        let PackedColumn { values, dictionary, nulls } = &self.columns[column];
-        match dictionary {
-            _ if nulls.get(&self.buffer, row) != 0 => ValueRef::Null,
-            None => ValueRef::Word(values.get(&self.buffer, row)),
-            Some(dictionary) => ValueRef::Bytes(dictionary.get(values.get(&self.buffer, row) as usize)),
-        }
-    }
-
-    pub fn diff(&self, row: usize) -> Diff {
-        self.diffs.get(&self.buffer, row)
+    pub fn touch(&self, row: usize) -> u8 {
+        self.rows.touch(row)
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let dictionaries = self.columns.iter().filter_map(|column| column.dictionary.as_deref());
-        self.buffer.len() + size_of_val(&*self.columns) + dictionaries.map(Strings::heap_bytes).sum::<usize>()
+        self.rows.bytes() + self.columns.iter().map(PackedColumn::heap_bytes).sum::<usize>()
     }
 
     /// Whether every row can be read without going astray.
     fn is_sound(&self) -> bool {
-        let fits = |bits: &Bits| bits.fits(self.len, &self.buffer);
-        let column_is_sound = |column: &PackedColumn| {
-            let in_dictionary = |dictionary: &Strings| {
-                (0..self.len).all(|row| (column.values.get(&self.buffer, row) as usize) < dictionary.len())
-            };
-            fits(&column.values) && fits(&column.nulls) && column.dictionary.as_deref().is_none_or(in_dictionary)
-        };
-        let is_padded = least_bytes(self.len, self.columns.len()) <= self.buffer.len();
-        is_padded && u32::try_from(self.len).is_ok() && fits(&self.diffs) && self.columns.iter().all(column_is_sound)
+        let Self { len, columns, diffs, rows } = self;
+        let is_padded = least_bytes(*len, columns.len()) <= rows.bytes() && u32::try_from(*len).is_ok();
+        is_padded && rows.holds(*len, *diffs) && columns.iter().all(|column| column.is_sound(rows, *len))
     }
 }
 
@@ -142,35 +94,36 @@ fn least_bytes(rows: usize, columns: usize) -> usize {
     rows.saturating_mul(columns + 1) / MOST_VALUES_A_BYTE
 }
 
-impl PackedColumn {
-    fn layout(&self) -> Layout {
-        if self.dictionary.is_some() { Layout::Bytes } else { Layout::Word }
+impl Unpacker {
+    /// For about `len` rows of these `columns`, each given by its position and layout.
+    pub fn new(columns: impl Iterator<Item = (usize, Layout)>, len: usize) -> Self {
+        let columns = columns.map(|(position, layout)| (position, ColumnBuilder::new(layout, len))).collect();
+        Self { columns, diffs: Vec::with_capacity(len) }
     }
 
-    fn unpack(&self, buffer: &[u8], rows: impl Iterator<Item = usize> + Clone, into: &mut ColumnBuilder) {
-        let start = into.len();
-        match (&mut into.values, &self.dictionary) {
-            (Values::Words(words), None) => self.values.unpack(buffer, rows.clone(), words),
-            (Values::Strings(strings), Some(dictionary)) => {
-                let codes = self.values;
-                strings.extend_from(dictionary, rows.clone().map(move |row| codes.get(buffer, row) as usize));
-            }
-            _ => panic!("chunks of different layouts were unpacked into one"),
+    #[inline]
+    pub fn push(&mut self, packed: &Packed, rows: impl Iterator<Item = usize> + Clone) {
+        for (position, builder) in &mut self.columns {
+            packed.columns[*position].unpack(&packed.rows, rows.clone(), builder);
         }
-        into.extend_nulls(start, (!self.nulls.is_zero()).then(|| rows.map(|row| self.nulls.get(buffer, row) != 0)));
+        packed.rows.unpack(packed.diffs, rows, &mut self.diffs);
+    }
+
+    pub fn finish(self) -> Chunk {
+        Chunk::new(self.columns.into_iter().map(|(_, builder)| builder.finish()).collect(), self.diffs)
     }
 }
 
 impl Serialize for Packed {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.len, &self.columns, &self.diffs, &self.buffer).serialize(serializer)
+        (self.len, &self.columns, &self.diffs, &self.rows).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Packed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (len, columns, diffs, buffer) = Deserialize::deserialize(deserializer)?;
-        let packed = Self { len, columns, diffs, buffer };
+        let (len, columns, diffs, rows) = Deserialize::deserialize(deserializer)?;
+        let packed = Self { len, columns, diffs, rows };
         packed.is_sound().then_some(packed).ok_or_else(|| serde::de::Error::custom("a packed chunk is malformed"))
     }
 }

@@ -1,0 +1,146 @@
+//! Keeps a process's arrangements within a budget, by leaving to the disk the pages that have gone longest unused.
+//!
+//! A thread of its own keeps some room free. If it falls behind, whoever needs room makes it, so merges and restores
+//! keep the budget too. See `journal/spilling.md`.
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Once, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::disk::Disk;
+use super::page::Page;
+
+/// The page to evict is the least recently used of so many, drawn at random. So using a page takes no lock.
+const CANDIDATES: usize = 16;
+/// The keeper keeps this fraction of the budget free.
+const SLACK: usize = 16;
+const KEEPER_REST: Duration = Duration::from_millis(50);
+/// Writing no more between syncs keeps each burst short, for the sake of the log's own syncs on the same disk.
+const BURST_BYTES: usize = 8 << 20;
+
+/// The memory that all the runs of a process share.
+#[derive(Debug)]
+pub struct Memory {
+    budget_bytes: usize,
+    used_bytes: AtomicUsize,
+    /// Counts the pages that have joined `evictable`.
+    clock: AtomicU64,
+    /// Pages whose rows are in memory, and some that are gone.
+    evictable: Mutex<Vec<Weak<Page>>>,
+    disk: Disk,
+    keeper: Once,
+}
+
+impl Memory {
+    /// What doesn't fit in `budget_bytes` goes to `folder`, which must exist.
+    pub fn new(budget_bytes: usize, folder: PathBuf) -> Arc<Self> {
+        Arc::new(Self {
+            budget_bytes,
+            used_bytes: AtomicUsize::new(0),
+            clock: AtomicU64::new(0),
+            evictable: Mutex::default(),
+            disk: Disk::new(folder),
+            keeper: Once::new(),
+        })
+    }
+
+    pub fn unbounded() -> Arc<Self> {
+        Self::new(usize::MAX, PathBuf::new())
+    }
+
+    pub fn budget_bytes(&self) -> usize {
+        self.budget_bytes
+    }
+
+    /// This can pass the budget, if the indexes alone do or the disk is full.
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    pub(super) fn has_spilled(&self) -> bool {
+        self.keeper.is_completed()
+    }
+
+    #[inline]
+    pub(super) fn clock(&self) -> u64 {
+        self.clock.load(Relaxed)
+    }
+
+    /// Notes that `page` takes so many more `bytes`, its rows among them, and makes room for those.
+    pub(super) fn admit(self: &Arc<Self>, page: &Arc<Page>, bytes: usize) {
+        let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
+        if used > self.comfortable_bytes() {
+            self.keeper.call_once(|| start_keeper(Arc::downgrade(self)));
+            self.evict_down_to(self.budget_bytes, 2 * bytes);
+        }
+        // However full memory is, so few rows are not worth a block of the disk.
+        if page.row_bytes() > (self.budget_bytes / 4096).min(1024) {
+            self.clock.fetch_add(1, Relaxed);
+            let mut evictable = self.evictable.lock();
+            evictable.push(Arc::downgrade(page));
+            // Two looks for each page that comes keep those that are gone from outnumbering the others.
+            for _ in 0..2 {
+                let at = fastrand::usize(..evictable.len());
+                if evictable[at].strong_count() == 0 {
+                    evictable.swap_remove(at);
+                }
+            }
+        }
+    }
+
+    pub(super) fn give_back(&self, bytes: usize) {
+        self.used_bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    fn comfortable_bytes(&self) -> usize {
+        self.budget_bytes - self.budget_bytes / SLACK
+    }
+
+    /// Evicts until no more than `target_bytes` are used, and says whether it stopped short because it had freed
+    /// `most_bytes`.
+    fn evict_down_to(&self, target_bytes: usize, most_bytes: usize) -> bool {
+        let (mut freed, mut failures) = (0, 0);
+        while self.used_bytes() > target_bytes && freed < most_bytes && failures < 3 {
+            let Some(page) = self.take_coldest() else { break };
+            if let Some(bytes) = page.evict(&self.disk) {
+                self.give_back(bytes);
+                freed += bytes;
+            } else {
+                self.evictable.lock().push(Arc::downgrade(&page));
+                failures += 1;
+            }
+        }
+        freed >= most_bytes
+    }
+
+    fn take_coldest(&self) -> Option<Arc<Page>> {
+        let mut evictable = self.evictable.lock();
+        while !evictable.is_empty() {
+            let candidates = (0..CANDIDATES).map(|_| fastrand::usize(..evictable.len()));
+            let coldest = candidates.min_by_key(|&at| evictable[at].upgrade().map(|page| page.used_at()))?;
+            if let Some(page) = evictable.swap_remove(coldest).upgrade() {
+                return Some(page);
+            }
+        }
+        None
+    }
+}
+
+/// If no thread can be had, the budget is still kept, by those who need the room.
+fn start_keeper(memory: Weak<Memory>) {
+    let keep = move || {
+        while let Some(memory) = memory.upgrade() {
+            let is_behind = memory.evict_down_to(memory.comfortable_bytes(), BURST_BYTES);
+            memory.disk.tidy();
+            drop(memory);
+            if !is_behind {
+                std::thread::sleep(KEEPER_REST);
+            }
+        }
+    };
+    let _ = std::thread::Builder::new().name("spill".into()).spawn(keep);
+}

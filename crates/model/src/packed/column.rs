@@ -1,0 +1,115 @@
+//! How the values of one column become words in packed rows, and come back.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::bits::{BitRows, Field, Loom};
+use super::dictionary;
+use crate::column::Values;
+use crate::{Column, ColumnBuilder, Layout, Strings, Value};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PackedColumn {
+    values: Encoding,
+    nulls: Option<Box<Field>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Encoding {
+    Words(Field),
+    /// Positions in a list of the distinct strings.
+    Listed(Field, Box<Strings>),
+    /// Short strings that seldom repeat, as the halves of their [numbers](Strings::inline).
+    Halves(Box<[Field; 2]>),
+}
+
+impl PackedColumn {
+    pub(super) fn new<'a>(column: &'a Column, rows: Range<usize>, loom: &mut Loom<'a>) -> Self {
+        let nulls = column.nulls().map(|nulls| &nulls[rows.clone()]).filter(|nulls| nulls.contains(&true));
+        let values = match (column.values(), nulls) {
+            (Values::Words(words), None) => Encoding::Words(loom.add(&words[rows])),
+            (Values::Words(words), Some(nulls)) => {
+                // A null's zero may be far from every value, so one of them stands in for it.
+                let words = words[rows].iter().zip(nulls);
+                let stand_in = words.clone().find(|&(_, &null)| !null).map_or(0, |(&word, _)| word);
+                let words: Vec<i64> = words.map(|(&word, &null)| if null { stand_in } else { word }).collect();
+                Encoding::Words(loom.add(words))
+            }
+            (Values::Strings(strings), _) => match dictionary::encode(strings, rows.clone()) {
+                Some((distinct, positions)) => Encoding::Listed(loom.add(positions), Box::new(distinct)),
+                None => Encoding::Halves(Box::new([64, 0].map(|shift| {
+                    let half = |row| (strings.inline(row).expect("long strings are listed") >> shift) as i64;
+                    loom.add(rows.clone().map(half).collect::<Vec<_>>())
+                }))),
+            },
+        };
+        let nulls = nulls.map(|nulls| loom.add(nulls.iter().map(|&null| i64::from(null)).collect::<Vec<_>>()).into());
+        Self { values, nulls }
+    }
+
+    pub(super) fn layout(&self) -> Layout {
+        if matches!(self.values, Encoding::Words(_)) { Layout::Word } else { Layout::Bytes }
+    }
+
+    pub(super) fn get(&self, packed: &BitRows, row: usize) -> Value {
+        match &self.values {
+            _ if self.nulls.as_ref().is_some_and(|nulls| packed.get(**nulls, row) != 0) => Value::Null,
+            Encoding::Words(words) => Value::Word(packed.get(*words, row)),
+            Encoding::Listed(positions, list) => Value::Bytes(list.get(packed.get(*positions, row) as usize).into()),
+            Encoding::Halves(halves) => {
+                let view = join(packed, **halves, row).to_be_bytes();
+                Value::Bytes(view[..usize::from(view[15])].into())
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn unpack(&self, packed: &BitRows, rows: impl Iterator<Item = usize> + Clone, into: &mut ColumnBuilder) {
+        let start = into.len();
+        match (&mut into.values, &self.values) {
+            (Values::Words(words), &Encoding::Words(field)) => packed.unpack(field, rows.clone(), words),
+            (Values::Strings(strings), &Encoding::Listed(positions, ref list)) => {
+                strings.extend_from(list, rows.clone().map(move |row| packed.get(positions, row) as usize));
+            }
+            (Values::Strings(strings), Encoding::Halves(halves)) => {
+                let halves = **halves;
+                strings.extend_inline(rows.clone().map(move |row| join(packed, halves, row)));
+            }
+            _ => panic!("chunks of different layouts were unpacked into one"),
+        }
+        into.extend_nulls(start, self.nulls.as_deref().map(|&nulls| rows.map(move |row| packed.get(nulls, row) != 0)));
+        if let (Values::Words(words), Some(_)) = (&mut into.values, &self.nulls) {
+            words[start..].iter_mut().zip(&into.nulls[start..]).for_each(|(word, &null)| *word *= i64::from(!null));
+        }
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        let values = match &self.values {
+            Encoding::Words(_) => 0,
+            Encoding::Listed(_, list) => size_of::<Strings>() + list.heap_bytes(),
+            Encoding::Halves(halves) => size_of_val(&**halves),
+        };
+        size_of::<Self>() + values + self.nulls.as_deref().map_or(0, size_of_val)
+    }
+
+    /// Whether each of `len` rows can be read without going astray.
+    pub(super) fn is_sound(&self, packed: &BitRows, len: usize) -> bool {
+        let is_held = |field: &Field| packed.holds(len, *field);
+        self.nulls.as_deref().is_none_or(is_held)
+            && match &self.values {
+                Encoding::Words(words) => is_held(words),
+                Encoding::Listed(positions, list) => {
+                    is_held(positions) && (0..len).all(|row| (packed.get(*positions, row) as usize) < list.len())
+                }
+                Encoding::Halves(halves) => {
+                    halves.iter().all(is_held) && (0..len).all(|row| Strings::is_inline(join(packed, **halves, row)))
+                }
+            }
+    }
+}
+
+#[inline]
+fn join(packed: &BitRows, [high, low]: [Field; 2], row: usize) -> u128 {
+    u128::from(packed.get(high, row) as u64) << 64 | u128::from(packed.get(low, row) as u64)
+}
