@@ -39,7 +39,7 @@ fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
         }
         Statement::Select { source: Source::Query { relation, .. }, .. }
         | Statement::Insert { source: Source::Query { relation, .. }, .. } => {
-            planner(catalog).query(&relation, NOW)?;
+            planner(catalog).query(&relation, Some(NOW))?;
             explain(catalog, &relation, true)?;
         }
         Statement::Explain { relation, verbose } => drop(explain(catalog, &relation, verbose)?),

@@ -9,7 +9,7 @@ use deltaflow_plan::Relation;
 use tokio::sync::watch;
 
 use crate::cell::{Cell, Restored, restore};
-use crate::checkpoint::{Incarnation, PartId, choose};
+use crate::checkpoint::{Incarnation, choose};
 use crate::mirror::Mirror;
 use crate::stats::Vitals;
 use crate::threads::Task;
@@ -30,11 +30,11 @@ enum Place {
 impl Cells {
     /// Starts one cell in this process, on the current Tokio runtime.
     pub fn local(host: Host, threads: usize) -> Self {
-        let (cell, helm) = Cell::new(Vitals::default());
+        let (cell, helm) = Cell::new(&host, Vitals::default());
         let task = Task::spawn(async move {
             let incarnation = Incarnation::new(1, threads);
             let restored = restore_best(&host, incarnation).await;
-            let shape = Shape { memory: host.memory.clone(), ..Shape::alone(threads) };
+            let shape = Shape { place: host.place, memory: host.memory.clone(), ..Shape::alone(threads) };
             helm.lead(&host, incarnation, shape, restored).await
         });
         Self(Arc::new(Place::Local(cell, task)))
@@ -43,6 +43,12 @@ impl Cells {
     /// Follows whichever cells the topology's workers form, on the current Tokio runtime.
     pub fn remote(topology: watch::Receiver<Topology>) -> Self {
         Self(Arc::new(Place::Remote(Mirror::start(topology))))
+    }
+
+    #[cfg(test)]
+    pub(crate) fn post(&self) -> crate::post::Post {
+        let Place::Local(cell, _) = &*self.0 else { panic!("only a cell has letters") };
+        cell.post.clone()
     }
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
@@ -92,8 +98,7 @@ async fn restore_best(host: &Host, incarnation: Incarnation) -> Restored {
     let held: Vec<_> = host.folder.parts().await.into_iter().map(|part| (0, part)).collect();
     let mut passed_over = HashSet::new();
     while let Some(choice) = choose(incarnation, &[0], &held, &passed_over) {
-        let part = PartId { checkpoint: choice.checkpoint, process: 0 };
-        match async { restore(host, part, host.folder.read(part).await?).await }.await {
+        match restore(host, choice.checkpoint, incarnation, 0, |part| host.folder.read(part)).await {
             Ok(restored) => return restored,
             Err(error) => tracing::warn!("passing over {}: {error}", choice.checkpoint),
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use deltaflow_dataflow::{Memory, WorkerStats};
 use deltaflow_log::{Link, Log};
+use deltaflow_plan::Place;
 
 use crate::checkpoint::Folder;
 use crate::stats::Usage;
@@ -18,6 +19,7 @@ const LEAST_GRACE_BYTES: usize = 256 << 20;
 /// A node's way to the log, its disk and its memory.
 #[derive(Clone)]
 pub struct Host {
+    pub(crate) place: Place,
     pub(crate) log: Log,
     pub(crate) link: Link,
     pub(crate) folder: Arc<Folder>,
@@ -34,7 +36,7 @@ impl Host {
             tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
         }
         let (folder, memory) = (Folder::new(data.join("checkpoints")), Memory::new(memory_bytes, spill_folder.clone()));
-        Self { log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
+        Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
     }
 
     /// The most that one view's content may take, packed. It can't spill, and a read unpacks it to several times that.

@@ -13,6 +13,7 @@ mod host;
 mod leaders;
 mod mirror;
 mod placement;
+mod post;
 mod stats;
 mod threads;
 mod topology;

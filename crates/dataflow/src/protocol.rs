@@ -53,8 +53,8 @@ pub enum Report {
     Applied(CommitTime),
     /// Each twin of the cell `to` needs this in its [`Inbox`](crate::Inbox), or what this cell's twin sends in its place.
     Parcel { to: usize, parcel: Parcel },
-    /// Every parcel of an earlier time has been reported. A cell with no others never says so.
-    Sent { before: CommitTime },
+    /// No parcel of an earlier time has yet to be reported, or is still needed. A cell with no others never says so.
+    Crossed { sent_before: CommitTime, received_before: CommitTime },
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
     Checkpoint { time: CommitTime, worker: usize, state: WorkerState },
     /// A worker will not report its part, since a node was dropped before it got that far.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Choice, Relation};
+use crate::{Choice, Graph, Node, Relation, ViewPlan};
 
 /// A snapshot, which is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct Catalog {
     first_draft_id: u64,
     choices: Arc<Vec<Arc<Choice>>>,
     suspensions: Arc<BTreeMap<ViewId, String>>,
+    questions: Arc<BTreeMap<ViewId, Arc<Question>>>,
+    builds: u64,
 }
 
 /// Tables and views share one space of names, and one of ids.
@@ -49,6 +51,13 @@ pub struct View {
     pub dependencies: BTreeSet<String>,
 }
 
+/// A one-off query that several cells must begin at one tick. It comes with its plan, and has no name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    pub graph: Graph,
+    pub plan: ViewPlan,
+}
+
 /// Edits that take effect together, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogChange {
@@ -66,11 +75,19 @@ pub enum Edit {
     /// From [`choose_plans`](crate::choose_plans).
     Plan(Arc<Choice>),
     /// Stops maintaining a view, if it still exists, and with it every view that reads it.
-    Suspend { view: ViewId, reason: String },
+    Suspend {
+        view: ViewId,
+        reason: String,
+    },
+    /// Has no effect if a table that it reads is gone. Its id is one that no view will ever have.
+    Ask(ViewId, Arc<Question>),
+    Withdraw(ViewId),
+    /// Has every cell start all views again from its tables.
+    Rebuild,
 }
 
 impl Catalog {
-    /// How many changes have been applied.
+    /// How many changes have been applied, leaving out questions, on which no statement's meaning depends.
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -103,6 +120,15 @@ impl Catalog {
 
     pub fn materialized_views(&self) -> impl Iterator<Item = &Arc<View>> {
         self.items().filter_map(Item::as_view).filter(|view| view.materialized)
+    }
+
+    pub fn questions(&self) -> &BTreeMap<ViewId, Arc<Question>> {
+        &self.questions
+    }
+
+    /// How many times the views have been rebuilt.
+    pub fn builds(&self) -> u64 {
+        self.builds
     }
 
     /// Each has a view that still exists.
@@ -148,7 +174,8 @@ impl Catalog {
         }
         let mut next = self.clone();
         change.edits.iter().try_for_each(|edit| next.edit(edit))?;
-        *self = Self { version: self.version + 1, first_draft_id: next.next_id, ..next };
+        let only_asks = matches!(change.edits[..], [Edit::Ask(..) | Edit::Withdraw(_)]);
+        *self = Self { version: self.version + u64::from(!only_asks), first_draft_id: next.next_id, ..next };
         Ok(())
     }
 
@@ -159,6 +186,12 @@ impl Catalog {
             Edit::Drop(name) => self.remove(name)?,
             Edit::Plan(choice) => Arc::make_mut(&mut self.choices).push(choice.clone()),
             Edit::Suspend { view, reason } => self.suspend(*view, reason),
+            Edit::Ask(id, question) if question.tables().all(|table| self.table(table).is_some()) => {
+                Arc::make_mut(&mut self.questions).insert(*id, question.clone());
+            }
+            Edit::Ask(..) => {}
+            Edit::Withdraw(id) => drop(Arc::make_mut(&mut self.questions).remove(id)),
+            Edit::Rebuild => (self.builds, self.questions) = (self.builds + 1, Arc::default()),
         }
         Ok(())
     }
@@ -190,6 +223,7 @@ impl Catalog {
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
+        Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table.0 != id));
         Ok(())
     }
 
@@ -206,6 +240,12 @@ impl Catalog {
         let is_suspended =
             |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
         view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
+    }
+}
+
+impl Question {
+    fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.graph.iter().filter_map(|(_, node)| if let Node::Table(table) = node { Some(table.id) } else { None })
     }
 }
 

@@ -112,12 +112,12 @@ pub struct Selection {
 pub struct NodeId(u128);
 
 /// A set of nodes that includes all their inputs.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Graph {
     nodes: BTreeMap<NodeId, Entry>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     node: Node,
     layouts: Vec<Layout>,

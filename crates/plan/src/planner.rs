@@ -35,7 +35,10 @@ pub struct Migration {
 impl Planner {
     /// Plans what `catalog` has gained since the last call, and forgets what it has lost or suspended.
     pub fn follow(&mut self, catalog: &Catalog) -> Migration {
-        let is_live = |view: ViewId| catalog.view(view).is_some() && catalog.suspension(view).is_none();
+        let is_live = |view: ViewId| {
+            catalog.view(view).is_some() && catalog.suspension(view).is_none()
+                || catalog.questions().contains_key(&view)
+        };
         let mut tables = Vec::new();
         for table in catalog.tables() {
             if let Entry::Vacant(entry) = self.tables.entry(table.id) {
@@ -43,8 +46,14 @@ impl Planner {
             }
         }
         let views = catalog.materialized_views().map(|view| view.id);
-        let views: Vec<ViewId> = views.filter(|&id| is_live(id) && !self.plans.contains_key(&id)).collect();
+        let mut views: Vec<ViewId> = views.filter(|&id| is_live(id) && !self.plans.contains_key(&id)).collect();
         self.add_views(catalog, views.iter().copied());
+        for (&id, question) in catalog.questions() {
+            if let Entry::Vacant(entry) = self.plans.entry(id) {
+                self.graph.import(&question.graph, entry.insert(question.plan.clone()).nodes());
+                views.push(id);
+            }
+        }
 
         let dropped_tables: Vec<_> =
             self.tables.extract_if(.., |&id, _| catalog.table(id).is_none()).map(|(id, _)| id).collect();
@@ -57,13 +66,19 @@ impl Planner {
 
     /// What takes an empty engine to where this planner is.
     pub fn everything(&self) -> Migration {
-        self.installation(self.tables.values().copied().collect(), self.plans.keys().copied().collect())
+        self.installation(self.tables.values().copied().collect(), self.views().collect())
     }
 
-    /// Plans a one-off query, with `now()` standing still. Fails if something that it reads is gone.
-    pub fn query(&self, relation: &Relation, now: CommitTime) -> Result<(Graph, ViewPlan)> {
+    /// Those that have a plan, questions among them.
+    pub fn views(&self) -> impl Iterator<Item = ViewId> {
+        self.plans.keys().copied()
+    }
+
+    /// Plans a one-off query, with `now()` standing still if it is known when that will run. Fails if something that it
+    /// reads is gone.
+    pub fn query(&self, relation: &Relation, now: Option<CommitTime>) -> Result<(Graph, ViewPlan)> {
         self.check_sources(relation)?;
-        let alone = Family::alone(prepare(relation, Some(now)));
+        let alone = Family::alone(prepare(relation, now));
         let (graph, mut plans) = self.plan_family(&alone, Sharing::Existing(&self.graph));
         Ok((graph, plans.remove(0)))
     }

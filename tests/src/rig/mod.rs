@@ -117,7 +117,7 @@ impl Rig {
     pub fn query(&mut self, id: ViewId, sql: &str) -> Result<Option<(Vec<Type>, Changes)>> {
         let statement = deltaflow_sql::parse(sql)?.remove(0).bind(self.catalog(), &[], self.time())?;
         let Statement::Select { source: Source::Query { relation, .. }, fields } = statement else { return Ok(None) };
-        let (graph, plan) = self.position.planner.query(&relation, self.time())?;
+        let (graph, plan) = self.position.planner.query(&relation, self.is_whole().then_some(self.time()))?;
         self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() });
         self.wait_until(|rig| rig.history.contains_key(&id));
         self.migrate(Migration { dropped_views: vec![id], ..Migration::default() });
@@ -224,7 +224,7 @@ impl Rig {
                 }
             }
             Report::Applied(time) => twin.applied = time,
-            Report::Sent { before } => twin.sent_before = before,
+            Report::Crossed { sent_before, .. } => twin.sent_before = sent_before,
             Report::Parcel { to, parcel } => {
                 self.post.send(from, to, self.twins.iter().positions(|twin| twin.place.cell == to), &parcel);
             }

@@ -3,17 +3,18 @@
 use std::time::{Duration, Instant};
 
 use deltaflow_log::{Position, Progress};
-use deltaflow_model::{CommitTime, Error, ViewId};
+use deltaflow_model::{Error, ViewId};
+use futures::future::join_all;
 use tokio::sync::{Semaphore, oneshot};
 
+use super::Cell;
 use super::driver::Request;
 use super::process::Saver;
-use super::{Cell, stopped};
 use crate::checkpoint::Head;
-use crate::feed::{Feed, History};
+use crate::feed::History;
 use crate::threads::blocking;
 
-/// How long a view may take to reach a checkpoint that the workers have reached, before it is left out.
+/// How long a view may take to reach a checkpoint that the workers have reached, before a lone cell leaves it out.
 const VIEW_PATIENCE: Duration = Duration::from_secs(5);
 /// While checkpoints fail, the log is kept for the last good one only so long: the disk may well be full.
 const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
@@ -30,11 +31,13 @@ pub(super) async fn keep_saving(
         // A slow disk is given a rest between one checkpoint and the next.
         tokio::time::sleep(saver.every.saturating_sub(took).max(took.min(saver.every))).await;
         let began = Instant::now();
-        let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
+        let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { continue };
         took = began.elapsed();
         if saved || position.running > last_saved.running + LOG_KEPT_AT_MOST {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
-            keep_log_for(&std::mem::replace(&mut last_saved, position), progress);
+            let older = std::mem::replace(&mut last_saved, position);
+            keep_log_for(&older, progress);
+            cell.post.note_saved(older.time);
         }
     }
 }
@@ -52,7 +55,9 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");
     let mut saved = false;
     if let Some(workers) = workers {
-        let head = Head { position: position.clone(), views: histories(&cell.feed, time).await };
+        cell.post.sent(time).await;
+        let views = histories(cell, &position).await;
+        let head = Head { place: cell.post.place(), position: position.clone(), views, letters: cell.post.kept() };
         saved = saver.save(time, workers, Some(head)).await;
     }
     parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();
@@ -60,10 +65,14 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
 }
 
 /// A history may run past `time`: a feed ignores the ticks that it is then given again.
-async fn histories(feed: &Feed, time: CommitTime) -> Vec<(ViewId, History)> {
-    let views = feed.listing().views;
-    let begun = views.values().filter(|view| view.complete().is_some());
-    tokio::time::timeout(VIEW_PATIENCE, futures::future::join_all(begun.map(|view| view.reach(time)))).await.ok();
+async fn histories(cell: &Cell, Position { time, catalog, .. }: &Position) -> Vec<(ViewId, History)> {
+    let (views, time) = (cell.feed.listing().views, *time);
+    if cell.post.place().is_whole() {
+        let begun = views.values().filter(|view| view.complete().is_some());
+        tokio::time::timeout(VIEW_PATIENCE, join_all(begun.map(|view| view.reach(time)))).await.ok();
+    } else {
+        join_all(views.values().filter(|view| catalog.view(view.id()).is_some()).map(|view| view.reach(time))).await;
+    }
     let covers = move |history: &History| (history.outline.since..=history.outline.complete).contains(&time);
     blocking(move || views.iter().filter_map(|(&id, view)| Some((id, view.history().filter(covers)?))).collect()).await
 }

@@ -20,7 +20,11 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(120);
 
 /// `done` is the last tick that the cell counts as done.
 pub(super) async fn keep_checking(cell: &Cell, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
-    tokio::time::timeout(OPENING_PATIENCE, views_begun(&cell.feed)).await.ok();
+    tokio::time::timeout(OPENING_PATIENCE, async {
+        tokio::join!(views_begun(&cell.feed), letters_current(cell, writer))
+    })
+    .await
+    .ok();
     let (note, mut heads) = mpsc::channel(HEADS_AHEAD);
     let asking = async {
         while let Ok(room) = note.reserve().await {
@@ -48,5 +52,15 @@ async fn views_begun(feed: &Feed) {
     for view in feed.listing().views.values() {
         // One that has ended is not waited for.
         view.reach(CommitTime::default()).await.ok();
+    }
+}
+
+/// A cell may hold no views at all, and be far behind with what it computes for the others.
+async fn letters_current(cell: &Cell, writer: &Writer) {
+    // The first wait may be long, and the second is for what piles up meanwhile.
+    for _ in 0..2 {
+        if let Ok(head) = writer.head().await {
+            cell.post.sent(head.time).await;
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! The nodes that a view or a one-off query is charged for.
 
-use deltaflow_plan::{Graph, Node, NodeId, ViewPlan};
+use deltaflow_model::ViewId;
+use deltaflow_plan::{Cut, Graph, Node, NodeId, ViewPlan};
 
-#[derive(Clone)]
 pub(super) struct Footprint {
     /// Those that it keeps alive.
     pub(super) nodes: Vec<NodeId>,
@@ -11,9 +11,15 @@ pub(super) struct Footprint {
 }
 
 impl Footprint {
-    pub(super) fn of(graph: &Graph, plan: &ViewPlan) -> Self {
-        let reachable = graph.reachable(plan.selections().map(|selection| selection.node));
-        let (tables, nodes) = reachable.into_iter().partition(|&node| matches!(graph.node(node), Node::Table(_)));
-        Self { nodes, tables }
+    /// By the names that the nodes have once they are `cut`, as in the workers' statistics.
+    pub(super) fn of(views: &[(ViewId, ViewPlan)], graph: &Graph, cut: Cut) -> Vec<(ViewId, Self)> {
+        let mut views = views.to_vec();
+        let graph = cut.apply(graph.clone(), views.iter_mut().map(|(_, plan)| plan));
+        let footprint = |(view, plan): (ViewId, ViewPlan)| {
+            let reachable = graph.reachable(plan.nodes()).into_iter();
+            let (tables, nodes) = reachable.partition(|&node| matches!(graph.node(node), Node::Table(_)));
+            (view, Self { nodes, tables })
+        };
+        views.into_iter().map(footprint).collect()
     }
 }

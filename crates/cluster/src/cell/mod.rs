@@ -9,10 +9,12 @@
 //! Invariant: what a cell declares depends on the log alone, never on when or from what it was started. So a cell is
 //! never repaired: at its first failure it is dropped, and another is made.
 
+mod amend;
 mod checkpoints;
 mod currency;
 mod driver;
 mod footprint;
+mod joining;
 mod memory;
 mod opening;
 mod pace;
@@ -38,6 +40,7 @@ use self::queries::Query;
 use crate::Host;
 use crate::checkpoint::Incarnation;
 use crate::feed::{Content, Feed};
+use crate::post::Post;
 use crate::stats::Vitals;
 
 /// Further one-off queries wait for their turn.
@@ -47,6 +50,7 @@ const QUERIES_AT_ONCE: usize = 32;
 #[derive(Clone)]
 pub(crate) struct Cell {
     pub(crate) feed: Feed,
+    pub(crate) post: Post,
     pub(crate) vitals: Vitals,
     requests: mpsc::Sender<Request>,
     query_turns: Arc<Semaphore>,
@@ -61,9 +65,10 @@ pub(crate) struct Helm {
 }
 
 impl Cell {
-    pub(crate) fn new(vitals: Vitals) -> (Self, Helm) {
+    pub(crate) fn new(host: &Host, vitals: Vitals) -> (Self, Helm) {
         let (requests, inbox) = mpsc::channel(QUERIES_AT_ONCE);
-        let cell = Self { feed: Feed::new(), vitals, requests, query_turns: Arc::new(Semaphore::new(QUERIES_AT_ONCE)) };
+        let query_turns = Arc::new(Semaphore::new(QUERIES_AT_ONCE));
+        let cell = Self { feed: Feed::new(), post: Post::new(host.place), vitals, requests, query_turns };
         (cell.clone(), Helm { cell, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
     }
 
@@ -86,22 +91,20 @@ impl Helm {
     pub(crate) async fn lead(self, host: &Host, incarnation: Incarnation, shape: Shape, restored: Restored) -> Error {
         let Self { cell, requests, parts_saved } = self;
         let Restored { part, ledger, progress } = restored;
-        let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), 0));
+        let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.cell));
         let writer = Writer::start(host.log.clone(), host.link.clone());
-        let (publisher, publish) = Publisher::new(cell.feed.clone());
+        let (publisher, publish) = Publisher::new(cell.feed.clone(), cell.post.clone());
         let (mut process, saver) =
             Process::start(host, incarnation, shape, part.workers, ledger, &cell.vitals, publish);
-        let opened = opening::open(part.head, &host.log, &progress, &mut process, &publisher).await;
-        let (position, planner) = match opened {
+        let opened = match opening::open(part.head, host, &writer, &progress, &mut process, &publisher).await {
             Ok(opened) => opened,
             Err(error) => return error,
         };
 
         let (done, done_watch) = watch::channel(CommitTime::default());
-        let reader = host.log.read_after(position.clone());
-        let saving = checkpoints::keep_saving(&cell, saver, &parts_saved, &progress, position.clone());
-        let driver =
-            Driver::new(process, publisher, position, planner, host.clone(), writer.clone(), cell.vitals.clone());
+        let reader = host.log.read_after(opened.position.clone());
+        let saving = checkpoints::keep_saving(&cell, saver, &parts_saved, &progress, opened.position.clone());
+        let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), cell.vitals.clone());
         tokio::select! {
             error = driver.run(reader, requests, &progress, done) => error,
             error = saving => error,

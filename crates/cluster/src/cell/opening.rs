@@ -3,16 +3,17 @@
 use std::io;
 use std::sync::Arc;
 
-use deltaflow_dataflow::Command;
-use deltaflow_log::{Base, Log, Position, Progress};
+use deltaflow_dataflow::{Command, WorkerState};
+use deltaflow_log::{Base, Position, Progress, Writer};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::{Migration, Planner};
 
 use super::Process;
 use super::checkpoints::keep_log_for;
+use super::joining::Joining;
 use super::publisher::Publisher;
 use crate::Host;
-use crate::checkpoint::{Head, Ledger, Loading, Part, PartId, Pieces};
+use crate::checkpoint::{CheckpointId, Head, Incarnation, Ledger, Loading, Part, PartId, Pieces};
 use crate::feed::News;
 use crate::threads::blocking;
 
@@ -28,11 +29,41 @@ pub(crate) struct Restored {
     pub(super) progress: Option<Progress>,
 }
 
-/// Loads a part of a checkpoint. An error says why the checkpoint must be passed over.
-pub(crate) async fn restore(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
+/// Where a cell stands once it is open.
+pub(super) struct Opened {
+    pub(super) position: Position,
+    pub(super) planner: Arc<Planner>,
+    pub(super) joining: Option<Joining>,
+}
+
+/// Loads what one `process` of a `cell` needs of a checkpoint. An error says why that must be passed over.
+pub(crate) async fn restore<Fetch: Future<Output = io::Result<Pieces>>>(
+    host: &Host,
+    checkpoint: CheckpointId,
+    cell: Incarnation,
+    process: usize,
+    pieces: impl Fn(PartId) -> Fetch,
+) -> io::Result<Restored> {
+    let Incarnation { processes, threads, .. } = checkpoint.by;
+    let mut parts = Vec::new();
+    for process in (process..processes).step_by(cell.processes) {
+        let id = PartId { checkpoint, process };
+        parts.push((process, load(host, id, pieces(id).await?).await?));
+    }
+    if checkpoint.by.is_shaped_like(cell) {
+        return Ok(parts.remove(0).1);
+    }
+    let states = parts.iter_mut().flat_map(|(process, old)| (*process * threads..).zip(old.part.workers.drain(..)));
+    let workers = WorkerState::inherit(states.collect(), processes * threads, cell.threads);
+    let Restored { part, progress, .. } = parts.into_iter().next().map(|(_, first)| first).unwrap_or_default();
+    Ok(Restored { part: Part { workers, ..part }, ledger: Ledger::default(), progress })
+}
+
+async fn load(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
     let loading = Loading::begin(pieces, id).await?;
-    let progress = match loading.position().cloned() {
-        Some(position) => Some(hold_log(host, position).await?),
+    let progress = match loading.origin() {
+        Some((place, _)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
+        Some((_, position)) => Some(hold_log(host, position.clone()).await?),
         None => None,
     };
     let (part, ledger) = loading.finish(host.memory.clone()).await?;
@@ -41,7 +72,7 @@ pub(crate) async fn restore(host: &Host, id: PartId, pieces: Pieces) -> io::Resu
 
 /// Makes sure that the log goes on from `position`, and will still do so when the loading is done.
 async fn hold_log(host: &Host, position: Position) -> io::Result<Progress> {
-    let progress = Progress::start(host.link.clone(), 0);
+    let progress = Progress::start(host.link.clone(), host.place.cell);
     keep_log_for(&position, &progress);
     match host.log.contains(&position).await.map_err(io::Error::other)? {
         true => Ok(progress),
@@ -51,21 +82,21 @@ async fn hold_log(host: &Host, position: Position) -> io::Result<Progress> {
 
 pub(super) async fn open(
     head: Option<Head>,
-    log: &Log,
+    host: &Host,
+    writer: &Writer,
     progress: &Progress,
     process: &mut Process,
     publisher: &Publisher,
-) -> Result<(Position, Arc<Planner>)> {
-    let (position, planner, views) = match head {
-        Some(Head { position, views }) => (position.clone(), plan(&position).await, views),
-        None => {
-            let base = log.base().await?;
-            progress.keep_from(base.position.next);
-            let (position, planner) = (base.position.clone(), plan(&base.position).await);
-            load_tables(base, planner.everything(), process, publisher).await?;
-            (position, planner, Vec::new())
+) -> Result<Opened> {
+    let (opened, views) = match head {
+        Some(Head { position, views, letters, .. }) => {
+            publisher.post.open(process.inbox(), Some(letters), position.time);
+            publisher.post.note_saved(position.time);
+            (Opened { planner: plan(&position).await, position, joining: None }, views)
         }
+        None => (open_tables(host, writer, progress, process, publisher).await?, Vec::new()),
     };
+    let Opened { position, planner, joining } = &opened;
     publisher.list(position.time, &position.catalog);
     let listed = publisher.feed.listing().views;
     for (id, history) in views {
@@ -74,9 +105,30 @@ pub(super) async fn open(
         }
     }
     process.send(Command::Tick { time: position.time, batches: Vec::new() });
-    publisher.migrate(planner.everything()).into_iter().for_each(|command| process.send(command));
+    let mut everything = planner.everything();
+    everything.views.retain(|_| joining.is_none());
+    publisher.resume(everything, position.time).into_iter().for_each(|command| process.send(command));
     publisher.feed.pulse();
-    Ok((position, planner))
+    Ok(opened)
+}
+
+async fn open_tables(
+    host: &Host,
+    writer: &Writer,
+    progress: &Progress,
+    process: &mut Process,
+    publisher: &Publisher,
+) -> Result<Opened> {
+    let base = host.log.base().await?;
+    progress.keep_from(base.position.next);
+    let (position, planner, mut joining) = (base.position.clone(), plan(&base.position).await, None);
+    load_tables(base, planner.everything(), process, publisher).await?;
+    if !host.place.is_whole() {
+        let head = writer.head().await?;
+        publisher.post.open(process.inbox(), None, head.time);
+        joining = Some(Joining::new(&head));
+    }
+    Ok(Opened { position, planner, joining })
 }
 
 async fn plan(position: &Position) -> Arc<Planner> {

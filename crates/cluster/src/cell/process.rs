@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{Command, Engine, Report, Shape, WorkerState};
+use deltaflow_dataflow::{Command, Engine, Inbox, Report, Shape, WorkerState};
 use deltaflow_model::{Code, CommitTime, Error};
 use tokio::sync::mpsc;
 
@@ -82,6 +82,10 @@ impl Process {
 
     pub(super) fn send(&mut self, command: Command) {
         self.engine.as_mut().expect("the engine runs until dropped").send(command);
+    }
+
+    pub(super) fn inbox(&self) -> Inbox {
+        self.engine.as_ref().expect("the engine runs until dropped").inbox()
     }
 
     pub(super) fn note_stats(&self) {

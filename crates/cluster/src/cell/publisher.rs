@@ -1,7 +1,8 @@
-//! Carries the engine's reports into the feed, or to whoever asked a one-off query.
+//! Carries the engine's reports into the feed or the post, or to whoever asked a one-off query.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_dataflow::{Changes, Command, Opening, Report};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
@@ -10,11 +11,15 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::feed::{Content, Feed, View};
+use crate::post::Post;
 
 const MAX_ANSWER_BYTES: usize = 256 << 20;
+/// In commit time.
+const GREET_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Publisher {
     pub(super) feed: Feed,
+    pub(super) post: Post,
     /// The time through which the tables have applied their input.
     pub(super) applied: watch::Receiver<CommitTime>,
     sinks: Arc<Mutex<HashMap<ViewId, Sink>>>,
@@ -23,55 +28,84 @@ pub(super) struct Publisher {
 
 /// Where a view's next report goes.
 enum Sink {
-    Content(Arc<View>),
+    /// At this time. If the view is being rebuilt, earlier reports may still come.
+    Content(Arc<View>, CommitTime),
     Changes(Arc<View>),
     Answer(oneshot::Sender<Result<Content>>),
 }
 
 impl Publisher {
     /// Also returns the function that takes the reports.
-    pub(super) fn new(feed: Feed) -> (Self, impl Fn(Report) + Send + Sync + 'static) {
+    pub(super) fn new(feed: Feed, post: Post) -> (Self, impl Fn(Report) + Send + Sync + 'static) {
         let (note_applied, applied) = watch::channel(CommitTime::default());
-        let publisher = Self { feed: feed.clone(), applied, sinks: Arc::default(), overflowed: Arc::default() };
+        let (sinks, overflowed) = (Arc::default(), Arc::default());
+        let publisher = Self { feed: feed.clone(), post: post.clone(), applied, sinks, overflowed };
         let (sinks, overflowed) = (publisher.sinks.clone(), publisher.overflowed.clone());
         let publish = move |report| match report {
-            Report::Applied(time) => drop(note_applied.send_replace(time)),
+            Report::Applied(time) => {
+                let period = |time: CommitTime| u128::from(time.0) / GREET_EVERY.as_millis();
+                if period(note_applied.send_replace(time)) < period(time) {
+                    post.greet_fronts(time);
+                }
+            }
             Report::Completed { time, views } => {
                 views.into_iter().for_each(|(view, changes)| deliver(&sinks, view, time, changes));
                 feed.pulse();
             }
             Report::Overflowed(views) => overflowed.lock().extend(views),
-            Report::Sent { .. } => {}
+            Report::Parcel { to, parcel } => post.send(to, &parcel),
+            Report::Crossed { sent_before, received_before } => post.note_crossed(sent_before, received_before),
             _ => unreachable!("the process keeps all other reports"),
         };
         (publisher, publish)
     }
 
-    /// Lists the views of `catalog`, as of `time`.
+    /// Lists the views of `catalog` of which this cell is the front, as of `time`.
     pub(super) fn list(&self, time: CommitTime, catalog: &Catalog) {
         let entry = |id, name| (id, catalog.suspension(id).map(|reason| super::suspension::error(name, reason)));
-        self.feed.list(time, Some(catalog.materialized_views().map(|view| entry(view.id, &view.name)).collect()));
+        let fronted = catalog.materialized_views().filter(|view| self.post.place().is_front_of(view.id));
+        self.feed.list(time, Some(fronted.map(|view| entry(view.id, &view.name)).collect()));
     }
 
-    /// Gets ready for the reports that a migration will cause, and returns the commands that carry it out. Its views
-    /// must have been listed. Those that the feed holds already are only asked for their changes.
-    pub(super) fn migrate(&self, migration: Migration) -> [Command; 2] {
+    /// Gets ready for the reports that a migration at `now` will cause, and returns the commands that carry it out. Its
+    /// views must have been listed.
+    pub(super) fn migrate(&self, migration: Migration, now: CommitTime) -> [Command; 2] {
+        self.commands(migration, now, |_| Opening::Content)
+    }
+
+    /// The same, for a cell that has just opened. A lone one lacks the views that its checkpoint left out.
+    pub(super) fn resume(&self, everything: Migration, now: CommitTime) -> [Command; 2] {
+        let is_whole = self.post.place().is_whole();
+        let is_lacking = |view: Option<&Arc<View>>| is_whole && view.is_some_and(|view| view.complete().is_none());
+        self.commands(everything, now, |view| if is_lacking(view) { Opening::Content } else { Opening::Changes })
+    }
+
+    fn commands(
+        &self,
+        migration: Migration,
+        now: CommitTime,
+        opening: impl Fn(Option<&Arc<View>>) -> Opening,
+    ) -> [Command; 2] {
         let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
         let (listed, mut sinks) = (self.feed.listing().views, self.sinks.lock());
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
         let views = views.into_iter().map(|(id, plan)| {
-            let view = listed[&id].clone();
-            let (sink, opening) = match view.complete() {
-                Some(_) => (Sink::Changes(view), Opening::Changes),
-                None => (Sink::Content(view), Opening::Content),
-            };
-            sinks.insert(id, sink);
+            let opening = opening(listed.get(&id));
+            sinks.extend(listed.get(&id).cloned().map(|view| match opening {
+                Opening::Content => (id, Sink::Content(view, now)),
+                Opening::Changes => (id, Sink::Changes(view)),
+            }));
             (id, plan, opening)
         });
         [
             Command::Install { graph, tables, views: views.collect() },
             Command::Drop { tables: dropped_tables, views: dropped_views },
         ]
+    }
+
+    /// Whether the view's content is awaited, though it may have had one before it was rebuilt.
+    pub(super) fn is_beginning(&self, view: ViewId) -> bool {
+        matches!(self.sinks.lock().get(&view), Some(Sink::Content(..)))
     }
 
     /// The views and queries that the engine has given up on since the last call.
@@ -94,17 +128,20 @@ impl Publisher {
 fn deliver(sinks: &Mutex<HashMap<ViewId, Sink>>, id: ViewId, time: CommitTime, changes: Changes) {
     let sink = {
         let mut sinks = sinks.lock();
+        if matches!(sinks.get(&id), Some(Sink::Content(_, due)) if time < *due) {
+            return;
+        }
         let sink = sinks.remove(&id);
-        if let Some(Sink::Content(view) | Sink::Changes(view)) = &sink {
+        if let Some(Sink::Content(view, _) | Sink::Changes(view)) = &sink {
             sinks.insert(id, Sink::Changes(view.clone()));
         }
         sink
     };
     match sink {
-        Some(Sink::Content(view)) => view.begin(time, &changes),
+        Some(Sink::Content(view, _)) => view.begin(time, &changes),
         Some(Sink::Changes(view)) => view.advance(time, &changes),
         Some(Sink::Answer(answer)) => drop(answer.send(to_answer(time, changes))),
-        None => {} // It was dropped while this was on its way.
+        None => {} // It was dropped while this was on its way, or is the twin's question.
     }
 }
 

@@ -1,19 +1,26 @@
 //! Runs one-off queries as short-lived views, so that SQL has one meaning, and they share what views have arranged.
+//!
+//! A lone cell installs one at once. Several must all do so at the same tick, so there it goes by way of the log, as a
+//! *question*, and the cell that asks is its front.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
-use deltaflow_dataflow::{Command, Opening};
-use deltaflow_model::{Error, Result, ViewId};
-use deltaflow_plan::{Graph, Relation, ViewPlan};
+use deltaflow_log::Writer;
+use deltaflow_model::{Code, Error, Result, ViewId};
+use deltaflow_plan::{Catalog, CatalogChange, Edit, Place, Question, Relation};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use super::footprint::Footprint;
-use super::publisher::Publisher;
+use super::amend::amend;
+use crate::checkpoint::nonce;
 use crate::feed::Content;
 
 /// No catalog will reach the ids from here up.
 const FIRST_ID: u64 = 1 << 63;
+/// A question that this twin didn't ask may be its twin's, or may have outlived its asker.
+const STRANGERS_KEPT: Duration = Duration::from_secs(120);
 
 pub(super) struct Query {
     pub(super) relation: Relation,
@@ -22,36 +29,76 @@ pub(super) struct Query {
     pub(super) abandoned: oneshot::Receiver<()>,
 }
 
-/// Those that are running.
-#[derive(Default)]
 pub(super) struct Queries {
-    pub(super) footprints: BTreeMap<ViewId, Footprint>,
-    begun: u64,
-    abandoned: JoinSet<ViewId>,
+    place: Place,
+    writer: Writer,
+    /// Those whose callers wait.
+    running: BTreeSet<ViewId>,
+    ending: JoinSet<(ViewId, Error)>,
+    withdrawing: JoinSet<()>,
+    /// When each was first seen.
+    strangers: BTreeMap<ViewId, Duration>,
 }
 
 impl Queries {
-    pub(super) fn begin(&mut self, query: Query, graph: Graph, plan: ViewPlan, publisher: &Publisher) -> Command {
-        let id = ViewId(FIRST_ID + self.begun);
-        self.begun += 1;
-        self.footprints.insert(id, Footprint::of(&graph, &plan));
-        publisher.expect_answer(id, query.answer);
-        self.abandoned.spawn(async move {
-            query.abandoned.await.ok();
-            id
+    pub(super) fn new(place: Place, writer: Writer) -> Self {
+        let (running, ending, withdrawing, strangers) = Default::default();
+        Self { place, writer, running, ending, withdrawing, strangers }
+    }
+
+    /// Names a query, and puts its `question` in the log if it has one.
+    pub(super) fn begin(&mut self, abandoned: oneshot::Receiver<()>, question: Option<Question>) -> ViewId {
+        let ids = (FIRST_ID + (nonce() >> 2)..).map(ViewId);
+        let id = ids.into_iter().find(|&id| self.place.is_front_of(id)).expect("only a front is asked");
+        let writer = self.writer.clone();
+        self.running.insert(id);
+        self.ending.spawn(async move {
+            if let Some(question) = question
+                && let Err(refusal) = ask(&writer, id, Arc::new(question)).await
+            {
+                return (id, refusal);
+            }
+            abandoned.await.ok();
+            (id, Error::new(Code::Cancelled, "the query was cancelled"))
         });
-        Command::Install { graph, tables: Vec::new(), views: vec![(id, plan, Opening::Content)] }
+        id
     }
 
-    /// Waits for a caller to go. Cancel safe, and `None` while no query is running.
-    pub(super) async fn next_abandoned(&mut self) -> Option<ViewId> {
-        self.abandoned.join_next().await?.ok()
+    /// Waits for a caller to go, or a question to be refused. Cancel safe, and `None` while no query is running.
+    pub(super) async fn next_ending(&mut self) -> Option<(ViewId, Error)> {
+        self.ending.join_next().await?.ok()
     }
 
-    /// A caller who still waits is given the `reason`.
-    pub(super) fn end(&mut self, id: ViewId, reason: Error, publisher: &Publisher) -> Option<Command> {
-        self.footprints.remove(&id)?;
-        publisher.refuse(id, reason);
-        Some(Command::Drop { tables: Vec::new(), views: vec![id] })
+    /// Says whether the query is to be dropped now. A question is dropped at the tick that withdraws it.
+    pub(super) fn end(&mut self, id: ViewId) -> bool {
+        if !self.place.is_whole() {
+            let writer = self.writer.clone();
+            let withdraw = move |catalog: &Catalog| catalog.questions().contains_key(&id).then_some(Edit::Withdraw(id));
+            self.withdrawing.spawn(async move { amend(&writer, withdraw).await });
+        }
+        self.running.remove(&id) && self.place.is_whole()
+    }
+
+    /// Withdraws the questions that nobody seems to wait for, now that the cell has been `running` for so long.
+    pub(super) fn sweep(&mut self, catalog: &Catalog, running: Duration) {
+        while self.withdrawing.try_join_next().is_some() {}
+        let strangers =
+            catalog.questions().keys().filter(|&id| self.place.is_front_of(*id) && !self.running.contains(id));
+        self.strangers = strangers.map(|&id| (id, *self.strangers.get(&id).unwrap_or(&running))).collect();
+        let stale = self.strangers.extract_if(.., |_, seen| *seen + STRANGERS_KEPT < running);
+        for (id, _) in stale.collect::<Vec<_>>() {
+            self.end(id);
+        }
+    }
+}
+
+async fn ask(writer: &Writer, id: ViewId, question: Arc<Question>) -> Result<()> {
+    let mut version = writer.latest().catalog.version();
+    loop {
+        match writer.change_catalog(CatalogChange { version, edits: vec![Edit::Ask(id, question.clone())] }).await? {
+            Some(position) if position.catalog.questions().contains_key(&id) => return Ok(()),
+            Some(_) => return Err(Error::new(Code::UndefinedTable, "the query reads a table that has been dropped")),
+            None => version = writer.head().await?.catalog.version(),
+        }
     }
 }

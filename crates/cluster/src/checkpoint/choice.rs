@@ -13,30 +13,30 @@ const WORTH_REPLAYING: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Choice {
     pub(crate) checkpoint: CheckpointId,
-    /// For each process, a node that holds its part.
+    /// For each of its parts, a node that holds it.
     pub(crate) sources: Vec<usize>,
 }
 
-/// `members` are the cell's nodes, by process, and `held` says which nodes hold which parts.
+/// `members` are the cell's nodes, by process, and `held` says which nodes hold which parts. A checkpoint of another
+/// shape will do, but less well, since most of its state has to be worked out again.
 pub(crate) fn choose(
     cell: Incarnation,
     members: &[usize],
     held: &[(usize, PartId)],
     passed_over: &HashSet<CheckpointId>,
 ) -> Option<Choice> {
-    let fits = |id: &CheckpointId| (id.by.processes, id.by.threads) == (cell.processes, cell.threads);
     let source = |part: PartId| {
         let holders = held.iter().filter(|(_, held)| *held == part).map(|&(node, _)| node);
-        holders.max_by_key(|&node| node == members[part.process])
+        holders.max_by_key(|node| members.get(part.process) == Some(node))
     };
-    let gather = |checkpoint| {
-        let sources = (0..cell.processes).map(|process| source(PartId { checkpoint, process }));
+    let gather = |checkpoint: CheckpointId| {
+        let sources = (0..checkpoint.by.processes).map(|process| source(PartId { checkpoint, process }));
         Some(Choice { checkpoint, sources: sources.collect::<Option<_>>()? })
     };
     let merit = |choice: &Choice| {
         let bonus = if choice.sources == members { WORTH_REPLAYING } else { Duration::ZERO };
-        choice.checkpoint.time.saturating_add(bonus)
+        (choice.checkpoint.by.is_shaped_like(cell), choice.checkpoint.time.saturating_add(bonus))
     };
-    let candidates = held.iter().map(|(_, part)| part.checkpoint).filter(|id| fits(id) && !passed_over.contains(id));
+    let candidates = held.iter().map(|(_, part)| part.checkpoint).filter(|id| !passed_over.contains(id));
     candidates.filter_map(gather).max_by_key(merit)
 }

@@ -8,13 +8,15 @@ use bytes::Bytes;
 use deltaflow_dataflow::{Memory, Run, STATE_VERSION, WorkerState};
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
+use deltaflow_plan::Place;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
 use super::folder::Pieces;
-use super::manifest::{MANIFEST, Manifest, PIECE, Piece, Stored, StoredView};
+use super::manifest::{MANIFEST, Manifest, PIECE, Piece, Stored, StoredHead, StoredView};
 use super::{Head, Ledger, Part, PartId};
 use crate::feed::{History, Update};
+use crate::post::{Kept, Sack};
 use crate::threads::{blocking, spawn_vital};
 
 /// Pieces are dealt in turn to so many threads. With a task for each piece the runtime started hundreds, and the heaps
@@ -52,9 +54,9 @@ impl Loading {
         Ok(Self { manifest, pieces })
     }
 
-    /// Where the log must be read from, if this is the first process's part.
-    pub(crate) fn position(&self) -> Option<&Position> {
-        self.manifest.position.as_ref()
+    /// Whose it is, and where the log must be read from, if this is the first process's part.
+    pub(crate) fn origin(&self) -> Option<(Place, &Position)> {
+        self.manifest.head.as_ref().map(|head| (head.place, &head.position))
     }
 
     /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there.
@@ -83,9 +85,20 @@ impl Assembly {
             let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, runs(stored)?)));
             workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()?, heritage: None });
         }
-        let views = manifest.views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
-        let head = manifest.position.map(|position| Head { position, views });
+        let head = manifest.head.map(|head| self.head(head)).transpose()?;
         Ok((Part { workers, head }, self.ledger))
+    }
+
+    fn head(&mut self, StoredHead { place, position, views, released, letters }: StoredHead) -> io::Result<Head> {
+        let views = views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
+        let sacks = letters.iter().map(|stored| self.letters(stored)).collect::<io::Result<_>>()?;
+        Ok(Head { place, position, views, letters: Kept { released, sacks } })
+    }
+
+    fn letters(&mut self, stored: &Stored) -> io::Result<Arc<Sack>> {
+        let Piece::Letters(sack) = self.piece()? else { return Err(cut_short()) };
+        self.ledger.note(&sack, stored);
+        Ok(sack)
     }
 
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {

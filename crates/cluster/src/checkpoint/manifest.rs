@@ -6,14 +6,16 @@ use std::sync::Arc;
 use deltaflow_dataflow::{Page, TraceId};
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_plan::Place;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, Incarnation, PartId};
 use crate::feed::{Outline, Update};
+use crate::post::Sack;
 
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 3);
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 2);
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 4);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -21,8 +23,16 @@ pub(crate) struct Manifest {
     pub(super) part: PartId,
     /// For each worker, each trace's runs.
     pub(super) workers: Vec<Vec<(TraceId, Vec<Stored>)>>,
-    pub(super) position: Option<Position>,
+    pub(super) head: Option<StoredHead>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredHead {
+    pub(super) place: Place,
+    pub(super) position: Position,
     pub(super) views: Vec<StoredView>,
+    pub(super) released: Vec<CommitTime>,
+    pub(super) letters: Vec<Stored>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,14 +62,19 @@ pub(super) struct FileId(pub(super) u64);
 pub(crate) enum Piece {
     Pages(Vec<Arc<Page>>),
     Updates(Vec<Arc<Update>>),
+    Letters(Arc<Sack>),
 }
 
 impl Manifest {
     /// In the order that loading wants them.
     pub(super) fn extents(&self) -> impl Iterator<Item = &Extent> {
         let runs = self.workers.iter().flatten().flat_map(|(_, runs)| runs);
-        let views = self.views.iter().flat_map(|view| std::iter::once(&view.base).chain(&view.stretches));
-        runs.chain(views).flatten()
+        let views = self
+            .head
+            .iter()
+            .flat_map(|head| &head.views)
+            .flat_map(|view| std::iter::once(&view.base).chain(&view.stretches));
+        runs.chain(views).chain(self.head.iter().flat_map(|head| &head.letters)).flatten()
     }
 }
 

@@ -17,6 +17,7 @@ use std::hash::{BuildHasher, RandomState};
 use deltaflow_dataflow::WorkerState;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_plan::Place;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::choice::{Choice, choose};
@@ -24,6 +25,7 @@ pub(crate) use self::folder::{Folder, Pieces};
 pub(crate) use self::load::Loading;
 pub(crate) use self::save::Ledger;
 use crate::feed::History;
+use crate::post::Kept;
 
 /// One life of a cell, from its forming to its first failure. Nothing from two of them is ever mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,19 +58,25 @@ pub(crate) struct Part {
 
 /// What a cell holds outside its dataflow. Its plans follow from the position's catalog.
 pub(crate) struct Head {
+    pub(crate) place: Place,
     pub(crate) position: Position,
     /// Each is complete at the position, or later. A view that was not is left out, and begins afresh.
     pub(crate) views: Vec<(ViewId, History)>,
+    pub(crate) letters: Kept,
 }
 
 impl Incarnation {
     pub(crate) fn new(processes: usize, threads: usize) -> Self {
         Self { nonce: nonce(), processes, threads }
     }
+
+    pub(crate) fn is_shaped_like(self, other: Self) -> bool {
+        (self.processes, self.threads) == (other.processes, other.threads)
+    }
 }
 
 /// A number that no other call, here or on another machine, is likely to give.
-fn nonce() -> u64 {
+pub(crate) fn nonce() -> u64 {
     RandomState::new().hash_one(())
 }
 

@@ -13,8 +13,8 @@ use deltaflow_dataflow::{Run, STATE_VERSION, TraceId, WorkerState};
 use deltaflow_model::ViewId;
 
 use super::folder::{DataFile, Folder};
-use super::manifest::{FileId, Manifest, PIECE, Piece, Stored, StoredView};
-use super::{Part, PartId};
+use super::manifest::{FileId, Manifest, PIECE, Piece, Stored, StoredHead, StoredView};
+use super::{Head, Part, PartId};
 use crate::feed::{History, Update};
 
 const OWN_FILE_BYTES: usize = 4 << 20;
@@ -42,6 +42,7 @@ struct Saving<'a> {
 enum Bundle {
     State,
     Updates,
+    Letters,
 }
 
 impl Ledger {
@@ -79,22 +80,23 @@ impl Ledger {
 
 impl Saving<'_> {
     fn write(mut self, id: PartId, part: Part) -> io::Result<Ledger> {
-        let (position, views) = part.head.map(|head| (head.position, head.views)).unzip();
         let manifest = Manifest {
             state_version: STATE_VERSION,
             part: id,
             workers: part.workers.into_iter().map(|state| self.worker(state)).collect::<io::Result<_>>()?,
-            position,
-            views: views
-                .into_iter()
-                .flatten()
-                .map(|(id, history)| self.view(id, history))
-                .collect::<io::Result<_>>()?,
+            head: part.head.map(|head| self.head(head)).transpose()?,
         };
         self.bundles.into_values().try_for_each(DataFile::finish)?;
         self.folder.commit(&manifest)?;
         self.new.note_files(&manifest);
         Ok(self.new)
+    }
+
+    fn head(&mut self, Head { place, position, views, letters }: Head) -> io::Result<StoredHead> {
+        let views = views.into_iter().map(|(id, history)| self.view(id, history)).collect::<io::Result<_>>()?;
+        let store = |sack| self.store(sack, Some(Bundle::Letters), std::iter::once(Piece::Letters(Arc::clone(sack))));
+        let stored = letters.sacks.iter().map(store).collect::<io::Result<_>>()?;
+        Ok(StoredHead { place, position, views, released: letters.released, letters: stored })
     }
 
     /// Lets go of each run once it is written, since the worker may have merged it away by now.

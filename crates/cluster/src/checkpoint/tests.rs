@@ -34,7 +34,8 @@ impl Bench {
         count(&self.view, 10);
         let id = part(self.view.complete().unwrap().0, CELL, 0);
         let views = vec![(self.view.id(), self.view.history().unwrap())];
-        let head = Head { position: Position::default(), views };
+        let head =
+            Head { place: Default::default(), position: Position::default(), views, letters: Default::default() };
         self.ledger.save(&self.folder, id, Part { workers: Vec::new(), head: Some(head) }).map(|()| id)
     }
 
@@ -122,7 +123,7 @@ async fn a_save_that_fails_costs_only_itself() {
 }
 
 #[test]
-fn the_choice_is_whole_of_one_incarnation_of_the_right_shape_and_by_preference_at_hand() {
+fn the_choice_is_whole_of_one_incarnation_and_by_preference_of_the_right_shape_and_at_hand() {
     let [ours, twin, next] = [1, 2, 3].map(|nonce| Incarnation { nonce, processes: 2, threads: 1 });
     let held = [
         (0, part(10_000, ours, 0)),
@@ -138,5 +139,6 @@ fn the_choice_is_whole_of_one_incarnation_of_the_right_shape_and_by_preference_a
     };
     assert_eq!(sources(&[]), Some(vec![0, 1]));
     assert_eq!(sources(&[held[0].1]), Some(vec![2, 3]));
-    assert_eq!(sources(&[held[0].1, held[3].1]), None);
+    assert_eq!(sources(&[held[0].1, held[3].1]), Some(vec![0]));
+    assert_eq!(sources(&[held[0].1, held[3].1, held[5].1]), None);
 }

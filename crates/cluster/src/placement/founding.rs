@@ -30,7 +30,7 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Ha
     if members.iter().any(|&member| member >= squad.len()) {
         return Error::new(Code::Cancelled, "workers have been removed");
     }
-    let (cell, helm) = Cell::new(node.vitals.clone());
+    let (cell, helm) = Cell::new(&node.host, node.vitals.clone());
     node.leading.send_replace(Some((cell, members.clone())));
     let incarnation = Incarnation::new(members.len(), node.topology.borrow().threads);
     let held = parts_held(node, &squad).await;
@@ -120,12 +120,10 @@ async fn invite(node: &Node, charter: &Charter, process: usize, parts_saved: &Se
 async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(Shape, Restored), Ending> {
     let restored = match &charter.start_from {
         None => Restored::default(),
-        Some(choice) => {
-            let (part, source) =
-                (PartId { checkpoint: choice.checkpoint, process }, &charter.squad[choice.sources[process]]);
-            let restored = async { restore(&node.host, part, pieces(node, source, part).await?).await }.await;
-            let holder = &source.name;
-            restored.map_err(|error| Ending::CannotRestore(format!("{} on {holder}: {error}", part.checkpoint)))?
+        Some(Choice { checkpoint, sources }) => {
+            let pieces = |part: PartId| pieces(node, &charter.squad[sources[part.process]], part);
+            let restored = restore(&node.host, *checkpoint, charter.incarnation, process, pieces).await;
+            restored.map_err(|error| Ending::CannotRestore(format!("{checkpoint}, held by {sources:?}: {error}")))?
         }
     };
     let peers = mesh::connect(node, charter, process).await.map_err(|error| {
@@ -133,7 +131,7 @@ async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(S
     })?;
     Ok((
         Shape {
-            place: Default::default(),
+            place: node.host.place,
             threads: charter.incarnation.threads,
             memory: node.host.memory.clone(),
             process,

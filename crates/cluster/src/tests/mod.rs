@@ -1,6 +1,7 @@
 //! Real cells on a real log, and what their tests share: a table of parcels that move between hubs, a view that counts
 //! them, and an auditor who subscribes to it and knows what it must hold at every time.
 
+mod cut;
 mod local;
 mod twins;
 

@@ -29,7 +29,8 @@ pub(super) struct Border {
     /// The views of which this cell is the front.
     fronted: HashMap<ViewId, Fronted>,
     now: CommitTime,
-    sent_before: CommitTime,
+    /// As last reported.
+    crossed: (CommitTime, CommitTime),
 }
 
 struct Fronted {
@@ -39,9 +40,9 @@ struct Fronted {
 
 impl Border {
     pub(super) fn new(place: Place, workers: usize, orders: Orders) -> Self {
-        let (incoming, exports, imports, fronted, now, sent_before) = Default::default();
+        let (incoming, exports, imports, fronted, now, crossed) = Default::default();
         let outgoing = Outgoing::new(place.cell);
-        Self { place, workers, orders, incoming, outgoing, exports, imports, fronted, now, sent_before }
+        Self { place, workers, orders, incoming, outgoing, exports, imports, fronted, now, crossed }
     }
 
     pub(super) fn tick(&mut self, now: CommitTime) {
@@ -145,9 +146,10 @@ impl Border {
     pub(super) fn let_out(&mut self, report: &dyn Fn(Report)) -> Option<Duration> {
         let soon = self.outgoing.dispatch(report);
         // A view may yet be installed at the last tick.
-        let before = self.outgoing.oldest().map_or(self.now, |oldest| oldest.min(self.now));
-        if before > std::mem::replace(&mut self.sent_before, before) && !self.place.is_whole() {
-            report(Report::Sent { before });
+        let before = |oldest: Option<CommitTime>| oldest.map_or(self.now, |oldest| oldest.min(self.now));
+        let crossed @ (sent_before, received_before) = (before(self.outgoing.oldest()), before(self.incoming.oldest()));
+        if crossed != std::mem::replace(&mut self.crossed, crossed) && !self.place.is_whole() {
+            report(Report::Crossed { sent_before, received_before });
         }
         soon
     }

@@ -169,7 +169,6 @@ fn a_cell_that_loses_a_process_fails_rather_than_completing() {
         match cell.next_report() {
             Report::Failed(_) => break,
             Report::Applied(time) => assert_eq!(time, CommitTime(1)),
-            Report::Sent { before } => assert!(before <= CommitTime(2)),
             _ => panic!("nothing else was asked for"),
         }
     }

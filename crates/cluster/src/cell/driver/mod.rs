@@ -9,11 +9,14 @@ use std::time::{Duration, Instant};
 use deltaflow_dataflow::Command;
 use deltaflow_log::{Position, Progress, Reader, Tick, Writer};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
-use deltaflow_plan::Planner;
+use deltaflow_plan::{Migration, Planner, Question};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
+use super::footprint::Footprint;
+use super::joining::Joining;
+use super::opening::Opened;
 use super::pace::{Pace, Pacer};
 use super::process::{Process, STATS_EVERY};
 use super::publisher::Publisher;
@@ -27,7 +30,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 
 pub(super) enum Request {
     Query(Query),
-    /// Answered with what the checkpoint will be as of.
+    /// Answered with what the checkpoint will be as of, or dropped if the cell has no views to save yet.
     Checkpoint(oneshot::Sender<Position>),
 }
 
@@ -37,6 +40,10 @@ pub(super) struct Driver {
     /// Of the last tick sent.
     position: Position,
     planner: Arc<Planner>,
+    /// While there is one, the engine runs the tables alone.
+    joining: Option<Joining>,
+    /// Of each view and query that the engine runs.
+    footprints: HashMap<ViewId, Footprint>,
     pacer: Pacer,
     /// For how long the driver had been running when it last woke, and when that was.
     running: Duration,
@@ -54,21 +61,24 @@ impl Driver {
     pub(super) fn new(
         process: Process,
         publisher: Publisher,
-        position: Position,
-        planner: Arc<Planner>,
+        Opened { position, planner, joining }: Opened,
         host: Host,
         writer: Writer,
         vitals: Vitals,
     ) -> Self {
+        let Migration { graph, mut views, .. } = planner.everything();
+        views.retain(|_| joining.is_none());
         Self {
             process,
             publisher,
             pacer: Pacer::new(position.time, position.next),
             position,
             planner,
+            joining,
+            footprints: Footprint::of(&views, &graph, host.place.cut).into_iter().collect(),
             running: Duration::ZERO,
             woke: Instant::now(),
-            queries: Queries::default(),
+            queries: Queries::new(host.place, writer.clone()),
             standing: HashMap::new(),
             suspending: JoinSet::new(),
             host,
@@ -100,9 +110,10 @@ impl Driver {
                 },
                 Some(request) = requests.recv() => match request {
                     Request::Query(query) => self.begin_query(query).await,
+                    Request::Checkpoint(_) if self.joining.is_some() => {}
                     Request::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
                 },
-                Some(query) = self.queries.next_abandoned() => self.end_query(query, cancelled()),
+                Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
                 Ok(()) = views_moved.changed() => {}
                 _ = rounds.tick() => self.make_rounds(pace.done),
@@ -121,39 +132,74 @@ impl Driver {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
         let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
         self.pacer.note_sent(self.running, position.time, position.next, rows);
+        // Nothing can be dropped and installed again at one time, so the old views go as of the tick before.
+        let rebuilds = position.catalog.builds() != self.position.catalog.builds();
+        if rebuilds {
+            self.migrate(Migration { dropped_views: self.planner.views().collect(), ..Migration::default() });
+        }
         self.process.send(Command::Tick { time: position.time, batches });
-        self.position = position;
-        if change.is_none() {
-            return self.publisher.feed.list(self.position.time, None);
+        let before = std::mem::replace(&mut self.position, position);
+        let mut migration = None;
+        if change.is_some() {
+            let (mut planner, catalog) = (std::mem::take(&mut self.planner), self.position.catalog.clone());
+            (migration, self.planner) =
+                blocking(move || (Some(Arc::make_mut(&mut planner).follow(&catalog)), planner)).await;
+            self.publisher.list(self.position.time, &self.position.catalog);
+        } else {
+            self.publisher.feed.list(self.position.time, None);
         }
-        let (mut planner, catalog) = (std::mem::take(&mut self.planner), self.position.catalog.clone());
-        let migration;
-        (migration, self.planner) = blocking(move || (Arc::make_mut(&mut planner).follow(&catalog), planner)).await;
-        self.publisher.list(self.position.time, &self.position.catalog);
-        self.publisher.migrate(migration).into_iter().for_each(|command| self.process.send(command));
+        self.joining.take_if(|joining| joining.is_over(&before, rebuilds, &self.writer));
+        if let Some(mut migration) = migration {
+            if rebuilds {
+                migration = Migration { dropped_tables: migration.dropped_tables, ..self.planner.everything() };
+            }
+            migration.views.retain(|_| self.joining.is_none());
+            self.migrate(migration);
+        }
     }
 
-    async fn begin_query(&mut self, query: Query) {
-        let (planner, relation, now) = (self.planner.clone(), query.relation.clone(), self.position.time);
-        match blocking(move || planner.query(&relation, now)).await {
-            Ok((graph, plan)) => self.process.send(self.queries.begin(query, graph, plan, &self.publisher)),
-            Err(error) => drop(query.answer.send(Err(error))),
+    fn migrate(&mut self, migration: Migration) {
+        for view in &migration.dropped_views {
+            self.footprints.remove(view);
+            let reason = "the query was stopped: it went over its budget, or what it reads was dropped or rebuilt";
+            self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
+        }
+        self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place.cut));
+        self.publisher
+            .migrate(migration, self.position.time)
+            .into_iter()
+            .for_each(|command| self.process.send(command));
+    }
+
+    async fn begin_query(&mut self, Query { relation, answer, abandoned }: Query) {
+        let (planner, now) = (self.planner.clone(), self.host.place.is_whole().then_some(self.position.time));
+        let (graph, plan) = match blocking(move || planner.query(&relation, now)).await {
+            Ok(planned) => planned,
+            Err(error) => return drop(answer.send(Err(error))),
+        };
+        let id =
+            self.queries.begin(abandoned, now.is_none().then(|| Question { graph: graph.clone(), plan: plan.clone() }));
+        self.publisher.expect_answer(id, answer);
+        if now.is_some() {
+            self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() });
         }
     }
 
-    /// The workers wait for each view that they are to save, so stragglers are left to be recomputed.
+    /// The workers wait for each view that they are to save, so a lone cell leaves stragglers to be recomputed. Others
+    /// can't: what they would need for that is in other cells, which will have moved on.
     fn begin_checkpoint(&mut self) -> Position {
-        let mut views = self.publisher.feed.positions();
-        views.retain(|_, complete| *complete >= self.pacer.overdue(self.running));
-        self.process.send(Command::Checkpoint { views: views.into_keys().collect() });
+        let mut keeping_up = self.publisher.feed.positions();
+        keeping_up.retain(|_, complete| *complete >= self.pacer.overdue(self.running));
+        let views = self.planner.views().filter(|view| !self.host.place.is_whole() || keeping_up.contains_key(view));
+        self.process.send(Command::Checkpoint { views: views.collect() });
         self.position.clone()
     }
 
+    /// A caller who still waits is given the `reason`.
     fn end_query(&mut self, id: ViewId, reason: Error) {
-        self.queries.end(id, reason, &self.publisher).into_iter().for_each(|command| self.process.send(command));
+        self.publisher.refuse(id, reason);
+        if self.queries.end(id) {
+            self.migrate(Migration { dropped_views: vec![id], ..Migration::default() });
+        }
     }
-}
-
-fn cancelled() -> Error {
-    Error::new(Code::Cancelled, "the query was cancelled")
 }

@@ -4,10 +4,9 @@ use std::collections::HashMap;
 
 use deltaflow_dataflow::NodeStats;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
-use deltaflow_plan::NodeId;
+use deltaflow_plan::{NodeId, Tier};
 
 use super::Driver;
-use crate::cell::footprint::Footprint;
 use crate::cell::pace::RUNAWAY_AFTER;
 use crate::cell::stall::Stall;
 use crate::cell::{memory, suspension};
@@ -25,9 +24,12 @@ impl Driver {
         for view in self.publisher.take_overflowed() {
             self.stop(view, "it changed by more at one time than memory has room for".into());
         }
+        self.queries.sweep(&self.position.catalog, self.running);
         while self.suspending.try_join_next().is_some() {}
         if self.suspending.is_empty() {
-            let verdicts = stalls.into_iter().filter_map(|(view, stall)| Some((view, stall.over_budget()?)));
+            // Work is weighed against the tables, of which a merger has none.
+            let stalls = stalls.into_iter().filter(|_| self.host.place.is_in(Tier::Leaves));
+            let verdicts = stalls.filter_map(|(view, stall)| Some((view, stall.over_budget()?)));
             let hogs = usages.iter().filter_map(|usage| self.hog(usage));
             let over: HashMap<_, _> = verdicts.chain(hogs).chain(self.oversized()).collect();
             over.into_iter().chain(self.runaways()).for_each(|(view, reason)| self.stop(view, reason));
@@ -36,9 +38,11 @@ impl Driver {
 
     /// The views and queries that have not moved since the last rounds.
     fn survey_stalls(&mut self, usages: &[Usage]) -> Vec<(ViewId, Stall)> {
-        let views = self.publisher.feed.listing().views;
-        let queries = self.queries.footprints.keys().map(|&query| (query, None));
-        let stands = views.values().map(|view| (view.id(), view.complete())).chain(queries).map(|(id, complete)| {
+        let (views, sent_before) = (self.publisher.feed.listing().views, self.publisher.post.sent_before());
+        let stands = self.footprints.keys().map(|&id| {
+            // Of another front's view, this cell knows only that it is no further than all that has been sent.
+            let elsewhere = (!self.host.place.is_front_of(id)).then_some(sent_before);
+            let complete = views.get(&id).map_or(elsewhere, |view| view.complete());
             let before = self.standing.get(&id).copied();
             (id, before.filter(|&(then, _)| then == complete).unwrap_or((complete, self.running)))
         });
@@ -48,14 +52,8 @@ impl Driver {
         let (rows, absorbed) = (by_node(nodes(), |node| node.rows), by_node(nodes(), |node| node.absorbed as usize));
         let stalled = self.standing.iter().filter(|(_, (_, since))| *since < self.running);
         let survey =
-            |(&id, &(_, since))| Some((id, Stall::of(&self.footprint(id)?, &rows, &absorbed, self.running - since)));
-        stalled.filter_map(survey).collect()
-    }
-
-    /// `None` for a view that is suspended.
-    fn footprint(&self, id: ViewId) -> Option<Footprint> {
-        let of_view = self.planner.plan(id).map(|plan| Footprint::of(self.planner.graph(), plan));
-        of_view.or_else(|| self.queries.footprints.get(&id).cloned())
+            |(&id, &(_, since))| (id, Stall::of(&self.footprints[&id], &rows, &absorbed, self.running - since));
+        stalled.map(survey).collect()
     }
 
     fn note_progress(&self, done: CommitTime, stalls: &[(ViewId, Stall)]) {
@@ -68,8 +66,9 @@ impl Driver {
     }
 
     fn runaways(&mut self) -> Vec<(ViewId, String)> {
-        let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
-        let applied = *self.publisher.applied.borrow();
+        let views = self.publisher.feed.positions().into_iter();
+        let views: Vec<_> = views.filter(|&(view, _)| !self.publisher.is_beginning(view)).collect();
+        let applied = self.publisher.post.heard_from_all().min(*self.publisher.applied.borrow());
         let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
         self.pacer.runaways(self.running, applied, &views).into_iter().map(|view| (view, reason.clone())).collect()
     }
@@ -82,7 +81,7 @@ impl Driver {
 
     fn hog(&self, usage: &Usage) -> Option<(ViewId, String)> {
         let resource = usage.shortage.as_ref()?;
-        let footprints: Vec<_> = self.standing.keys().filter_map(|&id| Some((id, self.footprint(id)?.nodes))).collect();
+        let footprints: Vec<_> = self.footprints.iter().map(|(&id, footprint)| (id, footprint.nodes.clone())).collect();
         let (hog, held) = memory::hog(&by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes), &footprints)?;
         Some((hog, format!("it holds {} MiB on a node that is running out of {resource}", held >> 20)))
     }

@@ -1,0 +1,185 @@
+//! A cell's letters to and from the other cells of its cut, whatever carries them.
+//!
+//! The carrier owes little: each letter for a cell must reach each of its twins at least once, from either twin of the
+//! sender, in any order. A cell that restarts asks again for all that is later than its checkpoint.
+//!
+//! Invariant: a letter is kept until its reader has released it, through restarts too, since checkpoints hold those
+//! that are kept. So each cell takes its checkpoints when it likes, and no failure makes another cell go back.
+
+mod letter;
+mod outbox;
+
+use std::sync::Arc;
+
+use deltaflow_dataflow::{Inbox, Parcel};
+use deltaflow_model::CommitTime;
+use deltaflow_plan::Place;
+use futures::Stream;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+pub(crate) use self::letter::Letter;
+use self::letter::Torn;
+use self::outbox::Outbox;
+pub(crate) use self::outbox::{Kept, Sack};
+
+/// Clones share it.
+#[derive(Clone)]
+pub(crate) struct Post(Arc<Office>);
+
+struct Office {
+    place: Place,
+    outbox: Mutex<Outbox>,
+    /// By the cell that a new letter is for.
+    posted: Vec<Notify>,
+    inbox: Mutex<Inbox>,
+    torn: Mutex<Torn>,
+    /// The latest time of a letter from each cell.
+    heard: Mutex<Vec<CommitTime>>,
+    saved: Mutex<CommitTime>,
+    /// `None` until the cell knows where it starts.
+    crossed: watch::Sender<Option<Crossed>>,
+}
+
+/// No letter of an earlier time has yet to be written, or is still needed here.
+#[derive(Clone, Copy)]
+struct Crossed {
+    sent_before: CommitTime,
+    received_before: CommitTime,
+}
+
+/// The letters that were asked for have been released. If the sender's twin says the same, the asker needs a newer
+/// checkpoint.
+#[derive(Debug)]
+pub(crate) struct TooOld;
+
+/// For the carrier.
+#[cfg_attr(not(test), expect(dead_code, reason = "only tests carry letters so far"))]
+impl Post {
+    /// The letters for the cell `to` that are later than `after`, old and new. It ends if it falls behind their release.
+    pub(crate) async fn outgoing(
+        &self,
+        to: usize,
+        after: CommitTime,
+    ) -> Result<impl Stream<Item = Letter> + use<>, TooOld> {
+        self.crossed(|_| true).await;
+        let cursor = self.0.outbox.lock().cursor(to, after)?;
+        Ok(futures::stream::unfold((self.0.clone(), cursor), move |(office, mut cursor)| async move {
+            let letter = loop {
+                let posted = office.posted[to].notified();
+                let next = office.outbox.lock().next(&mut cursor).ok()?;
+                match next {
+                    Some(letter) => break letter,
+                    None => posted.await,
+                }
+            };
+            Some((letter, (office, cursor)))
+        }))
+    }
+
+    /// What to ask the other cells for, once this one is ready to take letters.
+    pub(crate) async fn wanted_after(&self) -> CommitTime {
+        CommitTime(self.crossed(|_| true).await.received_before.0.saturating_sub(1))
+    }
+
+    pub(crate) fn deliver(&self, letter: Letter) {
+        if let Some(heard) = self.0.heard.lock().get_mut(letter.from) {
+            *heard = letter.time.max(*heard);
+        }
+        let needed_from = self.0.crossed.borrow().map(|crossed| crossed.received_before).unwrap_or_default();
+        let Some(pages) = self.0.torn.lock().join(letter, needed_from) else { return };
+        let (is_large, inbox) = (pages.len() > 1, self.0.inbox.lock().clone());
+        let open = move || letter::open(&pages).into_iter().for_each(|parcel| inbox.put(parcel));
+        if is_large { drop(tokio::task::spawn_blocking(open)) } else { open() }
+    }
+
+    /// The time of the oldest checkpoint that this twin might go back to. Zero while that is unknown.
+    pub(crate) fn saved(&self) -> CommitTime {
+        *self.0.saved.lock()
+    }
+
+    /// No twin of the cell `to` will ask again for what is `through` this time or earlier.
+    pub(crate) fn release(&self, to: usize, through: CommitTime) {
+        self.0.outbox.lock().release(to, through);
+    }
+}
+
+/// For the cell.
+impl Post {
+    pub(crate) fn new(place: Place) -> Self {
+        let cells = place.cut.cells();
+        let (outbox, heard) = (Outbox::new(cells).into(), vec![CommitTime::default(); cells].into());
+        let (inbox, torn, saved, crossed) = Default::default();
+        let posted = std::iter::repeat_with(Notify::new).take(cells).collect();
+        Self(Arc::new(Office { place, outbox, posted, inbox, torn, heard, saved, crossed }))
+    }
+
+    pub(crate) fn place(&self) -> Place {
+        self.0.place
+    }
+
+    /// Begins to send what a checkpoint `kept`, and to take letters that are later than `after`.
+    pub(crate) fn open(&self, inbox: Inbox, kept: Option<Kept>, after: CommitTime) {
+        kept.into_iter().for_each(|kept| self.0.outbox.lock().restore(kept));
+        *self.0.inbox.lock() = inbox;
+        self.0
+            .crossed
+            .send_replace(Some(Crossed { sent_before: CommitTime::default(), received_before: after.next() }));
+    }
+
+    pub(crate) fn send(&self, to: usize, parcel: &Parcel) {
+        self.post(to, letter::write(parcel));
+    }
+
+    /// Tells the fronts that this cell is alive and has got to `time`, so that they can tell a slow view from an outage.
+    pub(crate) fn greet_fronts(&self, time: CommitTime) {
+        let Place { cut, cell } = self.0.place;
+        cut.fronts().filter(|&front| front != cell).for_each(|front| self.post(front, vec![Letter::blank(cell, time)]));
+    }
+
+    /// A time that every other cell has got to.
+    pub(crate) fn heard_from_all(&self) -> CommitTime {
+        let heard = self.0.heard.lock();
+        let others = heard.iter().enumerate().filter(|&(cell, _)| cell != self.0.place.cell);
+        others.map(|(_, &time)| time).min().unwrap_or(CommitTime::END)
+    }
+
+    pub(crate) fn note_crossed(&self, sent_before: CommitTime, received_before: CommitTime) {
+        self.0.crossed.send_modify(|crossed| {
+            *crossed =
+                crossed.map(|it| Crossed { sent_before, received_before: received_before.max(it.received_before) });
+        });
+    }
+
+    pub(crate) fn note_saved(&self, time: CommitTime) {
+        *self.0.saved.lock() = time;
+    }
+
+    /// No letter of an earlier time has yet to be written.
+    pub(crate) fn sent_before(&self) -> CommitTime {
+        self.0.crossed.borrow().map(|crossed| crossed.sent_before).unwrap_or_default()
+    }
+
+    /// Waits until every letter of `time` has been written.
+    pub(crate) async fn sent(&self, time: CommitTime) {
+        if !self.0.place.is_whole() {
+            self.crossed(|crossed| crossed.sent_before > time).await;
+        }
+    }
+
+    /// For a checkpoint.
+    pub(crate) fn kept(&self) -> Kept {
+        self.0.outbox.lock().kept()
+    }
+
+    fn post(&self, to: usize, letters: Vec<Letter>) {
+        self.0.outbox.lock().extend(to, letters);
+        self.0.posted[to].notify_waiters();
+    }
+
+    async fn crossed(&self, is_enough: impl Fn(Crossed) -> bool) -> Crossed {
+        let mut crossed = self.0.crossed.subscribe();
+        let enough = crossed.wait_for(|crossed| crossed.is_some_and(&is_enough)).await.ok().and_then(|it| *it);
+        enough.expect("we hold the sender")
+    }
+}

@@ -1,0 +1,136 @@
+//! Two leaves and a merger, with no twins to fall back on, whose letters are carried in memory.
+
+use std::pin::pin;
+
+use deltaflow_plan::{Cut, Place};
+use futures::StreamExt;
+use tokio::task::JoinSet;
+
+use super::*;
+
+const CUT: Cut = Cut { leaves: 2, mergers: 1 };
+const FRONT: usize = 2;
+
+struct Layers {
+    cells: Vec<Cells>,
+    carriers: JoinSet<()>,
+}
+
+impl Layers {
+    async fn start(world: &World) -> Self {
+        let cells = (0..CUT.cells()).map(|cell| start_cell(world, cell, 2)).collect();
+        let mut layers = Self { cells, carriers: JoinSet::new() };
+        layers.connect();
+        layers
+    }
+
+    fn restart(&mut self, world: &World, cell: usize, threads: usize, meanwhile: impl FnOnce()) {
+        self.cells.remove(cell);
+        meanwhile();
+        self.cells.insert(cell, start_cell(world, cell, threads));
+        self.connect();
+    }
+
+    fn connect(&mut self) {
+        self.carriers = JoinSet::new();
+        for (from, to) in (0..CUT.cells()).flat_map(|from| (0..CUT.cells()).map(move |to| (from, to))) {
+            let (sender, reader) = (self.cells[from].post(), self.cells[to].post());
+            self.carriers.spawn(async move {
+                loop {
+                    let letters = sender.outgoing(to, reader.wanted_after().await).await;
+                    let mut letters = pin!(letters.expect("what isn't released is kept"));
+                    while let Some(letter) = letters.next().await {
+                        reader.deliver(letter);
+                        sender.release(to, reader.saved());
+                    }
+                }
+            });
+        }
+    }
+
+    fn front(&self) -> &Cells {
+        &self.cells[FRONT]
+    }
+}
+
+fn start_cell(world: &World, cell: usize, threads: usize) -> Cells {
+    let mut host = world.host(&cell.to_string());
+    host.place = Place { cut: CUT, cell };
+    Cells::local(host, threads)
+}
+
+async fn settled(world: &mut World) -> (Layers, Auditor) {
+    let layers = Layers::start(world).await;
+    let mut auditor = Auditor::open(world, layers.front()).await;
+    let stamp = auditor.audit(world).await;
+    for cell in 0..CUT.cells() {
+        world.checkpointed(&cell.to_string(), stamp).await;
+    }
+    (layers, auditor)
+}
+
+async fn builds(world: &World) -> u64 {
+    world.writer.head().await.unwrap().catalog.builds()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_cell_restarts_alone_at_any_size_and_no_subscriber_misses_a_change() {
+    let mut world = World::new().await;
+    let (mut layers, mut auditor) = settled(&mut world).await;
+    let builds_before = builds(&world).await;
+    for (cell, threads) in [(0, 2), (FRONT, 2), (1, 3), (FRONT, 1), (0, 1)] {
+        world.churn().await;
+        layers.restart(&world, cell, threads, || ());
+        auditor.resume(&world, layers.front()).await;
+        let stamp = auditor.audit(&mut world).await;
+        world.checkpointed(&cell.to_string(), stamp).await;
+    }
+    assert_eq!(builds(&world).await, builds_before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaf_that_has_stopped_still_has_the_letters_that_its_merger_never_saved() {
+    let mut world = World::new().await;
+    let (mut layers, mut auditor) = settled(&mut world).await;
+    layers.carriers.abort_all();
+    let unsent = world.churn().await;
+    for leaf in ["0", "1"] {
+        world.checkpointed(leaf, unsent).await;
+    }
+    drop(layers);
+
+    let layers = Layers::start(&world).await;
+    auditor.resume(&world, layers.front()).await;
+    auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_that_loses_every_checkpoint_has_all_the_views_rebuilt() {
+    let mut world = World::new().await;
+    let (mut layers, _) = settled(&mut world).await;
+    let builds_before = builds(&world).await;
+    layers.restart(&world, 1, 2, || {
+        std::fs::rename(world.checkpoints("1"), world.checkpoints("1").with_extension("lost")).unwrap()
+    });
+    let stamp = world.churn().await;
+
+    until(async || builds(&world).await > builds_before).await;
+    let content = patiently(world.view(layers.front(), "loads").await.unwrap().read(stamp)).await.unwrap();
+    assert_eq!(add(Rows::new(), &content.rows), world.loads_at(content.time));
+    Auditor::open(&world, layers.front()).await.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
+    let mut world = World::new().await;
+    let (layers, _) = settled(&mut world).await;
+    let (stamp, version) = (world.churn().await, world.writer.latest().catalog.version());
+
+    let query = world.bind("SELECT a.hub, count(*) FROM parcels a JOIN parcels b ON a.id + 0 = b.id GROUP BY 1");
+    let answers = futures::future::join_all([(); 3].map(|()| layers.front().query(query.clone(), stamp)));
+    for answer in patiently(answers).await {
+        assert_eq!(add(Rows::new(), &answer.unwrap().rows), world.loads_at(stamp));
+    }
+    until(async || world.writer.head().await.unwrap().catalog.questions().is_empty()).await;
+    assert_eq!(world.writer.latest().catalog.version(), version, "a query never makes a definition start again");
+}
