@@ -29,4 +29,25 @@ one Parquet file was damaged on each of the three stores within four seconds, ea
 after `cluster up` had returned for the one before. None noticed for 18 s, and by then no good copy was left. Once a cell needed the
 file, its workers exited at every start. No answer was wrong. `--faults damage-each-in-turn` was added to do this on purpose.
 
-**Cause.** Not yet known.
+**Cause.** A store took its inventory from the names of its files. It now reads them all first ([the details](cluster-faults.md)).
+Since then seed 150 has passed, and so have 66 rounds of `damage-each-in-turn` and 19 of `rot`.
+
+## With a bucket, a node whose clock is wrong can't start
+
+**Seen.** `faults run --bin B --drives --bucket s3://faults --seed 211 --seconds 280`. A worker whose clock was two hours behind was
+restarted, and exited each time with the bucket's 403 `RequestTimeTooSkewed`. The others went on, and no answer was wrong. But
+`docs/cluster.md` said that one wrong clock costs nothing.
+
+**Cause.** Every request to S3 is signed with the time, and is refused if that is over 15 minutes out.
+
+## The suite's own mistakes
+
+**A stall that was a slow exit.** `--shape serve --drives --seed 203 --memory 256MiB` waited two minutes for an acknowledgement after
+`failed-sync`. The server had panicked at once, as it should, but at a load average of 150 its backtrace took 1.7 s to print. The
+suite allowed 500 ms, found it alive, and so never restarted it. Now a node that has panicked is waited for, and must exit.
+
+**Kills stood in for power cuts.** A killed process keeps what it hasn't synced, so a missing sync could show only in
+`stalled-syncs`. With `--drives` each node has ext4 on a loop device, which is shut down without a flush. `lying-disks` turns the
+engine's syncs off, and a single cut then gave 346 violations. With syncs on, none has.
+
+**No batch was ever a backlog.** Bulk came in fresh batches of 5,000, so the rules that admit late rows had never met a fault.

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{Nemesis, clients, disks, drives, networks, processes};
+use super::{Nemesis, clients, disks, drives, networks, operators, processes};
 
 pub(crate) struct Fault {
     pub name: &'static str,
@@ -73,6 +73,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("blackout", Needs::Drives, 3, drives::black_out),
     fault("blackout-after-crash", Needs::Drives, 2, drives::black_out_after_crash),
     fault("blackout-after-repair", Needs::DrivesInCluster, 2, drives::black_out_after_repair),
+    fault("rolling-restart", Needs::LongRun, 1, operators::restart_in_turn),
+    fault("resize", Needs::Cluster, 1, operators::resize),
     fault("overload", Needs::Nothing, 1, clients::overload),
     fault("backlog", Needs::Nothing, 3, clients::upload_backlog),
     fault("stuck-subscriber", Needs::Nothing, 1, clients::stop_reading),

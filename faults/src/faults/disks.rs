@@ -13,7 +13,7 @@ use crate::record::{Promise, Violation, clock};
 use crate::schema::Table;
 use crate::system::disk::{self, Damage};
 use crate::system::shim::Switch;
-use crate::wait_until;
+use crate::{PATIENCE, stalled, wait_until};
 
 /// The roles whose disks hold something, stores twice over since theirs hold the data.
 pub(super) const KEEPERS: &[&str] = &["store", "store", "etcd", "worker"];
@@ -180,12 +180,27 @@ pub(super) fn wipe(nemesis: &mut Nemesis, node: usize) -> Result<()> {
 }
 
 fn with_switch(nemesis: &mut Nemesis, node: usize, switch: Switch, value: i64) -> Result<()> {
-    nemesis.system.shim.set(nemesis.node(node), switch, value)?;
-    nemesis.sleep(300..1_000);
-    nemesis.endure()?;
-    nemesis.system.shim.set(nemesis.node(node), switch, 0)?;
-    // A node that has just met the error must have time to exit, or it would seem to die for no reason later.
+    allowing_exit(nemesis, node, |nemesis| {
+        nemesis.system.shim.set(nemesis.node(node), switch, value)?;
+        nemesis.sleep(300..1_000);
+        nemesis.endure()?;
+        nemesis.system.shim.set(nemesis.node(node), switch, 0)
+    })
+}
+
+/// A node that has just met an error must have time to exit, or it would seem to die for no reason later. One that
+/// has panicked must exit, though on a busy machine its backtrace can take seconds.
+pub(super) fn allowing_exit(
+    nemesis: &mut Nemesis,
+    node: usize,
+    harm: impl FnOnce(&mut Nemesis) -> Result<()>,
+) -> Result<()> {
+    let panics = nemesis.node(node).panics();
+    harm(nemesis)?;
     nemesis.sleep(500..501);
+    let node = nemesis.node(node);
+    let is_settled = node.panics() == panics || wait_until(PATIENCE, || !node.is_alive());
+    ensure!(is_settled, stalled(&format!("{} to exit after its panic", node.name)));
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::disks::{KEEPERS, wipe};
+use super::disks::{KEEPERS, allowing_exit, wipe};
 use super::{ANY_ROLE, Nemesis};
 use crate::system::shim::Switch;
 
@@ -86,14 +86,13 @@ pub(super) fn unplug(nemesis: &mut Nemesis) -> Result<()> {
 pub(super) fn fill(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(KEEPERS);
     nemesis.excuse(&[node]);
-    for _ in 0..3 {
-        nemesis.system.drives[node].fill()?;
-        nemesis.endure()?;
-    }
-    nemesis.system.drives[node].make_room()?;
-    // A node that has just met the error must have time to exit, or it would seem to die for no reason later.
-    nemesis.sleep(500..501);
-    Ok(())
+    allowing_exit(nemesis, node, |nemesis| {
+        for _ in 0..3 {
+            nemesis.system.drives[node].fill()?;
+            nemesis.endure()?;
+        }
+        nemesis.system.drives[node].make_room()
+    })
 }
 
 /// Slows every sync for a moment before the blow, so that it falls between a write and its sync.

@@ -8,6 +8,7 @@ mod deck;
 mod disks;
 mod drives;
 mod networks;
+mod operators;
 mod processes;
 
 use std::collections::HashSet;

@@ -6,32 +6,25 @@ pub(crate) mod disk;
 mod drive;
 pub(crate) mod network;
 mod process;
+mod shape;
 pub(crate) mod shim;
 
 use std::fs::{self, File};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 
 use self::drive::Drive;
 pub(crate) use self::process::{Node, Stray};
+pub(crate) use self::shape::Layout;
+pub use self::shape::Shape;
 use self::shim::Shim;
 use crate::{Options, PATIENCE, stalled, wait_until};
-
-/// Which processes to run.
-#[derive(Clone, Copy, PartialEq, Debug, clap::ValueEnum)]
-pub enum Shape {
-    /// `deltaflow serve`.
-    Serve,
-    /// The smallest cluster: twelve nodes, in which a cell is one process.
-    Cluster,
-    /// Fifteen nodes: cells of two processes, and a spare.
-    WideCluster,
-}
 
 pub(crate) struct System {
     binary: PathBuf,
@@ -92,21 +85,24 @@ impl System {
             }
             return Ok(node.is_alive());
         }
-        let mut up = self.cluster_command("up")?;
-        if self.nodes.is_empty() {
-            let (workers, per_cell) = if self.shape == Shape::Cluster { (2, "1") } else { (5, "2") };
-            let nodes = (workers + if self.bucket.is_some() { 8 } else { 10 }).to_string();
-            up.args(["--nodes", &nodes, "--processes-per-cell", per_cell, "--threads", "2", "--memory", &self.memory]);
-            up.args(self.bucket.iter().flat_map(|bucket| ["--bucket", bucket]));
-            up.args(["--base-port", &self.base_port.to_string()]).args(self.is_isolated.then_some("--isolate"));
-        }
-        let mut up = up.spawn()?;
-        let has_ended = wait_until(PATIENCE, || !matches!(up.try_wait(), Ok(None)));
-        up.kill()?;
-        let status = up.wait()?;
+        let arguments = if self.nodes.is_empty() { self.founding_arguments() } else { Vec::new() };
+        let status = self.operate("up", &arguments, PATIENCE)?;
+        Ok(status.ok_or_else(|| stalled("`cluster up` to return"))?.success())
+    }
+
+    /// Runs `deltaflow cluster VERB`. `None` if it was cut short at the limit.
+    pub(crate) fn operate(&mut self, verb: &str, arguments: &[String], limit: Duration) -> Result<Option<ExitStatus>> {
+        let mut command = self.cluster_command(verb)?.args(arguments).spawn()?;
+        let has_ended = wait_until(limit, || !matches!(command.try_wait(), Ok(None)));
+        command.kill()?;
+        let status = command.wait()?;
         self.reread_listing()?;
-        ensure!(has_ended, stalled("`cluster up` to return"));
-        Ok(status.success())
+        Ok(has_ended.then_some(status))
+    }
+
+    pub(crate) fn size_arguments(&self, layout: Layout) -> Vec<String> {
+        let nodes = layout.workers + if self.bucket.is_some() { 8 } else { 10 };
+        vec![format!("--nodes={nodes}"), format!("--processes-per-cell={}", layout.processes_per_cell)]
     }
 
     /// Starts one node, and doesn't wait for it to catch up.
@@ -145,6 +141,16 @@ impl System {
     /// A folder for the suite's own files.
     pub(crate) fn scratch(&self, name: &str) -> PathBuf {
         self.folder.join(name)
+    }
+
+    fn founding_arguments(&self) -> Vec<String> {
+        let layout = self.shape.layout();
+        let mut arguments = self.size_arguments(layout);
+        arguments.extend([format!("--squads={}", layout.squads), "--threads=2".to_owned()]);
+        arguments.extend([format!("--memory={}", self.memory), format!("--base-port={}", self.base_port)]);
+        arguments.extend(self.bucket.iter().map(|bucket| format!("--bucket={bucket}")));
+        arguments.extend(self.is_isolated.then(|| "--isolate".to_owned()));
+        arguments
     }
 
     fn launch_server(&mut self) -> Result<()> {

@@ -56,8 +56,17 @@ impl Node {
 
     /// The last lines of its log.
     pub(crate) fn last_words(&self) -> String {
-        let log = fs::read(self.data.with_extension("log")).unwrap_or_default();
+        let log = self.log();
         String::from_utf8_lossy(&log[log.len().saturating_sub(700)..]).into_owned()
+    }
+
+    /// How often it has panicked, in all its lives.
+    pub(crate) fn panics(&self) -> usize {
+        String::from_utf8_lossy(&self.log()).matches(" panicked at ").count()
+    }
+
+    fn log(&self) -> Vec<u8> {
+        fs::read(self.data.with_extension("log")).unwrap_or_default()
     }
 
     fn pid(&self) -> Option<Pid> {
