@@ -166,17 +166,38 @@ ERROR:  cannot maintain materialized view "spot_checks" incrementally [not_maint
 DETAIL: The query calls random(), so a deleted row could not retract the value it produced.
 HINT:   Derive it from the row, such as id % 100, or store it in a column when you insert.
 
-CREATE MATERIALIZED VIEW gaps AS SELECT lag(grams) OVER (ORDER BY parcel) FROM parcels
+SELECT lag(grams, hub) OVER (ORDER BY parcel) FROM parcels
 ---
-ERROR:  cannot maintain materialized view "gaps" incrementally [not_maintainable]
-DETAIL: The query calls lag() OVER, and only row_number, rank and dense_rank take a window.
-HINT:   Join to a GROUP BY over the partition, or use a correlated subquery.
+ERROR:  lag by anything but a constant is not supported [not_supported]
+HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
 
-CREATE MATERIALIZED VIEW steps AS WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n) TABLE n
+SELECT sum(grams) OVER (ORDER BY hub, parcel RANGE 5 PRECEDING) FROM parcels
+---
+ERROR:  RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column [windowing_error]
+
+SELECT sum(grams) OVER (ORDER BY hub ROWS BETWEEN CURRENT ROW AND 1 PRECEDING) FROM parcels
+---
+ERROR:  a frame cannot start at CURRENT ROW and end at 1 PRECEDING [windowing_error]
+
+SELECT abs(grams) OVER () FROM parcels
+---
+ERROR:  OVER specified, but abs is not a window function nor an aggregate function [wrong_object_type]
+
+CREATE MATERIALIZED VIEW steps AS WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT a.i + b.i FROM n a, n b) TABLE n
 ---
 ERROR:  cannot maintain materialized view "steps" incrementally [not_maintainable]
-DETAIL: The query is recursive, and DeltaFlow does not yet iterate.
-HINT:   If the depth is bounded, write one join for each step.
+DETAIL: Its recursive half does more with the rows so far than to filter them and join them, once.
+HINT:   Use inner joins there. Group, rank or subtract in the query that reads the result.
+
+WITH RECURSIVE hubs AS (SELECT hub FROM hubs UNION SELECT 1) TABLE hubs
+---
+ERROR:  reading "hubs" before it is defined is not supported [not_supported]
+HINT:   A recursive query may mention itself only after its last UNION, and others only after their end.
+
+WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 0.5 FROM n) TABLE n
+---
+ERROR:  recursive query "n" column 1 has type integer in non-recursive term but type numeric overall [type_mismatch]
+HINT:   Cast the output of the non-recursive term to the correct type.
 
 SELECT hub, count(*) FROM parcels GROUP BY ROLLUP (hub)
 ---
@@ -188,7 +209,7 @@ SELECT string_agg(region, ',') FROM hubs
 ERROR:  function string_agg(text, unknown) does not exist [undefined_function]
 HINT:   Check its spelling.
 
-SELECT * FROM generate_series(1, 3)
+SELECT * FROM string_to_table('a b', ' ')
 ---
-ERROR:  FROM generate_series(1, 3) is not supported [not_supported]
+ERROR:  FROM string_to_table(...) is not supported [not_supported]
 HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.

@@ -6,11 +6,9 @@
 
 use std::time::Duration;
 
+pub(crate) use deltaflow_model::ADMISSION_WINDOW;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Table};
 use deltaflow_scalar::text::print_rfc3339;
-
-/// The longest that a segment may wait for its tick. The contract allows 5 s.
-pub(crate) const ADMISSION_WINDOW: Duration = Duration::from_secs(4);
 
 /// No row with an event time at or before this is accepted after `complete`, into a table with this `lateness`.
 pub fn sealed(complete: CommitTime, lateness: Duration) -> EventTime {

@@ -45,6 +45,10 @@ impl Aggregate {
         }
     }
 
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        std::iter::once(&mut self.argument).chain(&mut self.filter)
+    }
+
     pub fn ty(&self) -> Type {
         self.function.result_type(self.argument.ty()).expect("the binder checks an aggregate's argument")
     }

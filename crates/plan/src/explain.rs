@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use deltaflow_model::{Code, CommitTime, Error, Result, SortKey, Value, ViewId};
+use deltaflow_model::{Code, Error, Result, SortKey, Value, ViewId};
 use deltaflow_scalar::Map;
 use itertools::Itertools;
 
 use crate::family::Template;
-use crate::prepare::{check_maintainable, prepare};
+use crate::prepare::prepare;
 use crate::{
-    Catalog, Edit, Graph, Item, JoinKind, Node, NodeId, Planner, Ranking, Relation, Route, Selection, View, ViewPlan,
-    choose_plans,
+    Catalog, Edge, Edit, Fold, Framed, Framing, Graph, Item, JoinKind, Node, NodeId, Planner, Ranking, Relation, Route,
+    Selection, View, ViewPlan, choose_plans,
 };
 
 /// More views than this are counted rather than named.
@@ -53,11 +53,7 @@ fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
         name: String::new(),
         materialized: true,
         sql: String::new(),
-        // What cannot be maintained can still be asked once.
-        relation: match check_maintainable(relation) {
-            Ok(()) => relation.clone(),
-            Err(_) => prepare(relation, Some(CommitTime::default())),
-        },
+        relation: relation.clone(),
         fields: Vec::new(),
         order: Vec::new(),
         dependencies: relation.views().filter_map(|read| Some(draft.view(read)?.name.clone())).collect(),
@@ -156,6 +152,15 @@ impl fmt::Display for Node {
                 write!(f, "Top {} {}{}", top.limit, window(&top.group, &top.order, top.ranking), route(&input.route))?;
                 f.write_str(if top.keeps_losers { "" } else { ", forgetting losers" })
             }
+            Self::Window { input, framing: Framing { group, order, calls } } => {
+                let (calls, window) = (calls.iter().map(framed).join(", "), window(group, order, Ranking::RowNumber));
+                write!(f, "Window ({calls}) {window}{}", route(&input.route))
+            }
+            Self::Series { count, .. } => write!(f, "Series up to #{count}"),
+            Self::Recursion { input, recursion } => {
+                let (kind, key) = (if recursion.all { "" } else { " distinct" }, recursion.key.iter().join(", "));
+                write!(f, "Recursion{kind} by ({key}) to {}{}", mapping(&recursion.step), route(&input.route))
+            }
             Self::Number { input, group, order, ranking } => {
                 write!(f, "Number {}{}", window(group, order, *ranking), route(&input.route))
             }
@@ -184,6 +189,26 @@ fn window(group: &[usize], order: &[SortKey], ranking: Ranking) -> String {
         Ranking::DenseRank => " by dense rank",
     };
     format!("per {} in order ({}){ties}", columns(group), order.iter().map(term).join(", "))
+}
+
+fn framed(Framed { fold, start, end }: &Framed) -> String {
+    let fold = match fold {
+        Fold::Sum(column) => format!("sum of #{column}"),
+        Fold::Least(column) => format!("least #{column}"),
+        Fold::Greatest(column) => format!("greatest #{column}"),
+        Fold::Nth { column, index } => format!("#{column} in row {}", u64::from(*index) + 1),
+        Fold::Last { column, marker: None } => format!("last #{column}"),
+        Fold::Last { column, marker: Some(marker) } => format!("last #{column} with #{marker}"),
+        Fold::Place => "place after".to_owned(),
+        Fold::DensePlace => "dense place after".to_owned(),
+    };
+    let edge = |edge: &Edge| match edge {
+        Edge::Unbounded => String::new(),
+        Edge::Rows(rows) => rows.to_string(),
+        Edge::Ties(ties) => format!("{ties} ties"),
+        Edge::Value { bound, .. } => format!("#{bound}"),
+    };
+    format!("{fold} [{}..{}]", edge(start), edge(end))
 }
 
 fn route(route: &Route) -> String {

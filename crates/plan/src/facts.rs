@@ -68,6 +68,11 @@ impl Facts {
             Node::Sum { input, keys } => Self { only_expires: false, ..routed(input).grouped(*keys, width) },
             Node::Top { input, top } => routed(input).cut(top),
             Node::Number { input, .. } => routed(input).extended(width, false),
+            Node::Window { input, .. } => routed(input).extended(width, true),
+            Node::Series { input, .. } => {
+                Self { keys: Vec::new(), small: false, ..facts(*input).clone().extended(width, false) }
+            }
+            Node::Recursion { input, .. } => Self { rate: facts(input.node).rate, ..Self::unknown(width) },
             Node::Clock { input, .. } => facts(*input).clone().extended(width, false),
         }
     }

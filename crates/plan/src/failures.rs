@@ -1,4 +1,4 @@
-//! Finds where a query's errors come from: every `Map` below it that can fail.
+//! Finds where a query's errors come from: every `Map` below it that can fail, and every `Recursion`.
 //!
 //! In a family, a row that fails must break only the members that would have met it. So we follow the columns that
 //! pick a member down from the root, for as long as they decide which member a row could have reached.
@@ -30,6 +30,9 @@ pub(crate) fn sources(graph: &mut Graph, root: NodeId, parameters: usize, ends: 
         {
             sources.insert(add_source(graph, input, map, &inputs[0].1));
         }
+        if let Node::Recursion { .. } = graph.node(id) {
+            sources.insert(add_failed_steps(graph, id));
+        }
         stack.extend(inputs);
     }
     sources
@@ -58,7 +61,11 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
             let group = graph.arranged_by(id).unwrap_or_default();
             vec![(input.node, moved(&|column| group.contains(&column).then_some(column)))]
         }
-        Node::Clock { input, .. } => {
+        Node::Window { input, framing } => {
+            vec![(input.node, moved(&|column| framing.group.contains(&column).then_some(column)))]
+        }
+        Node::Recursion { input, .. } => vec![(input.node, Blame::new())],
+        Node::Clock { input, .. } | Node::Series { input, .. } => {
             vec![(*input, moved(&|column| (column < graph.layouts(*input).len()).then_some(column)))]
         }
         other => other.inputs().into_iter().map(|input| (input, blame.clone())).collect(),
@@ -75,5 +82,17 @@ fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> 
         added.collect()
     });
     let node = graph.add(Node::Failures { input, map, blame: columns });
-    (graph.add(Node::Arrange { input: Input { node, route: Route::Stay }, key: Vec::new() }), parameters)
+    (arranged(graph, node), parameters)
+}
+
+fn add_failed_steps(graph: &mut Graph, recursion: NodeId) -> Source {
+    let mut columns = opaque_columns(graph.layouts(recursion));
+    let project = columns.split_off(columns.len() - 2);
+    let node =
+        graph.add(Node::Map { input: recursion, map: Map { filter: vec![!project[0].clone().test_null()], project } });
+    (arranged(graph, node), Vec::new())
+}
+
+fn arranged(graph: &mut Graph, node: NodeId) -> NodeId {
+    graph.add(Node::Arrange { input: Input { node, route: Route::Stay }, key: Vec::new() })
 }

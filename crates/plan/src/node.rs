@@ -12,8 +12,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use deltaflow_model::{Layout, SortKey, Table, Value};
-use deltaflow_scalar::Map;
+use deltaflow_scalar::{Expr, Map};
 use serde::{Deserialize, Serialize};
+
+use crate::Framing;
 
 use crate::{Route, Tier};
 
@@ -51,6 +53,26 @@ pub enum Node {
     Top { input: Input, top: Top },
     /// Each row followed by its place in its group, from 1. A change renumbers the group, so keep groups small.
     Number { input: Input, group: Vec<usize>, order: Vec<SortKey>, ranking: Ranking },
+    /// Each row followed by the values of some window functions. A change touches only the rows near it.
+    Window { input: Input, framing: Framing },
+    /// Each row followed in turn by each number from 1 up to its column `count`.
+    Series { input: NodeId, count: usize },
+    /// The rows that can be reached, each followed by two nulls; and for each step that fails, nulls followed by the last
+    /// two columns of [`Node::Failures`].
+    Recursion { input: Input, recursion: Recursion },
+}
+
+/// Follows edges from some seeds for as long as there are any to follow.
+///
+/// An input row is a seed and then an edge, of which one is all nulls, and last a boolean: whether it is the edge.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recursion {
+    /// What an edge must begin with to lead from a row. It cannot fail.
+    pub key: Vec<Expr>,
+    /// Reads a row followed by such an edge, and makes the next row.
+    pub step: Map,
+    /// Whether a row counts once for each way to reach it, or just once.
+    pub all: bool,
 }
 
 /// The input of a node that keeps state. Only here do rows change workers.
@@ -139,6 +161,8 @@ impl Node {
             Self::Join { left, right, .. } => vec![*left, *right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![input.node],
             Self::Top { input, .. } | Self::Number { input, .. } => vec![input.node],
+            Self::Window { input, .. } | Self::Recursion { input, .. } => vec![input.node],
+            Self::Series { input, .. } => vec![*input],
         }
     }
 
@@ -147,6 +171,7 @@ impl Node {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(&input.route),
             Self::Top { input, .. } | Self::Number { input, .. } => Some(&input.route),
+            Self::Window { input, .. } | Self::Recursion { input, .. } => Some(&input.route),
             _ => None,
         }
     }
@@ -155,6 +180,7 @@ impl Node {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(input),
             Self::Top { input, .. } | Self::Number { input, .. } => Some(input),
+            Self::Window { input, .. } | Self::Recursion { input, .. } => Some(input),
             _ => None,
         }
     }
@@ -170,6 +196,8 @@ impl Node {
             Self::Join { left, right, .. } => vec![left, right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],
             Self::Top { input, .. } | Self::Number { input, .. } => vec![&mut input.node],
+            Self::Window { input, .. } | Self::Recursion { input, .. } => vec![&mut input.node],
+            Self::Series { input, .. } => vec![input],
         };
         inputs.into_iter().for_each(|input| *input = replace(*input));
         node
@@ -299,7 +327,7 @@ impl Graph {
             }
             Node::Repeat { input } => all_but(*input, 1),
             Node::Temporal { input } => all_but(*input, 2),
-            Node::Clock { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),
+            Node::Clock { input, .. } | Node::Series { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),
             Node::Union(inputs) => self.layouts(inputs[0]).to_vec(),
             Node::Join { left, right, kind: JoinKind::Inner } => [self.layouts(*left), self.layouts(*right)].concat(),
             Node::Join { left, .. } => self.layouts(*left).to_vec(),
@@ -307,6 +335,13 @@ impl Graph {
             Node::Sum { input, keys } => {
                 let (keys, summed) = self.layouts(input.node).split_at(*keys);
                 [keys, &[Layout::Word], summed].concat()
+            }
+            Node::Window { input, framing } => {
+                let layouts = self.layouts(input.node);
+                layouts.iter().copied().chain(framing.layouts(layouts)).collect()
+            }
+            Node::Recursion { input, recursion } => {
+                [&self.layouts(input.node)[..recursion.step.project.len()], &[Layout::Word, Layout::Bytes]].concat()
             }
             Node::Number { input, .. } => [self.layouts(input.node), &[Layout::Word]].concat(),
         }

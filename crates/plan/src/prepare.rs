@@ -1,9 +1,9 @@
-//! Rewrites a bound query into the form that the rest of the planner expects, and refuses what cannot be maintained.
+//! Rewrites a bound query into the form that the rest of the planner expects.
 //!
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
 //! it, and a [`Operator::Number`] whose places are only wanted up to some bound reads a [`Operator::Top`].
 
-use deltaflow_model::{Code, CommitTime, Error, Result, Value};
+use deltaflow_model::{CommitTime, Value};
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
@@ -29,21 +29,6 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
             other => other.into(),
         }
     })
-}
-
-/// Refuses a query that cannot be maintained incrementally, with the reason. Planning any other cannot fail.
-pub fn check_maintainable(relation: &Relation) -> Result<()> {
-    let refusal = Error::new(Code::NotMaintainable, "cannot maintain this query incrementally");
-    for part in prepare(relation, None).parts() {
-        if let Operator::Number { input, .. } = part.operator()
-            && !matches!(input.operator(), Operator::Top { limit: Some(_), .. })
-        {
-            return Err(refusal
-                .with_detail("It ranks rows with no limit, so one new row could renumber all the others.")
-                .with_hint("Keep the first few places, as in SELECT * FROM (...) ranked WHERE place <= 10."));
-        }
-    }
-    Ok(())
 }
 
 fn filter(input: Relation, predicate: Expr) -> Relation {

@@ -14,7 +14,7 @@ use deltaflow_scalar::Expr;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Aggregate, Ranking};
+use crate::{Aggregate, Framing, Ranking};
 
 /// A multiset of rows. Make one with `Operator::into`, or with the shorthands below.
 #[derive(Clone, Debug)]
@@ -88,6 +88,24 @@ pub enum Operator<R = Relation> {
     Intersect {
         left: R,
         right: R,
+        all: bool,
+    },
+    /// Each row followed by the values of some window functions.
+    Frames {
+        input: R,
+        framing: Framing,
+    },
+    /// Each row followed in turn by each `bigint` from 1 up to its column `count`.
+    Series {
+        input: R,
+        count: usize,
+    },
+    /// The rows of `seed`, and what `next` makes of any row so far followed by each of the `edges` that passes `on`.
+    Recursion {
+        seed: R,
+        edges: R,
+        on: Expr,
+        next: Vec<Expr>,
         all: bool,
     },
 }
@@ -164,6 +182,10 @@ impl Relation {
         Operator::Distinct { input: self }.into()
     }
 
+    pub fn framed(self, framing: Framing) -> Self {
+        Operator::Frames { input: self, framing }.into()
+    }
+
     /// The materialized views that it reads.
     pub(crate) fn views(&self) -> impl Iterator<Item = ViewId> {
         self.parts().into_iter().filter_map(|part| match part.operator() {
@@ -212,6 +234,8 @@ impl<R> Operator<R> {
             Self::Join { left, right, .. } | Self::Except { left, right, .. } => vec![left, right],
             Self::Intersect { left, right, .. } => vec![left, right],
             Self::Union { inputs } => inputs.iter().collect(),
+            Self::Frames { input, .. } | Self::Series { input, .. } => vec![input],
+            Self::Recursion { seed, edges, .. } => vec![seed, edges],
         }
     }
 
@@ -234,6 +258,11 @@ impl<R> Operator<R> {
                 Operator::Top { input: f(input), window: window.clone(), offset: *offset, limit: *limit }
             }
             Self::Number { input, window } => Operator::Number { input: f(input), window: window.clone() },
+            Self::Frames { input, framing } => Operator::Frames { input: f(input), framing: framing.clone() },
+            Self::Series { input, count } => Operator::Series { input: f(input), count: *count },
+            Self::Recursion { seed, edges, on, next, all } => {
+                Operator::Recursion { seed: f(seed), edges: f(edges), on: on.clone(), next: next.clone(), all: *all }
+            }
             Self::Union { inputs } => Operator::Union { inputs: inputs.iter().map(f).collect() },
             Self::Except { left, right, all } => Operator::Except { left: f(left), right: f(right), all: *all },
             Self::Intersect { left, right, all } => Operator::Intersect { left: f(left), right: f(right), all: *all },
@@ -246,10 +275,8 @@ impl Operator {
         match self {
             Self::Filter { predicate, .. } | Self::Join { on: predicate, .. } => vec![predicate],
             Self::Project { exprs, .. } => exprs.iter_mut().collect(),
-            Self::Aggregate { aggregates, .. } => aggregates
-                .iter_mut()
-                .flat_map(|call| std::iter::once(&mut call.argument).chain(&mut call.filter))
-                .collect(),
+            Self::Recursion { on, next, .. } => std::iter::once(on).chain(next).collect(),
+            Self::Aggregate { aggregates, .. } => aggregates.iter_mut().flat_map(Aggregate::exprs_mut).collect(),
             _ => Vec::new(),
         }
     }
@@ -257,6 +284,7 @@ impl Operator {
     fn has_types(&self) -> bool {
         match self {
             Self::Aggregate { input, keys, .. } => keys.iter().all(|&key| key < input.types().len()),
+            Self::Frames { input, framing } => framing.columns().into_iter().all(|column| column < input.width()),
             Self::Union { inputs } => !inputs.is_empty(),
             _ => true,
         }
@@ -273,7 +301,13 @@ impl Operator {
             Self::Aggregate { input, keys, aggregates } => {
                 keys.iter().map(|&key| input.types()[key]).chain(aggregates.iter().map(Aggregate::ty)).collect()
             }
-            Self::Number { input, .. } => [input.types(), &[Type::Int8]].concat(),
+            Self::Frames { input, framing } => input
+                .types()
+                .iter()
+                .copied()
+                .chain(framing.calls.iter().map(|call| call.fold.ty(input.types())))
+                .collect(),
+            Self::Number { input, .. } | Self::Series { input, .. } => [input.types(), &[Type::Int8]].concat(),
             _ => self.inputs()[0].types().to_vec(),
         }
     }

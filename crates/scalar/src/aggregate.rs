@@ -3,7 +3,9 @@
 //! A standing sum must forget a row exactly when the row is retracted, so nothing may round or overflow on the way.
 //! Each value is split into parts that add exactly, and the sums of the parts are put together afterwards.
 
-use deltaflow_model::{Column, Diff, Strings, Type};
+use std::ops::Range;
+
+use deltaflow_model::{Column, Diff, Strings, Type, ValueRef};
 
 use crate::numeric::{MAX_PRECISION, Numeric, numeric_type};
 use crate::{Expr, Function, SumFunction};
@@ -18,7 +20,22 @@ pub fn sum_numerics(numerics: &Column, diffs: &[Diff], groups: &[u32], group_cou
             *sum = std::mem::take(sum).plus(Numeric::decode(encoded).times(diff.into()));
         }
     }
-    let (mut strings, mut encoded) = (Strings::with_capacity(group_count), Vec::new());
+    encode_all(sums.into_iter())
+}
+
+/// For each of `ranges`, `base` plus the `numerics` in it, as [`sum_numerics`] would have it.
+pub fn sum_numeric_ranges(numerics: &Column, base: ValueRef<'_>, ranges: impl Iterator<Item = Range<usize>>) -> Column {
+    let decode =
+        |value| if let ValueRef::Bytes(encoded) = value { Numeric::decode(encoded) } else { Numeric::default() };
+    let mut before = vec![Numeric::default()];
+    for (row, value) in numerics.iter().enumerate() {
+        before.push(before[row].clone().plus(decode(value)));
+    }
+    encode_all(ranges.map(|range| before[range.end].clone().minus(before[range.start].clone()).plus(decode(base))))
+}
+
+fn encode_all(sums: impl Iterator<Item = Numeric>) -> Column {
+    let (mut strings, mut encoded) = (Strings::with_capacity(sums.size_hint().0), Vec::new());
     for sum in sums {
         encoded.clear();
         sum.trim().encode(&mut encoded);

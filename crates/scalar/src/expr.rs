@@ -74,6 +74,11 @@ impl Expr {
         Self::Call(Function::Time(TimeFunction::Shift), vec![self, micros], Type::TimestampTz)
     }
 
+    /// The same for a bigint.
+    pub fn shift_count(self, by: i64) -> Self {
+        Self::Call(Function::Time(TimeFunction::Shift), vec![self, Self::bigint(by)], Type::Int8)
+    }
+
     /// The value of a subquery that has `count` rows. Like any failure, having several matters only where it is read.
     pub fn unless_several(self, count: Self) -> Self {
         let message =

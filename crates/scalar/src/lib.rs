@@ -22,7 +22,7 @@ pub mod text;
 mod types;
 mod typing;
 
-pub use aggregate::sum_numerics;
+pub use aggregate::{sum_numeric_ranges, sum_numerics};
 pub use calendar::Unit;
 pub use expr::Expr;
 pub use function::{Comparison, Function, MathFunction, SumFunction, TextFunction, TimeFunction};

@@ -26,7 +26,7 @@ impl Parsed {
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
             Syntax::Session(Session::Show(name)) => one_line(name),
-            Syntax::Session(_) | Syntax::Subscribe { .. } => None,
+            Syntax::Session(_) | Syntax::Subscribe { .. } | Syntax::FinalView(_) => None,
         };
         let Parameters::Open(types) = binder.parameters else { unreachable!("they were open to begin with") };
         Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields })
@@ -48,6 +48,7 @@ impl Parsed {
                 }
                 other => definition(catalog, other),
             },
+            Syntax::FinalView(view) => define::create_view(catalog, view, true),
             Syntax::Subscribe { views, after, copy } => {
                 Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })
             }
@@ -66,7 +67,7 @@ impl Parsed {
 fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement> {
     match statement {
         ast::Statement::CreateTable(table) => define::create_table(catalog, table),
-        ast::Statement::CreateView(view) => define::create_view(catalog, view),
+        ast::Statement::CreateView(view) => define::create_view(catalog, view, false),
         ast::Statement::Drop { object_type, names, if_exists, cascade, .. } => {
             define::drop(catalog, *object_type, names, *if_exists, *cascade)
         }

@@ -101,7 +101,8 @@ impl<'a> Session<'a> {
             }
             Step::CreateView { question, materialized } => {
                 // Some queries are refused only when they are planned.
-                let created = self.run(&format!("EXPLAIN {1}; CREATE VIEW {} AS {1}", question.name, question.sql));
+                let created =
+                    self.run(&format!("EXPLAIN {1}; CREATE VIEW {} AS {1}", question.name, question.in_postgres));
                 if created && *materialized {
                     self.views.push(question);
                     self.ask(question);
@@ -114,7 +115,7 @@ impl<'a> Session<'a> {
                 dropped
             }
             Step::Ask(question) => {
-                let is_valid = self.run(&format!("EXPLAIN {}", question.sql));
+                let is_valid = self.run(&format!("EXPLAIN {}", question.in_postgres));
                 is_valid.then(|| self.ask(question)).is_some()
             }
             Step::Tick(time, batches) => {
@@ -144,7 +145,7 @@ impl<'a> Session<'a> {
             SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|index| row.get(index).map(Into::into)).collect()),
             _ => None,
         };
-        let answer = match self.client.simple_query(&question.sql) {
+        let answer = match self.client.simple_query(&question.in_postgres) {
             Ok(messages) => Some(messages.into_iter().filter_map(row).collect()),
             Err(error)
                 if question.comparison == Comparison::MayFail

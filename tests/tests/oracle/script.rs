@@ -39,6 +39,7 @@ pub(crate) struct TableDefinition {
 pub(crate) struct Question {
     pub(crate) name: String,
     pub(crate) sql: String,
+    pub(crate) in_postgres: String,
     pub(crate) kinds: Vec<Kind>,
     pub(crate) comparison: Comparison,
 }

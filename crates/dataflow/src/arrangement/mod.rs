@@ -12,6 +12,7 @@ mod index;
 mod mark;
 mod memory;
 mod merge;
+mod nearby;
 mod page;
 mod rank;
 mod run;

@@ -84,6 +84,14 @@ impl Snapshot {
         counts
     }
 
+    /// At most how many updates a lookup of each key of `groups` would read. This reads none.
+    pub(crate) fn updates(&self, groups: &Groups) -> Vec<usize> {
+        let mut updates = vec![0; groups.len()];
+        let hits = self.locate(groups, (0..groups.len() as u32).collect(), false);
+        hits.into_iter().for_each(|hit| updates[hit.group as usize] += hit.rows.len());
+        updates
+    }
+
     /// All the rows under the keys of `groups`, in no order, and in pieces of a bounded size however many they are.
     pub(crate) fn lookup_in_pieces(self, groups: Rc<Groups>) -> impl Iterator<Item = Found> {
         let mut waiting = vec![(0, groups.len())];

@@ -19,7 +19,7 @@ pub(super) struct Join {
 }
 
 #[derive(Clone, Copy)]
-enum Side {
+pub(super) enum Side {
     Left,
     Right,
 }
@@ -54,7 +54,7 @@ pub(super) fn content(left: &Snapshot, right: Snapshot, kind: JoinKind) -> Piece
     Box::new(left.scan().flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind)))
 }
 
-fn by_key(format: &Format, rows: &Chunk) -> Groups {
+pub(super) fn by_key(format: &Format, rows: &Chunk) -> Groups {
     format.groups(format.sort(rows))
 }
 
@@ -89,7 +89,7 @@ fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind) -> Pieces {
 }
 
 /// Each of the `changes` to one side, beside each row of the `other` with its key.
-fn pair_up(changes: Groups, side: Side, other: Snapshot) -> Pieces {
+pub(super) fn pair_up(changes: Groups, side: Side, other: Snapshot) -> Pieces {
     let changes = Rc::new(changes);
     let pieces = other.lookup_in_pieces(Rc::clone(&changes));
     Box::new(pieces.flat_map(move |found| Pairs { changes: Rc::clone(&changes), side, found, next: Some((0, 0)) }))

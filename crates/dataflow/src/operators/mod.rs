@@ -10,12 +10,15 @@ mod distinct;
 mod join;
 mod number;
 mod ranking;
+mod recursion;
 mod rowwise;
 mod schedule;
+mod series;
 mod sum;
 mod table;
 mod temporal;
 mod top;
+mod window;
 
 use std::rc::Rc;
 
@@ -40,6 +43,11 @@ pub(crate) trait Operator {
 
     fn pace(&self) -> Pace {
         Pace::InParts
+    }
+
+    /// Whether, despite what [`step`](Self::step) says, its state is only up to date once the output has been read.
+    fn works_as_it_is_read(&self) -> bool {
+        false
     }
 
     fn preparation(&self) -> Preparation {
@@ -72,7 +80,9 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<Format> {
         Node::Sum { keys, .. } => vec![Format::new(layouts, &(0..*keys).collect::<Vec<_>>(), &[]).unique()],
         Node::Top { top, .. } => top::formats(layouts, top),
         Node::Number { group, order, .. } => vec![Format::new(layouts, group, order)],
-        Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } => Vec::new(),
+        Node::Window { framing, .. } => vec![window::format(layouts, framing)],
+        Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
+        Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => Vec::new(),
         Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } => Vec::new(),
     }
 }
@@ -94,6 +104,9 @@ pub(crate) fn build<'a>(
         Node::Sum { .. } => Box::new(sum::Sum(own[0].clone())),
         Node::Top { top, .. } => Box::new(top::Top::new(top, own)),
         Node::Number { order, ranking, .. } => Box::new(number::Number::new(&own[0], order, *ranking)),
+        Node::Window { framing, .. } => Box::new(window::Window::new(framing, &own[0])),
+        Node::Series { count, .. } => Box::new(series::Series(*count)),
+        Node::Recursion { recursion, .. } => Box::new(recursion::Recursion::new(recursion, own)),
         Node::Join { left, right, kind } => {
             let [left, right] = [left, right].map(|&side| arrangements(side)[0].reader(now));
             Box::new(join::Join { left, right, kind: *kind })
@@ -139,6 +152,12 @@ pub(crate) fn content(
         Node::Distinct { .. } => Box::new(state(id).scan().map(|counts| distinct::content(&counts))),
         Node::Join { left, right, kind } => join::content(&state(*left), state(*right), *kind),
         Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => Box::new(state(id).scan()),
+        Node::Recursion { .. } => Box::new(state(id).scan()),
+        Node::Window { framing, .. } => {
+            let calls = framing.calls.len();
+            Box::new(state(id).scan().map(move |rows| window::output(&rows, calls)))
+        }
+        &Node::Series { input, count } => Box::new(of(input).flat_map(move |rows| series::expand(rows, count))),
         node @ (Node::Map { .. } | Node::Failures { .. } | Node::Repeat { .. } | Node::Union(_)) => {
             let inputs: Vec<Pieces> = node.inputs().into_iter().map(of).collect();
             let node = Rc::new(node.clone());
@@ -154,6 +173,11 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
         Node::Table(table) => table::content(table, &state[0], now),
         Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::Top { .. } => Box::new(fullest.scan()),
         Node::Number { .. } => Box::new(fullest.scan().map(|rows| rows.project(0..rows.width() - 1))),
+        Node::Window { input, .. } => {
+            let width = graph.layouts(input.node).len();
+            Box::new(fullest.scan().map(move |rows| rows.project(0..width)))
+        }
+        Node::Recursion { .. } => recursion::input(&state),
         node => unreachable!("no rows are routed to {node}"),
     }
 }

@@ -35,7 +35,7 @@ pub(super) fn apply(node: &Node, rows: Chunk) -> Chunk {
     }
 }
 
-fn failures(blamed: &Chunk, failures: Vec<(u32, Error)>) -> Chunk {
+pub(super) fn failures(blamed: &Chunk, failures: Vec<(u32, Error)>) -> Chunk {
     let failed = blamed.gather(&failures.iter().map(|(row, _)| *row).collect::<Vec<_>>());
     let code = |error: &Error| Code::ALL.iter().position(|&code| code == error.code).expect("it lists them all") as i64;
     let codes: Vec<i64> = failures.iter().map(|(_, error)| code(error)).collect();

@@ -124,7 +124,12 @@ impl Harness {
         }
         self.meter.updates.update(|updates| updates + changes.iter().flatten().map(Chunk::len).sum::<usize>() as u64);
         let pieces = self.operator.step(time, changes);
-        self.emitting = Some((time, if time == self.opening { Box::new(std::iter::empty()) } else { pieces }));
+        let pieces: Pieces = match time == self.opening {
+            true if self.operator.works_as_it_is_read() => Box::new(pieces.map(|piece| piece.slice(0..0))),
+            true => Box::new(std::iter::empty()),
+            false => pieces,
+        };
+        self.emitting = Some((time, pieces));
         true
     }
 }

@@ -10,7 +10,7 @@ use deltaflow_scalar::{Comparison, Expr};
 
 use super::{Site, as_site};
 use crate::exprs::{as_equality, same};
-use crate::{Aggregate, AggregateFunction, JoinType, Operator, Relation, Window};
+use crate::{Aggregate, AggregateFunction, Framing, JoinType, Operator, Relation, Window};
 
 /// The part's own columns, followed by one for each of `parameters`.
 #[derive(Clone)]
@@ -68,9 +68,14 @@ impl Lifter<'_> {
                 Operator::Top { input, window: regrouped(window), offset: *offset, limit: *limit }.into()
             }
             Operator::Number { window, .. } => {
-                let numbered = Relation::from(Operator::Number { input, window: regrouped(window) });
-                numbered.select((0..first.width()).chain([extra.end]).chain(extra))
+                first.ending_in_parameters(Operator::Number { input, window: regrouped(window) })
             }
+            Operator::Frames { framing, .. } => {
+                let framing = Framing { group: extra.chain(framing.group.clone()).collect(), ..framing.clone() };
+                first.ending_in_parameters(Operator::Frames { input, framing })
+            }
+            &Operator::Series { count, .. } => first.ending_in_parameters(Operator::Series { input, count }),
+            Operator::Recursion { .. } => return None,
             // The rest take rows as wholes, so it is enough that all their inputs have the same parameters.
             _ if inputs.iter().any(|input| input.parameters != first.parameters) => return None,
             _ => operator.map_inputs(|input| input.relation.clone()).into(),
@@ -168,6 +173,13 @@ impl Lifted {
     fn assemble(input: Relation, own: Vec<Expr>, parameters: BTreeMap<usize, Expr>, is_multiplied: bool) -> Self {
         let (parameters, extra): (Vec<usize>, Vec<Expr>) = parameters.into_iter().unzip();
         Self { relation: input.project([own, extra].concat()), parameters, is_multiplied }
+    }
+
+    /// `extension` adds columns to this relation, and they belong before the parameters.
+    fn ending_in_parameters(&self, extension: Operator) -> Relation {
+        let extended = Relation::from(extension);
+        let added = self.relation.width()..extended.width();
+        extended.select((0..self.width()).chain(added).chain(self.parameter_columns()))
     }
 
     /// Of the original part.

@@ -10,7 +10,9 @@
 
 mod aggregate;
 mod barriers;
+mod frames;
 mod join;
+mod recursion;
 mod sets;
 mod sharing;
 mod stream;
@@ -111,6 +113,12 @@ impl Lowering<'_> {
             Operator::Distinct { input } => self.lower_distinct(input, request),
             Operator::Top { input, window, offset, limit } => self.lower_top(input, window, *offset, *limit, request),
             Operator::Number { input, window } => self.lower_number(input, window, request),
+            Operator::Frames { input, framing } => self.lower_frames(input, framing, request),
+            Operator::Series { input, count } => self.lower_series(input, *count, request),
+            Operator::Recursion { seed, edges, on, next, all } => {
+                let rows = self.recursion(seed, edges, Map { filter: vec![on.clone()], project: next.clone() }, *all);
+                self.apply(rows, request)
+            }
             Operator::Union { inputs } => {
                 let branches = inputs.iter().map(|input| self.lower(input, request.clone())).collect();
                 self.union(branches)

@@ -69,6 +69,11 @@ impl Stream {
         as_column(&self.map.project[as_column(expr)?])
     }
 
+    /// The node's column for one of a stream that has been [settled](Lowering::settle).
+    pub(super) fn settled_column(&self, column: usize) -> usize {
+        as_column(&self.map.project[column]).expect("the stream is settled")
+    }
+
     pub(super) fn node_columns(&self, exprs: &[Expr]) -> Vec<usize> {
         exprs.iter().filter_map(|expr| self.node_column(expr)).collect()
     }

@@ -11,7 +11,7 @@ use super::{Lowering, Needed, Stream, columns_read, take_filters};
 use crate::exprs::{as_column, intern};
 use crate::facts::Facts;
 use crate::prepare::upper_bound;
-use crate::{Input, Node, Operator, Ranking, Relation, Route, Top, Window};
+use crate::{Framed, Framing, Input, Node, Operator, Ranking, Relation, Route, Top, Window};
 
 impl Lowering<'_> {
     pub(super) fn lower_top(
@@ -42,10 +42,19 @@ impl Lowering<'_> {
     }
 
     pub(super) fn lower_number(&mut self, input: &Relation, window: &Window, mut request: Map) -> Stream {
-        if let Operator::Top { window: cut, offset: 0, limit: Some(limit), .. } = input.operator()
-            && cut == window
-        {
-            request.filter.retain(|term| !holds_up_to(term, input.width(), *limit));
+        match input.operator() {
+            Operator::Top { window: cut, offset: 0, limit: Some(limit), .. } if cut == window => {
+                request.filter.retain(|term| !holds_up_to(term, input.width(), *limit));
+            }
+            // The groups may be large, so a change must not number all their rows again.
+            _ => {
+                let Window { group, order, ranking } = window.clone();
+                return self.lower_frames(
+                    input,
+                    &Framing { group, order, calls: vec![Framed::ranking(ranking)] },
+                    request,
+                );
+            }
         }
         if !columns_read(&request).contains(&input.width()) {
             return self.lower(input, request);
@@ -106,7 +115,7 @@ impl Lowering<'_> {
     /// The settled rows, and the window in terms of their node's columns.
     fn settle_ranked(&mut self, rows: &Stream, window: &Window) -> (Stream, Window) {
         let rows = self.settle(rows);
-        let window = moved(window, |column| as_column(&rows.map.project[column]).expect("the stream is settled"));
+        let window = moved(window, |column| rows.settled_column(column));
         (rows, window)
     }
 }

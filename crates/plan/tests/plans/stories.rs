@@ -25,6 +25,11 @@ fn time() {
 }
 
 #[test]
+fn windows() {
+    tell("windows");
+}
+
+#[test]
 fn families() {
     tell("families");
 }

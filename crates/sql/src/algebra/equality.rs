@@ -57,6 +57,6 @@ fn among_equals(relation: Relation) -> (Relation, Window) {
     (project(relation, columns), Window { group, order: Vec::new(), ranking: Ranking::RowNumber })
 }
 
-fn is_plain(relation: &Relation) -> bool {
+pub(crate) fn is_plain(relation: &Relation) -> bool {
     relation.types().iter().copied().all(is_canonical)
 }

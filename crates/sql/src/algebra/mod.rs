@@ -12,7 +12,9 @@ pub(crate) mod decorrelate;
 pub(crate) mod equality;
 mod rows;
 mod size;
+pub(crate) mod time_windows;
+pub(crate) mod window;
 
 pub(crate) use cardinality::{at_most_one_row, exactly_one_row};
-pub(crate) use rows::{Rows, Variable, can_fail, free_variables, position_or_push, project};
+pub(crate) use rows::{Rows, Variable, can_fail, free_variables, parts_reading_clock, position_or_push, project};
 pub(crate) use size::{check_size, size};

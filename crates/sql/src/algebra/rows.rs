@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use deltaflow_model::Type;
-use deltaflow_plan::{Operator, Relation};
+use deltaflow_plan::{Aggregate, JoinType, Operator, Relation};
 use deltaflow_scalar::{Expr, Function};
 
 /// Names one column throughout a statement. In an [`Expr`] it is a column number too large to be a position.
@@ -69,6 +69,11 @@ impl Rows {
         expr.remap(|column| Variable::from_column(column).and_then(|named| self.position(named)).unwrap_or(column))
     }
 
+    pub(crate) fn place_aggregate(&self, mut call: Aggregate) -> Aggregate {
+        call.exprs_mut().for_each(|expr| *expr = self.place(expr.clone()));
+        call
+    }
+
     pub(crate) fn filter(self, predicate: Expr) -> Self {
         if predicate == Expr::and([]) || predicate == Expr::boolean(true) {
             return self;
@@ -101,10 +106,20 @@ pub(crate) fn project(relation: Relation, exprs: Vec<Expr>) -> Relation {
     if exprs == relation.columns() { relation } else { relation.project(exprs) }
 }
 
-pub(crate) fn position_or_push(exprs: &mut Vec<Expr>, wanted: Expr) -> usize {
-    exprs.iter().position(|expr| *expr == wanted).unwrap_or_else(|| {
-        exprs.push(wanted);
-        exprs.len() - 1
+/// A join, unless it is an inner one with the one row of no columns.
+pub(super) fn joined(left: Relation, right: Relation, kind: JoinType, on: Expr) -> Relation {
+    let unit = Rows::unit().relation;
+    match kind {
+        JoinType::Inner if left == unit => right.filter(on),
+        JoinType::Inner if right == unit => left.filter(on),
+        _ => left.join(right, kind, on),
+    }
+}
+
+pub(crate) fn position_or_push<T: PartialEq>(list: &mut Vec<T>, wanted: T) -> usize {
+    list.iter().position(|known| *known == wanted).unwrap_or_else(|| {
+        list.push(wanted);
+        list.len() - 1
     })
 }
 
@@ -112,9 +127,16 @@ pub(crate) fn free_variables(relation: &Relation) -> BTreeSet<Variable> {
     relation.parts().into_iter().flat_map(expressions).flat_map(Variable::all_in).collect()
 }
 
+pub(crate) fn parts_reading_clock(relation: &Relation) -> usize {
+    relation.parts().into_iter().filter(|part| expressions(part).into_iter().any(Expr::mentions_now)).count()
+}
+
 /// Whether some row might make it report an error.
 pub(crate) fn can_fail(relation: &Relation) -> bool {
-    relation.parts().into_iter().flat_map(expressions).any(Expr::can_fail)
+    let fails = |part: &Relation| {
+        matches!(part.operator(), Operator::Recursion { .. }) || expressions(part).into_iter().any(Expr::can_fail)
+    };
+    relation.parts().into_iter().any(fails)
 }
 
 /// Whether it reads the value of a subquery that may have several rows.
@@ -128,6 +150,7 @@ pub(super) fn expressions(relation: &Relation) -> Vec<&Expr> {
     match relation.operator() {
         Operator::Filter { predicate, .. } | Operator::Join { on: predicate, .. } => vec![predicate],
         Operator::Project { exprs, .. } => exprs.iter().collect(),
+        Operator::Recursion { on, next, .. } => std::iter::once(on).chain(next).collect(),
         Operator::Aggregate { aggregates, .. } => {
             aggregates.iter().flat_map(|aggregate| aggregate.filter.iter().chain([&aggregate.argument])).collect()
         }

@@ -31,12 +31,7 @@ impl Binder<'_> {
         arguments: &Arguments<'_>,
         filter: Option<&ast::Expr>,
     ) -> Result<Expr> {
-        let argument = self.aggregated(name, function, arguments)?;
-        let filter = filter.map(|filter| self.in_clause(Clause::Filter, |binder| binder.condition(filter, "FILTER")));
-        // Copies of a value cannot change its least, greatest or truest.
-        let distinct = arguments.distinct
-            && matches!(function, AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Avg);
-        let aggregate = Aggregate { function, argument, distinct, filter: filter.transpose()? };
+        let aggregate = self.aggregate_call(name, function, arguments, filter)?;
         let (level, ty) = (self.owner(&aggregate)?, aggregate.ty());
         if let Some((variable, _)) = self.levels[level].aggregates.iter().find(|(_, other)| *other == aggregate) {
             return Ok(variable.read(ty));
@@ -45,6 +40,21 @@ impl Binder<'_> {
         self.facts(variable).level = level;
         self.levels[level].aggregates.push((variable, aggregate));
         Ok(variable.read(ty))
+    }
+
+    pub(super) fn aggregate_call(
+        &mut self,
+        name: &str,
+        function: AggregateFunction,
+        arguments: &Arguments<'_>,
+        filter: Option<&ast::Expr>,
+    ) -> Result<Aggregate> {
+        let argument = self.aggregated(name, function, arguments)?;
+        let filter = filter.map(|filter| self.in_clause(Clause::Filter, |binder| binder.condition(filter, "FILTER")));
+        // Copies of a value cannot change its least, greatest or truest.
+        let distinct = arguments.distinct
+            && matches!(function, AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Avg);
+        Ok(Aggregate { function, argument, distinct, filter: filter.transpose()? })
     }
 
     fn aggregated(&mut self, name: &str, function: AggregateFunction, arguments: &Arguments<'_>) -> Result<Expr> {
@@ -77,7 +87,7 @@ impl Binder<'_> {
         let level = &self.levels[owner];
         let complaint = if level.aggregates.iter().any(|(variable, _)| read.contains(variable)) {
             "aggregate function calls cannot be nested".into()
-        } else if level.windows.iter().any(|(variable, _)| read.contains(variable)) {
+        } else if level.windows.iter().any(|(variable, ..)| read.contains(variable)) {
             "aggregate function calls cannot contain window function calls".into()
         } else if !matches!(level.clause, Clause::Output | Clause::Having | Clause::Window) {
             format!("aggregate functions are not allowed in {}", level.clause.name())

@@ -6,7 +6,7 @@ use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, Fun
 
 use super::Binder;
 use super::aggregate::aggregate_named;
-use super::window::ranking_named;
+use super::window::WINDOW_FUNCTIONS;
 use crate::errors::{refuse_any, unsupported};
 use crate::names;
 
@@ -29,14 +29,13 @@ impl Binder<'_> {
         let name = names::builtin(&call.name);
         let arguments = arguments(call)?;
         if let Some(window) = &call.over {
-            refuse_any(&[(call.filter.is_some(), "FILTER on a window function")])?;
-            return self.window_function(&name, &arguments, window);
+            return self.window_function(&name, &arguments, call.filter.as_deref(), window);
         }
         if let Some(function) = aggregate_named(&name) {
             return self.aggregate(&name, function, &arguments, call.filter.as_deref());
         }
         let misused = |message: String| Err(Error::new(Code::WrongObjectType, message));
-        if ranking_named(&name).is_some() {
+        if WINDOW_FUNCTIONS.contains(&&*name) {
             return misused(format!("window function {name} requires an OVER clause"));
         }
         if VOLATILE.contains(&&*name) {
@@ -93,11 +92,15 @@ pub(super) fn arguments(call: &ast::Function) -> Result<Arguments<'_>> {
     if let [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] = list.args[..] {
         return Ok(Arguments { values: Vec::new(), star: true, distinct });
     }
-    let values = list.args.iter().map(|argument| match argument {
+    Ok(Arguments { values: plain_arguments(&list.args)?, star: false, distinct })
+}
+
+pub(super) fn plain_arguments(list: &[FunctionArg]) -> Result<Vec<&ast::Expr>> {
+    let values = list.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Ok(value),
         other => Err(unsupported(format_args!("the argument {other}"))),
     });
-    Ok(Arguments { values: values.collect::<Result<_>>()?, star: false, distinct })
+    values.collect()
 }
 
 fn volatile(name: &str) -> Error {

@@ -1,16 +1,17 @@
 //! `FROM`: tables, views, subqueries and the joins between them.
 
-use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{JoinType, Operator};
-use deltaflow_scalar::Expr;
+use deltaflow_model::{Code, Error, Result, SortKey};
+use deltaflow_plan::{JoinType, Operator, Ranking, Window};
+use deltaflow_scalar::{Comparison, Expr, Function};
 use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
+use super::call::plain_arguments;
 use super::operand::Operand;
 use super::scope::{Column, Scope, find};
 use super::{Binder, Clause, Query};
 use crate::algebra::decorrelate::join;
-use crate::algebra::{Rows, check_size, free_variables};
+use crate::algebra::{Rows, Variable, check_size, free_variables};
 use crate::errors::{syntax, unsupported};
 use crate::names;
 
@@ -57,8 +58,13 @@ impl Binder<'_> {
         let (mut rows, mut scope) = self.factor(&item.relation, before)?;
         for step in &item.joins {
             let (kind, constraint) = kind_of(&step.join_operator)?;
-            let (right, names) = self.factor(&step.relation, &[before, &[&scope]].concat())?;
-            let on = self.constraint(&mut scope, names, kind, constraint)?;
+            let (mut right, names) = self.factor(&step.relation, &[before, &[&scope]].concat())?;
+            let mut on = self.constraint(&mut scope, names, kind, constraint)?;
+            if let JoinOperator::AsOf { match_condition, .. } = &step.join_operator {
+                let bind = |binder: &mut Self| binder.condition(match_condition, "MATCH_CONDITION");
+                let condition = self.in_scope(scope.clone(), bind)?;
+                (right, on) = (self.nearest(right, on, condition)?, Expr::boolean(true));
+            }
             rows = self.join(rows, right, kind, on)?;
         }
         Ok((rows, scope))
@@ -72,11 +78,24 @@ impl Binder<'_> {
                 scope.ranges[0].key = key;
                 Ok((rows, scope))
             }
-            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
-                let mut visible = Scope::default();
-                for scope in before.iter().filter(|_| *lateral) {
-                    visible.append((*scope).clone())?;
+            TableFactor::Table {
+                name,
+                alias,
+                args: Some(ast::TableFunctionArgs { args, settings: None }),
+                sample: None,
+                with_ordinality,
+                ..
+            }
+            | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                let (name, arguments) = (names::builtin(name), plain_arguments(args)?);
+                if matches!(&*name, "tumble" | "hop" | "session") && !with_ordinality {
+                    return self.time_windows(&name, &arguments, alias.as_ref());
                 }
+                let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.operands(arguments))?;
+                self.table_function(&name, arguments, *with_ordinality, alias.as_ref())
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                let visible = Scope::of_all(if *lateral { before } else { &[] })?;
                 let query = self.in_scope(visible, |binder| binder.query(subquery))?;
                 self.name_columns(&query, None, alias.as_ref())
             }
@@ -149,6 +168,25 @@ impl Binder<'_> {
         Ok(rows)
     }
 
+    /// For `ASOF`: of the rows that pass `on` and `condition`, the one that comes nearest to failing that.
+    fn nearest(&self, right: Rows, on: Expr, condition: Expr) -> Result<Rows> {
+        let is_right = |side: &Expr| Variable::of(side).is_some_and(|variable| right.has(variable));
+        let (time, how) = match &condition {
+            Expr::Call(Function::Compare(how), sides, _) if is_right(&sides[0]) => (&sides[0], *how),
+            Expr::Call(Function::Compare(how), sides, _) => (&sides[1], how.flipped()),
+            other => (other, Comparison::Eq),
+        };
+        let column = Variable::of(time).and_then(|time| right.position(time));
+        let Some(column) = column.filter(|_| !matches!(how, Comparison::Eq | Comparison::Ne)) else {
+            return Err(syntax("MATCH_CONDITION must compare a column of the right side by <, <=, > or >="));
+        };
+        let order =
+            vec![SortKey { column, descending: matches!(how, Comparison::Lt | Comparison::Le), nulls_first: false }];
+        let Rows { relation: input, variables } = self.filter(right, Expr::and([on, condition]))?;
+        let window = Window { group: Vec::new(), order, ranking: Ranking::RowNumber };
+        Ok(Rows { relation: Operator::Top { input, window, offset: 0, limit: Some(1) }.into(), variables })
+    }
+
     /// A condition with subqueries becomes a filter of the right side, correlated with the left.
     fn matching(&self, left: &Rows, right: &Rows, kind: JoinType, on: Expr) -> Result<Rows> {
         Ok(if self.has_subquery(&on) {
@@ -186,6 +224,7 @@ pub(super) fn renamed(mut names: Vec<String>, alias: Option<&ast::TableAlias>) -
 fn kind_of(operator: &JoinOperator) -> Result<(Kind, &JoinConstraint)> {
     let (kind, constraint) = match operator {
         JoinOperator::CrossJoin(none @ JoinConstraint::None) => return Ok((Kind::Inner, none)),
+        JoinOperator::AsOf { constraint, .. } => return Ok((Kind::Left, constraint)),
         JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (Kind::Inner, constraint),
         JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (Kind::Left, constraint),
         JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (Kind::Right, constraint),

@@ -78,7 +78,7 @@ impl Binder<'_> {
         let level = self.level();
         if level.aggregates.iter().any(|(variable, _)| read.contains(variable)) {
             Err(Error::new(Code::Grouping, "aggregate functions are not allowed in GROUP BY"))
-        } else if level.windows.iter().any(|(variable, _)| read.contains(variable)) {
+        } else if level.windows.iter().any(|(variable, ..)| read.contains(variable)) {
             Err(Error::new(Code::Windowing, "window functions are not allowed in GROUP BY"))
         } else {
             Ok(expr.clone())
@@ -115,11 +115,7 @@ impl Binder<'_> {
             }
         }
         variables.extend(aggregates.iter().map(|(variable, _)| variable));
-        let placed = aggregates.into_iter().map(|(_, call)| Aggregate {
-            argument: input.place(call.argument),
-            filter: call.filter.map(|filter| input.place(filter)),
-            ..call
-        });
+        let placed = aggregates.into_iter().map(|(_, call)| input.place_aggregate(call));
         Ok(Rows { relation: relation.aggregate(positions, placed.collect()), variables })
     }
 

@@ -10,16 +10,20 @@ mod attach;
 mod call;
 mod compare;
 mod expr;
+mod frame;
 mod from;
 mod group;
 mod operand;
 mod order;
 mod outputs;
 mod query;
+mod recursive;
 mod scope;
 mod select;
+mod series;
 mod sets;
 mod subquery;
+mod time_windows;
 mod values;
 mod window;
 
@@ -32,6 +36,7 @@ pub(crate) use query::Query;
 
 use self::scope::Scope;
 use self::subquery::Subquery;
+use self::time_windows::TimeWindows;
 use self::window::WindowCall;
 use crate::algebra::Variable;
 use crate::errors::too_deep;
@@ -49,10 +54,12 @@ pub(crate) struct Binder<'a> {
     pub dependencies: BTreeSet<String>,
     /// The queries being bound, outermost first.
     levels: Vec<Level>,
-    /// The `WITH` queries in scope, outermost first.
-    named_queries: Vec<(String, Query)>,
+    /// The `WITH` queries in scope, outermost first. Under `RECURSIVE` a name comes before its query.
+    named_queries: Vec<(String, Option<Query>)>,
     variables: Vec<Facts>,
     subqueries: BTreeMap<Variable, Subquery>,
+    /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
+    emits_final: bool,
     depth: usize,
     /// The parts of expressions that were written once and are needed twice, as by `BETWEEN`.
     parts_copied: usize,
@@ -70,7 +77,9 @@ struct Level {
     scope: Scope,
     clause: Clause,
     aggregates: Vec<(Variable, Aggregate)>,
-    windows: Vec<(Variable, WindowCall)>,
+    windows: Vec<WindowCall>,
+    /// Those that its `FROM` made last.
+    time_windows: Option<TimeWindows>,
     named_windows: Vec<(String, sqlparser::ast::WindowSpec)>,
 }
 
@@ -111,6 +120,7 @@ impl<'a> Binder<'a> {
             named_queries: Vec::new(),
             variables: Vec::new(),
             subqueries: BTreeMap::new(),
+            emits_final: false,
             depth: 0,
             parts_copied: 0,
         }

@@ -30,6 +30,11 @@ impl Ordering {
         Ok(Self { expr, descending, nulls_first: syntax.options.nulls_first.unwrap_or(descending) })
     }
 
+    pub(super) fn into_pair(self) -> (Expr, SortKey) {
+        let key = self.at(0);
+        (self.expr, key)
+    }
+
     pub(super) fn at(&self, column: usize) -> SortKey {
         SortKey { column, descending: self.descending, nulls_first: self.nulls_first }
     }
@@ -93,7 +98,7 @@ impl Binder<'_> {
     }
 
     /// `None` if it is absent or null.
-    fn count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<u64>> {
+    pub(super) fn count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<u64>> {
         let Some(count) = count else { return Ok(None) };
         let operand = self.in_new_level(Clause::Limit, |binder| binder.operand(count))?;
         let count = self.coerce(operand, Type::Int8, Coercion::Assignment)?;

@@ -2,6 +2,7 @@
 
 use deltaflow_model::{Code, Error, Field, Result, SortKey};
 use deltaflow_plan::{Item, Operator, Relation};
+use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SetExpr};
 
 use super::Binder;
@@ -21,6 +22,12 @@ pub(crate) struct Query {
 impl Query {
     pub(crate) fn unordered(relation: Relation, fields: Vec<Field>) -> Self {
         Self { relation, fields, order: Vec::new() }
+    }
+
+    pub(super) fn renamed(mut self, alias: &ast::TableAlias) -> Result<Self> {
+        let titles = renamed(self.fields.iter().map(|field| field.name.clone()).collect(), Some(alias))?;
+        self.fields.iter_mut().zip(titles).for_each(|(field, title)| field.name = title);
+        Ok(self)
     }
 
     /// The relation without its hidden columns.
@@ -65,7 +72,12 @@ impl Binder<'_> {
     pub(crate) fn named(&mut self, name: &ast::ObjectName) -> Result<(Query, Vec<usize>)> {
         let path = names::parts(name);
         if let Some((_, query)) = self.named_queries.iter().rfind(|(known, _)| path == std::slice::from_ref(known)) {
-            return Ok((query.clone(), Vec::new()));
+            let too_soon = || {
+                unsupported(format_args!("reading \"{name}\" before it is defined")).with_hint(
+                    "A recursive query may mention itself only after its last UNION, and others only after their end.",
+                )
+            };
+            return Ok((query.clone().ok_or_else(too_soon)?, Vec::new()));
         }
         let item = names::look_up(self.catalog, names::unqualified(&path)?)?;
         self.dependencies.insert(item.name().into());
@@ -83,22 +95,24 @@ impl Binder<'_> {
     }
 
     fn with(&mut self, with: &ast::With) -> Result<()> {
-        if with.recursive {
-            return Err(Error::new(Code::NotMaintainable, "WITH RECURSIVE is not supported")
-                .with_detail("The query is recursive, and DeltaFlow does not yet iterate.")
-                .with_hint("If the depth is bounded, write one join for each step."));
-        }
         let enclosing = self.named_queries.len();
-        for ast::Cte { alias, query, .. } in &with.cte_tables {
-            let name = names::folded(&alias.name);
-            if self.named_queries[enclosing..].iter().any(|(known, _)| *known == name) {
-                let message = format!("WITH query name \"{name}\" specified more than once");
-                return Err(Error::new(Code::DuplicateAlias, message));
+        let names: Vec<String> = with.cte_tables.iter().map(|cte| names::folded(&cte.alias.name)).collect();
+        if let Some(name) = names.iter().duplicates().next() {
+            return Err(Error::new(
+                Code::DuplicateAlias,
+                format!("WITH query name \"{name}\" specified more than once"),
+            ));
+        }
+        if with.recursive {
+            self.named_queries.extend(names.iter().map(|name| (name.clone(), None)));
+        }
+        for (ast::Cte { alias, query, .. }, name, slot) in izip!(&with.cte_tables, names, enclosing..) {
+            if with.recursive {
+                self.named_queries[slot].1 = Some(self.recursive(query, alias, slot)?.renamed(alias)?);
+            } else {
+                let query = self.query(query)?.renamed(alias)?;
+                self.named_queries.push((name, Some(query)));
             }
-            let mut query = self.query(query)?;
-            let titles = renamed(query.fields.iter().map(|field| field.name.clone()).collect(), Some(alias))?;
-            query.fields.iter_mut().zip(titles).for_each(|(field, title)| field.name = title);
-            self.named_queries.push((name, query));
         }
         Ok(())
     }

@@ -36,6 +36,12 @@ impl Scope {
         Self { ranges: name.map(|name| Range { name, columns: columns.clone(), key }).into_iter().collect(), columns }
     }
 
+    pub(super) fn of_all(scopes: &[&Self]) -> Result<Self> {
+        let mut all = Self::default();
+        scopes.iter().try_for_each(|&scope| all.append(scope.clone()))?;
+        Ok(all)
+    }
+
     pub(super) fn append(&mut self, other: Self) -> Result<()> {
         if let Some(Range { name, .. }) = other.ranges.iter().find(|range| self.range(&range.name).is_some()) {
             return Err(Error::new(Code::DuplicateAlias, format!("table name \"{name}\" specified more than once"))

@@ -68,16 +68,17 @@ impl Binder<'_> {
         let mut windows = std::mem::take(&mut self.level().windows);
 
         if keys.is_some() || having.is_some() || !self.level().aggregates.is_empty() {
-            let in_windows = windows.iter_mut().flat_map(|(_, call)| call.exprs_mut());
+            let in_windows = windows.iter_mut().flat_map(|(_, over, call)| over.exprs_mut().chain(call.exprs_mut()));
             let later = finish.exprs_mut().chain(&mut having).chain(in_windows).collect();
             rows = self.group(rows, keys.unwrap_or_default(), later)?;
         }
         if let Some(predicate) = having {
             rows = self.filter(rows, predicate)?;
         }
-        for (variable, call) in windows {
-            rows = self.number(rows, variable, call)?;
+        if self.levels.len() == 1 && std::mem::take(&mut self.emits_final) {
+            rows = self.only_final(rows, !windows.is_empty())?;
         }
+        let rows = self.with_windows(rows, windows)?;
         self.finish(rows, finish)
     }
 

@@ -33,7 +33,13 @@ impl Binder<'_> {
         Ok(query)
     }
 
-    fn set_operation(&mut self, left: &Query, operator: SetOperator, all: bool, right: &Query) -> Result<Query> {
+    pub(super) fn set_operation(
+        &mut self,
+        left: &Query,
+        operator: SetOperator,
+        all: bool,
+        right: &Query,
+    ) -> Result<Query> {
         if left.fields.len() != right.fields.len() {
             return Err(syntax(format!("each {operator} query must have the same number of columns")));
         }
@@ -54,7 +60,7 @@ impl Binder<'_> {
         Ok(Query::unordered(relation, fields))
     }
 
-    fn conformed(&mut self, side: &Query, fields: &[Field]) -> Result<Relation> {
+    pub(super) fn conformed(&mut self, side: &Query, fields: &[Field]) -> Result<Relation> {
         let cast = |(index, field): (usize, &Field)| self.coerce(operand(side, index), field.ty, Coercion::Implicit);
         Ok(project(side.relation.clone(), fields.iter().enumerate().map(cast).try_collect()?))
     }
@@ -78,6 +84,6 @@ fn union(left: Relation, right: Relation) -> Relation {
 }
 
 /// Skips a `DISTINCT` that the one to come makes needless.
-fn with_copies(relation: Relation) -> Relation {
+pub(super) fn with_copies(relation: Relation) -> Relation {
     if let Operator::Distinct { input } = relation.operator() { input.clone() } else { relation }
 }

@@ -1,116 +1,183 @@
-//! The window functions `row_number`, `rank` and `dense_rank`.
+//! Window functions. Each becomes an expression over a few simple calls, and each of those a variable.
 
-use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_plan::{Operator, Ranking, Relation, Window};
-use deltaflow_scalar::Expr;
+use deltaflow_model::{Code, Error, Result, Type, Value};
+use deltaflow_plan::{Aggregate, Edge, Ranking};
+use deltaflow_scalar::{Coercion, Comparison, Expr};
 use itertools::Itertools;
-use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
+use sqlparser::ast::{self, WindowType};
 
+use super::aggregate::aggregate_named;
 use super::call::Arguments;
-use super::order::Ordering;
+use super::frame::windowing;
 use super::{Binder, Clause};
-use crate::algebra::{Rows, Variable, project};
-use crate::errors::syntax;
-use crate::names;
+use crate::algebra::window::{Bound, Call, Frame, Over};
+use crate::algebra::{Rows, Variable};
+use crate::errors::{refuse_any, unsupported};
 
-#[derive(PartialEq)]
-pub(super) struct WindowCall {
-    ranking: Ranking,
-    partition: Vec<Expr>,
-    order: Vec<Ordering>,
-}
+pub(super) const WINDOW_FUNCTIONS: [&str; 11] = [
+    "row_number",
+    "rank",
+    "dense_rank",
+    "percent_rank",
+    "cume_dist",
+    "ntile",
+    "lag",
+    "lead",
+    "first_value",
+    "last_value",
+    "nth_value",
+];
 
-impl WindowCall {
-    pub(super) fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        self.partition.iter_mut().chain(self.order.iter_mut().map(|ordering| &mut ordering.expr))
-    }
-}
+const WHOLE: Frame = [Bound::Fixed(Edge::Unbounded), Bound::Fixed(Edge::Unbounded)];
 
-pub(super) fn ranking_named(name: &str) -> Option<Ranking> {
-    match name {
-        "row_number" => Some(Ranking::RowNumber),
-        "rank" => Some(Ranking::Rank),
-        "dense_rank" => Some(Ranking::DenseRank),
-        _ => None,
-    }
-}
+pub(super) type WindowCall = (Variable, Over, Call);
 
 impl Binder<'_> {
-    /// The `WINDOW` clause.
-    pub(super) fn name_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
-        for ast::NamedWindowDefinition(name, definition) in definitions {
-            let window = match definition {
-                NamedWindowExpr::NamedWindow(base) => self.named_window(base)?,
-                NamedWindowExpr::WindowSpec(window) => self.spelled_out(window)?,
-            };
-            self.level().named_windows.push((names::folded(name), window));
-        }
-        Ok(())
-    }
-
-    pub(super) fn window_function(&mut self, name: &str, arguments: &Arguments<'_>, over: &WindowType) -> Result<Expr> {
-        let ranking = ranking_named(name).ok_or_else(|| not_a_ranking(name))?;
-        if !arguments.values.is_empty() {
-            return Err(Error::new(Code::UndefinedFunction, format!("window function {name} takes no arguments")));
-        }
+    pub(super) fn window_function(
+        &mut self,
+        name: &str,
+        arguments: &Arguments<'_>,
+        filter: Option<&ast::Expr>,
+        window: &WindowType,
+    ) -> Result<Expr> {
         let clause = self.level().clause;
         if clause != Clause::Output {
-            return Err(Error::new(Code::Windowing, format!("window functions are not allowed in {}", clause.name()))
+            return Err(windowing(format!("window functions are not allowed in {}", clause.name()))
                 .with_hint("Compute it in a subquery, and refer to it from outside."));
         }
-        let window = match over {
-            WindowType::NamedWindow(name) => self.named_window(name)?,
-            WindowType::WindowSpec(window) => self.spelled_out(window)?,
+        refuse_any(&[(arguments.distinct, "DISTINCT in a window function")])?;
+        self.in_clause(Clause::Window, |binder| {
+            let (over, frame) = binder.over(window)?;
+            if let Some(function) = aggregate_named(name) {
+                let call = binder.aggregate_call(name, function, arguments, filter)?;
+                return Ok(binder.over_frame(&over, call, frame));
+            }
+            refuse_any(&[(filter.is_some(), "FILTER on a window function that is not an aggregate")])?;
+            binder.positional(name, &arguments.values, &over, frame)
+        })
+    }
+
+    /// Adds a column for each call.
+    pub(super) fn with_windows(&mut self, rows: Rows, mut calls: Vec<WindowCall>) -> Result<Rows> {
+        let exprs = calls.iter_mut().flat_map(|(_, over, call)| over.exprs_mut().chain(call.exprs_mut()));
+        let source = self.with_subqueries(rows.clone(), exprs.map(|expr| &*expr))?;
+        // A lone ranking goes last, and then totals, so that a filter on the place can get at it.
+        let mut extended = source.clone();
+        let (mut framed, mut totals): (Vec<(Over, Vec<_>)>, Vec<(Over, Vec<_>)>) = Default::default();
+        for (variable, over, call) in calls {
+            match call {
+                Call::Total(call) => list_for(&mut totals, Over { order: Vec::new(), ..over }).push((variable, call)),
+                call => list_for(&mut framed, over).push((variable, call)),
+            }
+        }
+        framed.sort_by_key(|(_, calls)| matches!(calls[..], [(_, Call::Rank(_))]));
+        for (over, calls) in framed {
+            extended = over.add(extended, &calls);
+        }
+        for (over, calls) in totals {
+            extended = over.add_totals(extended, &source, calls);
+        }
+        let kept = (0..rows.variables.len()).chain(source.variables.len()..extended.variables.len());
+        let variables = kept.clone().map(|column| extended.variables[column]).collect_vec();
+        let columns = kept.map(|column| extended.relation.column(column));
+        Ok(Rows { relation: extended.project(columns), variables })
+    }
+
+    /// The functions that go by a row's position.
+    fn positional(&mut self, name: &str, arguments: &[&ast::Expr], over: &Over, frame: Frame) -> Result<Expr> {
+        let (float, one) = (|count: Expr| count.cast(Type::Float8, Coercion::Explicit), || Expr::bigint(1));
+        let call = |name, left, right| Expr::call(name, vec![left, right]);
+        let size = |binder: &mut Self, frame| binder.over_frame(over, Aggregate::count_rows(), frame);
+        let call_of = match (name, arguments) {
+            ("row_number", []) => Call::Rank(Ranking::RowNumber),
+            ("rank", []) => Call::Rank(Ranking::Rank),
+            ("dense_rank", []) => Call::Rank(Ranking::DenseRank),
+            ("first_value", [value]) => Call::Pick(self.expr(value)?, Some(0), frame),
+            ("last_value", [value]) => Call::Pick(self.expr(value)?, None, frame),
+            ("nth_value", [value, nth]) => {
+                Call::Pick(self.expr(value)?, Some(self.positive(nth, name)? as u32 - 1), frame)
+            }
+            ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => return self.neighbour(name, value, rest, over),
+            ("percent_rank", []) => {
+                let before = call("-", self.note_window(over, Call::Rank(Ranking::Rank)), one())?;
+                let others = call("greatest", call("-", size(self, WHOLE), one())?, one())?;
+                return call("/", float(before)?, float(others)?);
+            }
+            ("cume_dist", []) => {
+                let so_far = size(self, [Edge::Unbounded, Edge::Ties(0)].map(Bound::Fixed));
+                return call("/", float(so_far)?, float(size(self, WHOLE))?);
+            }
+            ("ntile", [tiles]) => {
+                let tiles = Expr::bigint(self.positive(tiles, name)?);
+                let before = call("-", self.note_window(over, Call::Rank(Ranking::RowNumber)), one())?;
+                let [each, spare] = ["/", "%"].map(|name| call(name, size(self, WHOLE), tiles.clone()));
+                // The first tiles have one row more.
+                let (each, spare) = (each?, spare?);
+                let if_long = call("/", before.clone(), call("+", each.clone(), one())?)?;
+                let if_short = call("/", call("-", before, spare)?, call("greatest", each, one())?)?;
+                return call("+", call("greatest", if_long, if_short)?, one())?.cast(Type::Int4, Coercion::Explicit);
+            }
+            _ if WINDOW_FUNCTIONS.contains(&name) => {
+                let message = format!("window function {name} does not take {} arguments", arguments.len());
+                return Err(Error::new(Code::UndefinedFunction, message));
+            }
+            _ => {
+                let message = format!("OVER specified, but {name} is not a window function nor an aggregate function");
+                return Err(Error::new(Code::WrongObjectType, message));
+            }
         };
-        let call = self.in_clause(Clause::Window, |binder| {
-            let partition = window.partition_by.iter().map(|key| binder.expr(key)).try_collect()?;
-            let order =
-                window.order_by.iter().map(|item| Ordering::new(binder.expr(&item.expr)?, item)).try_collect()?;
-            Ok(WindowCall { ranking, partition, order })
-        })?;
-        if let Some((variable, _)) = self.level().windows.iter().find(|(_, other)| *other == call) {
-            return Ok(variable.read(Type::Int8));
+        Ok(self.note_window(over, call_of))
+    }
+
+    /// `lag` or `lead`, whose `rest` may be a distance and a default.
+    fn neighbour(&mut self, name: &str, value: &ast::Expr, rest: &[&ast::Expr], over: &Over) -> Result<Expr> {
+        let distance = rest.first().map_or(Ok(Some(1)), |distance| self.constant_integer(distance, name))?;
+        let operands = self.operands([value].into_iter().chain(rest.get(1).copied()))?;
+        let mut values = self.unify(name, operands)?;
+        let Some(distance) = distance else { return Ok(Expr::null(values[0].ty())) };
+        let frame = [Edge::Rows(if name == "lag" { -distance } else { distance }); 2].map(Bound::Fixed);
+        let value = self.note_window(over, Call::Pick(values.remove(0), Some(0), frame.clone()));
+        let Some(default) = values.pop() else { return Ok(value) };
+        let is_missing = self.over_frame(over, Aggregate::count_rows(), frame).compare(Comparison::Eq, Expr::bigint(0));
+        Ok(Expr::Case(vec![(is_missing, default)], Box::new(value)))
+    }
+
+    fn over_frame(&mut self, over: &Over, call: Aggregate, frame: Frame) -> Expr {
+        self.note_window(over, if frame == WHOLE { Call::Total(call) } else { Call::Aggregate(call, frame) })
+    }
+
+    fn note_window(&mut self, over: &Over, call: Call) -> Expr {
+        let ty = call.ty();
+        let known =
+            self.level().windows.iter().find(|known| (&known.1, &known.2) == (over, &call)).map(|known| known.0);
+        let variable = known.unwrap_or_else(|| {
+            let variable = self.new_variable("?column?", !matches!(call, Call::Rank(_)));
+            self.level().windows.push((variable, over.clone(), call));
+            variable
+        });
+        variable.read(ty)
+    }
+
+    fn positive(&mut self, argument: &ast::Expr, name: &str) -> Result<i64> {
+        let invalid = || Error::new(Code::InvalidArgument, format!("argument of {name} must be greater than zero"));
+        self.constant_integer(argument, name)?.filter(|&count| count > 0).ok_or_else(invalid)
+    }
+
+    fn constant_integer(&mut self, argument: &ast::Expr, name: &str) -> Result<Option<i64>> {
+        let operand = self.operand(argument)?;
+        match self.coerce(operand, Type::Int4, Coercion::Implicit)?.fold() {
+            Expr::Literal(Value::Null, _) => Ok(None),
+            count => {
+                count.as_word().map(Some).ok_or_else(|| unsupported(format_args!("{name} by anything but a constant")))
+            }
         }
-        let variable = self.new_variable(name, false);
-        self.level().windows.push((variable, call));
-        Ok(variable.read(Type::Int8))
-    }
-
-    /// Adds the column that `variable` names.
-    pub(super) fn number(&mut self, rows: Rows, variable: Variable, call: WindowCall) -> Result<Rows> {
-        let keys = call.partition.iter().chain(call.order.iter().map(|ordering| &ordering.expr));
-        let (input, mut group) =
-            self.with_subqueries(rows.clone(), keys.clone())?.with(keys.cloned().map(Expr::canonical));
-        let sorted_by = group.split_off(call.partition.len());
-        let order = call.order.iter().zip(sorted_by).map(|(ordering, column)| ordering.at(column)).collect();
-        let place = input.width();
-        let numbered: Relation =
-            Operator::Number { input, window: Window { group, order, ranking: call.ranking } }.into();
-        let columns = rows.relation.columns().into_iter().chain([numbered.column(place)]).collect();
-        Ok(Rows { relation: project(numbered, columns), variables: [rows.variables, vec![variable]].concat() })
-    }
-
-    fn named_window(&mut self, name: &ast::Ident) -> Result<WindowSpec> {
-        let name = names::folded(name);
-        let found = self.level().named_windows.iter().find(|(known, _)| *known == name);
-        let missing = || Error::new(Code::UndefinedObject, format!("window \"{name}\" does not exist"));
-        found.map(|(_, window)| window.clone()).ok_or_else(missing)
-    }
-
-    /// With the clauses that it takes from the window it is based on. Its frame is nothing to a ranking.
-    fn spelled_out(&mut self, window: &WindowSpec) -> Result<WindowSpec> {
-        let Some(name) = &window.window_name else { return Ok(window.clone()) };
-        let mut base = self.named_window(name)?;
-        if !window.partition_by.is_empty() || (!window.order_by.is_empty() && !base.order_by.is_empty()) {
-            return Err(syntax(format!("cannot override the PARTITION BY or ORDER BY of window \"{name}\"")));
-        }
-        base.order_by.extend(window.order_by.iter().cloned());
-        Ok(base)
     }
 }
 
-fn not_a_ranking(name: &str) -> Error {
-    Error::new(Code::NotMaintainable, format!("{name}() is not supported as a window function"))
-        .with_detail(format!("The query calls {name}() OVER, and only row_number, rank and dense_rank take a window."))
-        .with_hint("Join to a GROUP BY over the partition, or use a correlated subquery.")
+fn list_for<T>(lists: &mut Vec<(Over, Vec<T>)>, over: Over) -> &mut Vec<T> {
+    let at = lists.iter().position(|(known, _)| *known == over).unwrap_or_else(|| {
+        lists.push((over, Vec::new()));
+        lists.len() - 1
+    });
+    &mut lists[at].1
 }

@@ -29,6 +29,8 @@ pub struct Parsed {
 #[derive(Debug)]
 pub(crate) enum Syntax {
     Standard(Box<ast::Statement>),
+    /// One that ends in `EMIT FINAL`.
+    FinalView(Box<ast::CreateView>),
     /// No names means `*`.
     Subscribe {
         views: Vec<ast::ObjectName>,
@@ -73,13 +75,20 @@ impl Parsed {
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
-    let tokens = respell::respelled(tokens);
+    let is_final = matches!(tokens, [create, .., emit, last] if keyword(&create.token) == Keyword::CREATE && is_word(&emit.token, "emit") && is_word(&last.token, "final"));
+    let tokens = respell::respelled(&tokens[..tokens.len() - if is_final { 2 } else { 0 }]);
     height::check(&tokens)?;
     let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING);
     let mut parser = parser.with_tokens_with_locations(tokens);
     let syntax = statement(&mut parser).map_err(syntax_error)?;
     parser.expect_token(&Token::EOF).map_err(syntax_error)?;
-    Ok(Parsed { syntax })
+    match syntax {
+        Syntax::Standard(statement) if is_final => match *statement {
+            ast::Statement::CreateView(view) => Ok(Parsed { syntax: Syntax::FinalView(view.into()) }),
+            _ => Err(Error::new(Code::Syntax, "syntax error: only a view can EMIT FINAL")),
+        },
+        _ => Ok(Parsed { syntax }),
+    }
 }
 
 fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
@@ -138,14 +147,18 @@ fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
 
 /// Consumes these unquoted words or signs, if all of them come next.
 fn take_words(parser: &mut Parser<'_>, words: &[&str]) -> bool {
-    let found = words.iter().enumerate().all(|(ahead, word)| match &parser.peek_nth_token_ref(ahead).token {
-        Token::Word(next) => next.quote_style.is_none() && next.value.eq_ignore_ascii_case(word),
-        sign => sign.to_string() == *word,
-    });
+    let found = words.iter().enumerate().all(|(ahead, word)| is_word(&parser.peek_nth_token_ref(ahead).token, word));
     if found {
         words.iter().for_each(|_| parser.advance_token());
     }
     found
+}
+
+fn is_word(token: &Token, word: &str) -> bool {
+    match token {
+        Token::Word(next) => next.quote_style.is_none() && next.value.eq_ignore_ascii_case(word),
+        sign => sign.to_string() == word,
+    }
 }
 
 fn keyword(token: &Token) -> Keyword {

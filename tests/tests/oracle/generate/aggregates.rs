@@ -49,7 +49,7 @@ impl Writer<'_> {
         format!("{} {} {other}", self.aggregate_term(kind).sql, self.comparator())
     }
 
-    fn aggregate_term(&self, kind: Kind) -> Term {
+    pub(super) fn aggregate_term(&self, kind: Kind) -> Term {
         let call = |function: &str, argument: Kind| self.aggregate_call(function, &self.term(argument).sql);
         let extreme = || call(self.dice.pick(&["min", "max"]), kind);
         let sql = match (kind, self.dice.roll(6)) {
@@ -69,9 +69,10 @@ impl Writer<'_> {
     }
 
     fn aggregate_call(&self, function: &str, argument: &str) -> String {
-        let distinct = if argument != "*" && self.dice.percent(20) { "DISTINCT " } else { "" };
+        let distinct = if argument != "*" && self.window.is_none() && self.dice.percent(20) { "DISTINCT " } else { "" };
         let filter =
             if self.dice.percent(18) { format!(" FILTER (WHERE {})", self.condition()) } else { String::new() };
-        format!("{function}({distinct}{argument}){filter}")
+        let over = self.window.as_ref().map(|window| format!(" OVER ({window})")).unwrap_or_default();
+        format!("{function}({distinct}{argument}){filter}{over}")
     }
 }

@@ -38,7 +38,7 @@ impl Writer<'_> {
         Some(format!("{this} {} {that}", if self.dice.percent(75) { "=" } else { self.comparator() }))
     }
 
-    fn pair(&self, others: &[Term]) -> Option<(String, String)> {
+    pub(super) fn pair(&self, others: &[Term]) -> Option<(String, String)> {
         let pairs = self.columns.iter().cartesian_product(others).filter(|(this, that)| this.kind.meets(that.kind));
         self.dice.among(pairs).map(|(this, that)| (this.sql.clone(), that.sql.clone()))
     }
@@ -46,7 +46,7 @@ impl Writer<'_> {
     /// Joins one more item. What would be its `ON` may go to the `conditions` of the `WHERE`.
     fn join(&self, left: Item, conditions: &mut Vec<String>) -> Item {
         let on_left = self.over(left.columns.clone(), left.size);
-        let is_lateral = self.depth > 0 && self.dice.percent(12);
+        let is_lateral = self.depth > 0 && self.dice.percent(18);
         let keyed = Self {
             sources: self.sources.iter().filter(|source| source.unique_first).cloned().collect(),
             ..self.clone()
@@ -117,7 +117,18 @@ impl Writer<'_> {
     }
 
     fn subquery_item(&self, is_lateral: bool) -> Item {
-        let query = self.nested(is_lateral).query(None);
+        let query = match self.dice.roll(8) {
+            0..3 if is_lateral && let Some(query) = self.as_of() => query,
+            3 if is_lateral => {
+                let ([first, last], step) =
+                    ([(); 2].map(|()| self.term(Kind::Int).sql), self.dice.pick(&[1, 1, 2, -1]));
+                return self.aliased_function(
+                    &format!("generate_series({first} % 4, {last} % 5, {step}) WITH ORDINALITY"),
+                    &[Kind::Int; 2],
+                );
+            }
+            _ => self.nested(is_lateral).query(None),
+        };
         self.aliased(&format!("{}({})", if is_lateral { "LATERAL " } else { "" }, query.sql), &query.kinds, query.size)
     }
 
@@ -125,7 +136,12 @@ impl Writer<'_> {
         let kinds = [Kind::Int, Kind::random(self.dice)];
         let rows =
             self.dice.several(1..=3, || format!("({})", kinds.iter().map(|&kind| self.constant(kind)).join(", ")));
-        let item = self.aliased(&format!("(VALUES {})", rows.join(", ")), &kinds, rows.len());
+        Item { size: rows.len(), ..self.aliased_function(&format!("(VALUES {})", rows.join(", ")), &kinds) }
+    }
+
+    /// For a few rows of two columns that have other names.
+    fn aliased_function(&self, sql: &str, kinds: &[Kind; 2]) -> Item {
+        let item = self.aliased(sql, kinds, 4);
         Item { sql: item.sql + " (c0, c1)", ..item }
     }
 

@@ -3,9 +3,11 @@
 mod aggregates;
 mod joins;
 mod queries;
+mod recursion;
 mod scalars;
 mod tables;
 mod values;
+mod windows;
 
 use std::time::Duration;
 

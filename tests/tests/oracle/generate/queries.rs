@@ -1,7 +1,7 @@
 //! Random queries, each with just one right answer unless it is marked otherwise.
 //!
 //! Every relation's columns are `c0`, `c1`, ... and a literal is written `«kind|text»`, so that a view's siblings can
-//! be made by changing it.
+//! be made by changing it. Where PostgreSQL lacks our syntax, the two spellings are written `⟦ours¦theirs⟧`.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -56,6 +56,8 @@ pub(super) struct Writer<'a> {
     /// Whether to write as people mostly do: bare columns, joins on keys, the latest row first, filters like
     /// `hub = 7`. Those are the shapes that the planner has shortcuts for, and chance alone rarely hits them.
     pub(super) plain: bool,
+    /// What its aggregates are over, if they are window functions.
+    pub(super) window: Option<String>,
     /// How many aliases the whole query has used.
     pub(super) aliases: Rc<Cell<usize>>,
 }
@@ -72,6 +74,7 @@ impl<'a> Writer<'a> {
             depth,
             budget,
             plain: dice.percent(50),
+            window: None,
             aliases: Rc::default(),
         }
     }
@@ -125,7 +128,10 @@ impl<'a> Writer<'a> {
 
     /// A query whose columns are of the `wanted` kinds, or of any.
     pub(super) fn query(&self, wanted: Option<&[Kind]>) -> Query {
-        match self.dice.roll(20) {
+        match self.dice.roll(26) {
+            20..24 if wanted.is_none() => self.windowed(),
+            24 if wanted.is_none() && self.depth > 0 => self.recursive(),
+            25 if wanted.is_none() => self.time_windows().unwrap_or_else(|| self.ranked()),
             0..2 if self.depth > 0 => self.set_operation(wanted),
             2 if self.depth > 0 => self.with(wanted),
             3..5 | 16 if wanted.is_none() => self.first_places(self.ranked()),
@@ -140,7 +146,7 @@ impl<'a> Writer<'a> {
     /// For a subquery, which can see this query's columns only if it is `correlated`.
     pub(super) fn nested(&self, correlated: bool) -> Self {
         let outer = self.outer.iter().chain(self.columns.iter().filter(|_| correlated)).cloned().collect();
-        Self { columns: Vec::new(), outer, depth: self.depth.saturating_sub(1), ..self.clone() }
+        Self { columns: Vec::new(), outer, window: None, depth: self.depth.saturating_sub(1), ..self.clone() }
     }
 
     pub(super) fn alias(&self, prefix: &str) -> String {
@@ -225,7 +231,6 @@ impl<'a> Writer<'a> {
         Query::new(&terms, &from, size)
     }
 
-    /// A view must bound the places that it keeps. A one-off query need not.
     fn first_places(&self, ranked: Query) -> Query {
         let test = self.dice.pick(&["= 1", "<= 1", "<= 2", "< 4", "= 2", "BETWEEN 2 AND 3", "<= 50", "<= «Int|2»"]);
         let place = ranked.kinds.len() - 1;
@@ -266,7 +271,15 @@ impl Query {
             Some((_, literal)) if index % 2 == 1 => literal,
             _ => piece,
         });
-        Question { name, sql: sql.collect(), kinds: self.kinds.clone(), comparison }
+        let sql: String = sql.collect();
+        let spelled = |skipped| {
+            sql.split(['⟦', '¦', '⟧'])
+                .enumerate()
+                .filter(|(index, _)| index % 3 != skipped)
+                .map(|(_, piece)| piece)
+                .collect()
+        };
+        Question { name, sql: spelled(2), in_postgres: spelled(1), kinds: self.kinds.clone(), comparison }
     }
 
     pub(super) fn siblings(&self, dice: &Dice) -> Vec<Self> {

@@ -6,8 +6,8 @@
 use deltaflow_model::{Type, float_to_word};
 use deltaflow_scalar::{Coercion, Comparison, Expr};
 
-use crate::exprs::{call, case, intern};
-use crate::{Aggregate, AggregateFunction};
+use crate::exprs::{call, case, inline, intern};
+use crate::{Aggregate, AggregateFunction, Fold};
 
 /// Something that nodes can keep for each group.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +33,19 @@ pub(super) fn decompose(calls: &[Aggregate], keys: usize) -> (Vec<Measure>, Vec<
     let results =
         calls.iter().map(|call| Builder { measures: &mut measures, keys, distinct: None }.call(call)).collect();
     (measures, results)
+}
+
+impl Aggregate {
+    /// Its value over a frame. `fold` is asked for each thing that must be kept of an expression, and says where it is.
+    pub fn from_folds(&self, mut fold: impl FnMut(fn(usize) -> Fold, Expr) -> Expr) -> Expr {
+        let (measures, results) = decompose(std::slice::from_ref(self), 0);
+        let keep = |Measure { kind, of, .. }| match kind {
+            Kind::Sum => fold(Fold::Sum, of),
+            Kind::Least => fold(Fold::Least, of),
+            Kind::Greatest => fold(Fold::Greatest, of),
+        };
+        inline(&results[0], &measures.into_iter().map(keep).collect::<Vec<_>>())
+    }
 }
 
 impl Measure {

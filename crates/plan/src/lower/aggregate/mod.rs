@@ -10,6 +10,7 @@ use deltaflow_scalar::{Expr, Map};
 use self::measures::{Kind, Measure, decompose};
 use super::join::Key;
 use super::{Lowering, Needed, Stream, columns_read, take_filters};
+use crate::clock::Bound;
 use crate::exprs::{conjuncts, inline, inline_map, intern};
 use crate::{Aggregate, Input, JoinKind, Node, Ranking, Relation, Window};
 
@@ -26,8 +27,13 @@ impl Lowering<'_> {
     ) -> Stream {
         let key_exprs: Vec<Expr> = keys.iter().map(|&key| input.column(key)).collect();
         // With no keys there is a row even for no input, so not even `false` may sink.
-        let on_keys =
-            if keys.is_empty() { Vec::new() } else { take_filters(&mut request, |column| column < keys.len()) };
+        // Nor does a wait for some time to come: groups are fewer to hold back than their rows.
+        let waits = request.filter.iter().any(|term| matches!(Bound::of(term), Some(Bound::From(_))));
+        let on_keys = if keys.is_empty() || waits {
+            Vec::new()
+        } else {
+            take_filters(&mut request, |column| column < keys.len())
+        };
         let filter = conjuncts(on_keys.iter().map(|term| inline(term, &key_exprs)));
 
         let needed = Needed::new(columns_read(&request).into_iter().chain(0..keys.len()).collect());

@@ -36,7 +36,7 @@ impl Key {
     }
 
     /// Takes the keys out of a condition on `split` left columns followed by the right ones.
-    fn take_all(terms: &mut Vec<Expr>, split: usize) -> Vec<Self> {
+    pub(super) fn take_all(terms: &mut Vec<Expr>, split: usize) -> Vec<Self> {
         let mut keys = Vec::new();
         terms.retain(|term| {
             let Some(key) = Self::find(term, |column| column < split, |column| column >= split) else { return true };
@@ -75,7 +75,7 @@ fn take_left_terms(terms: &mut Vec<Expr>, split: usize) -> Vec<Expr> {
 }
 
 /// They are renumbered to read the right side alone.
-fn take_right_terms(terms: &mut Vec<Expr>, split: usize) -> Vec<Expr> {
+pub(super) fn take_right_terms(terms: &mut Vec<Expr>, split: usize) -> Vec<Expr> {
     let taken = terms.extract_if(.., |term| !term.can_fail() && term.columns().iter().all(|&column| column >= split));
     taken.map(|term| term.remap(|column| column - split)).collect()
 }

@@ -11,6 +11,7 @@ use deltaflow_scalar::Expr;
 
 use super::{Correlation, Lifted, for_each_key, or_empty};
 use crate::algebra::equality::identical;
+use crate::algebra::rows::joined;
 use crate::algebra::{Rows, Variable, project};
 
 struct Domain<'a> {
@@ -24,13 +25,19 @@ impl Correlation<'_> {
         let source = if self.variables.iter().all(|&variable| source.has(variable)) { source } else { outer };
         let variables: Vec<Variable> = self.variables.iter().copied().collect();
         let relation = source.relation.clone().select(variables.iter().filter_map(|&name| source.position(name)));
-        let mut domain = Domain { rows: Rows { relation: relation.distinct(), variables }, rebuilt: HashMap::new() };
+        let domain = Rows { relation: relation.distinct(), variables };
+        let pairs = domain.variables.iter().zip(domain.relation.columns());
+        let condition = pairs.map(|(variable, column)| identical(variable.read(column.ty()), column)).collect();
+        Lifted::after_keys(self.over(domain), self.variables.len(), condition)
+    }
+
+    /// Each of `rows` followed by what the inner relation holds for it. If that groups or joins, they must be distinct.
+    pub(super) fn over(&self, rows: Rows) -> Relation {
+        let mut domain = Domain { rows, rebuilt: HashMap::new() };
         for part in &self.parts {
             domain.rebuilt.insert(part, domain.rebuild(part));
         }
-        let pairs = domain.rows.variables.iter().zip(domain.rows.relation.columns());
-        let condition = pairs.map(|(variable, column)| identical(variable.read(column.ty()), column)).collect();
-        Lifted::after_keys(domain.prefixed(self.inner), domain.width(), condition)
+        domain.prefixed(self.inner)
     }
 }
 
@@ -41,7 +48,7 @@ impl Domain<'_> {
 
     /// The part with the domain in front. One that is not correlated is the same for every value.
     fn prefixed(&self, part: &Relation) -> Relation {
-        let for_every_value = || self.rows.relation.clone().join(part.clone(), JoinType::Inner, Expr::and([]));
+        let for_every_value = || joined(self.rows.relation.clone(), part.clone(), JoinType::Inner, Expr::and([]));
         self.rebuilt.get(part).cloned().unwrap_or_else(for_every_value)
     }
 
@@ -60,6 +67,19 @@ impl Domain<'_> {
                 project(self.prefixed(input), columns.collect())
             }
             Operator::Join { left, right, kind, on } => self.rebuild_join(left, right, *kind, on),
+            Operator::Recursion { seed, edges, on, next, all } => {
+                let (width, own) = (self.width(), seed.width());
+                let is_keyed = self.rebuilt.contains_key(edges);
+                let moved = |expr: &Expr| {
+                    self.restate(expr.clone(), |column| {
+                        column + if is_keyed && column >= own { 2 * width } else { width }
+                    })
+                };
+                let on = Expr::and(self.agree(width + own).filter(|_| is_keyed).chain([moved(on)]));
+                let next = self.rows.relation.columns().into_iter().chain(next.iter().map(moved)).collect();
+                let edges = self.rebuilt.get(edges).unwrap_or(edges).clone();
+                Operator::Recursion { seed: self.prefixed(seed), edges, on, next, all: *all }.into()
+            }
             Operator::Aggregate { input, keys, aggregates } if keys.is_empty() => {
                 self.with_empty_groups(for_each_key(part, self.prefixed(input), self.width(), moved), aggregates)
             }

@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::{Correlation, Lifted, for_each_key, or_empty, shifted};
 use crate::algebra::cardinality::reads_row;
-use crate::algebra::rows::expressions;
+use crate::algebra::rows::{expressions, joined};
 use crate::algebra::{project, size};
 
 /// Lifting inlines projections into each other, which can double an expression each time.
@@ -38,7 +38,7 @@ impl Correlation<'_> {
         Some(Lifted { outputs: exprs.into_iter().map(|expr| lifted.read(expr)).collect(), ..lifted })
     }
 
-    fn lift_part(&self, root: &Relation) -> Option<Lifted> {
+    pub(super) fn lift_part(&self, root: &Relation) -> Option<Lifted> {
         let mut done: HashMap<&Relation, Lifted> = HashMap::new();
         let whole = |relation: &Relation| Lifted::after_keys(relation.clone(), 0, Vec::new());
         for part in self.parts.iter().take_while_inclusive(|part| **part != root) {
@@ -72,6 +72,7 @@ impl Correlation<'_> {
             Operator::Aggregate { keys, .. } if keys.is_empty() => None,
             Operator::Aggregate { input, .. } | Operator::Distinct { input } => self.lift_grouping(part, lifted(input)),
             Operator::Top { input, .. } | Operator::Number { input, .. } => self.lift_grouping(part, lifted(input)),
+            Operator::Frames { input, .. } | Operator::Series { input, .. } => self.lift_grouping(part, lifted(input)),
             _ => None,
         }
     }
@@ -89,7 +90,7 @@ impl Correlation<'_> {
             both.outputs.truncate(left_outputs);
         }
         both.condition.extend(correlated);
-        Some(Lifted { relation: both.relation.join(right.relation, kind, Expr::and(local)), ..both })
+        Some(Lifted { relation: joined(both.relation, right.relation, kind, Expr::and(local)), ..both })
     }
 
     fn lift_grouping(&self, part: &Relation, input: Lifted) -> Option<Lifted> {
@@ -99,7 +100,7 @@ impl Correlation<'_> {
         let (mut keys, mut condition) = (Vec::new(), Vec::new());
         for term in input.condition {
             if reads_row(&term) {
-                let (key, outer) = self.equated(term)?;
+                let (key, _, outer) = self.compared(term).filter(|(_, how, _)| *how == Comparison::Eq)?;
                 condition.push(Expr::Column(keys.len(), key.ty()).compare(Comparison::Eq, outer));
                 keys.push(key);
             } else {
@@ -111,12 +112,12 @@ impl Correlation<'_> {
         Some(Lifted::after_keys(for_each_key(part, keyed, count, |expr| shifted(expr, count)), count, condition))
     }
 
-    /// The inner and the outer side of an equality that keeps them apart.
-    fn equated(&self, term: Expr) -> Option<(Expr, Expr)> {
-        let Expr::Call(Function::Compare(Comparison::Eq), sides, _) = term else { return None };
+    /// A comparison that keeps its inner and its outer side apart, with the inner first.
+    pub(super) fn compared(&self, term: Expr) -> Option<(Expr, Comparison, Expr)> {
+        let Expr::Call(Function::Compare(how), sides, _) = term else { return None };
         let (left, right) = sides.into_iter().collect_tuple()?;
-        let (inner, outer) = if reads_row(&left) { (left, right) } else { (right, left) };
-        (!self.touches(&inner) && !reads_row(&outer)).then_some((inner, outer))
+        let (inner, how, outer) = if reads_row(&left) { (left, how, right) } else { (right, how.flipped(), left) };
+        (!self.touches(&inner) && !reads_row(&outer)).then_some((inner, how, outer))
     }
 
     /// The conjuncts that are correlated, and those that are not.

@@ -6,18 +6,23 @@
 //!    person would have written, and it keeps no extra state.
 //! 2. [`domain`] computes the inner relation once for each distinct outer value. This always works.
 //!
+//! Two shapes are spared both: an [`as_of`] join, and a `LATERAL` that reads no table.
+//!
 //! Variables of queries further out stay free, and are removed in the same way when their turn comes.
 //! See `journal/decorrelating-subqueries.md`.
 
+mod as_of;
 mod domain;
 mod lift;
+mod recursion;
 
 use std::collections::{BTreeSet, HashSet};
 
 use deltaflow_model::{SortKey, Type};
-use deltaflow_plan::{Aggregate, AggregateFunction, JoinType, Operator, Relation, Window};
+use deltaflow_plan::{Aggregate, AggregateFunction, Framing, JoinType, Operator, Relation, Window};
 use deltaflow_scalar::Expr;
 
+pub(crate) use self::recursion::recursion;
 use super::rows::{expressions, may_find_several};
 use super::{Rows, Variable, exactly_one_row, project};
 
@@ -48,6 +53,16 @@ pub(crate) fn join(outer: &Rows, source: &Rows, inner: &Rows, kind: JoinType, on
     let correlation = Correlation::new(outer, &inner.relation);
     // Lifted, it would be computed for all values, and could fail for one that no outer row has.
     let may_lift = correlation.parts.is_empty() || !may_find_several(&inner.relation);
+    if kind == JoinType::Inner && correlation.is_row_by_row() {
+        let variables = [&outer.variables[..], &inner.variables].concat();
+        return Rows { relation: correlation.over(outer.clone()), variables }.filter(on);
+    }
+    if (kind == JoinType::Inner || kind == JoinType::Left && on == Expr::boolean(true))
+        && may_lift
+        && let Some(rows) = correlation.join_as_of(outer, &inner.variables, kind)
+    {
+        return rows.filter(on);
+    }
     if kind == JoinType::Inner
         && may_lift
         && let Some(total) = correlation.lift_total()
@@ -92,6 +107,15 @@ impl<'a> Correlation<'a> {
             variables.extend(read);
         }
         Self { inner, variables, parts }
+    }
+
+    /// Whether it makes its rows of the outer row alone.
+    fn is_row_by_row(&self) -> bool {
+        let is_simple = |part: &Relation| match part.operator() {
+            Operator::Filter { .. } | Operator::Project { .. } | Operator::Series { .. } => true,
+            _ => *part == Rows::unit().relation,
+        };
+        !self.parts.is_empty() && self.inner.parts().into_iter().all(is_simple)
     }
 
     fn touches(&self, expr: &Expr) -> bool {
@@ -160,6 +184,10 @@ fn for_each_key(part: &Relation, input: Relation, keys: usize, moved: impl Fn(Ex
             Operator::Top { input, window: within_keys(window), offset: *offset, limit: *limit }.into()
         }
         Operator::Number { window, .. } => Operator::Number { input, window: within_keys(window) }.into(),
+        Operator::Frames { framing, .. } => {
+            input.framed(Framing { group: keyed(&framing.group), ..framing.remap(|column| column + keys) })
+        }
+        Operator::Series { count, .. } => Operator::Series { input, count: count + keys }.into(),
         _ => unreachable!("only grouping operators are run for each key"),
     }
 }

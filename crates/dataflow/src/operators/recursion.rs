@@ -1,0 +1,200 @@
+//! Keeps the rows that can be reached from some seeds along some edges, as both come and go.
+//!
+//! ```text
+//! seeds ─▶ ways, by depth ─▶ reached ─▶ join with edges ─▶ step ─┐
+//!             ▲───────────────────── one deeper ─────────────────┘
+//! ```
+//!
+//! Invariant: a row is reached at the least depth that has a way to it, or under `UNION ALL` at each. Depths are settled
+//! in order, and each depends only on lesser ones, so the rows of a cycle that is cut off can't keep one another alive.
+//! See `journal/recursion.md`.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, Type, ValueRef};
+use deltaflow_plan as plan;
+use deltaflow_scalar::{Expr, Map};
+
+use super::join::{Side, by_key, pair_up};
+use super::{Operator, Pace, Pieces, first_input, rowwise};
+use crate::arrangement::{Arrangement, Format, Picks, Snapshot};
+
+/// Beyond either of these a recursion is taken to be endless, which is an error in its rows.
+const MOST_STEPS: i64 = 10_000;
+const MOST_WAYS: Diff = 1 << 31;
+
+/// What the ledger counts for a row at a depth: the ways to it, and the copies of it, and of the error, that were sent.
+const TALLIES: [i64; 3] = [0, 1, 2];
+
+#[derive(Clone)]
+pub(super) struct Recursion {
+    width: usize,
+    all: bool,
+    /// Makes a row and its depth into what `reached` holds.
+    keying: Rc<Map>,
+    /// Reads a row, an edge and the row's depth. Makes the next row, followed by that same depth.
+    step: Rc<Map>,
+    output: Arrangement,
+    /// Each row, a depth, and one of the [`TALLIES`].
+    ledger: Arrangement,
+    /// Each row, its depth, and its key.
+    reached: Arrangement,
+    edges: Arrangement,
+}
+
+/// The work for one time. It is done as its output is read, since a single change may lead anywhere.
+struct Descent {
+    recursion: Recursion,
+    time: CommitTime,
+    /// Changes to `reached`, each beside an edge that leads from it.
+    pairs: Pieces,
+    /// By depth, changes to the ways to rows. One with no diff asks only that its row be looked at.
+    unsettled: BTreeMap<i64, Vec<Chunk>>,
+}
+
+pub(super) fn formats(input: &[Layout], recursion: &plan::Recursion) -> Vec<Format> {
+    let (row, edge) = input[..input.len() - 1].split_at(recursion.step.project.len());
+    let (width, keys) = (row.len(), recursion.key.len());
+    let format =
+        |parts: &[&[Layout]], key: std::ops::Range<usize>| Format::new(&parts.concat(), &Vec::from_iter(key), &[]);
+    vec![
+        format(&[row, &[Layout::Word, Layout::Bytes]], 0..width).seldom_read(),
+        format(&[row, &[Layout::Word; 2]], 0..width + usize::from(recursion.all)),
+        format(&[row, &[Layout::Word], &edge[..keys]], width + 1..width + 1 + keys),
+        format(&[edge], 0..keys),
+    ]
+}
+
+/// The seeds and the edges that it was given, from all its arrangements.
+pub(super) fn input(state: &[Snapshot]) -> Pieces {
+    let [_, ledger, _, edges] = state else { unreachable!("there are four formats") };
+    let (width, edge) = (ledger.format().layouts.len() - 2, edges.format().layouts.clone());
+    let row = ledger.format().layouts[..width].to_vec();
+    let seeds = ledger.scan().map(move |entries| {
+        let is_seed = |entry| [0, 1].map(|at| entries.column(width + at).words()[entry]) == [0, TALLIES[0]];
+        let seeds = entries.project(0..width).filter(is_seed);
+        seeds.with_columns([seeds.columns(), &nulls(&edge, seeds.len()), &[vec![0; seeds.len()].into()]].concat())
+    });
+    let edges = edges.scan().map(move |edges| {
+        edges.with_columns([&nulls(&row, edges.len()), edges.columns(), &[vec![1; edges.len()].into()]].concat())
+    });
+    Box::new(seeds.chain(edges))
+}
+
+impl Operator for Recursion {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let changes = first_input(&changes);
+        let is_edge = changes.column(changes.width() - 1).words();
+        let seeds = changes.project(0..self.width).filter(|row| is_edge[row] == 0);
+        let edges = changes.project(self.width..changes.width() - 1).filter(|row| is_edge[row] != 0);
+        let edges = by_key(self.edges.format(), &self.edges.apply(time, &edges));
+        let pairs = pair_up(edges, Side::Right, self.reached.latest());
+        Box::new(Descent { recursion: self.clone(), time, pairs, unsettled: [(0, vec![seeds])].into() })
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::WholeTimes
+    }
+
+    fn works_as_it_is_read(&self) -> bool {
+        true
+    }
+}
+
+impl Recursion {
+    pub(super) fn new(recursion: &plan::Recursion, arrangements: &[Arrangement]) -> Self {
+        let [output, ledger, reached, edges] = std::array::from_fn(|index| arrangements[index].clone());
+        let (mut step, depth) = (recursion.step.clone(), |column| Expr::Column(column, Type::Int8));
+        let width = step.project.len();
+        let row = step.project.iter().enumerate().map(|(column, next)| Expr::Column(column, next.ty()));
+        let keying =
+            Map { filter: Vec::new(), project: row.chain([depth(width)]).chain(recursion.key.clone()).collect() };
+        step.project.push(depth(width + edges.format().layouts.len()));
+        Self { width, all: recursion.all, keying: keying.into(), step: step.into(), output, ledger, reached, edges }
+    }
+
+    /// Rows of the output for some errors, which are as [`rowwise::failures`] gives them.
+    fn failed(&self, errors: &Chunk) -> Chunk {
+        errors.with_columns(
+            [&nulls(&self.output.format().layouts[..self.width], errors.len()), errors.columns()].concat(),
+        )
+    }
+}
+
+impl Iterator for Descent {
+    type Item = Chunk;
+
+    fn next(&mut self) -> Option<Chunk> {
+        let output = match self.pairs.next() {
+            Some(pairs) => self.follow(&pairs),
+            None => self.unsettled.pop_first().map(|(depth, rows)| self.settle(depth, &Chunk::concat(&rows)))?,
+        };
+        Some(self.recursion.output.apply(self.time, &output))
+    }
+}
+
+impl Descent {
+    /// Notes the rows that these lead to. Its only output is errors.
+    fn follow(&mut self, pairs: &Chunk) -> Chunk {
+        let (width, edge) = (self.recursion.width, self.recursion.reached.format().layouts.len());
+        let mapped = self.recursion.step.apply(&pairs.project((0..width).chain(edge..pairs.width()).chain([width])));
+        self.put_off(&mapped.rows, 1);
+        self.recursion.failed(&rowwise::failures(&pairs.project([]), mapped.failures))
+    }
+
+    /// Decides which of some rows are reached at `depth`, now that all lesser depths are settled.
+    fn settle(&mut self, depth: i64, changes: &Chunk) -> Chunk {
+        let Recursion { width, all, ref keying, ref ledger, ref reached, ref edges, .. } = self.recursion;
+        let tally = |rows: &Chunk, tally| followed_by(rows, [ValueRef::Word(depth), ValueRef::Word(tally)]);
+        ledger.apply(self.time, &tally(changes, TALLIES[0]));
+        let rows = by_key(ledger.format(), &tally(&changes.with_diffs(vec![1; changes.len()]), TALLIES[0]));
+        let found = ledger.latest().lookup(&rows);
+        let [depths, tallies] = [width, width + 1].map(|column| found.rows.column(column).words());
+
+        let (mut copies, mut errors, mut deeper) =
+            (Picks::with_capacity(rows.len()), Picks::with_capacity(0), Vec::new());
+        for (row, entries) in found.by_group(rows.len()).enumerate() {
+            let entry = |tally| entries.clone().find(|&entry| (depths[entry], tallies[entry]) == (depth, tally));
+            let [ways, old_copies, old_errors] =
+                TALLIES.map(|tally| entry(tally).map_or(0, |entry| found.rows.diffs()[entry]));
+            let due = if all { ways } else { Diff::from(ways > 0 && depths[entries.start] == depth) };
+            let is_endless = due > MOST_WAYS || due > 0 && depth > MOST_STEPS;
+            let change = [if is_endless { 0 } else { due } - old_copies, Diff::from(is_endless) - old_errors];
+            copies.push(row, change[0]);
+            errors.push(row, change[1]);
+            deeper.extend(entries.filter(|&entry| change != [0; 2] && depths[entry] > depth).map(|entry| entry as u32));
+        }
+        let [copies, errors] = [copies, errors].map(|picks| picks.gather(&rows.rows.project(0..width)));
+        ledger.apply(self.time, &Chunk::concat(&[tally(&copies, TALLIES[1]), tally(&errors, TALLIES[2])]));
+        let keyed = reached.apply(self.time, &keying.apply(&tally(&copies, TALLIES[1])).rows);
+        self.pairs = pair_up(by_key(reached.format(), &keyed), Side::Left, edges.latest());
+        self.put_off(&Chunk::new(found.rows.gather_columns(&deeper), vec![0; deeper.len()]), 0);
+
+        let endless =
+            || Error::new(Code::TooComplex, "a recursive query has gone too deep or too wide, and may be endless");
+        let errors = rowwise::failures(&errors.project([]), errors.positions().map(|row| (row, endless())).collect());
+        let no_error = nulls(&[Layout::Word, Layout::Bytes], copies.len());
+        Chunk::concat(&[copies.with_columns([copies.columns(), &no_error].concat()), self.recursion.failed(&errors)])
+    }
+
+    /// Each row is followed by a depth, and belongs so much `further` down.
+    fn put_off(&mut self, rows: &Chunk, further: i64) {
+        let width = self.recursion.width;
+        let mut by_depth: BTreeMap<i64, Vec<u32>> = BTreeMap::new();
+        rows.positions()
+            .zip(rows.column(width).words())
+            .for_each(|(row, &depth)| by_depth.entry(depth).or_default().push(row));
+        for (depth, picks) in by_depth {
+            self.unsettled.entry(depth + further).or_default().push(rows.project(0..width).gather(&picks));
+        }
+    }
+}
+
+fn nulls(layouts: &[Layout], len: usize) -> Vec<Column> {
+    layouts.iter().map(|&layout| Column::repeat(layout, ValueRef::Null, len)).collect()
+}
+
+fn followed_by(rows: &Chunk, words: [ValueRef<'_>; 2]) -> Chunk {
+    rows.with_columns([rows.columns(), &words.map(|word| Column::repeat(Layout::Word, word, rows.len()))].concat())
+}

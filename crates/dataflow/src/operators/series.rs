@@ -1,0 +1,30 @@
+//! Counts from 1 up to one of each row's values, a piece at a time however far that is.
+
+use deltaflow_model::{Chunk, CommitTime};
+
+use super::{Operator, Pace, Pieces};
+use crate::PIECE_ROWS;
+
+/// Knows which column to count up to.
+pub(super) struct Series(pub(super) usize);
+
+impl Operator for Series {
+    fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let count = self.0;
+        Box::new(changes.into_iter().flatten().flat_map(move |rows| expand(rows, count)))
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::AsItComes
+    }
+}
+
+pub(super) fn expand(rows: Chunk, count: usize) -> impl Iterator<Item = Chunk> {
+    let counts = rows.column(count).words().to_vec();
+    let mut pairs = (0..).zip(counts).flat_map(|(row, count)| (1..=count).map(move |number| (row, number)));
+    std::iter::from_fn(move || {
+        let (picks, numbers): (Vec<u32>, Vec<i64>) = pairs.by_ref().take(PIECE_ROWS).unzip();
+        let picked = (!picks.is_empty()).then(|| rows.gather(&picks))?;
+        Some(picked.with_columns([picked.columns(), &[numbers.into()]].concat()))
+    })
+}

@@ -1,0 +1,79 @@
+//! Folds many frames in one pass over their rows, however much they overlap.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use deltaflow_model::{Chunk, Column, Layout, ValueRef};
+use deltaflow_plan::Fold;
+
+/// The value of each frame. Their edges never move back. `so_far` is the value of some rows, at least one, that belong
+/// at the start of them all.
+pub(super) fn fold(
+    fold: Fold,
+    rows: &Chunk,
+    ties: &[usize],
+    frames: impl Iterator<Item = Range<usize>>,
+    so_far: Option<ValueRef<'_>>,
+) -> Column {
+    let word_or = |otherwise| if let Some(ValueRef::Word(word)) = so_far { word } else { otherwise };
+    let earlier = so_far.unwrap_or(ValueRef::Null);
+    match fold {
+        Fold::Sum(column) => match rows.column(column) {
+            numerics if numerics.layout() == Layout::Bytes => {
+                deltaflow_scalar::sum_numeric_ranges(numerics, earlier, frames)
+            }
+            words => sums(words.words().iter().copied(), word_or(0), frames),
+        },
+        Fold::Place => frames.map(|frame| word_or(1) + frame.len() as i64).collect::<Vec<_>>().into(),
+        Fold::DensePlace => {
+            sums((0..ties.len()).map(|row| i64::from(row == 0 || ties[row] != ties[row - 1])), word_or(1), frames)
+        }
+        Fold::Least(column) => extremes(rows.column(column), Ordering::Less, earlier, frames),
+        Fold::Greatest(column) => extremes(rows.column(column), Ordering::Greater, earlier, frames),
+        Fold::Nth { column, index } => {
+            let column = rows.column(column);
+            let pick =
+                |mut frame: Range<usize>| so_far.or_else(|| frame.nth(index as usize).map(|row| column.get(row)));
+            Column::from_values(column.layout(), frames.map(|frame| pick(frame).unwrap_or(ValueRef::Null)))
+        }
+        Fold::Last { column, marker } => {
+            let (column, mut latest, mut seen) = (rows.column(column), None, 0);
+            let is_marked = |&row: &usize| marker.is_none_or(|marker| !rows.column(marker).is_null(row));
+            let pick = |frame: Range<usize>| {
+                latest = (std::mem::replace(&mut seen, frame.end)..frame.end).rfind(is_marked).or(latest);
+                latest.filter(|row| frame.contains(row)).map_or(earlier, |row| column.get(row))
+            };
+            Column::from_values(column.layout(), frames.map(pick))
+        }
+    }
+}
+
+fn sums(words: impl Iterator<Item = i64>, base: i64, frames: impl Iterator<Item = Range<usize>>) -> Column {
+    let mut before = vec![0_i64];
+    words.enumerate().for_each(|(row, word)| before.push(before[row].wrapping_add(word)));
+    frames
+        .map(|frame| before[frame.end].wrapping_sub(before[frame.start]).wrapping_add(base))
+        .collect::<Vec<_>>()
+        .into()
+}
+
+/// Keeps, best first, the rows that no later row has beaten.
+fn extremes(
+    column: &Column,
+    better: Ordering,
+    earlier: ValueRef<'_>,
+    frames: impl Iterator<Item = Range<usize>>,
+) -> Column {
+    let (mut unbeaten, mut seen) = (VecDeque::new(), 0);
+    let best = |frame: Range<usize>| {
+        for row in (std::mem::replace(&mut seen, frame.end)..frame.end).filter(|&row| !column.is_null(row)) {
+            while unbeaten.pop_back_if(|&mut other| column.get(other).cmp(&column.get(row)) != better).is_some() {}
+            unbeaten.push_back(row);
+        }
+        while unbeaten.pop_front_if(|&mut row| row < frame.start).is_some() {}
+        let best = unbeaten.front().map(|&row| column.get(row));
+        best.filter(|best| earlier == ValueRef::Null || best.cmp(&earlier) == better).unwrap_or(earlier)
+    };
+    Column::from_values(column.layout(), frames.map(best))
+}

@@ -1,0 +1,127 @@
+//! Window functions, computed again for just the stretch of a group that a change can reach.
+//!
+//! ```text
+//!            anchor            changes          last
+//!   . . . [ o  o  A  o  o  o  x  o  x  o  o  o  L  o ] . . .
+//!                    '------ computed again ----'
+//! ```
+//!
+//! No frame up to the anchor's sees the changes, and a running total goes on from the anchor's. No frame after the last
+//! row's sees them either, or they have made no difference by then. If the stretch has no such rows, a longer one is
+//! read. See `journal/windows.md`.
+
+mod folds;
+mod stretch;
+
+use std::ops::Range;
+
+use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
+use deltaflow_plan::{Edge, Fold, Framed, Framing};
+
+use self::stretch::Stretch;
+use super::{Operator, Pace, Pieces, first_input, one};
+use crate::arrangement::{Arrangement, Format, Groups, Mark, Snapshot};
+
+/// Reading a stretch costs about as much as computing this many rows along with others.
+const ROWS_PER_STRETCH: usize = 48;
+
+/// The columns that the state has between a row and its values: which copy of the row it is, and two bits that say
+/// whether it is its group's first and last. Without those, the traces of expired rows would have to be read to be sure.
+const BOOKKEEPING: [Layout; 2] = [Layout::Word; 2];
+const IS_END: [i64; 2] = [1, 2];
+
+pub(super) struct Window {
+    framing: Framing,
+    input: Format,
+    state: Arrangement,
+}
+
+pub(super) fn format(output: &[Layout], framing: &Framing) -> Format {
+    let (input, values) = output.split_at(output.len() - framing.calls.len());
+    Format::new(&[input, &BOOKKEEPING, values].concat(), &framing.group, &framing.order)
+}
+
+pub(super) fn output(state: &Chunk, calls: usize) -> Chunk {
+    let values = state.width() - calls;
+    state.project((0..values - BOOKKEEPING.len()).chain(values..state.width()))
+}
+
+impl Operator for Window {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let changes = self.input.groups(self.input.sort(&first_input(&changes)));
+        let sizes = self.state.latest().updates(&changes);
+        let (small, large): (Vec<usize>, Vec<usize>) =
+            (0..changes.len()).partition(|&group| sizes[group] <= ROWS_PER_STRETCH * changes.rows_of(group).len());
+
+        let rows: Vec<u32> = small.into_iter().flat_map(|group| changes.rows_of(group)).map(|row| row as u32).collect();
+        let mut revisions = vec![self.state.apply(time, &self.revise_wholly(changes.rows.gather(&rows)))];
+
+        // Each round leaves the state right for the changes so far, so stretches are free to overlap.
+        let mut waiting: Vec<_> = large.into_iter().map(|group| (group, changes.rows_of(group))).collect();
+        while !waiting.is_empty() {
+            let state = self.state.latest();
+            let round = waiting.iter_mut().map(|(group, rows)| self.revise_near(&state, &changes, *group, rows));
+            revisions.push(self.state.apply(time, &Chunk::concat(&round.collect::<Vec<_>>())));
+            waiting.retain(|(_, rows)| !rows.is_empty());
+        }
+        one(output(&Chunk::concat(&revisions), self.framing.calls.len()).consolidate())
+    }
+
+    /// In parts, each part would send on a running total that the next takes back.
+    fn pace(&self) -> Pace {
+        Pace::WholeTimes
+    }
+}
+
+impl Window {
+    pub(super) fn new(framing: &Framing, state: &Arrangement) -> Self {
+        let layouts = &state.format().layouts;
+        let input = &layouts[..layouts.len() - BOOKKEEPING.len() - framing.calls.len()];
+        Self {
+            input: Format::new(input, &framing.group, &framing.order),
+            framing: framing.clone(),
+            state: state.clone(),
+        }
+    }
+
+    fn revise_wholly(&self, changes: Chunk) -> Chunk {
+        let changes = self.input.groups(self.input.as_sorted(changes));
+        let old = self.state.latest().lookup(&changes).rows;
+        let stretch = self.changed(&old, &changes.rows, [false; 2]);
+        Chunk::concat(&[old.negate(), stretch.state(0..stretch.len(), None)])
+    }
+
+    /// Takes the first few of `rows`, which are changes to one group, and says what they do to the state.
+    fn revise_near(&self, state: &Snapshot, changes: &Groups, group: usize, rows: &mut Range<usize>) -> Chunk {
+        let (key, width) = (state.mark_of(changes, group), self.input.layouts.len());
+        let first = Mark::of_row(&self.input, changes.ranks[group], &changes.rows, rows.start, width);
+        let mut reach = [if self.framing.calls.iter().any(needs_whole_group) { usize::MAX } else { 8 }; 2];
+        loop {
+            let (old, cut) = state.around(&key, &first, reach);
+            let has_end = |side: usize| old.column(width + 1).words().iter().any(|bits| bits & IS_END[side] != 0);
+            let cut = [0, 1].map(|side| cut[side] && !has_end(side));
+            let order = RowOrder::new(&changes.rows, &old, &self.input.order);
+            let is_within = |&row: &usize| !cut[1] || !old.is_empty() && order.compare(row, old.len() - 1).is_le();
+            let taken = changes.rows.slice(rows.start..rows.start + rows.clone().take_while(is_within).count());
+            let outcome =
+                if taken.is_empty() { Err(1) } else { self.changed(&old, &taken, cut).revision(&old, &taken) };
+            match outcome {
+                Ok(revision) => {
+                    rows.start += taken.len();
+                    return revision;
+                }
+                Err(side) => reach[side] = reach[side].saturating_mul(4),
+            }
+        }
+    }
+
+    fn changed(&self, old: &Chunk, changes: &Chunk, cut: [bool; 2]) -> Stretch<'_> {
+        let rows = Chunk::concat(&[old.project(0..changes.width()), changes.clone()]);
+        Stretch::new(&self.framing, &self.input, &self.input.groups(self.input.sort(&rows)), cut)
+    }
+}
+
+/// Whether its value can't be had from nearby rows and their values.
+fn needs_whole_group(call: &Framed) -> bool {
+    call.end == Edge::Unbounded || call.start == Edge::Unbounded && matches!(call.fold, Fold::Nth { index: 1.., .. })
+}

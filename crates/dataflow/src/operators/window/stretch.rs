@@ -1,0 +1,160 @@
+//! Rows in order with their frames: several whole groups, or a part of one that may be cut at either end.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use deltaflow_model::{Chunk, Column, RowOrder, SortKey, ValueRef};
+use deltaflow_plan::{Edge, Framed, Framing};
+
+use super::{BOOKKEEPING, IS_END, folds};
+use crate::arrangement::{Format, Groups};
+
+pub(super) struct Stretch<'a> {
+    framing: &'a Framing,
+    format: &'a Format,
+    /// Each copy by itself.
+    rows: Chunk,
+    bookkeeping: [Vec<i64>; 2],
+    /// For each row, the number of its set of ties.
+    ties: Vec<usize>,
+    /// For each call, each row's frame. One that runs past a cut stops there.
+    frames: Vec<Vec<Range<usize>>>,
+    cut: [bool; 2],
+}
+
+impl<'a> Stretch<'a> {
+    pub(super) fn new(framing: &'a Framing, format: &'a Format, sorted: &Groups, cut: [bool; 2]) -> Self {
+        let (mut picks, mut copies, mut groups) = (Vec::new(), Vec::new(), Vec::new());
+        for group in 0..sorted.len() {
+            let start = picks.len();
+            for row in sorted.rows_of(group) {
+                copies.extend(0..sorted.rows.diffs()[row]);
+                picks.resize(copies.len(), row as u32);
+            }
+            groups.push(start..picks.len());
+        }
+        let rows = Chunk::new(sorted.rows.gather_columns(&picks), vec![1; picks.len()]);
+
+        let (mut ends, mut ties, mut tie_starts) = (vec![0; rows.len()], Vec::new(), Vec::new());
+        let order = RowOrder::new(&rows, &rows, &framing.order);
+        for group in groups.iter().filter(|group| !group.is_empty()) {
+            for (side, row) in [group.start, group.end - 1].into_iter().enumerate().filter(|&(side, _)| !cut[side]) {
+                ends[row] |= IS_END[side];
+            }
+            for row in group.clone() {
+                tie_starts.extend((row == group.start || !order.equal(row - 1, row)).then_some(row));
+                ties.push(tie_starts.len() - 1);
+            }
+        }
+        tie_starts.push(rows.len());
+
+        let mut stretch = Self { framing, format, rows, bookkeeping: [copies, ends], ties, frames: Vec::new(), cut };
+        let frames = |call: &Framed| {
+            let [starts, ends] = [(call.start, 0), (call.end, 1)]
+                .map(|(edge, side)| stretch.positions(edge, side, &groups, &tie_starts));
+            starts.into_iter().zip(ends).map(|(start, end)| start..end).collect()
+        };
+        stretch.frames = framing.calls.iter().map(frames).collect();
+        stretch
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Some `rows` as the state holds them. If the stretch is cut before them, `anchor` is the state of the row before.
+    pub(super) fn state(&self, rows: Range<usize>, anchor: Option<&Chunk>) -> Chunk {
+        let values = self.framing.calls.iter().zip(&self.frames).enumerate().map(|(index, (call, frames))| {
+            let so_far = anchor.filter(|_| call.start == Edge::Unbounded).map(|anchor| self.value(anchor, 0, index));
+            let floor = if so_far.is_some() { frames[rows.start - 1].end } else { 0 };
+            let remaining = |frame: &Range<usize>| frame.start.max(floor)..frame.end.max(frame.start).max(floor);
+            folds::fold(call.fold, &self.rows, &self.ties, frames[rows.clone()].iter().map(remaining), so_far)
+        });
+        let bookkeeping = self.bookkeeping.iter().map(|column| Column::from(column[rows.clone()].to_vec()));
+        let own = self.rows.slice(rows.clone());
+        own.with_columns(own.columns().iter().cloned().chain(bookkeeping).chain(values).collect())
+    }
+
+    /// How the state changes, given the `old` state of this stretch and the `changes` that have been made to it. Or
+    /// else the side on which the stretch is too short to tell: 0 for before, and 1 for after.
+    pub(super) fn revision(&self, old: &Chunk, changes: &Chunk) -> Result<Chunk, usize> {
+        let order = RowOrder::new(&self.rows, changes, &self.format.order);
+        let before = |change, passes: fn(Ordering) -> bool| {
+            (0..self.len()).take_while(|&row| passes(order.compare(row, change))).count()
+        };
+        let changed = before(0, Ordering::is_lt)..before(changes.len() - 1, Ordering::is_le);
+        let anchor = if self.cut[0] { Some(self.anchor(changed.start).ok_or(0_usize)?) } else { None };
+        let end = if self.cut[1] { self.last(changed.end).ok_or(1_usize)? + 1 } else { self.len() };
+
+        let start = anchor.map_or(0, |anchor| anchor + 1);
+        let new = self.state(start..end, anchor.map(|anchor| old.slice(anchor..start)).as_ref());
+        let old = old.slice(start..old.len() - (self.len() - end));
+        let still_differs = |(index, call): (usize, &Framed)| {
+            call.start == Edge::Unbounded
+                && self.value(&new, new.len() - 1, index) != self.value(&old, old.len() - 1, index)
+        };
+        if self.cut[1] && self.framing.calls.iter().enumerate().any(still_differs) {
+            return Err(1);
+        }
+        Ok(Chunk::concat(&[old.negate(), new]))
+    }
+
+    /// The last row whose frames end before the first change, if they are clear of the cut. Its neighbour is unchanged
+    /// too, so it can't have become the group's last.
+    fn anchor(&self, first_change: usize) -> Option<usize> {
+        let is_before = |&row: &usize| self.frames_of(row).all(|(_, frame)| frame.end < first_change);
+        let is_clear = |&row: &usize| {
+            self.frames_of(row).all(|(is_running, frame)| frame.end > 0 && (is_running || frame.start > 0))
+        };
+        (0..first_change.saturating_sub(1)).rfind(is_before).filter(is_clear)
+    }
+
+    /// The last row whose frames are clear of the cut, if they have left the changes behind or taken them all in.
+    fn last(&self, after_changes: usize) -> Option<usize> {
+        let is_clear = |&row: &usize| self.frames_of(row).all(|(_, frame)| frame.start.max(frame.end) < self.len());
+        let is_past = |&row: &usize| {
+            self.frames_of(row)
+                .all(|(is_running, frame)| (if is_running { frame.end } else { frame.start }) > after_changes)
+        };
+        (after_changes..self.len()).rfind(is_clear).filter(is_past)
+    }
+
+    /// Each with whether it starts where the group does.
+    fn frames_of(&self, row: usize) -> impl Iterator<Item = (bool, &Range<usize>)> {
+        self.framing
+            .calls
+            .iter()
+            .zip(&self.frames)
+            .map(move |(call, frames)| (call.start == Edge::Unbounded, &frames[row]))
+    }
+
+    fn value<'s>(&self, state: &'s Chunk, row: usize, call: usize) -> ValueRef<'s> {
+        state.column(self.rows.width() + BOOKKEEPING.len() + call).get(row)
+    }
+
+    /// Where `edge` falls for each row: at the frame's first row for `side` 0, and after its last for 1.
+    fn positions(&self, edge: Edge, side: usize, groups: &[Range<usize>], tie_starts: &[usize]) -> Vec<usize> {
+        let rows = groups.iter().flat_map(|group| group.clone().map(move |row| (row, group)));
+        let moved = |from: usize, by: i64| (from + side).saturating_add_signed(by as isize);
+        let within = |group: &Range<usize>, position: usize| position.clamp(group.start, group.end);
+        match edge {
+            Edge::Unbounded => rows.map(|(_, group)| [group.start, group.end][side]).collect(),
+            Edge::Rows(by) => rows.map(|(row, group)| within(group, moved(row, by))).collect(),
+            Edge::Ties(by) => {
+                let start = |row: usize| tie_starts[moved(self.ties[row], by).min(tie_starts.len() - 1)];
+                rows.map(|(row, group)| within(group, start(row))).collect()
+            }
+            Edge::Value { of, bound } => {
+                let [values, bounds] = [of, bound].map(|column| self.rows.project([column]));
+                let order = RowOrder::new(&values, &bounds, &[SortKey { column: 0, ..self.framing.order[0] }]);
+                let (mut position, passes) = (0, [Ordering::is_lt, Ordering::is_le][side]);
+                let advance = |(row, group): (usize, &Range<usize>)| {
+                    position = position.max(group.start);
+                    position += (position..group.end).take_while(|&other| passes(order.compare(other, row))).count();
+                    position
+                };
+                rows.map(advance).collect()
+            }
+        }
+    }
+}

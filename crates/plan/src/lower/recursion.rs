@@ -1,0 +1,42 @@
+//! `WITH RECURSIVE`, as one node on one worker. See `journal/recursion.md`.
+
+use deltaflow_model::Type;
+use deltaflow_scalar::{Expr, Map};
+
+use super::join::{Key, take_right_terms};
+use super::{Lowering, Stream, columns_read, everything};
+use crate::exprs::conjuncts;
+use crate::{Input, Node, Recursion, Relation, Route};
+
+impl Lowering<'_> {
+    /// `step` reads a row followed by an edge.
+    pub(super) fn recursion(&mut self, seed: &Relation, edges: &Relation, mut step: Map, all: bool) -> Stream {
+        let width = seed.width();
+        let mut terms = conjuncts(step.filter);
+        let mut filter = take_right_terms(&mut terms, width);
+        step.filter = terms.extract_if(.., |term| term.can_fail()).collect();
+        let keys = Key::take_all(&mut terms, width);
+        step.filter.extend(terms);
+        filter.extend(keys.iter().filter(|key| !key.nulls_match).map(|key| !key.right.clone().test_null()));
+
+        let read: Vec<usize> = columns_read(&step).split_off(&width).into_iter().collect();
+        let (key, mut project): (Vec<Expr>, Vec<Expr>) = keys.into_iter().map(|key| (key.left, key.right)).unzip();
+        project.extend(read.iter().map(|column| edges.column(column - width)));
+        let moved = |column| read.binary_search(&column).map_or(column, |at| width + key.len() + at);
+        step.filter.iter_mut().chain(&mut step.project).for_each(|expr| *expr = expr.clone().remap(moved));
+
+        let (seeds, edges) =
+            (self.lower(seed, everything(seed)), self.lower(edges, Map { filter: conjuncts(filter), project }));
+        let nulls = |side: &Stream| side.types().into_iter().map(Expr::null).collect::<Vec<_>>();
+        let both = vec![
+            seeds.with_project([seeds.map.project.clone(), nulls(&edges), vec![Expr::boolean(false)]].concat()),
+            edges.with_project([nulls(&seeds), edges.map.project.clone(), vec![Expr::boolean(true)]].concat()),
+        ];
+        let both = self.union(both);
+        let input = Input { node: self.materialize(&both), route: Route::Hash(Vec::new()) };
+        let mut rows =
+            Stream::of(self.add(Node::Recursion { input, recursion: Recursion { key, step, all } }), seed.types());
+        rows.map.filter.push(Expr::Column(width, Type::Int8).test_null());
+        rows
+    }
+}

@@ -1,0 +1,40 @@
+//! Takes the recursive half of a `UNION` apart, into a join with something that is not recursive.
+//!
+//! It is bound as if the rows so far were one outer row. Lifting that correlation leaves just what is needed: the
+//! edges, the condition on which a row meets one, and the next row.
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::{Operator, Relation};
+use deltaflow_scalar::Expr;
+
+use super::{Correlation, Lifted, shifted};
+use crate::algebra::Rows;
+
+/// `step` reads the variables of `seed` as the columns of any one row so far.
+pub(crate) fn recursion(seed: &Rows, step: &Relation, all: bool) -> Result<Relation> {
+    let correlation = Correlation::new(seed, step);
+    let goes_row_by_row = |part: &&Relation| match part.operator() {
+        Operator::Join { left, right, .. } => {
+            !(correlation.parts.contains(&left) && correlation.parts.contains(&right))
+        }
+        operator => matches!(operator, Operator::Filter { .. } | Operator::Project { .. }),
+    };
+    let lifted = correlation.parts.iter().all(goes_row_by_row).then(|| correlation.lift()).flatten();
+    let Some(Lifted { relation: edges, condition, outputs }) = lifted else {
+        return Err(refusal(
+            "Its recursive half does more with the rows so far than to filter them and join them, once.",
+        )
+        .with_hint("Use inner joins there. Group, rank or subtract in the query that reads the result."));
+    };
+    if condition.iter().chain(&outputs).any(Expr::mentions_now) {
+        return Err(refusal("Its recursive half uses now() with the rows so far.")
+            .with_hint("Compare now() with the tables that it joins, or in the query that reads the result."));
+    }
+    let place = |expr: Expr| seed.place(shifted(expr, seed.variables.len()));
+    let (on, next) = (place(Expr::and(condition)), outputs.into_iter().map(place).collect());
+    Ok(Operator::Recursion { seed: seed.relation.clone(), edges, on, next, all }.into())
+}
+
+fn refusal(why: &str) -> Error {
+    Error::new(Code::NotMaintainable, "this form of WITH RECURSIVE is not supported").with_detail(why)
+}

@@ -1,0 +1,145 @@
+//! Adds the columns of window functions, each by the cheapest operator that will do.
+
+use deltaflow_model::{SortKey, Type};
+use deltaflow_plan::{Aggregate, Edge, Fold, Framed, Framing, JoinType, Operator, Ranking, Relation, Window};
+use deltaflow_scalar::Expr;
+
+use super::equality::identical;
+use super::{Rows, Variable, position_or_push, project};
+
+/// The rows that agree on `partition`, in an order. A sort key's own column counts for nothing.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Over {
+    pub partition: Vec<Expr>,
+    pub order: Vec<(Expr, SortKey)>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Call {
+    Rank(Ranking),
+    /// Of the whole partition.
+    Total(Aggregate),
+    Aggregate(Aggregate, Frame),
+    /// The value in the frame's row at an index, or else in its last.
+    Pick(Expr, Option<u32>, Frame),
+}
+
+/// Its start and its end.
+pub(crate) type Frame = [Bound; 2];
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Bound {
+    Fixed(Edge),
+    /// As [`Edge::Value`].
+    Value {
+        of: Expr,
+        bound: Expr,
+    },
+}
+
+/// An operator's input columns and calls, as they are collected.
+struct Builder<'a> {
+    rows: &'a Rows,
+    columns: Vec<Expr>,
+    calls: Vec<Framed>,
+}
+
+impl Over {
+    pub(crate) fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.partition.iter_mut().chain(self.order.iter_mut().map(|(expr, _)| expr))
+    }
+
+    /// Adds the value of each of `calls`, which break ties alike. None is a [`Call::Total`].
+    pub(crate) fn add(&self, rows: Rows, calls: &[(Variable, Call)]) -> Rows {
+        let mut builder = Builder { rows: &rows, columns: rows.relation.columns(), calls: Vec::new() };
+        let group = self.partition.iter().map(|key| builder.column(key.clone().canonical())).collect();
+        let order =
+            self.order.iter().map(|(expr, key)| SortKey { column: builder.column(expr.clone().canonical()), ..*key });
+        let order = order.collect();
+        let values: Vec<Expr> = calls.iter().map(|(_, call)| builder.value(call)).collect();
+
+        let input = project(rows.relation.clone(), builder.columns);
+        let values = values.into_iter().map(|value| value.remap(|call| input.width() + call));
+        let columns = rows.relation.columns().into_iter().chain(values).collect();
+        let extended = match calls {
+            // The planner knows how to keep just the first few places of these.
+            &[(_, Call::Rank(ranking))] => Operator::Number { input, window: Window { group, order, ranking } }.into(),
+            _ => input.framed(Framing { group, order, calls: builder.calls }),
+        };
+        let variables = rows.variables.iter().copied().chain(calls.iter().map(|(variable, _)| *variable)).collect();
+        Rows { relation: project(extended, columns), variables }
+    }
+
+    /// Joins `rows` to the `totals` of `source`, which has as many rows and perhaps fewer columns.
+    pub(crate) fn add_totals(&self, rows: Rows, source: &Rows, totals: Vec<(Variable, Aggregate)>) -> Rows {
+        let keys = || self.partition.iter().cloned().map(Expr::canonical);
+        let (variables, calls): (Vec<Variable>, Vec<Aggregate>) = totals.into_iter().unzip();
+        let (input, group) = source.with(keys());
+        let totals = input.aggregate(group, calls.into_iter().map(|call| source.place_aggregate(call)).collect());
+        let width = rows.variables.len();
+        let on = keys().zip(width..).map(|(key, at)| identical(rows.place(key.clone()), Expr::Column(at, key.ty())));
+        let joined = rows.relation.clone().join(totals, JoinType::Inner, Expr::and(on));
+        let kept = (0..width).chain(width + self.partition.len()..joined.width());
+        Rows { relation: Relation::select(joined, kept), variables: [rows.variables, variables].concat() }
+    }
+}
+
+impl Call {
+    pub(crate) fn ty(&self) -> Type {
+        match self {
+            Self::Rank(_) => Type::Int8,
+            Self::Total(call) | Self::Aggregate(call, _) => call.ty(),
+            Self::Pick(value, ..) => value.ty(),
+        }
+    }
+
+    pub(crate) fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        let (mut exprs, frame): (Vec<&mut Expr>, &mut [Bound]) = match self {
+            Self::Rank(_) => (Vec::new(), &mut []),
+            Self::Total(call) => (call.exprs_mut().collect(), &mut []),
+            Self::Aggregate(call, frame) => (call.exprs_mut().collect(), frame),
+            Self::Pick(value, _, frame) => (vec![value], frame),
+        };
+        for bound in frame {
+            if let Bound::Value { of, bound } = bound {
+                exprs.extend([of, bound]);
+            }
+        }
+        exprs
+    }
+}
+
+impl Builder<'_> {
+    /// It reads the operator's calls as if they were its first columns.
+    fn value(&mut self, call: &Call) -> Expr {
+        match call {
+            Call::Rank(ranking) => self.call(Framed::ranking(*ranking)),
+            Call::Total(_) => unreachable!("totals are joined"),
+            Call::Aggregate(call, frame) => call.from_folds(|fold, of| self.fold(fold, of, frame)),
+            Call::Pick(value, None, frame) => {
+                self.fold(|column| Fold::Last { column, marker: None }, value.clone(), frame)
+            }
+            &Call::Pick(ref value, Some(index), ref frame) => {
+                self.fold(|column| Fold::Nth { column, index }, value.clone(), frame)
+            }
+        }
+    }
+
+    fn fold(&mut self, fold: impl Fn(usize) -> Fold, of: Expr, frame: &Frame) -> Expr {
+        let [start, end] = frame.clone().map(|bound| match bound {
+            Bound::Fixed(edge) => edge,
+            Bound::Value { of, bound } => Edge::Value { of: self.column(of), bound: self.column(bound) },
+        });
+        let fold = fold(self.column(of));
+        self.call(Framed { fold, start, end })
+    }
+
+    fn call(&mut self, call: Framed) -> Expr {
+        let types: Vec<Type> = self.columns.iter().map(Expr::ty).collect();
+        Expr::Column(position_or_push(&mut self.calls, call), call.fold.ty(&types))
+    }
+
+    fn column(&mut self, expr: Expr) -> usize {
+        position_or_push(&mut self.columns, self.rows.place(expr))
+    }
+}

@@ -1,0 +1,140 @@
+//! What follows `OVER`: the partition, its order, and the frame around each row.
+
+use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_plan::Edge;
+use deltaflow_scalar::{Coercion, Expr};
+use itertools::Itertools;
+use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};
+
+use super::order::Ordering;
+use super::{Binder, Clause};
+use crate::algebra::window::{Bound, Frame, Over};
+use crate::errors::{syntax, unsupported};
+use crate::names;
+use crate::types::unconstrained;
+
+impl Binder<'_> {
+    pub(super) fn over(&mut self, window: &WindowType) -> Result<(Over, Frame)> {
+        let WindowSpec { partition_by, order_by, window_frame, .. } = match window {
+            WindowType::NamedWindow(name) => self.named_window(name)?,
+            WindowType::WindowSpec(window) => self.spelled_out(window)?,
+        };
+        let partition = partition_by.iter().map(|key| self.expr(key)).try_collect()?;
+        let order = order_by.iter().map(|item| Ordering::new(self.expr(&item.expr)?, item).map(Ordering::into_pair));
+        let over = Over { partition, order: order.try_collect()? };
+
+        let ast::WindowFrame { units, start_bound: start, end_bound: end } = window_frame.unwrap_or_default();
+        let end = end.unwrap_or(WindowFrameBound::CurrentRow);
+        let is_backwards = side(&start) > side(&end);
+        if is_backwards || start == WindowFrameBound::Following(None) || end == WindowFrameBound::Preceding(None) {
+            return Err(windowing(format!("a frame cannot start at {start} and end at {end}")));
+        }
+        if units == WindowFrameUnits::Groups && over.order.is_empty() {
+            return Err(windowing("GROUPS mode requires an ORDER BY clause".into()));
+        }
+        let frame = [self.bound(&start, units, &over)?, self.bound(&end, units, &over)?];
+        Ok((over, frame))
+    }
+
+    fn bound(&mut self, bound: &WindowFrameBound, units: WindowFrameUnits, over: &Over) -> Result<Bound> {
+        let distance = match bound {
+            WindowFrameBound::CurrentRow if units == WindowFrameUnits::Range && over.order.is_empty() => None,
+            WindowFrameBound::CurrentRow => Some(0),
+            WindowFrameBound::Preceding(None) | WindowFrameBound::Following(None) => None,
+            WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) => {
+                if units == WindowFrameUnits::Range {
+                    return self.range_bound(offset, side(bound), over);
+                }
+                Some(self.count(Some(offset), "a frame's offset")?.ok_or_else(bad_offset)?.cast_signed() * side(bound))
+            }
+        };
+        let edge = if units == WindowFrameUnits::Rows { Edge::Rows } else { Edge::Ties };
+        Ok(Bound::Fixed(distance.map_or(Edge::Unbounded, edge)))
+    }
+
+    /// `offset` further along the order, or back if `side` is negative.
+    fn range_bound(&mut self, offset: &ast::Expr, side: i64, over: &Over) -> Result<Bound> {
+        let [(value, key)] = &over.order[..] else {
+            return Err(windowing("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column".into()));
+        };
+        let (ty, offset_type) = match unconstrained(value.ty()) {
+            Type::Int2 | Type::Int4 | Type::Int8 => (Type::Int8, Type::Int8),
+            Type::Float4 | Type::Float8 => (Type::Float8, Type::Float8),
+            Type::Date | Type::Timestamp => (Type::Timestamp, Type::Interval),
+            ty @ (Type::TimestampTz | Type::Interval) => (ty, Type::Interval),
+            ty @ Type::Numeric(_) => (ty, ty),
+            ty => return Err(unsupported(format_args!("RANGE with offset PRECEDING/FOLLOWING for column type {ty}"))),
+        };
+        // The parser takes whatever is in quotes here for an interval.
+        let offset = if let ast::Expr::Interval(ast::Interval { value, leading_field: None, .. }) = offset {
+            value
+        } else {
+            offset
+        };
+        let offset = self.in_new_level(Clause::Limit, |binder| binder.operand(offset))?;
+        let offset = self.coerce(offset, offset_type, Coercion::Implicit)?.fold();
+        if Expr::call(">=", vec![offset.clone(), Expr::parse("0", offset_type)?])?.fold() != Expr::boolean(true) {
+            return Err(bad_offset());
+        }
+        // Near a month's end, a later row's frame could start earlier.
+        if offset.as_interval().is_some_and(|interval| interval.months != 0) {
+            return Err(unsupported("a frame of months or years").with_hint("Give it in days."));
+        }
+        let offset = if (side < 0) == key.descending { offset } else { Expr::call("-", vec![offset])?.fold() };
+        let of = value.clone().cast(ty, Coercion::Implicit)?;
+        let bound = match offset.as_word().filter(|_| ty == Type::Int8) {
+            Some(offset) => of.clone().shift_count(offset),
+            None => Expr::call("+", vec![of.clone(), offset])?.cast(ty, Coercion::Implicit)?,
+        };
+        Ok(Bound::Value { of: of.canonical(), bound: bound.canonical() })
+    }
+
+    /// The `WINDOW` clause.
+    pub(super) fn name_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
+        for ast::NamedWindowDefinition(name, definition) in definitions {
+            let window = match definition {
+                NamedWindowExpr::NamedWindow(base) => self.named_window(base)?,
+                NamedWindowExpr::WindowSpec(window) => self.spelled_out(window)?,
+            };
+            self.level().named_windows.push((names::folded(name), window));
+        }
+        Ok(())
+    }
+
+    fn named_window(&mut self, name: &ast::Ident) -> Result<WindowSpec> {
+        let name = names::folded(name);
+        let found = self.level().named_windows.iter().find(|(known, _)| *known == name);
+        let missing = || Error::new(Code::UndefinedObject, format!("window \"{name}\" does not exist"));
+        found.map(|(_, window)| window.clone()).ok_or_else(missing)
+    }
+
+    /// With the clauses that it takes from the window it is based on.
+    fn spelled_out(&mut self, window: &WindowSpec) -> Result<WindowSpec> {
+        let Some(name) = &window.window_name else { return Ok(window.clone()) };
+        let mut base = self.named_window(name)?;
+        if !window.partition_by.is_empty() || (!window.order_by.is_empty() && !base.order_by.is_empty()) {
+            return Err(syntax(format!("cannot override the PARTITION BY or ORDER BY of window \"{name}\"")));
+        }
+        if base.window_frame.is_some() {
+            return Err(windowing(format!("cannot copy window \"{name}\" because it has a frame clause")));
+        }
+        base.order_by.extend(window.order_by.iter().cloned());
+        Ok(WindowSpec { window_frame: window.window_frame.clone(), ..base })
+    }
+}
+
+pub(super) fn windowing(message: String) -> Error {
+    Error::new(Code::Windowing, message)
+}
+
+fn side(bound: &WindowFrameBound) -> i64 {
+    match bound {
+        WindowFrameBound::Preceding(_) => -1,
+        WindowFrameBound::CurrentRow => 0,
+        WindowFrameBound::Following(_) => 1,
+    }
+}
+
+fn bad_offset() -> Error {
+    Error::new(Code::InvalidArgument, "a frame's offset must be a constant, and neither null nor negative")
+}

@@ -1,0 +1,66 @@
+//! A query of `WITH RECURSIVE`: some rows to start from, `UNION`, and a step that reads the rows so far.
+
+use deltaflow_model::{Code, Error, Field, Result};
+use deltaflow_scalar::{Expr, common_type};
+use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
+
+use super::sets::{operand, with_copies};
+use super::{Binder, Clause, Query};
+use crate::algebra::decorrelate::recursion;
+use crate::algebra::{Rows, equality, free_variables};
+use crate::errors::syntax;
+use crate::types::unconstrained;
+
+impl Binder<'_> {
+    /// It is `slot` among the named queries, and need not mention itself at all.
+    pub(super) fn recursive(&mut self, query: &ast::Query, alias: &ast::TableAlias, slot: usize) -> Result<Query> {
+        let ast::Query { body, with: None, order_by: None, limit_clause: None, fetch: None, .. } = query else {
+            return self.query(query);
+        };
+        let SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, left, right } = &**body else {
+            return self.query(query);
+        };
+        let all = match set_quantifier {
+            SetQuantifier::All => true,
+            SetQuantifier::Distinct | SetQuantifier::None => false,
+            _ => return self.query(query),
+        };
+        self.in_new_level(Clause::From, |binder| {
+            let first = binder.body(left, None)?;
+            let open = |field: &Field| Field { name: field.name.clone(), ty: unconstrained(field.ty), nullable: true };
+            let fields: Vec<Field> = first.fields.iter().map(open).collect();
+            let variables: Vec<_> = fields.iter().map(|field| binder.new_variable(&field.name, true)).collect();
+            let row: Vec<Expr> =
+                variables.iter().zip(&fields).map(|(variable, field)| variable.read(field.ty)).collect();
+            binder.named_queries[slot].1 =
+                Some(Query::unordered(Rows::unit().project(row), fields.clone()).renamed(alias)?);
+
+            let step = binder.deeper(|binder| binder.body(right, None))?;
+            if variables.first().is_none_or(|variable| !free_variables(&step.relation).contains(variable)) {
+                return binder.set_operation(&first, SetOperator::Union, all, &step);
+            }
+            check_types(&alias.name, &fields, &step)?;
+            let seed = Rows { relation: binder.conformed(&first, &fields)?, variables };
+            let step = binder.conformed(&step, &fields)?;
+            let reached = recursion(&seed, &if all { step } else { with_copies(step) }, all)?;
+            let reached = if all || equality::is_plain(&reached) { reached } else { equality::distinct(reached) };
+            Ok(Query::unordered(reached, fields))
+        })
+    }
+}
+
+fn check_types(name: &ast::Ident, fields: &[Field], step: &Query) -> Result<()> {
+    if step.fields.len() != fields.len() {
+        return Err(syntax("each UNION query must have the same number of columns"));
+    }
+    for (index, Field { ty, .. }) in fields.iter().enumerate() {
+        let overall = unconstrained(common_type("UNION", &[Some(*ty), operand(step, index).ty()])?);
+        if overall != *ty {
+            let place = format!("recursive query \"{name}\" column {}", index + 1);
+            let message = format!("{place} has type {ty} in non-recursive term but type {overall} overall");
+            return Err(Error::new(Code::TypeMismatch, message)
+                .with_hint("Cast the output of the non-recursive term to the correct type."));
+        }
+    }
+    Ok(())
+}

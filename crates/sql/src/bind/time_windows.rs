@@ -1,0 +1,164 @@
+//! `TUMBLE`, `HOP` and `SESSION`, and `EMIT FINAL`, which shows each of their windows once it can no longer change.
+//!
+//! Invariant: `EMIT FINAL` is a mere filter on `now()`. It remembers nothing, so the view still follows from its table,
+//! and a query is refused unless the table's own rules keep its windows still. See `journal/windows.md`.
+
+use std::sync::Arc;
+
+use deltaflow_model::{ADMISSION_WINDOW, Code, Error, Result, Table, Type};
+use deltaflow_plan::Operator;
+use deltaflow_scalar::{Coercion, Comparison, Expr};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::scope::{Column, Scope};
+use super::{Binder, Query};
+use crate::algebra::time_windows::{fixed, later, sessions};
+use crate::algebra::{Rows, Variable, parts_reading_clock};
+use crate::errors::{syntax, too_complex, unsupported};
+use crate::names;
+
+/// Each row is copied for each window that it is in.
+const MOST_OVERLAPS: i64 = 1_000;
+/// In microseconds: some thousands of years, so that a few can be added.
+const LONGEST: i64 = 1 << 57;
+
+pub(super) struct TimeWindows {
+    bounds: [Expr; 2],
+    /// The table that they are of, if they go by its event time.
+    table: Option<Arc<Table>>,
+    /// In microseconds. A session's size is the least that it can be, and a fixed window has no gap.
+    size: i64,
+    gap: i64,
+}
+
+impl Binder<'_> {
+    /// A table or view with two more columns, `window_start` and `window_end`.
+    pub(super) fn time_windows(
+        &mut self,
+        name: &str,
+        arguments: &[&ast::Expr],
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Rows, Scope)> {
+        let (source, time, lengths, keys) = match (name, arguments) {
+            ("tumble", [source, time, size]) => (source, time, [size; 2], &[][..]),
+            ("hop", [source, time, slide, size]) => (source, time, [slide, size], &[][..]),
+            ("session", [source, time, gap, keys @ ..]) => (source, time, [gap; 2], keys),
+            _ => return Err(misuse(name)),
+        };
+        let source: ast::ObjectName = match source {
+            ast::Expr::Identifier(name) => vec![name.clone()].into(),
+            ast::Expr::CompoundIdentifier(path) => path.clone().into(),
+            _ => return Err(misuse(name)),
+        };
+        let query = self.named(&source)?.0;
+        let (rows, scope) = self.name_columns(&query, Some(names::relation(&source)?), alias)?;
+        let mut columns: Vec<Expr> = self.in_scope(scope.clone(), |binder| {
+            [time].into_iter().chain(keys).map(|column| binder.expr(column)).try_collect()
+        })?;
+        let time = columns.remove(0);
+        if !matches!(time.ty(), Type::Timestamp | Type::TimestampTz)
+            || columns.iter().chain([&time]).any(|column| self.has_subquery(column))
+        {
+            return Err(misuse(name));
+        }
+        let table = match query.relation.operator() {
+            Operator::Table(table) if table.event_time == Variable::of(&time).and_then(|time| rows.position(time)) => {
+                Some(table.clone())
+            }
+            _ => None,
+        };
+        let (slide, size) = (self.length(lengths[0])?, self.length(lengths[1])?);
+        if size / slide > MOST_OVERLAPS {
+            return Err(too_complex(format!("It puts each row in more than {MOST_OVERLAPS} windows.")));
+        }
+
+        let names = ["window_start", "window_end"];
+        let variables = names.map(|name| self.new_variable(name, false));
+        let (rows, gap) = match name {
+            "session" => (sessions(rows, &time, size, columns, variables)?, size),
+            _ => (fixed(rows, &time, slide, size, variables)?, 0),
+        };
+        let bounds = variables.map(|variable| variable.read(time.ty()));
+        let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| Column { name: name.into(), expr });
+        self.level().time_windows = Some(TimeWindows { bounds, table, size, gap });
+        let name = scope.ranges[0].name.clone();
+        Ok((rows, Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new())))
+    }
+
+    /// A query that ended in `EMIT FINAL`.
+    pub(crate) fn final_query(&mut self, query: &ast::Query) -> Result<Query> {
+        let is_bare = query.with.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
+        let is_simple = |select: &ast::Select| {
+            select.distinct.is_none() && matches!(&select.from[..], [only] if only.joins.is_empty())
+        };
+        if !(is_bare && query.body.as_select().is_some_and(is_simple)) {
+            return Err(could_change("It has a join, a set operation, WITH, DISTINCT or LIMIT."));
+        }
+        self.emits_final = true;
+        let bound = self.query(query)?;
+        if self.emits_final || !self.subqueries.is_empty() || parts_reading_clock(&bound.relation) != 1 {
+            return Err(could_change("It has a subquery, calls now(), or has no windows."));
+        }
+        Ok(bound)
+    }
+
+    /// The rows whose window is sealed, and has yet to lose any row to the table's retention.
+    pub(super) fn only_final(&mut self, rows: Rows, has_window_functions: bool) -> Result<Rows> {
+        let Some(TimeWindows { bounds: [start, end], table: Some(table), size, gap }) =
+            self.level().time_windows.take()
+        else {
+            return Err(could_change(
+                "It does not select from TUMBLE, HOP or SESSION of a table, by that table's event_time.",
+            ));
+        };
+        let Some(lateness) = table.lateness.filter(|_| table.only_grows()) else {
+            return Err(could_change("Its table must be append_only, with a lateness and no primary key."));
+        };
+        if has_window_functions || ![&start, &end].into_iter().flat_map(Variable::all_in).all(|bound| rows.has(bound)) {
+            return Err(could_change(
+                "It mixes windows, by a window function or by not grouping by window_start and window_end.",
+            ));
+        }
+        let micros = |span: std::time::Duration| span.as_micros().min(LONGEST as u128) as i64;
+        let wait = micros(lateness + ADMISSION_WINDOW);
+        let mut terms = vec![Expr::Now.compare(Comparison::Ge, later(&end, wait)?)];
+        if let Some(retention) = table.retention.map(micros) {
+            if retention - gap <= size + wait {
+                return Err(could_change(
+                    "Its table's retention takes rows out of a window before the window is sealed.",
+                )
+                .with_hint("Make the retention longer than the lateness and the window together."));
+            }
+            terms.push(Expr::Now.compare(Comparison::Lt, later(&start, retention - gap)?));
+        }
+        Ok(rows.filter(Expr::and(terms)))
+    }
+
+    /// In microseconds.
+    fn length(&mut self, interval: &ast::Expr) -> Result<i64> {
+        let operand = self.operand(interval)?;
+        let interval = self.coerce(operand, Type::Interval, Coercion::Implicit)?.fold().as_interval();
+        let micros =
+            interval.filter(|interval| interval.months == 0).and_then(|interval| interval.span().try_into().ok());
+        micros.filter(|micros| (1..LONGEST).contains(micros)).ok_or_else(|| {
+            unsupported("a window whose length is not a positive constant")
+                .with_hint("For months, group by date_trunc.")
+        })
+    }
+}
+
+fn misuse(name: &str) -> Error {
+    syntax(format!("wrong arguments for {}", name.to_uppercase())).with_hint(
+        "Write TUMBLE(table, timestamp, size), HOP(table, timestamp, slide, size) or SESSION(table, timestamp, gap, key, ...).",
+    )
+}
+
+fn could_change(why: &str) -> Error {
+    Error::new(
+        Code::InvalidDefinition,
+        "EMIT FINAL cannot promise that this query's windows will stay as they first appear",
+    )
+    .with_detail(why)
+    .with_hint("Emit the plain windows from one view, and do the rest in another that reads it.")
+}
