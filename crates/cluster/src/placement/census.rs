@@ -83,7 +83,10 @@ impl Census {
         if self.cells().any(|cell| !cell.fits) {
             return Err("its cells are changing size".into());
         }
-        match self.cells().filter_map(|cell| cell.trails).k_smallest(wanted).collect_vec()[..] {
+        // A leader takes some seconds to notice that a member has lost its power and started again.
+        let assists = |member: &usize| self.standings.get(*member) == Some(&Standing::Assisting);
+        let intact = self.cells().filter(|cell| cell.members[1..].iter().all(assists));
+        match intact.filter_map(|cell| cell.trails).k_smallest(wanted).collect_vec()[..] {
             ref caught_up if caught_up.len() < wanted => {
                 Err(format!("{} of {wanted} cells have caught up with the log", caught_up.len()))
             }

@@ -96,3 +96,12 @@ fn workers_are_drained_while_one_cell_or_another_carries_on() {
     assert_eq!(story("ABAB", "mn", 1), "ABAB .B.B pB.B PB.B P... Pq.. PQ..");
     assert_eq!(story("aaBB", "mm", 1), "aaBB ..BB p.BB PqBB PQBB PQ..");
 }
+
+/// Found by the simulation.
+#[test]
+fn a_squad_is_not_whole_while_a_leader_has_yet_to_miss_a_member() {
+    let mut census = census("AABB", "mmmm", 2);
+    assert!(census.is_whole().is_ok());
+    census.standings[3] = Standing::Idle;
+    assert!(census.is_whole().is_err());
+}
