@@ -63,7 +63,7 @@ impl Binder<'_> {
         let source = self.with_subqueries(rows.clone(), exprs.map(|expr| &*expr))?;
         // A lone ranking goes last, and then totals, so that a filter on the place can get at it.
         let mut extended = source.clone();
-        let (mut framed, mut totals): (Vec<(Over, Vec<_>)>, Vec<(Over, Vec<_>)>) = Default::default();
+        let (mut framed, mut totals) = (Vec::new(), Vec::new());
         for (variable, over, call) in calls {
             match call {
                 Call::Total(call) => list_for(&mut totals, Over { order: Vec::new(), ..over }).push((variable, call)),
