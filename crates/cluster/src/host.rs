@@ -39,6 +39,10 @@ impl Host {
         Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
     }
 
+    pub(crate) fn at(self, place: Place) -> Self {
+        Self { place, ..self }
+    }
+
     /// The most that one view's content may take, packed. It can't spill, and a read unpacks it to several times that.
     pub(crate) fn most_content_bytes(&self) -> usize {
         LEAST_GRACE_BYTES.max(self.memory.budget_bytes() / 8)

@@ -6,6 +6,7 @@
 mod cell;
 mod cells;
 mod checkpoint;
+mod courier;
 mod feed;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;

@@ -73,6 +73,10 @@ impl Census {
             && self.free_beside(me, mine.members).count() >= self.seats.processes_per_cell
     }
 
+    pub(super) fn has_senior(&self, me: usize) -> bool {
+        self.cells().any(|cell| cell.leader < me || cell.caught_up)
+    }
+
     pub(super) fn any_caught_up(&self) -> bool {
         self.cells().any(|cell| cell.caught_up)
     }

@@ -1,21 +1,19 @@
 //! Gathers a cell's processes, as its founder or as one who is invited.
 
-use std::collections::HashSet;
-use std::io;
-
 use deltaflow_dataflow::Shape;
 use deltaflow_model::{Code, Error};
 use deltaflow_wire::Replies;
 use futures::StreamExt;
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::FuturesUnordered;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
+use super::legacy::{self, PassedOver};
 use super::protocol::{Charter, Control, Membership, Request, Response};
 use super::{Node, mesh};
-use crate::WorkerAddress;
 use crate::cell::{Cell, Process, Restored, STATS_EVERY, restore};
-use crate::checkpoint::{CheckpointId, Choice, Incarnation, PartId, Pieces, choose};
+use crate::checkpoint::{Choice, Incarnation, PartId};
+use crate::courier::{self, Stranded};
 use crate::stats::Usage;
 
 /// Why a cell is no more.
@@ -25,18 +23,16 @@ enum Ending {
 }
 
 /// Founds a cell and leads it for as long as it lasts.
-pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut HashSet<CheckpointId>) -> Error {
+pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut PassedOver) -> Error {
     let squad = node.squad();
     if members.iter().any(|&member| member >= squad.len()) {
         return Error::new(Code::Cancelled, "workers have been removed");
     }
     let (cell, helm) = Cell::new(&node.host, node.vitals.clone());
-    node.leading.send_replace(Some((cell, members.clone())));
+    node.leading.send_replace(Some((cell.clone(), members.clone())));
     let incarnation = Incarnation::new(members.len(), node.topology.borrow().threads);
-    let held = parts_held(node, &squad).await;
-    passed_over.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
-    let charter =
-        Charter { start_from: choose(incarnation, &members, &held, passed_over), incarnation, squad, members };
+    let start_from = legacy::choose_start(node, incarnation, &squad, &members, passed_over).await;
+    let charter = Charter { incarnation, squad, members, start_from };
     match &charter.start_from {
         Some(Choice { checkpoint, sources }) => {
             tracing::info!(members = ?charter.members, ?sources, "founding a cell from {checkpoint}");
@@ -56,11 +52,15 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Ha
     let ending = tokio::select! {
         ending = leading => ending,
         Some(ending) = memberships.next() => ending,
+        Stranded { squad, after } = courier::collect(&cell.post, &node.topology) => {
+            passed_over.stranded_at = Some(after);
+            return Error::new(Code::HistoryGone, format!("squad {squad} no longer has its letters after {after}"));
+        }
     };
     match ending {
         Ending::Failed(error) => error,
         Ending::CannotRestore(reason) => {
-            passed_over.extend(charter.start_from.as_ref().map(|choice| choice.checkpoint));
+            passed_over.unusable.extend(charter.start_from.as_ref().map(|choice| choice.checkpoint));
             Error::new(Code::Unavailable, format!("passing over a checkpoint: {reason}"))
         }
     }
@@ -121,7 +121,7 @@ async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(S
     let restored = match &charter.start_from {
         None => Restored::default(),
         Some(Choice { checkpoint, sources }) => {
-            let pieces = |part: PartId| pieces(node, &charter.squad[sources[part.process]], part);
+            let pieces = |part: PartId| legacy::pieces(node, &charter.squad[sources[part.process]], part);
             let restored = restore(&node.host, *checkpoint, charter.incarnation, process, pieces).await;
             restored.map_err(|error| Ending::CannotRestore(format!("{checkpoint}, held by {sources:?}: {error}")))?
         }
@@ -139,29 +139,4 @@ async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(S
         },
         restored,
     ))
-}
-
-async fn pieces(node: &Node, source: &WorkerAddress, part: PartId) -> io::Result<Pieces> {
-    if source.name == node.name {
-        return node.host.folder.read(part).await;
-    }
-    let responses = node.peer(source).stream(&Request::Fetch(part)).await.map_err(io::Error::other)?;
-    let pieces = stream::try_unfold(responses, async |mut responses| match responses.next().await {
-        Ok(Some(Response::Piece(piece))) => Ok(Some((piece, responses))),
-        Ok(_) => Ok(None),
-        Err(error) => Err(io::Error::other(error)),
-    });
-    Ok(pieces.boxed())
-}
-
-async fn parts_held(node: &Node, squad: &[WorkerAddress]) -> Vec<(usize, PartId)> {
-    let answers =
-        futures::future::join_all(squad.iter().map(async |it| node.peer(it).call(&Request::Parts).await)).await;
-    let mut held = Vec::new();
-    for (worker, answer) in answers.into_iter().enumerate() {
-        if let Ok(Response::Parts(parts)) = answer {
-            held.extend(parts.into_iter().map(|part| (worker, part)));
-        }
-    }
-    held
 }

@@ -10,29 +10,29 @@
 
 mod census;
 mod founding;
+mod legacy;
 mod mesh;
 mod protocol;
 mod seating;
 mod seats;
 mod service;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::Error;
-use deltaflow_plan::Place;
 use deltaflow_wire::{Client, ClusterId};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 
 pub use self::census::Standing;
+use self::legacy::PassedOver;
 pub(crate) use self::protocol::{Control, Request, Response};
 pub use self::seating::{Founder, Seating};
 pub(crate) use self::seats::CELLS;
 pub use self::seats::Seats;
 use crate::cell::Cell;
-use crate::checkpoint::CheckpointId;
 use crate::stats::Vitals;
 use crate::threads::Task;
 use crate::{Host, Topology, WorkerAddress};
@@ -53,7 +53,6 @@ struct Node {
     topology: watch::Receiver<Topology>,
     cluster: ClusterId,
     name: String,
-    place: Place,
     host: Host,
     /// By address, so that one census after another uses the same links.
     peers: parking_lot::Mutex<HashMap<String, Client<Control>>>,
@@ -62,8 +61,7 @@ struct Node {
     /// The cell whose first process this is, and its members.
     leading: watch::Sender<Option<(Cell, Vec<usize>)>>,
     vitals: Vitals,
-    /// The checkpoints that could not be restored.
-    passed_over: Mutex<HashSet<CheckpointId>>,
+    passed_over: Mutex<PassedOver>,
 }
 
 impl Worker {
@@ -75,10 +73,9 @@ impl Worker {
             topology,
             cluster: first.cluster,
             name: first.workers[index].name.clone(),
-            place,
             peers: Default::default(),
             seating: Seating::new(rank),
-            host,
+            host: host.at(place),
             exchange: listeners.exchange,
             leading: watch::Sender::default(),
             vitals: Vitals::default(),
@@ -119,7 +116,7 @@ impl Node {
 
     /// By rank, this worker included.
     fn squad(&self) -> Vec<WorkerAddress> {
-        self.topology.borrow().squad(self.place.cell).cloned().collect()
+        self.topology.borrow().squad(self.host.place.cell).cloned().collect()
     }
 
     fn peer(&self, worker: &WorkerAddress) -> Client<Control> {
@@ -129,7 +126,7 @@ impl Node {
 
 impl Founder for Node {
     fn seats(&self) -> Seats {
-        self.topology.borrow().seats(self.place.cell)
+        self.topology.borrow().seats(self.host.place.cell)
     }
 
     async fn standings(&self) -> Vec<Standing> {

@@ -12,12 +12,13 @@ use super::census::Standing;
 use crate::WorkerAddress;
 use crate::checkpoint::{Choice, Incarnation, PartId};
 use crate::feed::{Content, Positions};
+use crate::post::Letter;
 use crate::stats::{ProcessStats, Usage};
 
 pub(crate) struct Control;
 
 impl Protocol for Control {
-    const FORMAT: Format = Format::new("worker conversation", 5);
+    const FORMAT: Format = Format::new("worker conversation", 6);
     /// Giving up on a member costs its whole cell a restart, and while we wait the twin is doing the work.
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
@@ -40,6 +41,11 @@ pub(crate) enum Request {
     },
     /// A stream of bulletins, for a feed that has got this far.
     Follow(Positions),
+    /// A stream of the letters for the cell `to` that are later than `after`, and now and then of what has been saved.
+    Collect {
+        to: usize,
+        after: CommitTime,
+    },
     Query {
         relation: Relation,
         at_least: CommitTime,
@@ -58,6 +64,14 @@ pub(crate) enum Response {
         end: Bytes,
         caught_up: bool,
     },
+    Letter(Letter),
+    /// The cell needs no letter of this time or earlier, even if it restarts.
+    Saved {
+        through: CommitTime,
+        caught_up: bool,
+    },
+    /// The letters that were asked for have been released.
+    TooOld,
     Answer(Result<Content>),
 }
 

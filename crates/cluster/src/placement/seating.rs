@@ -9,8 +9,9 @@ use tokio::time::{Instant, sleep};
 use super::census::{Census, Standing};
 use super::seats::Seats;
 
-/// When all workers start together, waiting this long for the rest lets each find its own checkpoint's other parts.
-const MUSTER: Duration = Duration::from_secs(2);
+/// When all workers start together, waiting this many censuses for the rest lets each find its own checkpoint's other
+/// parts.
+const MUSTER: u32 = 10;
 /// Only the faster twin paces input. The slower is started again from the other's checkpoint once it has lost this much
 /// ground, or it would be ever less use, and keep ever more of the log.
 const GROUND_LOST_AT_MOST: Duration = Duration::from_secs(120);
@@ -64,6 +65,11 @@ impl Seating {
         take_census(founder).await.is_whole()
     }
 
+    /// Whether there is another cell in the squad, which will not be waiting for the one that this worker leads.
+    pub(super) async fn has_senior(&self, founder: &impl Founder) -> bool {
+        take_census(founder).await.has_senior(self.rank)
+    }
+
     /// Founds a cell whenever it is this worker's turn, until one ends for a reason that trying again won't cure.
     pub async fn take_part(&self, founder: &impl Founder) -> Error {
         let started = Instant::now();
@@ -72,7 +78,7 @@ impl Seating {
             drop(self.seat.acquire().await);
             let census = take_census(founder).await;
             if let Some(members) = census.cell_to_found(self.rank)
-                && (census.all_answered() || started.elapsed() > MUSTER)
+                && (census.all_answered() || started.elapsed() > MUSTER * census.seats.census_every)
                 && let Some(_seat) = self.take_seat()
             {
                 let error = tokio::select! {

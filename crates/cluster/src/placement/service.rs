@@ -11,6 +11,7 @@ use super::protocol::{Control, Request, Response};
 use super::{Node, Standing, founding};
 use crate::cell::Cell;
 use crate::checkpoint::PartId;
+use crate::courier;
 use crate::feed::{Follower, Positions};
 
 /// A checkpoint is drawn from the twin that is doing all the serving, so it gets only so much of its disk and network.
@@ -27,6 +28,10 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
         Request::Fetch(part) => return send_part(&node, part, &replies).await,
         Request::Join { charter, process } => return founding::join(&node, charter, process, replies).await,
         Request::Follow(known) => while_leading(&node, |cell| send_feed(cell, known, &replies)).await.and(None),
+        Request::Collect { to, after } if to < node.host.place.cut.cells() => {
+            while_leading(&node, |cell| courier::hand_over(cell, to, after, &replies)).await.and(None)
+        }
+        Request::Collect { .. } => None,
         Request::Query { relation, at_least } => {
             while_leading(&node, |cell| async move { Response::Answer(cell.query(relation, at_least).await) }).await
         }

@@ -54,7 +54,6 @@ struct Crossed {
 pub(crate) struct TooOld;
 
 /// For the carrier.
-#[cfg_attr(not(test), expect(dead_code, reason = "only tests carry letters so far"))]
 impl Post {
     /// The letters for the cell `to` that are later than `after`, old and new. It ends if it falls behind their release.
     pub(crate) async fn outgoing(

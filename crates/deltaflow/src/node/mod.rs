@@ -57,7 +57,6 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let roster = options.read_roster()?;
     let Options { node: name, data, token, refound, config, .. } = options;
     roster.check()?;
-    anyhow::ensure!(roster.squads() == 1, "this release runs only one squad");
     let address = roster.address(name)?.clone();
     let Some(data) = data else {
         return health::ask(&roster, name).await.map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));

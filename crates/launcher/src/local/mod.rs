@@ -67,7 +67,6 @@ impl LocalCluster {
                 None if node < shape.gateways => GATEWAYS_HOST.into(),
                 None => OTHERS_HOST.into(),
             };
-            let shape = Shape { squads: shape.squads.or(Some(1)), ..shape.clone() };
             let roster = shape.roster(name, cores(), host)?;
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
             write_roster(folder, &roster)?;
