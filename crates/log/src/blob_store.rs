@@ -12,6 +12,8 @@ use deltaflow_model::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::segment::ROWS_EXTENSION;
+
 /// Holds immutable blobs. Every call may be repeated, and ends by itself, with [`Code::Unavailable`] if need be.
 #[async_trait]
 pub trait BlobStore: Send + Sync + 'static {
@@ -42,6 +44,11 @@ impl BlobName {
 
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// Whether it is new input: what a disk that is nearly full should refuse first, and what cells are about to read.
+    pub fn holds_rows(&self) -> bool {
+        self.extension() == ROWS_EXTENSION
     }
 
     pub(crate) fn extension(&self) -> &str {

@@ -18,7 +18,7 @@ use crate::lateness::ADMISSION_WINDOW;
 
 const FORMAT: Format = Format::new("segment", 2);
 pub(crate) const FOLDER: &str = "segments";
-const ROWS_EXTENSION: &str = "rows";
+pub(crate) const ROWS_EXTENSION: &str = "rows";
 
 /// Some rows, and what to do with them to which table.
 pub type Write = (TableId, Op, Chunk);
@@ -136,9 +136,4 @@ impl Header {
         let batches = (0..).zip(self.batches());
         batches.filter(|&(place, _)| admission.passed_over(place).is_none()).map(|(_, batch)| batch.rows).sum()
     }
-}
-
-/// Whether a blob is new input, which is what a disk that is nearly full should refuse first.
-pub(crate) fn holds_rows(name: &BlobName) -> bool {
-    name.extension() == ROWS_EXTENSION
 }

@@ -16,7 +16,6 @@ use deltaflow_model::Result;
 
 use super::{check_room, create_folder, failed, sync_folder, write_whole};
 use crate::archive::MANIFEST_EXTENSION;
-use crate::segment::holds_rows;
 use crate::tasks::offload;
 use crate::{BlobName, BlobStore};
 
@@ -90,7 +89,7 @@ impl Files {
     }
 
     fn put(&self, name: &BlobName, bytes: &[u8]) -> io::Result<()> {
-        if holds_rows(name) {
+        if name.holds_rows() {
             check_room(&self.root, 2 * bytes.len() as u64 + self.unfolded_bytes.load(Ordering::Relaxed))?;
             self.unfolded_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         } else if name.extension() == MANIFEST_EXTENSION {

@@ -7,7 +7,6 @@ use tokio::time::sleep;
 
 use super::*;
 use crate::Progress;
-use crate::segment::holds_rows;
 use crate::tasks::{Task, spawn};
 
 impl Server {
@@ -72,7 +71,7 @@ async fn backlogs_that_outlast_the_admission_window_are_written_once_and_not_ref
     sleep(Duration::from_secs(1)).await;
     let waits = join_all((0..20).map(|_| server.stamp(80_000, LATENESS))).await;
     assert!(waits.into_iter().map(Result::unwrap).max() > Some(Duration::from_secs(15)));
-    assert_eq!(stores.names("segments").iter().filter(|name| holds_rows(name)).count(), 20);
+    assert_eq!(stores.names("segments").iter().filter(|name| name.holds_rows()).count(), 20);
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,14 +17,13 @@ use deltaflow_model::{CommitTime, Result};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::cadence::Cadence;
 use super::errors::{already_applied, in_doubt, overloaded, sequence_conflict};
 use super::request::{Draft, Lane, Request};
 use crate::Position;
 use crate::entry::{Entry, PassedOver, Stamp};
 use crate::segment::Notice;
 
-/// A lane's segments start at least this far apart. Each costs its stores two syncs, however small it is.
-const GATHER_FOR: Duration = Duration::from_millis(12);
 const WRITES_A_LANE: usize = 4;
 /// Late rows go with the live ones while they are few. A batch may take half of the room that is left for that, so a
 /// scanner whose clock is slow finds some even while trucks upload in small batches.
@@ -53,6 +52,7 @@ pub(super) struct Desk {
     /// By the number of their draft.
     flights: BTreeMap<u64, Flight>,
     drafts: u64,
+    cadence: Cadence,
     /// By lane.
     gather_until: [Instant; 3],
     held_bytes: usize,
@@ -114,6 +114,7 @@ impl Desk {
             queues: Default::default(),
             flights: BTreeMap::new(),
             drafts: 0,
+            cadence: Cadence::new(),
             gather_until: [now; 3],
             held_bytes: 0,
             late_rows_in_live: 0,
@@ -173,7 +174,7 @@ impl Desk {
         while self.gather_until[lane as usize] <= now && self.can_draft(lane) {
             let tickets = self.gather(lane);
             if lane != Lane::Catalog {
-                self.gather_until[lane as usize] = now + GATHER_FOR;
+                self.gather_until[lane as usize] = now + self.cadence.gather_for();
             }
             if !tickets.is_empty() {
                 self.drafts += 1;
@@ -218,6 +219,7 @@ impl Desk {
     }
 
     fn settle(&mut self, entry: &Entry, position: Position, now: Instant) {
+        self.cadence.hear(entry.time.since(self.position.time), entry.admitted.len());
         (self.position, self.throttled) = (position, entry.throttled);
         // Newest first, so that what is put back at the front of a queue keeps its order.
         for (number, mut flight) in std::mem::take(&mut self.flights).into_iter().rev() {

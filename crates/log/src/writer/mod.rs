@@ -3,6 +3,7 @@
 //! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. It is worked
 //! out from the request and the [`Stamp`] alone, so a resend, to any gateway, gets the very answer that the first did.
 
+mod cadence;
 mod desk;
 mod errors;
 mod head;

@@ -5,6 +5,7 @@
 
 mod bucket;
 mod client;
+mod recent;
 mod repair;
 mod store;
 

@@ -17,8 +17,9 @@ use super::{Store, homes};
 
 const REPAIR_EVERY: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// Few enough to leave most of the disk to new writes.
-const BLOBS_AT_ONCE: usize = 8;
+/// Most blobs are small segments, whose cost is the wait for two syncs.
+const COPIES_AT_ONCE: usize = 32;
+const READS_AT_ONCE: usize = 8;
 const SCRUB_EVERY: Duration = Duration::from_secs(600);
 const SCRUB_BYTES_PER_S: f64 = 10e6;
 
@@ -48,7 +49,7 @@ impl Store {
         }
         let wanted = holders.len();
         let copies = stream::iter(holders).map(|(name, holders)| self.copy(name, holders));
-        let outcome = copies.buffer_unordered(BLOBS_AT_ONCE).fold(outcome, async |all, one| all.and(one)).await;
+        let outcome = copies.buffer_unordered(COPIES_AT_ONCE).fold(outcome, async |all, one| all.and(one)).await;
 
         if outcome.is_ok() && doubts.remain() {
             self.doubts.send_modify(|now| now.settled = doubts.raised);
@@ -71,7 +72,7 @@ impl Store {
     pub(super) async fn keep_scrubbing(&self) {
         let names = self.inventory.lock().clone();
         stream::iter(names)
-            .for_each_concurrent(BLOBS_AT_ONCE, |name| async move { drop(self.read(&name).await) })
+            .for_each_concurrent(READS_AT_ONCE, |name| async move { drop(self.read(&name).await) })
             .await;
         self.scrubbed.set(()).ok();
         loop {

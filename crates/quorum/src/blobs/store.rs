@@ -12,11 +12,12 @@ use deltaflow_wire::{Accept, ClusterId, Replies};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
+use super::recent::Recent;
 use super::{Request, Response, StoreProtocol, Stores};
 use crate::unavailable;
 
 /// Each takes a thread while it syncs.
-const MOST_WRITES_AT_ONCE: usize = 32;
+const MOST_WRITES_AT_ONCE: usize = 48;
 
 pub struct Store {
     /// This store's place among `peers`.
@@ -29,6 +30,7 @@ pub struct Store {
     /// Set once every file has been read since the start.
     pub(super) scrubbed: SetOnce<()>,
     pub(super) repairing: tokio::sync::Mutex<()>,
+    recent: Mutex<Recent>,
     writes: Arc<Semaphore>,
 }
 
@@ -51,8 +53,8 @@ impl Store {
         let inventory = Mutex::new(disk.list("").await?.into_iter().collect());
         let writes = Arc::new(Semaphore::new(MOST_WRITES_AT_ONCE));
         let doubts = watch::Sender::new(Doubts { raised: 1, settled: 0 });
-        let (scrubbed, repairing) = Default::default();
-        Ok(Arc::new(Self { number, peers, disk, inventory, doubts, scrubbed, repairing, writes }))
+        let (scrubbed, repairing, recent) = Default::default();
+        Ok(Arc::new(Self { number, peers, disk, inventory, doubts, scrubbed, repairing, recent, writes }))
     }
 
     /// Serves, repairs and scrubs, until dropped.
@@ -67,8 +69,18 @@ impl Store {
 
     async fn answer(self: &Arc<Self>, request: Request) -> Result<Response> {
         match request {
-            Request::Put(name, bytes) => self.write(name, bytes).await.map(|()| Response::Done),
+            Request::Put(name, bytes) => {
+                name.verify(&bytes)?;
+                // Before it is synced, so that the slowest of the three needn't turn readers away.
+                if name.holds_rows() {
+                    self.recent.lock().insert(&name, &bytes);
+                }
+                self.write(name, bytes).await.map(|()| Response::Done)
+            }
             Request::Get(name) => {
+                if let Some(bytes) = self.recent.lock().get(&name) {
+                    return Ok(Response::Found(bytes));
+                }
                 let has_caught_up = || !self.doubts.borrow().remain();
                 let had_caught_up = has_caught_up();
                 match self.read(&name).await? {
@@ -85,15 +97,15 @@ impl Store {
             Request::Delete(names) => {
                 for name in &names {
                     self.inventory.lock().remove(name);
+                    self.recent.lock().remove(name);
                 }
                 self.disk.delete(&names).await.map(|()| Response::Done)
             }
         }
     }
 
-    /// Once begun, it finishes even if the caller gives up, so that the inventory stays true.
+    /// The bytes have been verified. Once begun, it finishes even if the caller gives up, so that the inventory stays true.
     pub(super) async fn write(self: &Arc<Self>, name: BlobName, bytes: Bytes) -> Result<()> {
-        name.verify(&bytes)?;
         let (store, turn) = (self.clone(), self.writes.clone().acquire_owned().await);
         let writing = tokio::spawn(async move {
             let _turn = turn;

@@ -133,6 +133,21 @@ async fn damage_done_while_a_store_was_down_is_mended_before_it_has_caught_up() 
 }
 
 #[tokio::test]
+async fn a_new_segment_is_read_from_memory_until_it_is_deleted() {
+    let mut rig = Rig::new().await;
+    rig.stop(2);
+    let names = [BlobName::new("segments/test", "rows", b"scans")];
+    eventually(|| rig.client.put(&names[0], "scans".into())).await;
+    (0..2).for_each(|number| fs::remove_file(rig.copy(number, &names[0])).unwrap());
+    assert_eq!(rig.get(&names[0]).await.unwrap(), "scans");
+    eventually(async || {
+        rig.client.delete(&names).await.unwrap();
+        rig.get(&names[0]).await.map_or(Ok(()), Err)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_blob_that_comes_back_can_be_found_and_deleted_again() {
     let mut rig = Rig::new().await;
     rig.stop(2);

@@ -1,0 +1,56 @@
+//! How long a writer gathers requests into one segment.
+//!
+//! A segment costs its stores two syncs and every cell a read, however small it is. So the writers between them aim at
+//! a few segments a tick. They need not talk for that, since each of them reads how many the last tick had.
+
+use std::time::Duration;
+
+const SEGMENTS_A_TICK: usize = 8;
+/// Gathering for less would save little waiting, beside that for the tick.
+const MOST_A_TICK_EACH: u32 = 4;
+const LEAST: Duration = Duration::from_millis(12);
+/// Ticks further apart than this are an outage.
+const LONGEST_TICK: Duration = Duration::from_millis(250);
+
+pub(super) struct Cadence {
+    tick: Duration,
+    gather_for: Duration,
+}
+
+impl Cadence {
+    pub(super) fn new() -> Self {
+        Self { tick: Duration::ZERO, gather_for: LEAST }
+    }
+
+    pub(super) fn gather_for(&self) -> Duration {
+        self.gather_for
+    }
+
+    /// Takes in a tick that came `after` the one before. One odd tick moves neither figure far.
+    pub(super) fn hear(&mut self, after: Duration, segments: usize) {
+        self.tick = (self.tick * 15 + after.min(LONGEST_TICK)) / 16;
+        let wanted = self.gather_for * segments.min(2 * SEGMENTS_A_TICK) as u32 / SEGMENTS_A_TICK as u32;
+        self.gather_for =
+            ((self.gather_for * 7 + wanted) / 8).clamp(self.tick / MOST_A_TICK_EACH, self.tick).max(LEAST);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What so many busy writers settle on.
+    fn gather_ms(writers: u128, tick_ms: u64) -> u128 {
+        let (mut cadence, tick) = (Cadence::new(), Duration::from_millis(tick_ms));
+        for _ in 0..500 {
+            cadence.hear(tick, (writers * tick.as_micros() / cadence.gather_for().as_micros()) as usize);
+        }
+        cadence.gather_for().as_micros().div_ceil(1000)
+    }
+
+    #[test]
+    fn more_writers_and_longer_ticks_mean_longer_gathering_but_never_beyond_a_tick() {
+        assert_eq!([gather_ms(1, 50), gather_ms(2, 50), gather_ms(30, 50), gather_ms(1, 200)], [13, 13, 50, 50]);
+        assert!((22..=26).contains(&gather_ms(4, 50)));
+    }
+}
