@@ -17,7 +17,8 @@ use tracing_subscriber::EnvFilter;
 /// These threads only move bytes and wait. More of them would take turns on the cores that the workers need.
 const MOST_ASYNC_THREADS: usize = 4;
 const SMALL_BLOCKING_THREADS: usize = 4;
-const SMALL_KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// Threads for blocking work take jobs in turn, so with a long wait all those that one burst started would stay for good.
+const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(250);
 const RUNTIME_THREAD_NAME: &str = "runtime";
 
 #[derive(Clone, Copy, Debug)]
@@ -37,10 +38,11 @@ pub fn run(logging: &str, size: Size, command: impl Future<Output = anyhow::Resu
         Size::Usual => runtime.worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS)),
         Size::Small => {
             shun_huge_pages();
-            runtime.worker_threads(1).max_blocking_threads(SMALL_BLOCKING_THREADS).thread_keep_alive(SMALL_KEEP_ALIVE)
+            runtime.worker_threads(1).max_blocking_threads(SMALL_BLOCKING_THREADS)
         }
     };
     let runtime = runtime
+        .thread_keep_alive(SPARE_THREAD_LINGERS)
         .thread_name(RUNTIME_THREAD_NAME)
         .enable_all()
         .build()

@@ -3,7 +3,7 @@
 //! New rows are refused while there is still some room, so that ticks go on, tables can be dropped, and folding, which
 //! is what frees space, can still write.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -32,7 +32,15 @@ struct Files {
     /// The rows that have come since the last fold, for which the next will need as much room again.
     unfolded_bytes: AtomicU64,
     /// The folders known to be durable. One that merely exists may be a moment old, or left by a killed process.
-    durable_folders: Mutex<BTreeSet<PathBuf>>,
+    durable_folders: Mutex<BTreeMap<PathBuf, Arc<Names>>>,
+}
+
+/// The names that have been added to one folder.
+#[derive(Default)]
+struct Names {
+    added: AtomicU64,
+    /// How many of them are durable.
+    synced: Mutex<u64>,
 }
 
 impl Folder {
@@ -96,19 +104,20 @@ impl Files {
             self.unfolded_bytes.store(0, Ordering::Relaxed);
         }
         let path = self.path(name);
-        self.prepare(path.parent().expect("a blob is in a folder"))?;
+        let folder = path.parent().expect("a blob is in a folder");
+        let names = self.prepare(folder)?;
         let scratch = self.root.join(SCRATCH).join(self.scratch_files.fetch_add(1, Ordering::Relaxed).to_string());
-        write_whole(&scratch, &path, bytes)
+        write_whole(&scratch, &path, bytes)?;
+        names.sync(folder)
     }
 
-    fn prepare(&self, folder: &Path) -> io::Result<()> {
+    fn prepare(&self, folder: &Path) -> io::Result<Arc<Names>> {
         let mut durable = self.durable_folders.lock().expect("a failed sync stops everything");
-        if !durable.contains(folder) {
+        if !durable.contains_key(folder) {
             fs::create_dir_all(folder)?;
             folder.ancestors().skip(1).take_while(|above| above.starts_with(&self.root)).try_for_each(sync_folder)?;
-            durable.insert(folder.into());
         }
-        Ok(())
+        Ok(durable.entry(folder.into()).or_default().clone())
     }
 
     fn list(&self, folder: &str, names: &mut Vec<BlobName>) -> io::Result<()> {
@@ -116,6 +125,23 @@ impl Files {
             let child = child?;
             let path = Path::new(folder).join(child.file_name()).display().to_string();
             if child.file_type()?.is_dir() { self.list(&path, names)? } else { names.extend(path.parse().ok()) }
+        }
+        Ok(())
+    }
+}
+
+impl Names {
+    /// Makes durable a name that has just been added.
+    ///
+    /// Syncs take turns, and one serves all who waited for it. Side by side, one might fail and lose the name of
+    /// another, which would then succeed, and be confirmed in the moment before the process stops.
+    fn sync(&self, folder: &Path) -> io::Result<()> {
+        let ours = self.added.fetch_add(1, Ordering::SeqCst) + 1;
+        let mut synced = self.synced.lock().expect("a failed sync stops everything");
+        if *synced < ours {
+            let added = self.added.load(Ordering::SeqCst);
+            sync_folder(folder)?;
+            *synced = added;
         }
         Ok(())
     }

@@ -79,7 +79,7 @@ fn must_sync(outcome: io::Result<()>, path: &Path) {
     }
 }
 
-/// Writes a file that appears whole and durable, or not at all.
+/// Writes a file that appears whole or not at all. It is durable once its folder has been synced.
 fn write_whole(scratch: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
     let write = || {
         let mut file = File::create(scratch)?;
@@ -91,8 +91,7 @@ fn write_whole(scratch: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
         }
         fs::rename(scratch, path)
     };
-    write().inspect_err(|_| drop(fs::remove_file(scratch)))?;
-    sync_folder(path.parent().expect("a file is in a folder"))
+    write().inspect_err(|_| drop(fs::remove_file(scratch)))
 }
 
 fn is_full(error: &io::Error) -> bool {

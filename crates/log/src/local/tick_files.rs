@@ -169,6 +169,7 @@ impl Disk {
         let (path, size) = (file_path(&self.folder, first), FILE_BYTES.max(needed_bytes));
         self.tail = None;
         write_whole(&self.folder.join("partial"), &path, &vec![0; size])?;
+        sync_folder(&self.folder)?;
         if self.files.back() != Some(&first) {
             self.files.push_back(first);
         }
