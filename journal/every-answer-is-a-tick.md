@@ -44,5 +44,4 @@ Replay ran at 89 and 72 million rows a second. The two are close because a segme
 - We kept each fold's receipts for as long as its tables. With 39,000 producers that came to 469 MB, against 364 MB for 40
   million rows. Only the latest is ever loaded, so only it is kept.
 
-**Still open.** The receipts are saved whole at every fold, some 60 MB for that second load, and the leader holds them twice.
-Save only what changed if that many producers become usual.
+**Since then.** [Only new receipts are saved](saving-receipts.md), and [the gathering follows the number of gateways](what-the-log-costs.md).

@@ -39,11 +39,21 @@ impl Log {
     }
 }
 
-fn lock(folder: &Path) -> Result<File> {
+/// The right to use a folder.
+struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing is not enough, since a child process has a copy of the file for a moment after it is started.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+fn lock(folder: &Path) -> Result<Lock> {
     let path = folder.join("lock");
     let file = File::create(&path).map_err(failed("create", &path))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(Lock(file)),
         Err(TryLockError::Error(error)) => Err(failed("lock", &path)(error)),
         Err(TryLockError::WouldBlock) => {
             Err(Error::new(Code::Unavailable, format!("{} is in use by another process", folder.display()))

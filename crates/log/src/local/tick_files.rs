@@ -25,7 +25,7 @@ use deltaflow_wire::{Format, FormatError};
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{create_folder, failed, must_sync, sync_folder, write_whole};
+use super::{Lock, create_folder, failed, must_sync, sync_folder, write_whole};
 use crate::log::{damaged, unreadable};
 use crate::tasks::offload;
 use crate::{Appended, TickIndex, TickStore};
@@ -55,12 +55,12 @@ struct Disk {
     tail: Option<(File, Range<usize>)>,
     count: File,
     held: watch::Sender<Held>,
-    _lock: File,
+    _lock: Lock,
 }
 
 impl TickFiles {
     /// `has_history` says that there is other evidence of a tick having been written.
-    pub(super) fn open(folder: &Path, has_history: bool, lock: File) -> Result<Self> {
+    pub(super) fn open(folder: &Path, has_history: bool, lock: Lock) -> Result<Self> {
         create_folder(folder).map_err(failed("create", folder))?;
         let files = list(folder).map_err(failed("list", folder))?;
         let mut held = Held { first: files.front().copied().unwrap_or(0), ticks: VecDeque::new() };

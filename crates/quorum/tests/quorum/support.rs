@@ -1,5 +1,6 @@
 use std::fmt::Debug;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, Shutdown, TcpStream};
+use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -30,7 +31,7 @@ pub(crate) async fn eventually<T, E: Debug, F: Future<Output = Result<T, E>>>(at
 }
 
 /// A server on a runtime of its own, so that dropping it ends all its tasks and writes, as a process's death would.
-pub(crate) struct Running(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+pub(crate) struct Running(Option<(oneshot::Sender<()>, JoinHandle<()>, OwnedFd)>);
 
 impl Running {
     pub(crate) fn on<F>(address: &str, run: impl FnOnce(TcpListener, ClusterId) -> F) -> Self
@@ -40,19 +41,22 @@ impl Running {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let listener = std::net::TcpListener::bind(address).unwrap();
         listener.set_nonblocking(true).unwrap();
+        let socket = listener.try_clone().unwrap().into();
         let entered = runtime.enter();
         runtime.spawn(run(TcpListener::from_std(listener).unwrap(), ClusterId::named("test")));
         drop(entered);
         let (stop, stopped) = oneshot::channel();
-        Self(Some((stop, thread::spawn(move || runtime.block_on(stopped).unwrap_or_default()))))
+        Self(Some((stop, thread::spawn(move || runtime.block_on(stopped).unwrap_or_default()), socket)))
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.0.take() {
+        if let Some((stop, thread, socket)) = self.0.take() {
             drop(stop);
             thread.join().unwrap();
+            // An etcd that another test is just starting has a copy of the socket, and would keep its address taken.
+            TcpStream::from(socket).shutdown(Shutdown::Both).unwrap();
         }
     }
 }
