@@ -135,6 +135,18 @@ impl Chunk {
         Self::concat_slices(std::iter::once((self, rows)))
     }
 
+    /// Like [`overwrite`](Self::overwrite), this copies only the columns that a clone shares.
+    pub fn append(&mut self, more: &Self) {
+        let columns = self.columns.iter_mut().zip(&more.columns).chain([(&mut self.diffs, &more.diffs)]);
+        columns.for_each(|(column, more)| column.make_mut().extend_from_slice(more, 0..more.len()));
+    }
+
+    /// Gives the rows at `positions` the diffs of the rows of `source`, and their values in `columns`.
+    pub fn overwrite(&mut self, positions: &[u32], source: &Self, columns: impl IntoIterator<Item = usize>) {
+        self.diffs.make_mut().overwrite(positions, &source.diffs);
+        columns.into_iter().for_each(|index| self.columns[index].make_mut().overwrite(positions, source.column(index)));
+    }
+
     /// Cuts the chunk into pieces of at most `rows` rows.
     pub fn pieces(&self, rows: usize) -> impl Iterator<Item = Self> {
         (0..self.len()).step_by(rows).map(move |start| self.slice(start..self.len().min(start + rows)))

@@ -147,6 +147,10 @@ impl Column {
             }
     }
 
+    pub(crate) fn make_mut(&mut self) -> &mut ColumnBuilder {
+        Arc::make_mut(&mut self.0)
+    }
+
     #[inline]
     pub(crate) fn values(&self) -> &Values {
         &self.0.values
@@ -209,6 +213,19 @@ impl ColumnBuilder {
             Values::Strings(strings) => strings.extend_from(source.strings(), rows.clone()),
         }
         self.extend_nulls(start, source.nulls().map(|nulls| nulls[rows].iter().copied()));
+    }
+
+    /// Puts the values of `source` at `positions`.
+    pub(crate) fn overwrite(&mut self, positions: &[u32], source: &Column) {
+        let places = || positions.iter().map(|&at| at as usize).enumerate();
+        match &mut self.values {
+            Values::Words(words) => places().zip(source.words()).for_each(|((_, at), &word)| words[at] = word),
+            Values::Strings(strings) => places().for_each(|(row, at)| strings.set_from(at, source.strings(), row)),
+        }
+        if source.nulls().is_some() || !self.nulls.is_empty() {
+            self.nulls.resize(self.len(), false);
+            places().for_each(|(row, at)| self.nulls[at] = source.is_null(row));
+        }
     }
 
     pub fn finish(mut self) -> Column {

@@ -72,6 +72,12 @@ impl Strings {
         }
     }
 
+    /// Replaces the string `at` with the one at `index` in `source`. The room that a long one took is not used again.
+    pub(crate) fn set_from(&mut self, at: usize, source: &Self, index: usize) {
+        self.push_from(source, index);
+        self.views.swap_remove(at);
+    }
+
     /// Appends the strings at `indices` in `source`.
     pub fn extend_from(&mut self, source: &Self, indices: impl Iterator<Item = usize>) {
         if source.heap.is_empty() {

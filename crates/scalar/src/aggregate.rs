@@ -10,11 +10,14 @@ use deltaflow_model::{Column, Diff, Strings, Type, ValueRef};
 use crate::numeric::{MAX_PRECISION, Numeric, numeric_type};
 use crate::{Expr, Function, SumFunction};
 
-/// For each of `group_count` groups, the exact sum of its `numerics`, each taken `diffs` times. Nulls count as zero.
+/// For each of `group_count` groups, the exact sum of its numerics in the `terms`. Each term gives numerics, how many
+/// times to take each, and whose it is. Nulls count as zero.
+///
 /// A sum has no more decimals than its value needs, so it does not depend on rows that have come and gone.
-pub fn sum_numerics(numerics: &Column, diffs: &[Diff], groups: &[u32], group_count: usize) -> Column {
+pub fn sum_numerics(terms: &[(&Column, &[Diff], &[u32])], group_count: usize) -> Column {
     let mut sums = vec![Numeric::default(); group_count];
-    for ((encoded, &diff), &group) in numerics.strings().iter().zip(diffs).zip(groups) {
+    let values = terms.iter().flat_map(|&(numerics, diffs, groups)| numerics.strings().iter().zip(diffs).zip(groups));
+    for ((encoded, &diff), &group) in values {
         if !encoded.is_empty() {
             let sum = &mut sums[group as usize];
             *sum = std::mem::take(sum).plus(Numeric::decode(encoded).times(diff.into()));

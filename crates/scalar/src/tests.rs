@@ -111,7 +111,7 @@ fn a_sum_of_floats_forgets_a_retracted_row_exactly() {
     let exact = |float: f64| Expr::Literal(float_to_word(float).into(), Type::Float8).exact_numeric();
     let values = [1e300, 0.1, 5e-324, 1e300, 5e-324, f64::NAN].map(|float| exact(float).evaluate_constant().unwrap());
     let column = Column::from_values(Layout::Bytes, values.iter().map(Value::as_ref));
-    let sum = sum_numerics(&column, &[1, 1, 1, -1, -1, 1], &[0; 6], 1).get(0).to_value();
+    let sum = sum_numerics(&[(&column, &[1, 1, 1, -1, -1, 1], &[0; 6])], 1).get(0).to_value();
     assert_eq!(sum, values[1]);
     assert_eq!(shown(&Expr::Literal(sum, NUMERIC).cast(Type::Float8, Coercion::Implicit).unwrap()), "0.1");
 }

@@ -74,6 +74,11 @@ impl Format {
         &self.order[..self.order.iter().take_while(|term| self.key.contains(&term.column)).count()]
     }
 
+    /// Those that aren't part of the key.
+    pub(super) fn value_columns(&self) -> impl Iterator<Item = usize> {
+        (0..self.layouts.len()).filter(|column| !self.key.contains(column))
+    }
+
     pub(crate) fn sort(&self, rows: &Chunk) -> Sorted {
         self.sort_ranked(rows, &ranks(rows, &self.key))
     }

@@ -92,6 +92,11 @@ impl Memory {
         }
     }
 
+    /// What one arrangement's cache may take. Writing out a larger one would keep a worker for too long.
+    pub(super) fn cache_bytes(&self) -> usize {
+        (self.budget_bytes / 1024).min(2 << 20)
+    }
+
     pub(super) fn give_back(&self, bytes: usize) {
         self.used_bytes.fetch_sub(bytes, Relaxed);
     }
@@ -127,6 +132,30 @@ impl Memory {
             }
         }
         None
+    }
+}
+
+/// Memory that can't be left to the disk, counted until this is dropped. Room is made for it when the next page comes.
+pub(super) struct Charge {
+    memory: Arc<Memory>,
+    bytes: usize,
+}
+
+impl Charge {
+    pub(super) fn new(memory: &Arc<Memory>) -> Self {
+        Self { memory: Arc::clone(memory), bytes: 0 }
+    }
+
+    pub(super) fn set(&mut self, bytes: usize) {
+        if bytes != self.bytes {
+            self.memory.used_bytes.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes)), Relaxed);
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
     }
 }
 

@@ -5,6 +5,7 @@
 //! [`Run`]s of bit-packed rows, in the order of a rank of the key, and read many keys at a time.
 //! `journal/arrangements.md` says why.
 
+mod cache;
 mod cursor;
 mod disk;
 mod format;
@@ -31,8 +32,10 @@ use differential_dataflow::trace::{Description, Span, Trace, TraceReader};
 use timely::dataflow::operators::generic::OperatorInfo;
 use timely::progress::{Antichain, Stamp};
 
+use self::cache::{Cache, Held};
 pub(crate) use self::format::{Format, Groups, Picks, Sorted};
 pub(crate) use self::mark::Mark;
+use self::memory::Charge;
 pub use self::memory::Memory;
 use self::merge::Batch;
 pub use self::page::Page;
@@ -58,12 +61,19 @@ struct Head {
     upper: Moment,
     /// Set by the spine when it is asked to merge with no new input, to say whether it had anything to merge.
     exerted: Arc<AtomicBool>,
+    cache: Cache,
+    /// The time of the cache's last change.
+    cached_at: CommitTime,
+    cache_charge: Charge,
+    /// Each reader has a clone.
+    readers: Rc<()>,
 }
 
 /// The right to read an arrangement from some time on. Until it advances or is dropped, later runs are not merged.
 pub(crate) struct Reader {
     format: Rc<Format>,
     agent: TraceAgent<Spine<Batch>>,
+    _counted: Rc<()>,
 }
 
 /// How much an arrangement holds, counting updates that will cancel when they are merged.
@@ -96,7 +106,16 @@ impl Arrangement {
             (batches > 1).then_some(PIECE_ROWS)
         }));
         let (agent, writer) = TraceAgent::new(spine, operator, None);
-        let head = Rc::new(RefCell::new(Head { writer, agent, upper: (0, 0), exerted }));
+        let head = Rc::new(RefCell::new(Head {
+            writer,
+            agent,
+            upper: (0, 0),
+            exerted,
+            cache: Cache::new(&format, runs.is_empty()),
+            cached_at: time,
+            cache_charge: Charge::new(memory),
+            readers: Rc::default(),
+        }));
         let arrangement = Self { format: Rc::new(format), memory: Arc::clone(memory), head };
         runs.into_iter().for_each(|run| arrangement.append(time, run));
         arrangement
@@ -108,11 +127,35 @@ impl Arrangement {
 
     /// Adds changes that happen at `time`, which is no earlier than any before.
     pub(crate) fn insert(&self, time: CommitTime, changes: &Sorted) {
-        if !changes.rows.is_empty() {
-            let mut run = Run::new(&self.memory);
-            run.push_rows(&self.format, self.format.for_run(changes).as_ref().unwrap_or(changes));
-            self.append(time, Arc::new(run));
+        self.write(time, self.format.for_run(changes).as_ref().unwrap_or(changes));
+    }
+
+    /// The row under the key of each of `rows`, where a key has at most one. This and [`replace`](Self::replace) go
+    /// through a cache, so a writer that uses them uses nothing else.
+    pub(crate) fn held_under(&self, rows: &Chunk) -> Held {
+        let Head { cache, agent, upper, .. } = &mut *self.head.borrow_mut();
+        cache.fetch(&self.format, rows, || snapshot(&self.format, agent, *upper))
+    }
+
+    /// Puts `rows` in the places of those that were just found to be `held`. A diff of 0 leaves a key with none.
+    pub(crate) fn replace(&self, time: CommitTime, held: &Held, rows: &Chunk) {
+        let mut head = self.head.borrow_mut();
+        head.cache.replace(&self.format, held, rows);
+        head.cached_at = time;
+        let bytes = head.cache.bytes();
+        let is_full = bytes > self.memory.cache_bytes();
+        head.cache_charge.set(if is_full { 0 } else { bytes });
+        drop(head);
+        if is_full || self.is_read() {
+            self.write_back();
         }
+        if is_full {
+            self.head.borrow_mut().cache = Cache::new(&self.format, false);
+        }
+    }
+
+    pub(crate) fn is_read(&self) -> bool {
+        Rc::strong_count(&self.head.borrow().readers) > 1
     }
 
     /// Sorts `changes`, inserts them, and gives them back consolidated.
@@ -130,15 +173,19 @@ impl Arrangement {
 
     /// A reader of the times after `time`. Nothing later may have been inserted yet.
     pub(crate) fn reader(&self, time: CommitTime) -> Reader {
+        self.write_back();
         let head = self.head.borrow();
         assert!(head.upper <= start_of(time.next()), "a reader at {time} came after changes at {}", head.upper.0);
-        let mut reader = Reader { format: Rc::clone(&self.format), agent: head.agent.clone() };
+        let mut reader =
+            Reader { format: Rc::clone(&self.format), agent: head.agent.clone(), _counted: Rc::clone(&head.readers) };
         reader.advance_to(time.next());
         reader
     }
 
     pub(crate) fn size(&self) -> Size {
-        self.latest().runs.iter().map(|run| run.size()).sum()
+        let written: Size = self.latest().runs.iter().map(|run| run.size()).sum();
+        let cache = &self.head.borrow().cache;
+        written + Size { rows: cache.unwritten_rows(), bytes: cache.bytes(), ..Size::default() }
     }
 
     /// About how many of its bytes are only on disk.
@@ -157,6 +204,23 @@ impl Arrangement {
         let head = &mut *self.head.borrow_mut();
         head.writer.exert();
         head.exerted.load(Ordering::Relaxed)
+    }
+
+    fn write_back(&self) {
+        let mut head = self.head.borrow_mut();
+        if head.cache.unwritten_rows() > 0 {
+            let (time, rows) = (head.cached_at, head.cache.take_unwritten(&self.format));
+            drop(head);
+            self.write(time, &rows);
+        }
+    }
+
+    fn write(&self, time: CommitTime, rows: &Sorted) {
+        if !rows.rows.is_empty() {
+            let mut run = Run::new(&self.memory);
+            run.push_rows(&self.format, rows);
+            self.append(time, Arc::new(run));
+        }
     }
 
     fn append(&self, time: CommitTime, run: Arc<Run>) {

@@ -1,35 +1,35 @@
 //! Passes a row on when its first copy comes, and takes it back when its last one goes.
 
-use deltaflow_model::{Chunk, CommitTime, Diff};
+use deltaflow_model::{Chunk, CommitTime, Layout};
 
+use super::sum::{self, Sum};
 use super::{Operator, Pieces, Preparation, first_input, one};
-use crate::arrangement::{Arrangement, Picks};
+use crate::arrangement::{Format, Picks};
 
-/// Holds every row, keyed by all its columns, with its number of copies as its diff.
-pub(super) struct Distinct(pub(super) Arrangement);
+/// Counts the copies of each row.
+pub(super) struct Distinct(pub(super) Sum);
+
+pub(super) fn format(layouts: &[Layout]) -> Format {
+    sum::format(&[layouts, &[Layout::Word]].concat(), layouts.len())
+}
 
 impl Operator for Distinct {
-    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let (format, before) = (self.0.format(), self.0.latest());
-        let changes = format.sort(&first_input(&changes));
-        self.0.insert(time, &changes);
-
-        // The changes are consolidated, so each is a group of its own.
-        let changes = format.groups(changes);
-        let mut output = Picks::with_capacity(changes.len());
-        for (row, (held, &diff)) in before.count(&changes).into_iter().zip(changes.rows.diffs()).enumerate() {
-            output.push(row, Diff::from(held + diff > 0) - Diff::from(held > 0));
+    fn step(&mut self, time: CommitTime, counts: Vec<Vec<Chunk>>) -> Pieces {
+        let [old, new] = self.0.add(time, &first_input(&counts));
+        let last = new.width() - 1;
+        let mut output = Picks::with_capacity(new.len());
+        for (row, (&was, &is)) in old.column(last).words().iter().zip(new.column(last).words()).enumerate() {
+            output.push(row, i64::from(is > 0) - i64::from(was * old.diffs()[row] > 0));
         }
-        one(output.gather(&changes.rows))
+        one(output.gather(&content(&new)))
     }
 
     /// A row that is common costs one update from each worker, however often it comes.
     fn preparation(&self) -> Preparation {
-        Box::new(|rows| rows.consolidate())
+        self.0.preparation()
     }
 }
 
 pub(super) fn content(counts: &Chunk) -> Chunk {
-    let rows = counts.consolidate();
-    rows.with_diffs(vec![1; rows.len()])
+    counts.project(0..counts.width() - 1)
 }

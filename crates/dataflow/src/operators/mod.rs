@@ -76,8 +76,8 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<Format> {
             vec![Format::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[]).seldom_read()]
         }
         Node::Arrange { key, .. } => vec![Format::new(layouts, key, &[])],
-        Node::Distinct { .. } => vec![Format::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[])],
-        Node::Sum { keys, .. } => vec![Format::new(layouts, &(0..*keys).collect::<Vec<_>>(), &[]).unique()],
+        Node::Distinct { .. } => vec![distinct::format(layouts)],
+        Node::Sum { keys, .. } => vec![sum::format(layouts, *keys)],
         Node::Top { top, .. } => top::formats(layouts, top),
         Node::Number { group, order, .. } => vec![Format::new(layouts, group, order)],
         Node::Window { framing, .. } => vec![window::format(layouts, framing)],
@@ -100,7 +100,7 @@ pub(crate) fn build<'a>(
         Node::Temporal { .. } => Box::new(temporal::Temporal::new(&own[0], now)),
         Node::Clock { grain_ms, .. } => Box::new(clock::Clock::new(&own[0], *grain_ms, now)),
         Node::Arrange { .. } => Box::new(arrange::Arrange(own[0].clone())),
-        Node::Distinct { .. } => Box::new(distinct::Distinct(own[0].clone())),
+        Node::Distinct { .. } => Box::new(distinct::Distinct(sum::Sum(own[0].clone()))),
         Node::Sum { .. } => Box::new(sum::Sum(own[0].clone())),
         Node::Top { top, .. } => Box::new(top::Top::new(top, own)),
         Node::Number { order, ranking, .. } => Box::new(number::Number::new(&own[0], order, *ranking)),

@@ -6,52 +6,95 @@
 //!
 //! Only partial sums change workers, so a hot key costs its owner one row from each of the others.
 
-use deltaflow_model::{Chunk, Column, CommitTime, Layout, ValueRef};
+use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, ValueRef};
 
 use super::{Operator, Pieces, Preparation, first_input, one};
-use crate::arrangement::Arrangement;
+use crate::arrangement::{Arrangement, Format, Picks};
 
 /// Holds its output: each group's key, count and sums.
 pub(super) struct Sum(pub(super) Arrangement);
 
+pub(super) fn format(layouts: &[Layout], keys: usize) -> Format {
+    Format::new(layouts, &(0..keys).collect::<Vec<_>>(), &[]).unique()
+}
+
 impl Operator for Sum {
     fn step(&mut self, time: CommitTime, partial_sums: Vec<Vec<Chunk>>) -> Pieces {
-        let format = self.0.format();
-        let keys = format.key.len();
-        let changed = format.groups(format.sort(&add_up(&first_input(&partial_sums), keys)));
-        let old = self.0.latest().lookup(&changed).rows;
-        let new = add_up(&Chunk::concat(&[changed.rows, old.clone()]), keys);
-        one(self.0.apply(time, &Chunk::concat(&[old.negate(), new])))
+        let [old, new] = self.add(time, &first_input(&partial_sums));
+        let mut differs = vec![false; old.len()];
+        for column in self.0.format().key.len()..old.width() {
+            mark_unequal(old.column(column), new.column(column), &mut differs);
+        }
+        let mut changes = Picks::with_capacity(2 * old.len());
+        for (row, (&was, &is)) in old.diffs().iter().zip(new.diffs()).enumerate() {
+            if was != is || differs[row] {
+                changes.push(row, -was);
+                changes.push(old.len() + row, is);
+            }
+        }
+        let changes = changes.gather(&Chunk::concat(&[old, new]));
+        one(if self.0.is_read() { self.0.format().sort(&changes).rows } else { changes })
     }
 
     fn preparation(&self) -> Preparation {
         let keys = self.0.format().key.len();
         Box::new(move |rows| {
-            let mut columns = rows.columns().to_vec();
-            columns.insert(keys, vec![1; rows.len()].into());
-            add_up(&rows.with_columns(columns), keys)
+            let (firsts, groups) = rows.group(0..keys);
+            let counts = Column::from(vec![1; rows.len()]);
+            let summed = [&counts].into_iter().chain(&rows.columns()[keys..]);
+            let sums = summed.map(|column| add_up([(column, rows.diffs(), &groups)], firsts.len())).collect();
+            let partial_sums = totals(rows.project(0..keys).gather_columns(&firsts), sums);
+            partial_sums.filter(|row| partial_sums.diffs()[row] != 0)
         })
     }
 }
 
-/// One row for each group, with the sums of the columns after the keys; or none, if those are all zero, the count among them.
-fn add_up(rows: &Chunk, keys: usize) -> Chunk {
-    let (firsts, groups) = rows.group(0..keys);
-    let sum = |column: &Column| match column.layout() {
-        Layout::Bytes => deltaflow_scalar::sum_numerics(column, rows.diffs(), &groups, firsts.len()),
-        Layout::Word => {
-            let mut sums = vec![0i64; firsts.len()];
-            for ((&group, word), &diff) in groups.iter().zip(column.words()).zip(rows.diffs()) {
-                sums[group as usize] = sums[group as usize].wrapping_add(word.wrapping_mul(diff));
-            }
-            sums.into()
+impl Sum {
+    /// The row of each group among `partial_sums`, before and after. Its diff is 0 where the group has no row.
+    pub(super) fn add(&self, time: CommitTime, partial_sums: &Chunk) -> [Chunk; 2] {
+        let (keys, held) = (self.0.format().key.len(), self.0.held_under(partial_sums));
+        let (old, in_place) = (&held.rows, held.rows.positions().collect::<Vec<_>>());
+        let sum = |column: usize| {
+            let added = (partial_sums.column(column), partial_sums.diffs(), &held.places[..]);
+            add_up([(old.column(column), old.diffs(), &in_place), added], old.len())
+        };
+        let new = totals(old.columns()[..keys].to_vec(), (keys..old.width()).map(sum).collect());
+        self.0.replace(time, &held, &new);
+        [held.rows, new]
+    }
+}
+
+/// For each of so many `groups`, the sum of its values in the `terms`. Each term gives values, how many times to take
+/// each, and whose it is.
+fn add_up<const N: usize>(terms: [(&Column, &[Diff], &[u32]); N], groups: usize) -> Column {
+    if terms[0].0.layout() == Layout::Bytes {
+        return deltaflow_scalar::sum_numerics(&terms, groups);
+    }
+    let mut sums = vec![0i64; groups];
+    for (values, diffs, owners) in terms {
+        for ((&group, word), &diff) in owners.iter().zip(values.words()).zip(diffs) {
+            sums[group as usize] = sums[group as usize].wrapping_add(word.wrapping_mul(diff));
         }
-    };
-    let (keys, summed) = rows.columns().split_at(keys);
-    let sums: Vec<Column> = summed.iter().map(sum).collect();
-    let columns = keys.iter().map(|key| key.gather(&firsts)).chain(sums.iter().cloned()).collect();
-    let zero = deltaflow_scalar::sum_numerics(&Column::from_values(Layout::Bytes, []), &[], &[], 1);
-    let counts =
-        |group: usize| sums.iter().map(|sum| sum.get(group)).any(|sum| sum != ValueRef::Word(0) && sum != zero.get(0));
-    Chunk::new(columns, vec![1; firsts.len()]).filter(counts)
+    }
+    sums.into()
+}
+
+/// Groups' rows, each with a diff of 1; or of 0 if its sums are all zero, the count among them.
+fn totals(keys: Vec<Column>, sums: Vec<Column>) -> Chunk {
+    let mut counts: Vec<bool> = sums[0].words().iter().map(|&count| count != 0).collect();
+    if counts.contains(&false) {
+        for sum in &sums[1..] {
+            mark_unequal(sum, &add_up([(sum, &[], &[])], sum.len()), &mut counts);
+        }
+    }
+    Chunk::new([keys, sums].concat(), counts.into_iter().map(Diff::from).collect())
+}
+
+fn mark_unequal(these: &Column, those: &Column, marks: &mut [bool]) {
+    let is_unequal = |(this, that): (ValueRef<'_>, ValueRef<'_>)| this != that;
+    let marks = marks.iter_mut();
+    match these.layout() {
+        Layout::Word => marks.zip(these.words().iter().zip(those.words())).for_each(|(mark, (a, b))| *mark |= a != b),
+        Layout::Bytes => marks.zip(these.iter().zip(those.iter())).for_each(|(mark, pair)| *mark |= is_unequal(pair)),
+    }
 }
