@@ -138,9 +138,9 @@ fn print_costs(planner: &Planner, before: &[WorkerStats], after: &[WorkerStats],
     {
         let mut name = planner.graph().node(id).to_string();
         for input in planner.graph().node(id).inputs() {
-            name += &format!(" < {:.40}", planner.graph().node(input).to_string());
+            name += &format!(" < {:.60}", planner.graph().node(input).to_string());
         }
-        println!("{cores:5.3} {updates:10.0} {rows:10.0} {:6.1}  {name:.120}", bytes / 1e6);
+        println!("{cores:5.3} {updates:10.0} {rows:10.0} {:6.1}  {name:.150}", bytes / 1e6);
     }
     let by_kind = costs.iter().into_group_map_by(|&(&id, _)| kind(planner.graph().node(id)));
     println!("cores  updates/s      nodes  kind");

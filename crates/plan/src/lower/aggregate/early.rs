@@ -68,6 +68,11 @@ impl Lowering<'_> {
         if keys.is_empty() || keys.iter().any(is_a_measurement) || self.is_unique_on(&part.rows, &local(&keys)) {
             return false;
         }
+        // A small side has few keys, and so leaves few groups. With any other, grouping may cost as much as the join.
+        let right = &block.parts[step.right].rows;
+        if !self.facts(right).small && self.shares_left_side(&part.rows, right, &step.keys) {
+            return false;
+        }
         let rows = self.project(part.rows.clone(), [local(&keys), local(&arguments)].concat());
         let rows = self.reduce(&rows, measures);
         let columns = Needed((block.width..block.width + rows.width()).collect());

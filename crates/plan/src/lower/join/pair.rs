@@ -7,7 +7,7 @@ use deltaflow_scalar::{Expr, Map};
 use super::Key;
 use crate::exprs::{as_column, conjuncts, inline, inline_map, selectivity};
 use crate::facts::Placement;
-use crate::lower::{Lowering, Stream};
+use crate::lower::{Lowering, Sharing, Stream};
 use crate::{Input, JoinKind, Node, NodeId, Route};
 
 /// A filter that passes fewer rows than this saves more in probes than a copy of those rows costs.
@@ -59,6 +59,15 @@ impl Lowering<'_> {
         }
         let pairs = Stream { node, map: self.side_by_side(&left, &right) };
         self.filter(pairs, surplus)
+    }
+
+    /// Whether enough queries would store `left` for this join that a whole copy is kept for them all.
+    pub(in crate::lower) fn shares_left_side(&mut self, left: &Stream, right: &Stream, keys: &[Key]) -> bool {
+        let sharing = std::mem::replace(&mut self.surroundings.sharing, Sharing::Survey);
+        let pairs = self.join(left.clone(), right.clone(), keys.to_vec(), JoinKind::Inner);
+        self.surroundings.sharing = sharing;
+        let &Node::Join { left: whole, .. } = self.graph.node(pairs.node) else { return false };
+        self.shares(whole, 0.0)
     }
 
     /// Nodes match null with null and `=` does not, but it is enough that one side has none.
