@@ -45,3 +45,8 @@ fn main() -> ExitCode {
         }
     })
 }
+
+#[test]
+fn the_command_line_is_well_formed() {
+    <Command as clap::CommandFactory>::command().debug_assert();
+}

@@ -70,6 +70,7 @@ pub struct Shape {
 
 /// How a cluster's workers change. It keeps its squads, and their cells grow or shrink.
 #[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
 pub struct Resize {
     /// How many processes to run from now on.
     #[arg(long, value_name = "N")]

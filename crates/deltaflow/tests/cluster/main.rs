@@ -5,6 +5,7 @@
 mod load;
 mod rig;
 mod servers;
+mod squads;
 
 use std::fs;
 

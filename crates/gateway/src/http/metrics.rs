@@ -1,5 +1,6 @@
 //! `GET /metrics`, in Prometheus's text format.
 
+use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,6 +12,8 @@ use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
 use deltaflow_plan::Catalog;
 
 use crate::Gateway;
+
+const MOST_NODES_BY_OPERATOR: usize = 32;
 
 pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse {
     let (mut page, processes) = (Page::default(), gateway.cells.stats().await);
@@ -41,15 +44,16 @@ fn workers(page: &mut Page, processes: &[ProcessStats]) {
     });
 }
 
-/// Summed over a process's workers, since there may be thousands of operators.
+/// Summed over a process's workers, since there may be thousands of operators, and in a large cluster over all of them.
 fn operators(page: &mut Page, processes: &[ProcessStats]) {
+    let together = if processes.len() > MOST_NODES_BY_OPERATOR { processes.len() } else { 1 };
     let mut family = |name, help, value: fn(&NodeStats) -> f64| {
-        let samples = processes.iter().flat_map(|process| {
-            let mut sums = std::collections::BTreeMap::new();
-            for operator in process.workers.iter().flat_map(|worker| &worker.nodes) {
+        let samples = processes.chunks(together).flat_map(|group| {
+            let (node, mut sums) = (if let [only] = group { &only.node } else { "all" }, BTreeMap::new());
+            for operator in group.iter().flat_map(|process| &process.workers).flat_map(|worker| &worker.nodes) {
                 *sums.entry(operator.node).or_default() += value(operator);
             }
-            sums.into_iter().map(|(id, sum)| (labels([("node", &process.node), ("operator", &id)]), sum))
+            sums.into_iter().map(move |(id, sum)| (labels([("node", &node), ("operator", &id)]), sum))
         });
         page.family(name, help, samples.filter(|&(_, sum)| sum > 0.0));
     };

@@ -2,17 +2,12 @@
 //!
 //! Invariant: a node is stopped only when the cluster could lose it. Either command may be interrupted and run again.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use futures::future::join_all;
 use itertools::Itertools;
 
 use super::{LocalCluster, write_roster};
 use crate::{NodeName, Resize, Role};
-
-/// A cell counts as caught up while it is still a few seconds behind. It is given this long to close the gap.
-const SETTLE: Duration = Duration::from_secs(3);
 
 impl LocalCluster {
     /// Rewrites the roster, which the workers act on by themselves, and starts or stops this machine's share of the
@@ -55,7 +50,6 @@ impl LocalCluster {
             join_all(wave.iter().filter_map(|&name| listing.node(name)).map(|node| node.process.kill())).await;
             self.start(&wave, None)?;
             self.wait_for(&wave).await?;
-            tokio::time::sleep(SETTLE).await;
         }
         Ok(())
     }

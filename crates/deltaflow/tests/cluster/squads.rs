@@ -1,0 +1,47 @@
+//! Clusters whose work is shared among squads. Loopback addresses stand for machines.
+
+use crate::load::Load;
+use crate::rig::Cluster;
+
+const MACHINES: [&str; 3] = ["127.0.0.3", "127.0.0.4", "127.0.0.5"];
+
+#[tokio::test]
+async fn a_whole_machine_may_fail_and_so_may_a_whole_squad() {
+    let shape = format!("--nodes 22 --squads 3 --processes-per-cell 2 --name test --machines {}", MACHINES.join(","));
+    let cluster = Cluster::up(&shape, &[]).await;
+    let load = Load::start(&cluster).await;
+    for machine in MACHINES {
+        let nodes = cluster.listing().nodes.into_iter().filter(|node| node.address == machine);
+        let names = Vec::from_iter(nodes.map(|node| node.name.to_string()));
+        cluster.kill(&Vec::from_iter(names.iter().map(String::as_str))).await;
+        names.iter().for_each(|name| cluster.wipe(name));
+        load.carries_on().await;
+        cluster.run("up", &[]).await;
+    }
+
+    cluster.run("down", &[]).await;
+    ["worker-1", "worker-4", "worker-7", "worker-10"].iter().for_each(|name| cluster.wipe(name));
+    cluster.run("up", &[]).await;
+    load.carries_on().await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
+    let cluster = Cluster::up("--nodes 16 --squads 3 --mergers 1", &[]).await;
+    let load = Load::start(&cluster).await;
+    for nodes in [22, 16] {
+        cluster.run("resize", &["--nodes", &nodes.to_string()]).await;
+        assert_eq!(cluster.listing().nodes.len(), nodes);
+        load.carries_on().await;
+    }
+    cluster.run("restart", &[]).await;
+    load.carries_on().await;
+    load.finish().await;
+    let logs = String::from_iter((0..6).map(|worker| cluster.log(&format!("worker-{worker}"))));
+    assert_eq!(
+        logs.matches("from the log's tables").count(),
+        3,
+        "each squad began once, and its state has moved since"
+    );
+}
