@@ -37,6 +37,7 @@ pub(crate) struct Follower {
     roster_told: Option<Arc<BTreeMap<ViewId, Arc<View>>>>,
     /// Where the next bulletin begins, so that views take turns when not all fit.
     resume_at: ViewId,
+    has_drawn_level: bool,
 }
 
 impl Bulletin {
@@ -54,7 +55,7 @@ impl Follower {
     pub(crate) fn new(feed: &Feed, known: Positions) -> Self {
         let mut listing = feed.watch();
         listing.mark_changed();
-        Self { listing, known, roster_told: None, resume_at: ViewId(0) }
+        Self { listing, known, roster_told: None, resume_at: ViewId(0), has_drawn_level: false }
     }
 
     /// Waits for the feed to move. `None` once it is gone.
@@ -70,22 +71,29 @@ impl Follower {
         Some(Bulletin { listed: time, roster, news })
     }
 
+    /// Whether it has once been told all that there was. Until then, some of its views are missing or old.
+    pub(crate) fn has_drawn_level(&self) -> bool {
+        self.has_drawn_level
+    }
+
     fn gather(&mut self, views: &BTreeMap<ViewId, Arc<View>>) -> Vec<(ViewId, News)> {
-        let (mut gathered, mut bytes) = (Vec::new(), 0);
+        let (mut gathered, mut bytes, mut has_more) = (Vec::new(), 0, false);
         for (&id, view) in views.range(self.resume_at..).chain(views.range(..self.resume_at)) {
             if bytes >= BULLETIN_BYTES {
-                self.resume_at = id;
-                self.listing.mark_changed();
+                (self.resume_at, has_more) = (id, true);
                 break;
             }
+            let complete = view.complete();
             let Some(news) = view.news(self.known.get(&id).copied()) else { continue };
-            if Some(news.through()) < view.complete() {
-                self.listing.mark_changed();
-            }
+            has_more |= Some(news.through()) < complete;
             self.known.insert(id, news.through());
             bytes += news.bytes();
             gathered.push((id, news));
         }
+        if has_more {
+            self.listing.mark_changed();
+        }
+        self.has_drawn_level |= !has_more;
         gathered
     }
 }

@@ -196,3 +196,16 @@ async fn a_mirror_that_fell_out_of_the_history_starts_afresh_and_leaves_no_gap_t
     assert_eq!(subscription.next().await.err().unwrap().code, Code::HistoryGone);
     assert_eq!(counter_at(&view, START + 140_000).await, Ok(START + 140_000));
 }
+
+#[tokio::test]
+async fn a_mirror_that_returns_is_not_level_until_it_has_been_told_all_that_it_missed() {
+    let (feed, views) = counters(1);
+    let (mirror, ..) = mirror_of(&feed);
+    count(&views[0], 30);
+    let mut follower = Follower::new(&feed, mirror.positions());
+    mirror.hear(follower.next().await.unwrap());
+    assert!(!follower.has_drawn_level());
+    relay(&feed, &mut follower, &mirror);
+    assert!(follower.has_drawn_level());
+    assert_eq!(mirror.positions(), feed.positions());
+}

@@ -58,7 +58,8 @@ async fn send_feed(cell: Cell, known: Positions, replies: &Replies<Control>) -> 
         while rest.len() > PIECE_BYTES {
             replies.send(&Response::Piece(rest.split_to(PIECE_BYTES))).await?;
         }
-        replies.send(&Response::Bulletin { end: rest, caught_up: cell.is_caught_up() }).await?;
+        let caught_up = cell.is_caught_up() && follower.has_drawn_level();
+        replies.send(&Response::Bulletin { end: rest, caught_up }).await?;
     }
     Ok(())
 }
