@@ -26,6 +26,8 @@ pub(crate) struct Sent {
     pub applied: Applied,
     /// How late the batch left through no fault of the engine's.
     pub own_delay_ms: u64,
+    /// From when it was due until it had its receipt.
+    pub receipt_ms: u64,
 }
 
 /// Sends every batch, by the producers in turn, and tells `record` of each that was applied, in no particular order.
@@ -55,7 +57,9 @@ pub(crate) async fn send(
         let own_delay_ms = if held_up { 0 } else { now_ms().saturating_sub(dispatch.due_ms()) };
         under_way.spawn(async move {
             let receipt = producer.send(&upload).await.with_context(|| format!("sending {:?}", dispatch.cargo))?;
-            Ok((producer, receipt.map(|receipt| Sent { applied: Applied { dispatch, receipt }, own_delay_ms })))
+            let receipt_ms = now_ms().saturating_sub(dispatch.due_ms());
+            let sent = |receipt| Sent { applied: Applied { dispatch, receipt }, own_delay_ms, receipt_ms };
+            Ok((producer, receipt.map(sent)))
         });
     }
     while let Some(finished) = under_way.join_next().await {

@@ -40,6 +40,8 @@ pub(super) struct Report {
     /// How many batches a second brought them.
     pub batch_rate: u64,
     pub live: Option<Delays>,
+    /// The part of that which passed before the live scans had their receipts.
+    pub receipts: Option<Delays>,
     pub backlog: Option<Delays>,
     /// How old what a dashboard showed had become, each time that it was updated.
     pub dashboards: Option<Delays>,
@@ -71,6 +73,7 @@ impl Report {
             accepted_rate: scans().sum::<u64>() / load.seconds,
             batch_rate: scans().count() as u64 / load.seconds,
             live: freshness(|cargo| !matches!(cargo, Cargo::Backlog(_))),
+            receipts: Delays::of(record.measured(|cargo| cargo == Cargo::Scans).map(|sent| (sent.receipt_ms, 1))),
             backlog: freshness(|cargo| matches!(cargo, Cargo::Backlog(_))),
             dashboards: record.dashboards,
             recovery: record.killed_at_ms.map(|at_ms| Recovery { fresh_after_ms: record.fresh_after_ms(at_ms) }),
@@ -119,8 +122,10 @@ impl fmt::Display for Report {
         writeln!(f, "\nMarrow, {} views, seed {}, measured for {} s", self.views, self.seed, self.seconds)?;
         writeln!(f, "  scans a second   {} of {}", grouped(self.accepted_rate), grouped(self.offered_rate))?;
         writeln!(f, "  batches a second {}", grouped(self.batch_rate))?;
-        let labels = ["live rows", "backlogs", "dashboards", "own delay"];
-        for (label, delays) in labels.into_iter().zip([self.live, self.backlog, self.dashboards, self.own_delay]) {
+        let labels = ["live rows", "  of it, receipt", "backlogs", "dashboards", "own delay"];
+        for (label, delays) in
+            labels.into_iter().zip([self.live, self.receipts, self.backlog, self.dashboards, self.own_delay])
+        {
             if let Some(Delays { p50_ms, p99_ms, max_ms }) = delays {
                 writeln!(f, "  {label:16} p50 {p50_ms} ms, p99 {p99_ms} ms, max {max_ms} ms")?;
             }
