@@ -2,20 +2,20 @@
 //!
 //! `cargo bench --bench operators -- --help`. It ends with a checksum of all output, which no speed-up may change.
 
+mod cells;
 mod script;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::mpsc;
-use std::time::{Duration, Instant};
 
 use clap::Parser;
-use deltaflow_dataflow::{Command, Engine, Opening, Report, Shape, WorkerStats};
+use deltaflow_dataflow::WorkerStats;
 use deltaflow_marrow::Schema;
-use deltaflow_model::{Chunk, CommitTime, Op, TableId};
-use deltaflow_plan::{Catalog, Node, NodeId, Planner, Route};
+use deltaflow_model::CommitTime;
+use deltaflow_plan::{Cut, Graph, Migration, Node, NodeId, Planner, Route};
 use itertools::Itertools;
 
+use self::cells::Cells;
 use self::script::{START, Script, decode};
 
 #[global_allocator]
@@ -36,8 +36,13 @@ struct Options {
     seconds: u64,
     #[arg(long, default_value_t = 50)]
     tick_ms: u64,
+    /// In each cell
     #[arg(long, default_value_t = 4)]
     workers: usize,
+    #[arg(long, default_value_t = 1)]
+    leaves: usize,
+    #[arg(long, default_value_t = 0)]
+    mergers: usize,
     /// In seconds
     #[arg(long, default_value_t = Schema::default().retention_s)]
     retention: u32,
@@ -49,13 +54,6 @@ struct Options {
     bench: bool,
 }
 
-struct Rig {
-    engine: Engine,
-    reports: mpsc::Receiver<Report>,
-    views: usize,
-    checksum: u64,
-}
-
 fn main() {
     let options = Options::parse();
     let seconds = options.warmup + options.seconds;
@@ -63,8 +61,9 @@ fn main() {
         Some(path) => Script::recorded(path),
         None => Script::marrow(options.rate, options.retention, seconds),
     };
-    let mut planner = Planner::default();
-    let mut rig = Rig::start(options.workers, &mut planner, &catalog);
+    let cut = Cut { leaves: options.leaves, mergers: options.mergers };
+    let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
+    let mut rig = Cells::start(cut, options.workers, &graph, &tables, &views);
 
     let batches = batches.take_while(|batch| batch.due_ms < START.0 + 1000 * seconds);
     let (mut now, mut before, mut latencies) = (START, None, Vec::new());
@@ -72,53 +71,19 @@ fn main() {
         now = now.next().max(CommitTime(START.0 + (tick + 1) * options.tick_ms));
         if before.is_none() && now.since(START).as_secs() >= options.warmup {
             (before, latencies) = (Some(rig.stats()), Vec::new());
+            rig.begin_measuring();
         }
         latencies.push(rig.tick(now, batches.map(|batch| decode(&catalog, batch)).collect()));
     }
 
-    print_costs(&planner, &before.expect("the warm-up ends"), &rig.stats(), &options);
+    rig.print_traffic(latencies.len(), options.seconds);
+    print_costs(&cut.apply(graph, []), &before.expect("the warm-up ends"), &rig.stats(), &options);
     latencies.sort();
     let [median, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
     println!("a tick takes {median:.1?}, p99 {p99:.1?}, at worst {max:.1?}; checksum {:016x}", rig.checksum);
 }
 
-impl Rig {
-    fn start(workers: usize, planner: &mut Planner, catalog: &Catalog) -> Self {
-        let (sender, reports) = mpsc::channel();
-        let mut engine = Engine::start(Shape::alone(workers), Vec::new(), move |report| drop(sender.send(report)));
-        let plan = planner.follow(catalog);
-        let views: Vec<_> = plan.views.into_iter().map(|(id, plan)| (id, plan, Opening::Changes)).collect();
-        let count = views.len();
-        engine.send(Command::Tick { time: START, batches: Vec::new() });
-        engine.send(Command::Install { graph: plan.graph, tables: plan.tables, views });
-        Self { engine, reports, views: count, checksum: 0 }
-    }
-
-    /// Says how long it took until every view was complete.
-    fn tick(&mut self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Duration {
-        let (began, mut awaited) = (Instant::now(), self.views);
-        self.engine.send(Command::Tick { time, batches });
-        while awaited > 0 {
-            match self.reports.recv().expect("the engine is running") {
-                Report::Completed { views, .. } => {
-                    awaited -= views.len();
-                    let sums = views.iter().map(|(id, changes)| changes.rows.checksum().wrapping_mul(id.0 * 2 + 1));
-                    self.checksum = sums.fold(self.checksum, |all, sum| all.wrapping_add(sum.wrapping_mul(time.0 | 1)));
-                }
-                Report::Failed(why) => panic!("{why}"),
-                _ => {}
-            }
-        }
-        began.elapsed()
-    }
-
-    fn stats(&self) -> Vec<WorkerStats> {
-        std::thread::sleep(Duration::from_secs(1));
-        self.engine.stats()
-    }
-}
-
-fn print_costs(planner: &Planner, before: &[WorkerStats], after: &[WorkerStats], options: &Options) {
+fn print_costs(graph: &Graph, before: &[WorkerStats], after: &[WorkerStats], options: &Options) {
     let seconds = options.seconds as f64;
     let mut costs = HashMap::<NodeId, [f64; 4]>::new();
     for (workers, sign) in [(before, -1.0), (after, 1.0)] {
@@ -136,13 +101,13 @@ fn print_costs(planner: &Planner, before: &[WorkerStats], after: &[WorkerStats],
     for (&id, [cores, updates, rows, bytes]) in
         costs.iter().sorted_by(|(_, a), (_, b)| share(b).total_cmp(&share(a))).take(options.top)
     {
-        let mut name = planner.graph().node(id).to_string();
-        for input in planner.graph().node(id).inputs() {
-            name += &format!(" < {:.60}", planner.graph().node(input).to_string());
+        let mut name = graph.node(id).to_string();
+        for input in graph.node(id).inputs() {
+            name += &format!(" < {:.60}", graph.node(input).to_string());
         }
         println!("{cores:5.3} {updates:10.0} {rows:10.0} {:6.1}  {name:.150}", bytes / 1e6);
     }
-    let by_kind = costs.iter().into_group_map_by(|&(&id, _)| kind(planner.graph().node(id)));
+    let by_kind = costs.iter().into_group_map_by(|&(&id, _)| kind(graph.node(id)));
     println!("cores  updates/s      nodes  kind");
     for (kind, nodes) in by_kind.into_iter().sorted_by(|(a, _), (b, _)| a.cmp(b)) {
         let [cores, updates] = [0, 1].map(|figure| nodes.iter().map(|(_, cost)| cost[figure]).sum::<f64>());

@@ -1,0 +1,114 @@
+//! The engines that are measured: one, or those of a whole cut, whose parcels are encoded and handed straight over.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::{Duration, Instant};
+
+use deltaflow_dataflow::{Command, Engine, Inbox, Opening, Report, Shape, WorkerStats};
+use deltaflow_model::{Chunk, CommitTime, Op, TableId, ViewId};
+use deltaflow_plan::{Cut, Graph, NodeId, Place, ViewPlan};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::script::START;
+
+pub(crate) struct Cells {
+    engines: Vec<Engine>,
+    reports: mpsc::Receiver<Report>,
+    views: usize,
+    post: Arc<Post>,
+    /// What the engines' threads had used when the measurement began.
+    used_before: Duration,
+    pub(crate) checksum: u64,
+}
+
+#[derive(Default)]
+struct Post {
+    inboxes: OnceLock<Vec<Inbox>>,
+    parcels: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+impl Cells {
+    pub(crate) fn start(
+        cut: Cut,
+        workers: usize,
+        graph: &Graph,
+        tables: &[NodeId],
+        views: &[(ViewId, ViewPlan)],
+    ) -> Self {
+        let ((sender, reports), post) = (mpsc::channel(), Arc::<Post>::default());
+        let start = |cell| {
+            let (shape, sender, post) =
+                (Shape { place: Place { cut, cell }, ..Shape::alone(workers) }, sender.clone(), post.clone());
+            Engine::start(shape, Vec::new(), move |report| match report {
+                Report::Parcel { to, parcel } => {
+                    let bytes = postcard::to_stdvec(&parcel).expect("it encodes");
+                    post.parcels.fetch_add(1, Ordering::Relaxed);
+                    post.bytes.fetch_add(bytes.len(), Ordering::Relaxed);
+                    post.inboxes.wait()[to].put(postcard::from_bytes(&bytes).expect("it decodes"));
+                }
+                Report::Completed { .. } | Report::Failed(_) => drop(sender.send(report)),
+                _ => {}
+            })
+        };
+        let mut engines: Vec<Engine> = (0..cut.cells()).map(start).collect();
+        post.inboxes.get_or_init(|| engines.iter().map(Engine::inbox).collect());
+        for engine in &mut engines {
+            let views = views.iter().map(|(id, plan)| (*id, plan.clone(), Opening::Content)).collect();
+            engine.send(Command::Tick { time: START, batches: Vec::new() });
+            engine.send(Command::Install { graph: graph.clone(), tables: tables.to_vec(), views });
+        }
+        let mut cells = Self { engines, reports, views: views.len(), post, used_before: Duration::ZERO, checksum: 0 };
+        cells.await_views();
+        Self { checksum: 0, ..cells }
+    }
+
+    /// Says how long it took until every view was complete.
+    pub(crate) fn tick(&mut self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Duration {
+        let began = Instant::now();
+        self.engines.iter_mut().for_each(|engine| engine.send(Command::Tick { time, batches: batches.clone() }));
+        self.await_views();
+        began.elapsed()
+    }
+
+    pub(crate) fn stats(&self) -> Vec<WorkerStats> {
+        std::thread::sleep(Duration::from_secs(1));
+        self.engines.iter().flat_map(Engine::stats).collect()
+    }
+
+    pub(crate) fn begin_measuring(&mut self) {
+        self.post.parcels.store(0, Ordering::Relaxed);
+        self.post.bytes.store(0, Ordering::Relaxed);
+        self.used_before = used_by_other_threads();
+    }
+
+    pub(crate) fn print_traffic(&self, ticks: usize, seconds: u64) {
+        let [parcels, bytes] =
+            [&self.post.parcels, &self.post.bytes].map(|count| count.load(Ordering::Relaxed) / ticks);
+        let cores = (used_by_other_threads() - self.used_before).as_secs_f64() / seconds as f64;
+        println!(
+            "a tick sends {parcels} parcels of {bytes} bytes in all; workers and collectors take {cores:.2} cores"
+        );
+    }
+
+    fn await_views(&mut self) {
+        let mut awaited = self.views;
+        while awaited > 0 {
+            match self.reports.recv().expect("the engines are running") {
+                Report::Completed { time, views } => {
+                    awaited -= views.len();
+                    let sums = views.iter().map(|(id, changes)| changes.rows.checksum().wrapping_mul(id.0 * 2 + 1));
+                    self.checksum = sums.fold(self.checksum, |all, sum| all.wrapping_add(sum.wrapping_mul(time.0 | 1)));
+                }
+                Report::Failed(why) => panic!("{why}"),
+                _ => {}
+            }
+        }
+    }
+}
+
+fn used_by_other_threads() -> Duration {
+    let [own, all] = [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime]
+        .map(|clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default());
+    all - own
+}
