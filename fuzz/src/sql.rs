@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use deltaflow_model::{CommitTime, Op, Result, Table, Value};
-use deltaflow_plan::{Catalog, Planner, choose_plans, explain};
+use deltaflow_plan::{Catalog, Cut, Planner, choose_plans, explain};
 use deltaflow_sql::{Parsed, Source, Statement, parse};
 
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
@@ -40,9 +40,9 @@ fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
         Statement::Select { source: Source::Query { relation, .. }, .. }
         | Statement::Insert { source: Source::Query { relation, .. }, .. } => {
             planner(catalog).query(&relation, Some(NOW))?;
-            explain(catalog, &relation, true)?;
+            explain(catalog, &relation, Cut { leaves: 2, mergers: 1 }, true)?;
         }
-        Statement::Explain { relation, verbose } => drop(explain(catalog, &relation, verbose)?),
+        Statement::Explain { relation, verbose } => drop(explain(catalog, &relation, Cut::WHOLE, verbose)?),
         _ => {}
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use deltaflow_dataflow::Shape;
 use deltaflow_model::{CommitTime, Error, Result, ViewId};
-use deltaflow_plan::Relation;
+use deltaflow_plan::{Cut, Relation};
 use tokio::sync::watch;
 
 use crate::cell::{Cell, Restored, restore};
@@ -49,6 +49,13 @@ impl Cells {
     pub(crate) fn post(&self) -> crate::post::Post {
         let Place::Local(cell, _) = &*self.0 else { panic!("only a cell has letters") };
         cell.post.clone()
+    }
+
+    pub fn cut(&self) -> Cut {
+        match &*self.0 {
+            Place::Local(..) => Cut::WHOLE,
+            Place::Remote(mirror) => mirror.cut,
+        }
     }
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.

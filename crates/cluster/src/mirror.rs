@@ -29,7 +29,7 @@ const STATS_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Mirror {
     topology: watch::Receiver<Topology>,
-    cut: Cut,
+    pub(crate) cut: Cut,
     /// One for each of the cut's fronts.
     fronts: Vec<(Feed, Leaders)>,
     queries: AtomicUsize,

@@ -11,8 +11,8 @@ use itertools::Itertools;
 use crate::family::Template;
 use crate::prepare::prepare;
 use crate::{
-    Catalog, Edge, Edit, Fold, Framed, Framing, Graph, Item, JoinKind, Node, NodeId, Planner, Ranking, Relation, Route,
-    Selection, View, ViewPlan, choose_plans,
+    Catalog, Cut, Edge, Edit, Fold, Framed, Framing, Graph, Item, JoinKind, Node, NodeId, Planner, Ranking, Relation,
+    Route, Selection, View, ViewPlan, choose_plans,
 };
 
 /// More views than this are counted rather than named.
@@ -29,17 +29,18 @@ struct Drawing<'a> {
     text: String,
 }
 
-/// The plan that `relation` has or would have as a materialized view, and what it shares with which views. With
-/// `verbose`, each node shows its id, by which the metrics know it.
-pub fn explain(catalog: &Catalog, relation: &Relation, verbose: bool) -> Result<String> {
+/// The plan that `relation` has or would have as a materialized view under a `cut`, and what it shares with which
+/// views. With `verbose`, each node shows its id, by which the metrics know it.
+pub fn explain(catalog: &Catalog, relation: &Relation, cut: Cut, verbose: bool) -> Result<String> {
     let (mut draft, mut planner) = (catalog.clone(), Planner::default());
     let id = find_or_create(&mut draft, relation)?;
     choose_plans(&mut draft);
     planner.follow(&draft);
-    let plan = planner.plan(id).ok_or_else(|| Error::new(Code::ViewSuspended, "the view is suspended"))?;
+    let mut plan = planner.plan(id).cloned().ok_or_else(|| Error::new(Code::ViewSuspended, "the view is suspended"))?;
     let others = catalog.materialized_views().filter(|view| view.id != id);
-    let others = others.filter_map(|view| Some((view.name.as_str(), planner.plan(view.id)?)));
-    Ok(draw(planner.graph(), plan, others, verbose))
+    let mut others = others.filter_map(|view| Some((view.name.as_str(), planner.plan(view.id)?.clone()))).collect_vec();
+    let graph = cut.apply(planner.graph().clone(), others.iter_mut().map(|(_, plan)| plan).chain([&mut plan]));
+    Ok(draw(&graph, &plan, others.iter().map(|(name, plan)| (*name, plan)), verbose))
 }
 
 fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
@@ -219,7 +220,7 @@ fn route(route: &Route) -> String {
         Route::Scatter(by) => format!(", sent to one of a few workers by {}", columns(by)),
         Route::Cover(by) => format!(", sent to each of a few workers by {}", columns(by)),
         Route::All => ", sent to all workers".to_owned(),
-        Route::Across { to, route: within } => format!("{} of the {to:?}", self::route(within)).to_lowercase(),
+        Route::Across { to, route: within } => format!("{} among the {to:?}", self::route(within)).to_lowercase(),
     }
 }
 

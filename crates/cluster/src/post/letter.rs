@@ -53,11 +53,15 @@ impl Torn {
 }
 
 pub(super) fn write(parcel: &Parcel) -> Vec<Letter> {
-    let bytes = Bytes::from(postcard::to_stdvec(parcel).expect("a parcel is plain data").into_boxed_slice());
+    let bytes = postcard::to_stdvec(parcel).expect("a parcel is plain data");
+    tear(parcel.from, parcel.time, &bytes.into_boxed_slice().into())
+}
+
+pub(super) fn tear(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<Letter> {
     let (of, id) = (bytes.len().div_ceil(PAGE_BYTES), nonce());
     let letter = |(number, page)| Letter {
-        from: parcel.from,
-        time: parcel.time,
+        from,
+        time,
         page: (of > 1).then_some(Page { parcel: id, number, of }),
         bytes: bytes.slice_ref(page),
     };

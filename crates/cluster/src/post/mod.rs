@@ -182,3 +182,6 @@ impl Post {
         enough.expect("we hold the sender")
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,14 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use deltaflow_model::{Chunk, Code, CommitTime, Error, ViewId};
-use deltaflow_plan::{Among, NodeId, Place, Route};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId};
+use deltaflow_plan::{NodeId, Place, Route};
 use foldhash::HashMap;
 
 use super::NewView;
-use crate::crossing::{Incoming, Load, Outgoing, Strand, coalesce};
+use crate::crossing::{Export, Import, Incoming, Load, Outgoing, Strand, unpack};
 use crate::engine::Orders;
-use crate::worker::{Arrival, Order};
+use crate::worker::Order;
 use crate::{Changes, Parcel, Report};
 
 /// For each time, the views that are complete then.
@@ -24,13 +24,22 @@ pub(super) struct Border {
     orders: Orders,
     incoming: Incoming,
     outgoing: Outgoing,
-    exports: HashMap<NodeId, Route>,
-    imports: HashMap<NodeId, Route>,
+    exports: HashMap<NodeId, Export>,
+    imports: HashMap<NodeId, Import>,
+    /// Those that have rows to hand on.
+    unloading: BTreeSet<NodeId>,
     /// The views of which this cell is the front.
     fronted: HashMap<ViewId, Fronted>,
     now: CommitTime,
     /// As last reported.
     crossed: (CommitTime, CommitTime),
+}
+
+/// One cell's changes to a view at one time. The rows are consolidated.
+#[derive(Default)]
+pub(super) struct Share {
+    pub(super) rows: Option<Chunk>,
+    pub(super) errors: Vec<Chunk>,
 }
 
 struct Fronted {
@@ -40,9 +49,9 @@ struct Fronted {
 
 impl Border {
     pub(super) fn new(place: Place, workers: usize, orders: Orders) -> Self {
-        let (incoming, exports, imports, fronted, now, crossed) = Default::default();
+        let (incoming, exports, imports, unloading, fronted, now, crossed) = Default::default();
         let outgoing = Outgoing::new(place.cell);
-        Self { place, workers, orders, incoming, outgoing, exports, imports, fronted, now, crossed }
+        Self { place, workers, orders, incoming, outgoing, exports, imports, unloading, fronted, now, crossed }
     }
 
     pub(super) fn tick(&mut self, now: CommitTime) {
@@ -60,12 +69,12 @@ impl Border {
     }
 
     pub(super) fn add_export(&mut self, node: NodeId, route: Route, round: usize, first: CommitTime) {
-        self.exports.insert(node, route);
+        self.exports.insert(node, Export::new(self.place.cut, route));
         self.outgoing.open(Strand::Node(node), round, first);
     }
 
     pub(super) fn add_import(&mut self, node: NodeId, route: Route, senders: usize, first: CommitTime) {
-        self.imports.insert(node, route);
+        self.imports.insert(node, Import::new(node, route));
         self.incoming.expect(Strand::Node(node), senders, first);
     }
 
@@ -94,55 +103,53 @@ impl Border {
         self.outgoing.close(strand);
     }
 
-    /// The first time that has yet to be exported for `node`.
-    pub(super) fn unexported(&self, node: NodeId) -> CommitTime {
-        self.outgoing.next(Strand::Node(node))
+    pub(super) fn export(&mut self, node: NodeId) -> &mut Export {
+        self.exports.get_mut(&node).expect("an export is announced before it is used")
     }
 
-    /// Sends all that this cell has for `node` at its next `time`.
-    pub(super) fn export(&mut self, node: NodeId, time: CommitTime, rows: &[Chunk]) {
-        let route @ Route::Across { to, .. } = &self.exports[&node] else { unreachable!("exports go across") };
-        let cells = self.place.cut.cells_of(*to);
-        let mut loads = vec![Load::default(); cells.len()];
-        for (cell, share) in coalesce(rows).flat_map(|rows| self.place.cut.divide(&rows, route, *to)) {
-            loads[cell - cells.start].rows.push(share);
-        }
-        self.outgoing.send(Strand::Node(node), time, cells.zip(loads), &mut self.incoming);
-    }
-
-    /// Takes this cell's consolidated `share` of a view at its next `time`.
-    pub(super) fn add_share(&mut self, view: ViewId, time: CommitTime, share: Load, completed: &mut Completed) {
-        match self.fronted.get(&view).filter(|fronted| fronted.has_the_only_share) {
-            Some(fronted) => completed.entry(time).or_default().push((view, fronted.add_up(share))),
-            None => {
-                let load = [(self.place.cut.front_of(view), share)];
-                self.outgoing.send(Strand::View(view), time, load, &mut self.incoming);
-            }
+    /// Sends what has been added to the export for `node`, at each tick before `frontier`.
+    pub(super) fn send_export(&mut self, node: NodeId, frontier: CommitTime, ticks: &BTreeSet<CommitTime>) {
+        let first = self.outgoing.next(Strand::Node(node));
+        for &time in ticks.range(first..frontier.max(first)) {
+            let loads = self.export(node).finish(time);
+            self.outgoing.send(Strand::Node(node), time, loads, &mut self.incoming);
         }
     }
 
-    /// Hands on whatever has wholly arrived.
+    /// Takes this cell's `share` of a view at its next `time`.
+    pub(super) fn add_share(&mut self, view: ViewId, time: CommitTime, share: Share, completed: &mut Completed) {
+        if let Some(fronted) = self.fronted.get(&view).filter(|fronted| fronted.has_the_only_share) {
+            return completed.entry(time).or_default().push((view, fronted.changes(share)));
+        }
+        let [rows, errors] =
+            [share.rows.as_slice(), &share.errors].map(|parts| parts.iter().map(Packed::new).collect());
+        let load = (self.place.cut.front_of(view), Load { rows, errors });
+        self.outgoing.send(Strand::View(view), time, [load], &mut self.incoming);
+    }
+
+    /// Hands on some of what has wholly arrived.
     pub(super) fn let_in(&mut self, ticks: &BTreeSet<CommitTime>, completed: &mut Completed) {
-        let mut arrivals: Vec<Vec<Arrival>> = vec![Vec::new(); self.workers];
-        for (strand, time, load) in self.incoming.let_through(ticks) {
+        for (strand, time, Load { rows, errors }) in self.incoming.let_through(ticks) {
             match strand {
-                Strand::View(view) => completed.entry(time).or_default().push((view, self.fronted[&view].add_up(load))),
+                Strand::View(view) => {
+                    let errors = errors.iter().map(Packed::unpack).collect();
+                    let sum = Share { rows: unpack(&rows).map(|rows| rows.consolidate()), errors };
+                    completed.entry(time).or_default().push((view, self.fronted[&view].changes(sum)));
+                }
                 Strand::Node(node) => {
-                    let mut shares = vec![Vec::new(); self.workers];
-                    for rows in coalesce(&load.rows) {
-                        let divided = self.imports[&node].divide(&rows, Among::Workers(self.workers));
-                        divided.into_iter().for_each(|(worker, rows)| shares[worker].push(rows));
-                    }
-                    arrivals.iter_mut().zip(shares).for_each(|(all, rows)| all.push(Arrival { node, time, rows }));
+                    self.imports.get_mut(&node).expect("only what is expected is let through").add(time, rows);
+                    self.unloading.insert(node);
                 }
             }
         }
-        if !arrivals[0].is_empty() {
+        if !self.unloading.is_empty() {
+            let mut arrivals = vec![Vec::new(); self.workers];
+            self.unloading.retain(|node| self.imports.get_mut(node).is_some_and(|import| import.unload(&mut arrivals)));
             self.orders.give(arrivals.into_iter().map(Order::Arrived).collect());
         }
     }
 
-    /// Reports the parcels that are ready, and says how soon to ask again.
+    /// Reports the parcels that are ready, and says how soon there will be more to let in or out.
     pub(super) fn let_out(&mut self, report: &dyn Fn(Report)) -> Option<Duration> {
         let soon = self.outgoing.dispatch(report);
         // A view may yet be installed at the last tick.
@@ -151,13 +158,12 @@ impl Border {
         if crossed != std::mem::replace(&mut self.crossed, crossed) && !self.place.is_whole() {
             report(Report::Crossed { sent_before, received_before });
         }
-        soon
+        if self.unloading.is_empty() { soon } else { Some(Duration::ZERO) }
     }
 }
 
 impl Fronted {
-    fn add_up(&self, Load { mut rows, errors }: Load) -> Changes {
-        let rows = if rows.len() > 1 { Some(Chunk::concat(&rows).consolidate()) } else { rows.pop() };
+    fn changes(&self, Share { rows, errors }: Share) -> Changes {
         Changes { rows: rows.unwrap_or_else(|| self.no_rows.clone()), errors: decode_errors(&errors) }
     }
 }

@@ -14,10 +14,10 @@ use std::time::Duration;
 use deltaflow_model::{Chunk, CommitTime, Value, ValueRef, ViewId};
 use foldhash::HashMap;
 
-use self::border::{Border, Completed};
+use self::border::{Border, Completed, Share};
 pub(crate) use self::event::{Event, NewView, Purpose, SinkId, Watch};
 use crate::Report;
-use crate::crossing::{Load, Strand};
+use crate::crossing::Strand;
 use crate::engine::{Orders, Shared};
 
 struct Collector {
@@ -61,7 +61,7 @@ struct View {
     watches: Vec<Watch>,
     /// The times before this have been reported.
     next: CommitTime,
-    unreported: BTreeMap<CommitTime, Load>,
+    unreported: BTreeMap<CommitTime, Share>,
 }
 
 pub(crate) fn run(events: &mpsc::Receiver<Vec<Event>>, workers: usize, orders: Orders, shared: &Shared) {
@@ -153,13 +153,20 @@ impl Collector {
     /// A join that explodes can fill any memory within one time, long before its view could be seen to lag.
     fn hold(&mut self, id: SinkId, time: CommitTime, rows: Chunk) {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| !sink.has_overflowed) else { return };
+        if id.purpose == Purpose::Export {
+            // A new view's large join sends a whole table across at one time, so this is allowed much more.
+            if self.border.export(id.node).add(time, rows).is_some_and(|bytes| bytes / 4 > self.most_bytes) {
+                sink.has_overflowed = true;
+                self.border.export(id.node).clear();
+                self.overflowed.extend(self.exports.iter().filter(|(_, all)| all.contains(&id)).map(|(view, _)| view));
+            }
+            return;
+        }
         sink.incomplete_bytes += rows.heap_bytes();
         sink.incomplete.entry(time).or_default().push(rows);
-        // A new view's large join sends a whole table across at once.
-        if sink.incomplete_bytes / if id.purpose == Purpose::Export { 8 } else { 1 } > self.most_bytes {
+        if sink.incomplete_bytes > self.most_bytes {
             (sink.has_overflowed, sink.incomplete) = (true, BTreeMap::new());
             self.overflowed.extend(sink.readers.values().flatten().map(|reader| reader.view));
-            self.overflowed.extend(self.exports.iter().filter(|(_, sinks)| sinks.contains(&id)).map(|(view, _)| view));
         }
     }
 
@@ -173,24 +180,24 @@ impl Collector {
         let frontier = *sink.frontiers.iter().min().expect("there is a worker");
         if frontier == std::mem::replace(&mut sink.frontier, frontier) {
             return;
+        } else if id.purpose == Purpose::Export {
+            return self.border.send_export(id.node, frontier, &self.ticks);
         }
         self.stirred.extend(sink.readers.values().flatten().map(|reader| reader.view));
-        let later = sink.incomplete.split_off(&frontier);
-        let mut complete = std::mem::replace(&mut sink.incomplete, later);
-        sink.incomplete_bytes -= complete.values().flatten().map(Chunk::heap_bytes).sum::<usize>();
-        if id.purpose == Purpose::Export {
-            let first = self.border.unexported(id.node);
-            for &time in self.ticks.range(first..frontier.max(first)) {
-                self.border.export(id.node, time, &complete.remove(&time).unwrap_or_default());
-            }
-            return;
-        }
-        for (time, rows) in complete {
+        for (time, rows) in sink.incomplete.extract_if(..frontier, |_, _| true) {
+            sink.incomplete_bytes -= rows.iter().map(Chunk::heap_bytes).sum::<usize>();
             for (member, rows) in split(&Chunk::concat(&rows).consolidate(), id.member_width) {
                 for reader in sink.readers.get(&member).into_iter().flatten().filter(|reader| reader.from <= time) {
                     let view = self.views.get_mut(&reader.view).expect("a reader goes with its view");
                     let share = view.unreported.entry(time).or_default();
-                    if reader.holds_errors { share.errors.push(rows.clone()) } else { share.rows.push(rows.clone()) }
+                    if reader.holds_errors {
+                        share.errors.push(rows.clone())
+                    } else {
+                        assert!(
+                            share.rows.replace(rows.clone()).is_none(),
+                            "a view's rows at one time come from one sink"
+                        )
+                    }
                 }
             }
         }

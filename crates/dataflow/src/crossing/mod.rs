@@ -1,8 +1,8 @@
 //! Carries rows between cells, as parcels that may come late, early, twice, and from either twin.
 //!
 //! ```text
-//! sinks ─▶ collector ─▶ outgoing ══ parcels ══▶ incoming ─┬─▶ workers, for a node
-//!                                                         └─▶ report, for a view
+//! sinks ─┬─▶ export ─▶ outgoing ══ parcels ══▶ incoming ─┬─▶ import ─▶ workers
+//!        └─▶ a view's share ─┘                           └─▶ a view's changes
 //! ```
 //!
 //! Rows cross in *strands*. At every tick, each cell that feeds a strand sends one *load*, often empty, to each cell that
@@ -11,19 +11,26 @@
 //! Invariant: a load follows from the log, its sender, its strand and its time. Twins' loads may list their rows
 //! differently, so a load is taken whole from one of them.
 
+mod export;
+mod import;
 mod incoming;
 mod outgoing;
 
 use std::sync::{Weak, mpsc};
 
-use deltaflow_model::{Chunk, CommitTime, ViewId};
+use deltaflow_model::{Chunk, CommitTime, Packed, Unpacker, ViewId};
 use deltaflow_plan::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::export::Export;
+pub(crate) use self::import::Import;
 pub(crate) use self::incoming::Incoming;
 pub(crate) use self::outgoing::Outgoing;
 use crate::PIECE_ROWS;
 use crate::collector::Event;
+
+/// How many rows of a strand are dealt with before the others get a turn.
+const BATCH_ROWS: usize = 4 * PIECE_ROWS;
 
 /// Some of what one cell has for another at one time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,11 +52,12 @@ pub(crate) enum Strand {
     View(ViewId),
 }
 
+/// It stays packed until it is used, so the one that comes second, from the other twin, costs little.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
-    pub(crate) rows: Vec<Chunk>,
+    pub(crate) rows: Vec<Packed>,
     /// Only a view has any.
-    pub(crate) errors: Vec<Chunk>,
+    pub(crate) errors: Vec<Packed>,
 }
 
 impl Inbox {
@@ -58,14 +66,9 @@ impl Inbox {
     }
 }
 
-/// The same rows in fewer chunks, none of them huge.
-pub(crate) fn coalesce(chunks: &[Chunk]) -> impl Iterator<Item = Chunk> {
-    let mut rest = chunks;
-    std::iter::from_fn(move || {
-        let (mut count, mut rows) = (0, 0);
-        while count < rest.len() && rows < 4 * PIECE_ROWS {
-            (count, rows) = (count + 1, rows + rest[count].len());
-        }
-        rest.split_off(..count).filter(|parts| !parts.is_empty()).map(Chunk::concat)
-    })
+/// The rows of all `parts`, if there are any.
+pub(crate) fn unpack(parts: &[Packed]) -> Option<Chunk> {
+    let mut rows = Unpacker::new(parts.first()?.layouts().into_iter().enumerate(), parts.iter().map(Packed::len).sum());
+    parts.iter().for_each(|part| rows.push(part, 0..part.len()));
+    Some(rows.finish())
 }

@@ -13,12 +13,13 @@ use crate::collector::{Event, SinkId};
 use crate::operators::Operator;
 use crate::wiring::{Inlet, Outlet};
 
-/// All of one worker's input to a node at one time.
+/// Some of one worker's input to a node at one time.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Arrival {
     pub(crate) node: NodeId,
     pub(crate) time: CommitTime,
     pub(crate) rows: Vec<Chunk>,
+    pub(crate) is_last: bool,
 }
 
 impl Worker {
@@ -47,10 +48,10 @@ impl Worker {
     }
 
     /// What comes for a node that has since been dropped is ignored, by its successor too if it has one.
-    pub(super) fn arrive(&self, Arrival { node, time, rows }: Arrival) {
+    pub(super) fn arrive(&self, Arrival { node, time, rows, is_last }: Arrival) {
         if let Some(outlet) = self.imports.get(&node) {
             rows.iter().for_each(|rows| outlet.send(time, rows));
-            outlet.advance_to(time.next());
+            outlet.advance_to(if is_last { time.next() } else { time });
         }
     }
 }

@@ -113,8 +113,8 @@ impl Session {
             Statement::Select { fields, source } => self.read(fields, source).await.map(Outcome::Rows),
             Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
             Statement::Explain { relation, verbose } => {
-                let catalog = self.transaction.catalog().clone();
-                let plan = offload(move || explain(&catalog, &relation, verbose)).await?;
+                let (catalog, cut) = (self.transaction.catalog().clone(), self.gateway.cells.cut());
+                let plan = offload(move || explain(&catalog, &relation, cut, verbose)).await?;
                 Ok(Outcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
         }

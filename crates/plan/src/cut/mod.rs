@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  rows ─▶ leaves ══ partial sums, candidates ══▶ mergers ══ each view's changes ══▶ its front
-//!           ╚═╝ large joins and DISTINCT           ╚═╝ later rounds
+//!           ╚═╝ large joins, latest rows           ╚═╝ later rounds
 //! ```
 //!
 //! Every cell knows the whole graph, and runs the nodes of its [`Tier`] on its share of the rows. Wherever rows changed

@@ -56,7 +56,7 @@ impl Rewriting<'_> {
         let from = node.inputs().first().map_or(Tier::Every, |&input| self.tier(input));
         let is_table = |id| matches!(self.old.node(id), Node::Table(_));
         let shrinks = match node {
-            Node::Sum { .. } => true,
+            Node::Sum { .. } | Node::Distinct { .. } => true,
             // "The latest row of each thing" is as large as a table.
             Node::Top { input, top } if !top.group.is_empty() => {
                 !self.old.node(input.node).inputs().into_iter().any(is_table) || !self.is_second_round(node)

@@ -1,13 +1,14 @@
 //! A catalog and a planner that follows it, driven by SQL.
 
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{Catalog, CatalogChange, Migration, Planner, choose_plans, explain};
+use deltaflow_plan::{Catalog, CatalogChange, Cut, Migration, Planner, choose_plans, explain};
 use deltaflow_sql::{Statement, parse};
 
 #[derive(Default)]
 pub(crate) struct Database {
     pub(crate) catalog: Catalog,
     pub(crate) planner: Planner,
+    pub(crate) cut: Cut,
 }
 
 impl Database {
@@ -34,7 +35,7 @@ impl Database {
 
     pub(crate) fn explain(&self, statement: &str) -> Result<String> {
         match parse(statement)?[0].bind(&self.catalog, &[], CommitTime(0))? {
-            Statement::Explain { relation, verbose } => explain(&self.catalog, &relation, verbose),
+            Statement::Explain { relation, verbose } => explain(&self.catalog, &relation, self.cut, verbose),
             other => panic!("not an EXPLAIN: {other:?}"),
         }
     }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use deltaflow_plan::Cut;
 use itertools::Itertools;
 
 use crate::database::Database;
@@ -39,10 +40,19 @@ fn sharing() {
     tell("sharing");
 }
 
+#[test]
+fn cut() {
+    tell_of(Cut { leaves: 4, mergers: 2 }, "cut");
+}
+
 fn tell(name: &str) {
+    tell_of(Cut::WHOLE, name);
+}
+
+fn tell_of(cut: Cut, name: &str) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/plans/stories/{name}.txt"));
     let recorded = fs::read_to_string(&path).unwrap();
-    let mut database = Database::with(SCHEMA);
+    let mut database = Database { cut, ..Database::with(SCHEMA) };
     let told: Vec<String> = recorded.split("\n\n").map(|paragraph| retell(&mut database, paragraph)).collect();
     if std::env::var_os("BLESS").is_some() {
         return fs::write(&path, told.join("\n\n") + "\n").unwrap();

@@ -1,0 +1,46 @@
+//! Unpacks what other cells have sent for a node, and divides it among the workers, a batch at a time.
+
+use std::collections::VecDeque;
+
+use deltaflow_model::{CommitTime, Packed};
+use deltaflow_plan::{Among, NodeId, Route};
+
+use super::{BATCH_ROWS, unpack};
+use crate::worker::Arrival;
+
+pub(crate) struct Import {
+    node: NodeId,
+    route: Route,
+    /// In order.
+    times: VecDeque<(CommitTime, Vec<Packed>)>,
+}
+
+impl Import {
+    pub(crate) fn new(node: NodeId, route: Route) -> Self {
+        Self { node, route, times: VecDeque::new() }
+    }
+
+    /// Takes all the rows of the next `time`.
+    pub(crate) fn add(&mut self, time: CommitTime, rows: Vec<Packed>) {
+        self.times.push_back((time, rows));
+    }
+
+    /// Adds a batch to each worker's `arrivals`, and says whether more are left.
+    pub(crate) fn unload(&mut self, arrivals: &mut [Vec<Arrival>]) -> bool {
+        let mut room = BATCH_ROWS;
+        while let Some((time, waiting)) = self.times.front_mut().filter(|_| room > 0) {
+            let mut batch = Vec::new();
+            while let Some(rows) = waiting.pop_if(|_| room > 0) {
+                room = room.saturating_sub(rows.len());
+                batch.push(rows);
+            }
+            let mut shares = vec![Vec::new(); arrivals.len()];
+            let divided = unpack(&batch).map(|rows| self.route.divide(&rows, Among::Workers(arrivals.len())));
+            divided.into_iter().flatten().for_each(|(worker, rows)| shares[worker].push(rows));
+            let (node, time, is_last) = (self.node, *time, waiting.is_empty());
+            arrivals.iter_mut().zip(shares).for_each(|(all, rows)| all.push(Arrival { node, time, rows, is_last }));
+            self.times.pop_front_if(|_| is_last);
+        }
+        !self.times.is_empty()
+    }
+}

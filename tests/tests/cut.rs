@@ -1,0 +1,71 @@
+//! The oracle's tables are tiny. These are not, so they show how a cut shares out its work, and moves large states.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use deltaflow_model::{CommitTime, Op};
+use deltaflow_tests::dice::Dice;
+use deltaflow_tests::rig::{Batch, Rig, Size};
+
+const ORDERS: u32 = 150_000;
+
+/// No hints, and nothing is joined or grouped by the key that places it. One customer has 30% of the orders.
+const TABLES: &str = "
+    CREATE TABLE orders (id bigint PRIMARY KEY, customer int NOT NULL, item int NOT NULL);
+    CREATE TABLE visits (id bigint NOT NULL, customer int NOT NULL, item int NOT NULL)";
+const VIEWS: &str = "
+    CREATE MATERIALIZED VIEW pairs AS
+        SELECT o.customer % 10, count(*), sum(v.id) FROM orders o JOIN visits v USING (item) GROUP BY 1;
+    CREATE MATERIALIZED VIEW items AS SELECT count(DISTINCT item) AS n, count(DISTINCT customer) FROM orders;
+    CREATE MATERIALIZED VIEW latest AS
+        SELECT sum(item) FROM (SELECT DISTINCT ON (customer) * FROM visits ORDER BY customer, id DESC) newest";
+
+#[test]
+fn large_joins_off_the_key_are_shared_evenly_and_survive_doubling_and_halving() {
+    let mut alone = loaded(Rig::start(Size::one_process(1), CommitTime(1)));
+    let mut cut = loaded(Rig::layered(&vec![vec![Size::one_process(2)]; 3], 0, Dice::new(0), CommitTime(1)));
+
+    let held = rows_held(&cut);
+    let (least, most) = (held.iter().min().unwrap(), held.iter().max().unwrap());
+    assert!(most * 10 < least * 13, "the workers hold {held:?} rows");
+
+    for (round, threads) in [(1, 4), (2, 1)] {
+        (0..cut.twins()).for_each(|twin| cut.checkpoint(twin));
+        for rig in [&mut alone, &mut cut] {
+            rig.tick(rig.time().next(), &[batch("orders", 0..1000, round), batch("visits", 0..1000, round)]);
+        }
+        (0..cut.twins()).for_each(|twin| cut.crash(twin, Some(Size::one_process(threads))));
+        for rig in [&mut alone, &mut cut] {
+            rig.tick(rig.time().next(), &[batch("orders", 1000..2000, round)]);
+        }
+        assert!(alone.settle() == cut.settle(), "the views differ with {threads} workers in each cell");
+    }
+}
+
+/// The views come second, so that whole tables cross at one time.
+fn loaded(mut rig: Rig) -> Rig {
+    rig.define(TABLES).unwrap();
+    rig.tick(rig.time().next(), &[batch("orders", 0..ORDERS, 0), batch("visits", 0..ORDERS, 0)]);
+    rig.define(VIEWS).unwrap();
+    rig.settle();
+    rig
+}
+
+/// Workers publish their counts now and then.
+fn rows_held(rig: &Rig) -> Vec<usize> {
+    loop {
+        let stats = rig.stats();
+        let has_views = stats.iter().all(|worker| worker.nodes.len() > 2);
+        if stats.len() == rig.workers() && has_views && stats.iter().flat_map(|it| &it.nodes).all(|it| it.absorbed == 0)
+        {
+            return stats.iter().map(|worker| worker.nodes.iter().map(|node| node.rows).sum()).collect();
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn batch(table: &str, ids: Range<u32>, round: u32) -> Batch {
+    let row =
+        |id: u32| [id, if id % 10 < 3 { 0 } else { id / 3 }, (id * 7 + round) % ORDERS].map(|n| Some(n.to_string()));
+    Batch { table: table.into(), op: Op::Upsert, rows: ids.map(|id| row(id).into()).collect() }
+}
