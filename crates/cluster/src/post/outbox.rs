@@ -62,10 +62,10 @@ impl Outbox {
         self.sacks.extend(sacks);
     }
 
-    /// A twin that is catching up writes letters that have been released already.
+    /// A twin that is catching up writes letters that have been released already. They are queued all the same, until
+    /// the next release, so that a reader who is further behind than was thought never misses one without being told.
     pub(super) fn extend(&mut self, to: usize, letters: Vec<Letter>) {
-        let released = self.queues[to].released;
-        for letter in letters.into_iter().filter(|letter| letter.time > released) {
+        for letter in letters {
             self.open.bytes += letter.bytes.len() + size_of::<Letter>();
             self.open.letters.push((to, letter.clone()));
             self.queues[to].letters.push_back(letter);
