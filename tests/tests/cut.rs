@@ -1,7 +1,6 @@
 //! The oracle's tables are tiny. These are not, so they show how a cut shares out its work, and moves large states.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use deltaflow_model::{CommitTime, Op};
 use deltaflow_tests::dice::Dice;
@@ -25,7 +24,7 @@ fn large_joins_off_the_key_are_shared_evenly_and_survive_doubling_and_halving() 
     let mut alone = loaded(Rig::start(Size::one_process(1), CommitTime(1)));
     let mut cut = loaded(Rig::layered(&vec![vec![Size::one_process(2)]; 3], 0, Dice::new(0), CommitTime(1)));
 
-    let held = rows_held(&cut);
+    let held: Vec<usize> = cut.stats().iter().map(|worker| worker.nodes.iter().map(|node| node.rows).sum()).collect();
     let (least, most) = (held.iter().min().unwrap(), held.iter().max().unwrap());
     assert!(most * 10 < least * 13, "the workers hold {held:?} rows");
 
@@ -49,19 +48,6 @@ fn loaded(mut rig: Rig) -> Rig {
     rig.define(VIEWS).unwrap();
     rig.settle();
     rig
-}
-
-/// Workers publish their counts now and then.
-fn rows_held(rig: &Rig) -> Vec<usize> {
-    loop {
-        let stats = rig.stats();
-        let has_views = stats.iter().all(|worker| worker.nodes.len() > 2);
-        if stats.len() == rig.workers() && has_views && stats.iter().flat_map(|it| &it.nodes).all(|it| it.absorbed == 0)
-        {
-            return stats.iter().map(|worker| worker.nodes.iter().map(|node| node.rows).sum()).collect();
-        }
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }
 
 fn batch(table: &str, ids: Range<u32>, round: u32) -> Batch {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use deltaflow_dataflow::{Changes, Engine, Report, WorkerStats};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
-use deltaflow_plan::{Catalog, CatalogChange, Cut, Item, Migration, Place, Planner, choose_plans};
+use deltaflow_plan::{Catalog, CatalogChange, Cut, Item, Migration, Node, Place, Planner, choose_plans};
 use deltaflow_scalar::text;
 use deltaflow_sql::{Source, Statement};
 use itertools::Itertools;
@@ -147,12 +147,20 @@ impl Rig {
         &self.history
     }
 
-    pub fn stats(&self) -> Vec<WorkerStats> {
-        self.twins.iter().flat_map(|twin| &twin.engines).flat_map(Engine::stats).collect()
-    }
-
-    pub fn workers(&self) -> usize {
-        self.twins.iter().map(|twin| twin.size.workers()).sum()
+    /// Workers publish their counts now and then. Those that mention a table made after settling include every tick.
+    pub fn stats(&mut self) -> Vec<WorkerStats> {
+        self.settle();
+        let marker = format!("marker_{}", self.catalog().version());
+        self.define(&format!("CREATE TABLE {marker} (unused int) WITH (replicated = true)")).expect("the name is free");
+        let marker = Node::Table(self.table(&marker).clone()).id();
+        loop {
+            let stats = self.twins.iter().flat_map(|twin| &twin.engines).flat_map(Engine::stats);
+            let fresh = stats.filter(|worker| worker.nodes.iter().any(|it| it.node == marker)).collect_vec();
+            if fresh.len() == self.twins.iter().map(|twin| twin.size.workers()).sum::<usize>() {
+                return fresh;
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     pub fn table(&self, name: &str) -> &Table {
