@@ -3,7 +3,7 @@
 use deltaflow_model::{Type, Value};
 use deltaflow_scalar::{binary, text};
 
-const TYPES: [Type; 14] = [
+const TYPES: [Type; 15] = [
     Type::Bool,
     Type::Int2,
     Type::Int4,
@@ -18,6 +18,7 @@ const TYPES: [Type; 14] = [
     Type::Timestamp,
     Type::TimestampTz,
     Type::Interval,
+    Type::Jsonb,
 ];
 
 pub(crate) fn text(bytes: &[u8]) {

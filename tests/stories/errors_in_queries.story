@@ -102,7 +102,7 @@ ERROR:  UNION types integer and text cannot be matched [type_mismatch]
 SELECT hub::uuid FROM hubs
 ---
 ERROR:  type "uuid" does not exist [undefined_object]
-HINT:   The types are bool, int2, int4, int8, float4, float8, numeric, text, varchar, date, timestamp, timestamptz, interval.
+HINT:   The types are bool, int2, int4, int8, float4, float8, numeric, text, varchar, date, timestamp, timestamptz, interval, jsonb.
 
 # Shapes.
 TABLE hubs UNION TABLE parcels

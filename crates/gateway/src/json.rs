@@ -53,6 +53,7 @@ impl RowWriter<'_> {
                 text::print(value, ty, out);
             }
             (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_)) => string(bytes, out),
+            (ValueRef::Bytes(json), Type::Jsonb) => out.extend_from_slice(json),
             _ => quoted(out, |out| text::print(value, ty, out)),
         }
     }

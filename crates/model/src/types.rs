@@ -30,6 +30,9 @@ pub enum Type {
     TimestampTz,
     /// Bytes, in an order-preserving encoding.
     Interval,
+    /// Bytes: the text that PostgreSQL prints. Alone among the types it is not stored in its SQL order, so whoever sorts or
+    /// compares it first asks for a canonical form.
+    Jsonb,
 }
 
 /// How values are stored. Either way, their natural order is their SQL order.
@@ -52,7 +55,7 @@ pub struct Field {
 impl Type {
     pub fn layout(self) -> Layout {
         match self {
-            Self::Numeric(_) | Self::Text | Self::Varchar(_) | Self::Interval => Layout::Bytes,
+            Self::Numeric(_) | Self::Text | Self::Varchar(_) | Self::Interval | Self::Jsonb => Layout::Bytes,
             Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Float4 | Self::Float8 => Layout::Word,
             Self::Date | Self::Timestamp | Self::TimestampTz => Layout::Word,
         }
@@ -78,6 +81,7 @@ impl fmt::Display for Type {
             Self::Timestamp => f.write_str("timestamp without time zone"),
             Self::TimestampTz => f.write_str("timestamp with time zone"),
             Self::Interval => f.write_str("interval"),
+            Self::Jsonb => f.write_str("jsonb"),
         }
     }
 }

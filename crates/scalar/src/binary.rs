@@ -7,6 +7,7 @@ use crate::numeric::{self, Numeric};
 use crate::{Interval, check_range, text};
 
 const DAYS_TO_2000: i64 = 10_957;
+const JSONB_VERSION: u8 = 1;
 /// A numeric's sign.
 const POSITIVE: u16 = 0;
 const NEGATIVE: u16 = 0x4000;
@@ -25,6 +26,10 @@ pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
         }
         Type::Text | Type::Varchar(_) => {
             return Ok(text::fit(str::from_utf8(bytes).map_err(|_| malformed(ty))?, ty)?.into());
+        }
+        Type::Jsonb => {
+            let json = bytes.strip_prefix(&[JSONB_VERSION]).and_then(|json| str::from_utf8(json).ok());
+            return Ok(text::parse(json.ok_or_else(|| malformed(ty))?, ty, &mut Vec::new())?.to_value());
         }
         Type::Numeric(_) => return parse_numeric(bytes, ty),
         Type::Interval => return Ok(parse_interval(exactly(bytes, ty)?)),
@@ -51,6 +56,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
             let Interval { months, days, micros } = Interval::decode(bytes);
             out.extend(micros.to_be_bytes().into_iter().chain(days.to_be_bytes()).chain(months.to_be_bytes()));
         }
+        (ValueRef::Bytes(json), Type::Jsonb) => out.extend([JSONB_VERSION].iter().chain(json)),
         (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }
 }
@@ -74,7 +80,7 @@ fn parse_numeric(bytes: &[u8], ty: Type) -> Result<Value> {
     if ![POSITIVE, NEGATIVE].contains(&sign) {
         return Err(numeric::not_finite());
     }
-    if digits.len() != count.into() || digits.iter().any(|&digit| digit >= 10_000) {
+    if digits.len() != usize::from(count) || digits.iter().any(|&digit| digit >= 10_000) {
         return Err(malformed(ty));
     }
     let exponent = 4 * (i32::from(first_place.cast_signed()) + 1 - i32::from(count));

@@ -93,8 +93,8 @@ fn literal(value: &Value, ty: Type, f: &mut Formatter<'_>) -> fmt::Result {
         _ if *value == Value::Null => f.write_str("NULL"),
         Family::Bool => (*value == Value::Word(1)).fmt(f),
         Family::Integer | Family::Float | Family::Numeric => f.write_str(&text),
-        Family::Text => write!(f, "'{}'", text.replace('\'', "''")),
-        Family::Date | Family::Timestamp | Family::Interval => write!(f, "{} '{text}'", type_name(ty)),
+        Family::Text => write!(f, "'{}'", text.replace('\'', "''").replace('\0', "")),
+        Family::Date | Family::Timestamp | Family::Interval | Family::Json => write!(f, "{} '{text}'", type_name(ty)),
     }
 }
 

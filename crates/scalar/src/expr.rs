@@ -90,9 +90,10 @@ impl Expr {
 
     /// A value that is equal to, and orders against, others of this expression as its representation does.
     /// Only intervals and numerics of no fixed scale need changing for that: `1.0 = 1.00`, `'1 day' = '24 hours'`.
+    /// And `jsonb`, which becomes a text that is good for nothing else.
     pub fn canonical(self) -> Self {
         match self.ty() {
-            Type::Numeric(None) | Type::Interval => self.canonicalised(),
+            Type::Numeric(None) | Type::Interval | Type::Jsonb => self.canonicalised(),
             _ => self,
         }
     }
@@ -110,7 +111,7 @@ impl Expr {
         let canonical = |each: Self| match (each.ty(), largest) {
             (ty, Some(_)) if scale_of(ty) == largest => each,
             (Type::Numeric(_), Some(scale)) => each.with_scale(Self::bigint(scale.into())).fold_top(),
-            (Type::Numeric(_) | Type::Interval, _) => each.canonicalised(),
+            (Type::Numeric(_) | Type::Interval | Type::Jsonb, _) => each.canonicalised(),
             _ => each,
         };
         all.into_iter().map(canonical).collect()
@@ -227,7 +228,11 @@ impl Expr {
     }
 
     fn canonicalised(self) -> Self {
-        let ty = if self.ty() == Type::Interval { Type::Interval } else { Type::Numeric(None) };
+        let ty = match self.ty() {
+            Type::Interval => Type::Interval,
+            Type::Jsonb => Type::Text,
+            _ => Type::Numeric(None),
+        };
         match self {
             Self::Call(Function::Canonical, ..) => self,
             _ => Self::Call(Function::Canonical, vec![self], ty).fold_top(),

@@ -8,7 +8,7 @@ use deltaflow_model::{Layout, Type, Value};
 use crate::calendar::{self, Unit};
 use crate::numeric::{Numeric, scale_of, whole_digits_of};
 use crate::types::{Family, is_subtype, range};
-use crate::{Expr, Function, MathFunction, SumFunction, TextFunction, TimeFunction, eval};
+use crate::{Expr, Function, JsonFunction, MathFunction, SumFunction, TextFunction, TimeFunction, eval};
 
 impl Expr {
     /// Whether some row might make it fail.
@@ -32,6 +32,10 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
             use TimeFunction::*;
             matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | ToChar)
         }
+        Json(function) => {
+            use JsonFunction::*;
+            matches!(function, Member | Step | AsText | Contains | HasKey | Typeof)
+        }
         Sum(function) => function != SumFunction::JoinInterval,
     }
 }
@@ -44,6 +48,7 @@ fn is_total_cast(argument: &Expr, to: Type) -> bool {
     match (Family::of(from), Family::of(to)) {
         _ if is_subtype(from, to) => true,
         (Family::Text, to) => to == Family::Text,
+        (Family::Json, to) => to == Family::Text,
         (Family::Bool | Family::Date | Family::Timestamp, _) | (_, Family::Bool | Family::Text) => true,
         (Family::Float, _) => false,
         (Family::Integer, Family::Integer) => Bounds::of(argument).fit(to),
@@ -76,6 +81,7 @@ fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
         Div => is_never_zero(&arguments[1]),
         Sign | Round | Trunc | Ceil | Floor | Scale | TrimScale | Cbrt | Atan | Atan2 => true,
         BitAnd | BitOr | BitXor | BitNot | ShiftLeft | ShiftRight => true,
+        Gcd | Lcm | WidthBucket => false,
         Sqrt | Power | Exp | Ln | Log | Sin | Cos | Tan | Asin | Acos | Radians | Degrees => false,
     }
 }
@@ -84,7 +90,7 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
     use TextFunction::*;
     match function {
         Length | OctetLength | Lower | Upper | Initcap | Reverse | Ascii | Left | Right => true,
-        Strpos | StartsWith | Btrim | Ltrim | Rtrim | Translate => true,
+        Strpos | StartsWith | Btrim | Ltrim | Rtrim | Translate | Md5 | ToHex => true,
         Append => grows_little(arguments.iter()),
         ConcatWs => {
             most_bytes(&arguments[0]).is_some()
@@ -96,8 +102,8 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
         Replace => {
             matches!((arguments[1].as_text(), arguments[2].as_text()), (Some(from), Some(to)) if to.len() <= from.len())
         }
-        Like | Ilike | Matches | MatchesAnyCase => eval::is_valid_pattern(function, arguments),
-        Chr | Repeat => false,
+        Like | Ilike | Matches | MatchesAnyCase | Matched => eval::is_valid_pattern(function, arguments),
+        Chr | Repeat | Overlay | RegexpReplace => false,
     }
 }
 

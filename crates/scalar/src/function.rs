@@ -41,6 +41,28 @@ pub enum Function {
     Text(TextFunction),
     Time(TimeFunction),
     Sum(SumFunction),
+    Json(JsonFunction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum JsonFunction {
+    /// `->`, by a key or an index.
+    Member,
+    /// One step of a path: a key, or an index written as text.
+    Step,
+    /// What `->>` makes of the value that it has found.
+    AsText,
+    Contains,
+    HasKey,
+    Typeof,
+    ArrayLength,
+    /// An object's keys, as an array.
+    Keys,
+    Merge,
+    Remove,
+    ToJsonb,
+    BuildArray,
+    BuildObject,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,6 +97,9 @@ pub enum MathFunction {
     BitNot,
     ShiftLeft,
     ShiftRight,
+    Gcd,
+    Lcm,
+    WidthBucket,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -110,6 +135,12 @@ pub enum TextFunction {
     Matches,
     /// `~*`.
     MatchesAnyCase,
+    /// `substring` by a regular expression.
+    Matched,
+    RegexpReplace,
+    Overlay,
+    Md5,
+    ToHex,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -126,6 +157,9 @@ pub enum TimeFunction {
     MakeDate,
     JustifyHours,
     JustifyDays,
+    MakeTimestamp,
+    /// The inverse of `ToChar`.
+    FromChar,
 }
 
 /// The steps before and after a sum that let it be exact. Only the planner calls them, as through

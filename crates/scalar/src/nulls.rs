@@ -2,7 +2,7 @@
 
 use deltaflow_model::Value;
 
-use crate::{Expr, Function, SumFunction, TextFunction, TimeFunction};
+use crate::{Expr, Function, JsonFunction, SumFunction, TextFunction, TimeFunction};
 
 impl Expr {
     /// Whether it might be null, given which columns might.
@@ -18,6 +18,8 @@ impl Expr {
                 choices.iter().all(nullable)
             }
             Self::Call(Function::IsNull | Function::Same, ..) => false,
+            Self::Call(Function::Json(JsonFunction::Member | JsonFunction::Step | JsonFunction::AsText), ..)
+            | Self::Call(Function::Text(TextFunction::Matched), ..) => true,
             Self::Call(Function::Text(TextFunction::ConcatWs), arguments, _) => nullable(&arguments[0]),
             Self::Call(Function::NullIf | Function::Time(TimeFunction::ToChar), ..)
             | Self::Call(Function::Sum(SumFunction::ExactNumeric | SumFunction::Mean), ..) => true,
@@ -32,6 +34,7 @@ impl Expr {
             Self::Column(index, _) => column(*index),
             Self::Literal(value, _) => *value == Value::Null,
             Self::Now | Self::Call(Function::IsNull | Function::Same, ..) => false,
+            Self::Call(Function::Json(JsonFunction::BuildArray | JsonFunction::BuildObject), ..) => false,
             Self::Case(branches, otherwise) => {
                 propagates(otherwise) && branches.iter().all(|(_, result)| propagates(result))
             }

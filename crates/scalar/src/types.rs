@@ -18,6 +18,7 @@ pub(crate) enum Family {
     Date,
     Timestamp,
     Interval,
+    Json,
 }
 
 impl Family {
@@ -31,6 +32,7 @@ impl Family {
             Type::Date => Self::Date,
             Type::Timestamp | Type::TimestampTz => Self::Timestamp,
             Type::Interval => Self::Interval,
+            Type::Jsonb => Self::Json,
         }
     }
 }

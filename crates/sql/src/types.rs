@@ -24,6 +24,7 @@ pub(crate) fn named(name: &DataType) -> Result<Type> {
         Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
         Timestamp(None | Some(6), TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TimestampTz,
         Interval { fields: None, precision: None } => Type::Interval,
+        JSONB => Type::Jsonb,
         Custom(custom, modifiers) if modifiers.is_empty() => {
             let spelling = names::builtin(custom);
             ALL.into_iter().find(|&ty| short_name(ty) == spelling).ok_or_else(|| unknown(name))?
@@ -57,12 +58,28 @@ pub(crate) fn short_name(ty: Type) -> &'static str {
         Type::Timestamp => "timestamp",
         Type::TimestampTz => "timestamptz",
         Type::Interval => "interval",
+        Type::Jsonb => "jsonb",
     }
 }
 
-const ALL: [Type; 13] = {
+const ALL: [Type; 14] = {
     use Type::*;
-    [Bool, Int2, Int4, Int8, Float4, Float8, Numeric(None), Text, Varchar(None), Date, Timestamp, TimestampTz, Interval]
+    [
+        Bool,
+        Int2,
+        Int4,
+        Int8,
+        Float4,
+        Float8,
+        Numeric(None),
+        Text,
+        Varchar(None),
+        Date,
+        Timestamp,
+        TimestampTz,
+        Interval,
+        Jsonb,
+    ]
 };
 
 fn numeric(bounds: &ExactNumberInfo) -> Result<Type> {

@@ -13,8 +13,8 @@ use sample::{Agreement, Sample};
 use term::{FUNCTIONS, INEXACT, Term};
 use values::{ODD_TEXTS, TYPES};
 
-/// In PostgreSQL these could be calls on `macaddr` or `jsonb`.
-const OF_OTHER_TYPES: [&str; 2] = ["trunc('1')", "('1' - c2"];
+/// In PostgreSQL these could be calls on `macaddr`, `json`, a shape or an array.
+const OF_OTHER_TYPES: [&str; 5] = ["('1' - '1')", "trunc('1')", "('1' ->", "('1' @> '1')", "('1' <@ '1')"];
 
 #[test]
 fn functions_agree_for_all_types_of_arguments() {
@@ -44,6 +44,39 @@ fn every_field_of_time_agrees() {
         for (name, unit, ty) in iproduct!(["date_trunc", "extract", "date_part"], units.split(' '), TYPES) {
             let call = Term::call(name, &[Term::quoted(unit), Term::column(ty, 0)]);
             sample.compare(&call, if name == "date_part" { Agreement::Close } else { Agreement::Exact });
+        }
+    });
+}
+
+#[test]
+fn functions_of_many_or_special_arguments_agree() {
+    for_each_sample(|sample, _| {
+        let mut compare = |name, arguments: &[Term]| sample.compare(&Term::call(name, arguments), Agreement::Exact);
+        let (column, text) = (Term::column, Term::column(Type::Text, 0));
+        for (operator, path) in iproduct!(["#>", "#>>"], ["{}", "{0}", "{ab,a}", "{ab, -1}", "{0,0}"]) {
+            compare(operator, &[column(Type::Jsonb, 0), Term::quoted(path)]);
+        }
+        for (name, ty) in iproduct!(["gcd", "lcm"], [Type::Int4, Type::Int8]) {
+            compare(name, &[column(ty, 0), column(ty, 1)]);
+        }
+        let money = |copy| column(Type::Numeric(Some((6, 2))), copy);
+        for value in [money(0), money(0).cast(Type::Float8)] {
+            compare("width_bucket", &[value, money(1), money(2), column(Type::Int2, 0)]);
+        }
+        for (pattern, flags) in iproduct!(["(a)(b)?", "b*", "^", "[^a]"], ["g", "i", "gi"]) {
+            compare(
+                "regexp_replace",
+                &[text.clone(), Term::quoted(pattern), Term::quoted(r"<\2\&\\\x>"), Term::quoted(flags)],
+            );
+        }
+        compare("format", &[Term::quoted("%s%% of %s."), column(Type::Bool, 0), text]);
+        let small = |copy| Term::call("%", &[column(Type::Int4, copy), Term::number("30")]);
+        compare("make_timestamp", &[Term::number("2024"), Term::number("2"), small(0), small(1), small(2), money(0)]);
+        compare("make_interval", &[small(0), small(1), small(2), small(0), small(1), small(2), money(0)]);
+        let templates = ["YYYY-MM-DD\"T\"HH24:MI:SS.US", "YYYYMMDDHH24MI", "DD Mon YYYY, HH12:MI am", "Month YYYY"];
+        for (name, template) in iproduct!(["to_timestamp", "to_date"], templates.map(Term::quoted)) {
+            let recent = Term::call("least", &[column(Type::Timestamp, 0), Term::quoted("2030-11-30 12:30")]);
+            compare(name, &[Term::call("to_char", &[recent, template.clone()]), template]);
         }
     });
 }
@@ -82,15 +115,19 @@ fn values_have_postgresqls_order_and_binary_form() {
     let mut client = postgres.new_database();
     for ty in TYPES {
         let send = match sample::type_name(ty) {
-            name if name.starts_with(['n', 'd', 't']) && name != "text" || name == "interval" => name + "_send",
+            name if name.starts_with(['n', 'd', 't', 'j']) && name != "text" || name == "interval" => name + "_send",
             name => name + "send",
         };
         let query = format!("SELECT {send}(v::{ty}) FROM unnest($1::text[]) v ORDER BY v::{ty}, v::{ty}::text");
         let theirs: Vec<Vec<u8>> =
             client.query(&query, &[&values::of(ty)]).unwrap().iter().map(|row| row.get(0)).collect();
         let parse = |text| text::parse(text, ty, &mut Vec::new()).unwrap().to_value();
-        let ours: Vec<Value> = values::of(ty).into_iter().map(parse).sorted().collect();
         let canonical = |value: &Value| Expr::Literal(value.clone(), ty).canonical().evaluate_constant();
+        let ours: Vec<Value> = values::of(ty)
+            .into_iter()
+            .map(parse)
+            .sorted_by_key(|value| ((ty == Type::Jsonb).then(|| canonical(value).ok()), value.clone()))
+            .collect();
 
         for (ours, theirs) in ours.iter().zip_eq(&theirs) {
             let (read, mut printed) = (binary::parse(theirs, ty).unwrap(), Vec::new());
@@ -156,5 +193,5 @@ fn random_term(dice: &Dice, depth: usize) -> Term {
 /// A computed float may be a negative zero in PostgreSQL, and as text that would spread to all that reads it.
 fn prints_a_float(expr: &Expr) -> bool {
     let is_float = |part: &Expr| matches!(part.ty(), Type::Float4 | Type::Float8);
-    matches!(expr.ty(), Type::Text | Type::Varchar(_)) && expr.children().any(is_float)
+    matches!(expr.ty(), Type::Text | Type::Varchar(_) | Type::Jsonb) && expr.children().any(is_float)
 }

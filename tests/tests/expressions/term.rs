@@ -9,10 +9,12 @@ use crate::values::TYPES;
 /// Names by the number of arguments that they are tried with.
 pub(crate) const FUNCTIONS: [&str; 3] = [
     "- + ~ abs sign round trunc ceil floor sqrt scale trim_scale length octet_length lower upper initcap reverse ascii \
-     chr btrim ltrim rtrim to_timestamp justify_hours justify_days concat",
+     chr btrim ltrim rtrim to_timestamp justify_hours justify_days concat md5 to_hex bit_length \
+     to_jsonb jsonb_typeof jsonb_array_length jsonb_build_array",
     "+ - * / % & | # << >> || = <> < <= > >= ~ !~* like ilike in nullif coalesce greatest least round trunc div left \
-     right strpos starts_with btrim ltrim rtrim lpad repeat substr concat age to_char",
-    "in coalesce greatest substr split_part lpad rpad replace translate concat_ws date_bin make_date",
+     right strpos starts_with btrim ltrim rtrim lpad repeat substr concat age to_char -> ->> @> <@ ? \
+     jsonb_build_object jsonb_extract_path_text substring regexp_like",
+    "in coalesce greatest substr split_part lpad rpad replace translate concat_ws date_bin make_date overlay regexp_replace",
 ];
 
 /// Those whose last digit depends on whose library computes them.
@@ -54,7 +56,8 @@ impl Term {
 
     pub(crate) fn call(name: &str, arguments: &[Self]) -> Self {
         let list = |terms: &[Self]| terms.iter().map(|term| &term.sql).join(", ");
-        let is_operator = !name.starts_with(char::is_alphabetic) || name.ends_with("like") || name.contains(' ');
+        let is_operator =
+            !name.starts_with(char::is_alphabetic) || ["like", "ilike"].contains(&name) || name.contains(' ');
         let sql = match arguments {
             [value, items @ ..] if name == "in" => format!("({} IN ({}))", value.sql, list(items)),
             [unit, source] if name == "extract" => format!("extract({} FROM {})", unit.sql, source.sql),

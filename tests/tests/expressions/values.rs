@@ -2,7 +2,7 @@
 
 use deltaflow_model::Type;
 
-pub(crate) const TYPES: [Type; 14] = [
+pub(crate) const TYPES: [Type; 15] = [
     Type::Bool,
     Type::Int2,
     Type::Int4,
@@ -17,6 +17,7 @@ pub(crate) const TYPES: [Type; 14] = [
     Type::Timestamp,
     Type::TimestampTz,
     Type::Interval,
+    Type::Jsonb,
 ];
 
 /// Values that `ty` holds.
@@ -55,6 +56,9 @@ pub(crate) fn of(ty: Type) -> Vec<&'static str> {
             "0|1 day|24 hours|1 mon|30 days|-1 day +2 hours|1 year 2 mons -3 days 04:05:06.7|-00:00:00.000001|15 min|\
              1.5 weeks ago|-14 mons 45 days|100:00:00|P1Y2M3DT4H5M6S|1234 years"
         }
+        Type::Jsonb => {
+            r#"null|true|false|0|-1.50|-1.5|1e2|2.5|"a"|""|"é\n\u00e9\"\ud83d\ude00"|[]|{}|[1]|[1.0, "a", null]|[[1], "ab", {"a": 1}]|{"a":1}|{"a": 1.0, "ab": [1, 2]}|{"ab": {"a": null}, "b": "a", "a": 0, "a": [1]}|{"1": "t", "": 5}"#
+        }
     };
     list.split('|').collect()
 }
@@ -66,4 +70,4 @@ pub(crate) const ODD_TEXTS: &str = "+5| 5 |5 5|--5|5.|.5|1e|1e+2|1E-2|1e400|1e-4
     2023-01-02 03:04:05.1234565|2023-01-02 03:04:05.9999999|2023-01-02 03:04:05 +0530|2023-01-02 03:04:05 UTC|\
     2023-01-02 03:04:05+16|4714-11-24 BC|4714-11-23 BC|300000-01-01 03:04 x|1-2|-1-2|3 4:05:06|-3 4:05|1:2.5|@ 1 min ago|\
     1.5 years|1.55 mons|0.3 days|2 h 3 m 4.5 s|1d2h|1 day 1 day|5 ms 7 us|1 decade, 1 century|- 1 hour|day|1 fortnight|\
-    2147483648 days|178956971 years|9223372036854775807 hours|PT1.5H|P-1W|P";
+    2147483648 days|178956971 years|9223372036854775807 hours|PT1.5H|P-1W|P|[[1,]]x|{a:1}|01|[-0.0, 1E-3 ]|\"\\u0000\"|\"\\ud83d\"|nul";

@@ -36,11 +36,12 @@ fn read_object(Object(members): &Object<'_>, sheet: &mut Sheet<'_>, scratch: &mu
     Ok(())
 }
 
-/// A string may stand for a value of any type. Numbers are read from their digits, so that none is rounded on the way.
+/// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits, so that none is rounded on the way.
 fn value<'a>(json: &'a str, ty: Type, scratch: &'a mut Scratch) -> Result<ValueRef<'a>> {
     let is_number = matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_));
     let text = match json.as_bytes() {
         b"null" => return Ok(ValueRef::Null),
+        _ if ty == Type::Jsonb => json,
         b"true" | b"false" if ty == Type::Bool => json,
         [b'-' | b'0'..=b'9', ..] if is_number => json,
         [b'"', inner @ .., b'"'] if !inner.contains(&b'\\') => &json[1..json.len() - 1],

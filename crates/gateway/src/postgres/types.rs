@@ -4,7 +4,7 @@ use deltaflow_model::{Code, Error, Result, Type, Value};
 use deltaflow_scalar::{binary, text};
 use pgwire::api::Type as Pg;
 
-const TYPES: [(Type, Pg); 13] = [
+const TYPES: [(Type, Pg); 14] = [
     (Type::Bool, Pg::BOOL),
     (Type::Int2, Pg::INT2),
     (Type::Int4, Pg::INT4),
@@ -18,6 +18,7 @@ const TYPES: [(Type, Pg); 13] = [
     (Type::Timestamp, Pg::TIMESTAMP),
     (Type::TimestampTz, Pg::TIMESTAMPTZ),
     (Type::Interval, Pg::INTERVAL),
+    (Type::Jsonb, Pg::JSONB),
 ];
 
 pub(super) fn oid(ty: Type) -> u32 {
@@ -49,7 +50,7 @@ pub(super) fn size(ty: Type) -> i16 {
         Type::Int4 | Type::Float4 | Type::Date => 4,
         Type::Int8 | Type::Float8 | Type::Timestamp | Type::TimestampTz => 8,
         Type::Interval => 16,
-        Type::Numeric(_) | Type::Text | Type::Varchar(_) => -1,
+        Type::Numeric(_) | Type::Text | Type::Varchar(_) | Type::Jsonb => -1,
     }
 }
 

@@ -1,6 +1,6 @@
 //! Casts. Anything becomes text by being printed, and comes from text by being parsed.
 
-use deltaflow_model::{Result, Type, ValueRef};
+use deltaflow_model::{Result, Type, Value, ValueRef};
 
 use super::Evaluated;
 use super::arithmetic::{checked_float, checked_integer};
@@ -8,7 +8,7 @@ use super::call::{Call, written};
 use crate::calendar::DAY;
 use crate::numeric::{self, Numeric};
 use crate::types::{Family, is_subtype};
-use crate::{check_range, errors, text};
+use crate::{check_range, errors, json, text};
 
 pub(super) fn cast(call: &Call<'_>) -> Evaluated {
     let (from, to) = (call.type_of(0), call.ty);
@@ -21,6 +21,8 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
         (Family::Bool, Family::Text) => call.map(|boolean: i64| if boolean == 0 { "false" } else { "true" }),
         (_, Family::Text) => call.map(|value| written(move |out| text::print(value, from, out))),
         (Family::Text, _) => call.map(|text| text::parse(text, to, &mut Vec::new()).map(ValueRef::to_value)),
+
+        (Family::Json, _) => call.map(|json| from_json(json, to)),
 
         (Family::Bool, _) => call.unchanged(),
         (_, Family::Bool) => call.map(|integer: i64| integer != 0),
@@ -39,6 +41,15 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
         (_, Family::Integer) => call.map(|number: Numeric| checked_integer(number.to_integer(), to)),
         (_, Family::Float) => call.map(|number| numeric_to_float(&number, to)),
         _ => call.map(|number: Numeric| number.fit(to)),
+    }
+}
+
+fn from_json(json: &str, to: Type) -> Result<Value> {
+    match (json::kind(json), Family::of(to)) {
+        ("boolean", Family::Bool) => Ok(i64::from(json == "true").into()),
+        ("number", Family::Integer) => checked_integer(Numeric::parse(json)?.to_integer(), to).map(Value::Word),
+        ("number", Family::Float | Family::Numeric) => text::parse(json, to, &mut Vec::new()).map(ValueRef::to_value),
+        (kind, _) => Err(errors::invalid_argument(format!("cannot cast jsonb {kind} to type {to}"))),
     }
 }
 

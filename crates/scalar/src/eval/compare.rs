@@ -5,10 +5,10 @@ use std::cmp::Ordering;
 use deltaflow_model::{Column, Type, ValueRef};
 
 use super::Evaluated;
-use super::call::Call;
+use super::call::{Call, Reader};
 use crate::numeric::{self, Numeric};
 use crate::types::Family;
-use crate::{Comparison, Expr, interval};
+use crate::{Comparison, Expr, interval, json};
 
 pub(super) fn compare(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let with_constant = match call.columns {
@@ -65,6 +65,10 @@ pub(super) fn same(call: &Call<'_>) -> Evaluated {
 
 pub(super) fn null_if(call: &Call<'_>) -> Evaluated {
     let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
+    if ty == Type::Jsonb {
+        let key = |side: Reader<'_>, row| (!side.is_null(row)).then(|| json::sort_key(side.read(row)));
+        return call.leniently(|row| (key(left, row) != key(right, row)).then(|| left.read::<ValueRef<'_>>(row)));
+    }
     call.leniently(|row| Some(left.read(row)).filter(|&value| key(value, ty) != key(right.read(row), ty)))
 }
 
@@ -95,7 +99,11 @@ pub(super) fn is_among(call: &Call<'_>) -> Evaluated {
 }
 
 pub(super) fn canonical(call: &Call<'_>) -> Evaluated {
-    if call.ty == Type::Interval { call.map(interval::comparable) } else { call.map(Numeric::trim) }
+    match call.family_of(0) {
+        Family::Interval => call.map(interval::comparable),
+        Family::Json => call.map(json::sort_key),
+        _ => call.map(Numeric::trim),
+    }
 }
 
 /// The part of a value by which SQL compares it.

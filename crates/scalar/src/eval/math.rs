@@ -11,6 +11,7 @@ use crate::{MathFunction, errors};
 
 pub(super) fn apply(function: MathFunction, call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
+        _ if function == MathFunction::WidthBucket => width_bucket(call),
         Family::Integer => of_integers(function, call),
         Family::Float => of_floats(function, call),
         _ => of_numerics(function, call),
@@ -24,6 +25,9 @@ fn of_integers(function: MathFunction, call: &Call<'_>) -> Evaluated {
     let distance = move |bits: i64| bits & if ty == Type::Int8 { 63 } else { 31 };
     match function {
         Abs => call.map(|a: i64| checked_integer(a.checked_abs(), ty)),
+        Gcd => call.map2(|a, b| checked_integer(gcd(a, b).try_into().ok(), ty)),
+        Lcm => call
+            .map2(|a, b| checked_integer((i128::from(a) * i128::from(b) / gcd(a, b).max(1)).abs().try_into().ok(), ty)),
         BitAnd => call.map2(|a: i64, b: i64| a & b),
         BitOr => call.map2(|a: i64, b: i64| a | b),
         BitXor => call.map2(|a: i64, b: i64| a ^ b),
@@ -36,6 +40,29 @@ fn of_integers(function: MathFunction, call: &Call<'_>) -> Evaluated {
         }),
         _ => unreachable!("{function:?} takes no integers"),
     }
+}
+
+fn gcd(a: i64, b: i64) -> i128 {
+    if b == 0 { i128::from(a).abs() } else { gcd(b, a.wrapping_rem(b)) }
+}
+
+/// Bucket 0 is before the first bound, and the one after the last is from the second bound on.
+fn width_bucket(call: &Call<'_>) -> Evaluated {
+    let invalid =
+        || errors::invalid_argument("width_bucket needs a number, two different finite bounds and a positive count");
+    call.strictly(|row| {
+        let (readers, count) = ([0, 1, 2].map(|argument| call.reader(argument)), call.reader(3).read::<i64>(row));
+        let passed = if call.family_of(0) == Family::Float {
+            let [value, low, high]: [f64; 3] = readers.map(|reader| reader.read(row));
+            let passed = (count as f64 * (value - low) / (high - low)).floor();
+            (low != high && low.is_finite() && high.is_finite() && !passed.is_nan()).then_some(passed as i64)
+        } else {
+            let [value, low, high]: [Numeric; 3] = readers.map(|reader| reader.read(row));
+            let passed = value.minus(low.clone()).times(count.into()).divide(high.minus(low), 0, Rounding::Down).ok();
+            passed.map(|passed| passed.to_integer().unwrap_or(if passed.is_negative() { -1 } else { count }))
+        };
+        checked_integer(Some(passed.filter(|_| count > 0).ok_or_else(invalid)?.clamp(-1, count) + 1), Type::Int4)
+    })
 }
 
 fn of_floats(function: MathFunction, call: &Call<'_>) -> Evaluated {

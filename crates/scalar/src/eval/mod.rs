@@ -8,6 +8,7 @@ mod call;
 mod cast;
 mod compare;
 mod failures;
+mod json;
 mod logic;
 mod math;
 mod pattern;
@@ -18,7 +19,7 @@ mod time;
 use deltaflow_model::{Chunk, Column, Error, Result, Value};
 pub(crate) use failures::Failures;
 pub(crate) use pattern::is_valid_pattern;
-pub(crate) use text::MAX_GROWTH_BYTES;
+pub(crate) use text::{MAX_GROWTH_BYTES, check_growth};
 pub(crate) use time::stride;
 
 use crate::{Expr, Function};
@@ -171,6 +172,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Math(function) => math::apply(function, call),
         Function::Text(function) => text::apply(function, call),
         Function::Time(function) => time::apply(function, call),
+        Function::Json(function) => json::apply(function, call),
         Function::Sum(function) => sum::apply(function, call),
     }
 }

@@ -3,12 +3,12 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 
-use deltaflow_model::Result;
+use deltaflow_model::{Code, Error, Result};
 use regex::{Regex, RegexBuilder};
 
 use super::Evaluated;
 use super::call::Call;
-use super::text::starts_char;
+use super::text::{check_growth, starts_char};
 use crate::{Expr, TextFunction, errors};
 
 pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
@@ -22,6 +22,38 @@ pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
 
 pub(super) fn matches(any_case: bool, call: &Call<'_>) -> Evaluated {
     call.map2(|text: &str, pattern: &str| with_regex(pattern, any_case, |regex| regex.is_match(text)))
+}
+
+/// What the first brackets match, or else the whole pattern.
+pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str>> {
+    with_regex(pattern, false, |regex| Some(regex.captures(text)?.get(usize::from(regex.captures_len() > 1))?.as_str()))
+}
+
+pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str) -> Result<String> {
+    if !flags.chars().all(|flag| "gi".contains(flag)) {
+        return Err(Error::new(Code::NotSupported, "regexp_replace takes only the flags g and i"));
+    }
+    with_regex(pattern, flags.contains('i'), |regex| {
+        let (mut replaced, mut copied, mut from) = (String::new(), 0, 0);
+        // Unlike the library's own search, PostgreSQL's finds an empty match just after another.
+        while let Some(groups) = (from <= text.len()).then(|| regex.captures_at(text, from)).flatten() {
+            let whole = groups.get_match();
+            replaced.push_str(&text[copied..whole.start()]);
+            let mut chars = replacement.chars().peekable();
+            while let Some(c) = chars.next() {
+                match chars.next_if(|&next| c == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
+                    None | Some('\\') => replaced.push(c),
+                    Some(group) => replaced
+                        .extend(groups.get(group.to_digit(10).unwrap_or(0) as usize).map(|group| group.as_str())),
+                }
+                check_growth(replaced.len().saturating_sub(text.len()))?;
+            }
+            copied = whole.end();
+            let skipped = if whole.is_empty() { text[copied..].chars().next().map_or(1, char::len_utf8) } else { 0 };
+            from = if flags.contains('g') { copied + skipped } else { usize::MAX };
+        }
+        Ok(replaced + &text[copied..])
+    })?
 }
 
 /// Whether a call of one of these functions has a literal pattern that makes sense.

@@ -1,12 +1,14 @@
 //! Functions of text. Positions count characters from 1, and as in the C collation, only ASCII letters have a case.
 
 use deltaflow_model::{Code, Error, Result, Type};
+use itertools::Itertools;
+use md5::Digest;
 
 use super::call::{Call, written};
 use super::{Evaluated, pattern};
 use crate::text::{self, first_chars};
 use crate::types::Family;
-use crate::{TextFunction, errors};
+use crate::{TextFunction, check_range, errors};
 
 /// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
 /// a few stacked views that each double a string would otherwise exhaust any memory.
@@ -59,6 +61,28 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
             let translate =
                 |c| from.chars().position(|known| known == c).map_or(Some(c), |index| to.chars().nth(index));
             text.chars().filter_map(translate).collect::<String>()
+        }),
+        Overlay => call.strictly(|row| {
+            let (text, new, start): (&str, &str, i64) =
+                (subject.read(row), call.reader(1).read(row), call.reader(2).read(row));
+            let before = substring(text, 1, Some(start - 1))?;
+            let end =
+                check_range(start + call.optional(3, row).unwrap_or_else(|| new.chars().count() as i64), Type::Int4)?;
+            let after = substring(text, end, None)?;
+            check_growth((before.len() + new.len() + after.len()).saturating_sub(text.len().max(new.len())))?;
+            Ok([before, new, after].concat())
+        }),
+        Md5 => call.map(|text: &[u8]| format!("{:02x}", md5::Md5::digest(text).iter().format(""))),
+        ToHex if call.type_of(0) == Type::Int4 => call.map(|number: i64| format!("{:x}", number as i32)),
+        ToHex => call.map(|number: i64| format!("{number:x}")),
+        Matched => call.map2(pattern::matched),
+        RegexpReplace => call.strictly(|row| {
+            pattern::replace(
+                subject.read(row),
+                call.reader(1).read(row),
+                call.reader(2).read(row),
+                call.optional(3, row).unwrap_or(""),
+            )
         }),
         Like | Ilike => pattern::like(function == Ilike, call),
         Matches | MatchesAnyCase => pattern::matches(function == MatchesAnyCase, call),
@@ -144,7 +168,7 @@ fn replace(text: &str, from: &str, to: &str) -> Result<String> {
     check_growth(text.matches(from).count() * to.len().saturating_sub(from.len())).map(|()| text.replace(from, to))
 }
 
-fn check_growth(bytes: usize) -> Result<()> {
+pub(crate) fn check_growth(bytes: usize) -> Result<()> {
     if bytes > MAX_GROWTH_BYTES {
         return Err(Error::new(Code::TooLarge, "requested length too large")
             .with_detail(format!("A function may lengthen a string by at most {MAX_GROWTH_BYTES} bytes.")));

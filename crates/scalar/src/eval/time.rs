@@ -32,6 +32,16 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         }),
         (ToTimestamp, _) => call.map(from_epoch),
         (MakeDate, _) => call.map3(make_date),
+        (MakeTimestamp, _) => call.strictly(|row| {
+            let [year, month, day, hour, minute] = [0, 1, 2, 3, 4].map(|argument| call.reader(argument).read(row));
+            let micros = (call.reader(5).read::<f64>(row) * 1e6).round_ties_even();
+            let time = ((0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60e6).contains(&micros))
+                .then(|| hour * HOUR + minute * MINUTE + micros as i64)
+                .filter(|&time| time <= DAY);
+            let time = time.ok_or_else(|| Error::new(Code::DatetimeOverflow, "time field value out of range"))?;
+            check_range(make_date(year, month, day)? * DAY + time, call.ty)
+        }),
+        (FromChar, _) => call.map2(text::scan_timestamp),
         (JustifyHours, _) => call.map(|Interval { months, days, micros }| {
             let (days, micros) = carry(days.into(), micros, DAY);
             Interval::from_parts(months.into(), days, micros)

@@ -2,6 +2,7 @@
 
 mod datetime;
 mod interval;
+mod scan;
 mod template;
 
 use std::io::Write;
@@ -9,10 +10,11 @@ use std::num::IntErrorKind;
 
 pub use datetime::print_rfc3339;
 use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word, word_to_float};
+pub(crate) use scan::scan_timestamp;
 pub(crate) use template::format_timestamp;
 
 use crate::numeric::Numeric;
-use crate::{Interval, check_range, errors};
+use crate::{Interval, check_range, errors, json};
 
 /// Reads `text` for a column of type `ty`, rounding or refusing to fit it. RFC 3339 timestamps are understood too.
 /// Text is borrowed, and a numeric or an interval is encoded in `scratch`, so nothing is allocated.
@@ -26,6 +28,7 @@ pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<Va
         Type::Text | Type::Varchar(_) => return fit(text, ty).map(|text| ValueRef::Bytes(text.as_bytes())),
         Type::Numeric(_) => Numeric::parse(text)?.fit(ty)?.encode(scratch),
         Type::Interval => text.parse::<Interval>()?.encode(scratch),
+        Type::Jsonb => json::normalise(text, scratch)?,
     }
     Ok(ValueRef::Bytes(scratch))
 }

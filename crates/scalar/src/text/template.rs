@@ -5,7 +5,7 @@ use chrono::Datelike;
 use super::print_integer;
 use crate::calendar::{self, HOUR, MINUTE, SECOND};
 
-const MONTHS: [&str; 12] = [
+pub(super) const MONTHS: [&str; 12] = [
     "January",
     "February",
     "March",

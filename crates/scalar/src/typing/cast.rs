@@ -25,6 +25,7 @@ pub(super) enum Category {
     String,
     Instant,
     Span,
+    Json,
 }
 
 impl Category {
@@ -35,6 +36,7 @@ impl Category {
             Family::Text => Self::String,
             Family::Date | Family::Timestamp => Self::Instant,
             Family::Interval => Self::Span,
+            Family::Json => Self::Json,
         }
     }
 }
@@ -144,7 +146,7 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
         (this, that) if this == that && rank(from) <= rank(to) => Some(Coercion::Implicit),
         (this, that) if this == that => Some(Coercion::Assignment),
         (_, Category::String) => Some(Coercion::Assignment),
-        (Category::String, _) => Some(Coercion::Explicit),
+        (Category::String, _) | (Category::Json, Category::Number | Category::Boolean) => Some(Coercion::Explicit),
         _ => matches!((from, to), (Type::Bool, Type::Int4) | (Type::Int4, Type::Bool)).then_some(Coercion::Explicit),
     }
 }
@@ -161,7 +163,7 @@ pub(super) fn base(ty: Type) -> Type {
 /// Within a category, a type turns implicitly into any of at least its rank.
 fn rank(ty: Type) -> u8 {
     match ty {
-        Type::Bool | Type::Text | Type::Varchar(_) | Type::Interval | Type::Int2 | Type::Date => 0,
+        Type::Bool | Type::Text | Type::Varchar(_) | Type::Interval | Type::Int2 | Type::Date | Type::Jsonb => 0,
         Type::Int4 | Type::Timestamp => 1,
         Type::Int8 | Type::TimestampTz => 2,
         Type::Numeric(_) => 3,

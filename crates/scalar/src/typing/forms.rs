@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use deltaflow_model::Type::{
-    self, Bool, Date, Float4, Float8, Int2, Int4, Int8, Interval, Text, Timestamp, TimestampTz,
+    self, Bool, Date, Float4, Float8, Int2, Int4, Int8, Interval, Jsonb, Text, Timestamp, TimestampTz,
 };
 use deltaflow_model::{Code, Error, Result, float_to_word};
 use itertools::iproduct;
 
-use super::time;
-use crate::{Comparison, Expr, Function, MathFunction, TextFunction, TimeFunction};
+use super::{json, time};
+use crate::{Comparison, Expr, Function, JsonFunction, MathFunction, TextFunction, TimeFunction};
 
 const NUMERIC: Type = Type::Numeric(None);
 const INTEGERS: [Type; 3] = [Int2, Int4, Int8];
@@ -38,7 +38,7 @@ pub(super) type Builder = fn(Vec<Expr>) -> Result<Expr>;
 pub(super) fn named(name: &str) -> &'static [Form] {
     static FORMS: LazyLock<Forms> = LazyLock::new(|| {
         let mut forms = Forms::default();
-        for add in [comparisons, arithmetic, math, text, time_arithmetic, time_functions] {
+        for add in [comparisons, arithmetic, math, text, time_arithmetic, time_functions, jsonb] {
             add(&mut forms);
         }
         forms
@@ -74,7 +74,7 @@ fn number_pairs() -> impl Iterator<Item = [Type; 2]> {
 fn comparisons(forms: &mut Forms) {
     use Comparison::*;
     let timestamps = iproduct!(TIMESTAMPS, TIMESTAMPS).map(Into::into);
-    for pair in number_pairs().chain(timestamps).chain([Bool, Text, Date, Interval].map(|ty| [ty, ty])) {
+    for pair in number_pairs().chain(timestamps).chain([Bool, Text, Date, Interval, Jsonb].map(|ty| [ty, ty])) {
         for (names, comparison) in [("=", Eq), ("<>, !=", Ne), ("<", Lt), ("<=", Le), (">", Gt), (">=", Ge)] {
             forms.call(names, &pair, Bool, Function::Compare(comparison));
         }
@@ -126,6 +126,13 @@ fn math(forms: &mut Forms) {
     for (name, function) in circular.into_iter().chain([("cbrt", Cbrt), ("radians", Radians), ("degrees", Degrees)]) {
         add(name, &[Float8], Float8, function);
     }
+    for ty in [Int4, Int8] {
+        add("gcd", &[ty, ty], ty, Gcd);
+        add("lcm", &[ty, ty], ty, Lcm);
+    }
+    for ty in [Float8, NUMERIC] {
+        add("width_bucket", &[ty, ty, ty, Int4], Int4, WidthBucket);
+    }
     add("atan2", &[Float8, Float8], Float8, Atan2);
     add("round", &[NUMERIC, Int4], NUMERIC, Round);
     add("trunc", &[NUMERIC, Int4], NUMERIC, Trunc);
@@ -140,10 +147,14 @@ fn text(forms: &mut Forms) {
     for (name, function) in [("!~", Matches), ("!~*", MatchesAnyCase), ("!~~", Like), ("!~~*", Ilike)] {
         forms.add(name, &[Text, Text], Meaning::Not(Function::Text(function)));
     }
+    forms.built("bit_length", &[Text], |only| {
+        Expr::call("*", vec![Expr::call("octet_length", only)?, Expr::number("8")?])
+    });
     // Each of these may be called without its last argument.
     let mut add = |names, parameters: &[Type], result, function| {
         forms.call(names, parameters, result, Function::Text(function));
-        if matches!(function, Substring | Btrim | Ltrim | Rtrim | Lpad | Rpad | Like | Ilike) {
+        if matches!(function, Substring | Btrim | Ltrim | Rtrim | Lpad | Rpad | Like | Ilike | RegexpReplace | Overlay)
+        {
             forms.call(names, &parameters[..parameters.len() - 1], result, Function::Text(function));
         }
     };
@@ -153,6 +164,8 @@ fn text(forms: &mut Forms) {
     add("rtrim", &[Text, Text], Text, Rtrim);
     add("lpad", &[Text, Int4, Text], Text, Lpad);
     add("rpad", &[Text, Int4, Text], Text, Rpad);
+    add("regexp_replace", &[Text, Text, Text, Text], Text, RegexpReplace);
+    add("overlay", &[Text, Text, Int4, Int4], Text, Overlay);
     add("like, ~~", &[Text, Text, Text], Bool, Like);
     add("ilike, ~~*", &[Text, Text, Text], Bool, Ilike);
 
@@ -173,7 +186,11 @@ fn text(forms: &mut Forms) {
     add("repeat", &[Text, Int4], Text, Repeat);
     add("replace", &[Text, Text, Text], Text, Replace);
     add("translate", &[Text, Text, Text], Text, Translate);
-    add("~", &[Text, Text], Bool, Matches);
+    add("md5", &[Text], Text, Md5);
+    add("to_hex", &[Int4], Text, ToHex);
+    add("to_hex", &[Int8], Text, ToHex);
+    add("substring", &[Text, Text], Text, Matched);
+    add("~, regexp_like", &[Text, Text], Bool, Matches);
     add("~*", &[Text, Text], Bool, MatchesAnyCase);
 }
 
@@ -226,6 +243,30 @@ fn time_functions(forms: &mut Forms) {
     }
     forms.call("to_timestamp", &[Float8], TimestampTz, Function::Time(ToTimestamp));
     forms.call("make_date", &[Int4, Int4, Int4], Date, Function::Time(MakeDate));
+    forms.call("to_timestamp", &[Text, Text], TimestampTz, Function::Time(FromChar));
+    forms.built("to_date", &[Text, Text], |arguments| Ok(Expr::call("to_timestamp", arguments)?.convert(Date)));
+    for (name, ty) in [("make_timestamp", Timestamp), ("make_timestamptz", TimestampTz)] {
+        forms.call(name, &[Int4, Int4, Int4, Int4, Int4, Float8], ty, Function::Time(MakeTimestamp));
+    }
+    let fields = [Int4, Int4, Int4, Int4, Int4, Int4, Float8];
+    (1..=fields.len()).for_each(|count| forms.built("make_interval", &fields[..count], time::make_interval));
     forms.call("justify_hours", &[Interval], Interval, Function::Time(JustifyHours));
     forms.call("justify_days", &[Interval], Interval, Function::Time(JustifyDays));
+}
+
+fn jsonb(forms: &mut Forms) {
+    use JsonFunction::*;
+    for key in [Text, Int4] {
+        forms.call("->", &[Jsonb, key], Jsonb, Function::Json(Member));
+        forms.built("->>", &[Jsonb, key], |arguments| Ok(json::as_text(json::call(Member, arguments))));
+        forms.call("-", &[Jsonb, key], Jsonb, Function::Json(Remove));
+    }
+    forms.built("#>", &[Jsonb, Text], json::follow_literal);
+    forms.built("#>>", &[Jsonb, Text], |arguments| json::follow_literal(arguments).map(json::as_text));
+    forms.call("@>", &[Jsonb, Jsonb], Bool, Function::Json(Contains));
+    forms.built("<@", &[Jsonb, Jsonb], |arguments| Expr::call("@>", arguments.into_iter().rev().collect()));
+    forms.call("?, jsonb_exists", &[Jsonb, Text], Bool, Function::Json(HasKey));
+    forms.call("||", &[Jsonb, Jsonb], Jsonb, Function::Json(Merge));
+    forms.call("jsonb_typeof", &[Jsonb], Text, Function::Json(Typeof));
+    forms.call("jsonb_array_length", &[Jsonb], Int4, Function::Json(ArrayLength));
 }

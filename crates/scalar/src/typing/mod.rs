@@ -1,7 +1,9 @@
 //! Gives calls, casts and literals their types, by the rules in the "Type Conversion" chapter of PostgreSQL's manual.
 
 mod cast;
+mod format;
 mod forms;
+mod json;
 mod numeric;
 mod overload;
 mod signature;

@@ -5,9 +5,9 @@ use itertools::Itertools;
 
 use super::cast::{Category, base, common_type};
 use super::forms::{self, Builder, Meaning};
-use super::{numeric, overload};
+use super::{format, json, numeric, overload};
 use crate::types::Family;
-use crate::{Comparison, Expr, Function, TextFunction};
+use crate::{Comparison, Expr, Function, JsonFunction, TextFunction};
 
 /// The form of a function that suits some arguments.
 pub struct Signature {
@@ -28,6 +28,22 @@ impl Signature {
         let is_text = |argument: &Option<Type>| argument.is_none_or(|ty| Category::of(ty) == Category::String);
         let (parameters, build): (Vec<Type>, Builder) = match (name, arguments) {
             ("coalesce", [_, ..]) => (alike()?, |choices| alike_call(choices, |choices, _| Expr::Coalesce(choices))),
+            ("greatest" | "least", _) if arguments.contains(&Some(Type::Jsonb)) => {
+                return Err(Error::new(Code::NotSupported, format!("{name} of jsonb is not supported")));
+            }
+            ("to_jsonb", &[Some(ty)]) => (vec![ty], |only| Ok(json::call(JsonFunction::ToJsonb, only))),
+            ("jsonb_build_array", _) => (as_given(), json::build_array),
+            ("jsonb_build_object", _) => (as_given(), json::build_object),
+            ("jsonb_extract_path" | "jsonb_extract_path_text", [None | Some(Type::Jsonb), steps @ ..])
+                if !steps.is_empty() && steps.iter().all(is_text) =>
+            {
+                let parameters = [vec![Type::Jsonb], vec![Type::Text; steps.len()]].concat();
+                (
+                    parameters,
+                    if name.ends_with("text") { |path| json::follow(path).map(json::as_text) } else { json::follow },
+                )
+            }
+            ("format", [template, ..]) if is_text(template) => (as_given(), format::format),
             ("greatest", [_, ..]) => {
                 (alike()?, |all| alike_call(all, |all, ty| Expr::Call(Function::Greatest, all, ty)))
             }
@@ -37,7 +53,10 @@ impl Signature {
                 (as_given(), |parts| Ok(concat([vec![Expr::parse("", Type::Text)?], parts].concat())))
             }
             ("concat_ws", [separator, _, ..]) if is_text(separator) => (as_given(), |parts| Ok(concat(parts))),
-            ("||", [left, right]) if is_text(left) != is_text(right) => {
+            ("||", [left, right])
+                if is_text(left) != is_text(right)
+                    && !matches!(arguments, [Some(Type::Jsonb), None] | [None, Some(Type::Jsonb)]) =>
+            {
                 (as_given(), |sides| Expr::call("||", sides.into_iter().map(|side| side.convert(Type::Text)).collect()))
             }
             _ => return Self::resolve_overloaded(name, arguments),
@@ -118,7 +137,7 @@ fn alike_call(arguments: Vec<Expr>, call: fn(Vec<Expr>, Type) -> Expr) -> Result
     Ok(call(arguments.into_iter().map(|argument| argument.convert(ty)).collect(), ty))
 }
 
-fn concat(arguments: Vec<Expr>) -> Expr {
+pub(super) fn concat(arguments: Vec<Expr>) -> Expr {
     Expr::Call(Function::Text(TextFunction::ConcatWs), arguments, Type::Text)
 }
 
@@ -126,10 +145,13 @@ fn equality(function: Function, sides: Vec<Expr>) -> Expr {
     Expr::Call(function, Expr::canonical_together(as_words(sides)), Type::Bool)
 }
 
-/// Integers that meet as numerics, as in `extract(hour FROM at) < 9`, can be compared as they were.
+/// Integers that meet as numerics, as in `extract(hour FROM at) < 9`, can be compared as they were. `jsonb` can't be
+/// compared as it is.
 fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
-    if Family::of(sides[0].ty()) != Family::Numeric {
-        return sides;
+    match Family::of(sides[0].ty()) {
+        Family::Numeric => {}
+        Family::Json => return sides.into_iter().map(Expr::canonical).collect(),
+        _ => return sides,
     }
     let as_word = |side: &Expr| match side {
         Expr::Literal(_, Type::Numeric(Some((..=18, 0)))) => side.clone().convert(Type::Int8),

@@ -51,6 +51,14 @@ pub(super) fn null_if_midnight(mut arguments: Vec<Expr>) -> Result<Expr> {
     Ok(Expr::call("nullif", arguments)?.convert(Type::Date))
 }
 
+/// From years, months, weeks, days, hours, minutes and seconds, or the first few of those.
+pub(super) fn make_interval(counts: Vec<Expr>) -> Result<Expr> {
+    let units = ["1 year", "1 month", "1 week", "1 day", "1 hour", "1 minute", "1 second"];
+    counts.into_iter().zip(units).try_fold(Expr::parse("0", Type::Interval)?, |sum, (count, unit)| {
+        Expr::call("+", vec![sum, Expr::call("*", vec![Expr::parse(unit, Type::Interval)?, count])?]).map(Expr::fold)
+    })
+}
+
 /// Only UTC. The rules of other zones change, and a row must retract the very value that it gave a year ago.
 pub(super) fn at_time_zone(arguments: Vec<Expr>) -> Result<Expr> {
     let (zone, source) = setting(arguments)?;

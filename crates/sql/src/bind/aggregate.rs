@@ -32,11 +32,15 @@ impl Binder<'_> {
         filter: Option<&ast::Expr>,
     ) -> Result<Expr> {
         let aggregate = self.aggregate_call(name, function, arguments, filter)?;
+        self.note_aggregate(name, aggregate)
+    }
+
+    pub(super) fn note_aggregate(&mut self, name: &str, aggregate: Aggregate) -> Result<Expr> {
         let (level, ty) = (self.owner(&aggregate)?, aggregate.ty());
         if let Some((variable, _)) = self.levels[level].aggregates.iter().find(|(_, other)| *other == aggregate) {
             return Ok(variable.read(ty));
         }
-        let variable = self.new_variable(name, function != AggregateFunction::Count);
+        let variable = self.new_variable(name, aggregate.function != AggregateFunction::Count);
         self.facts(variable).level = level;
         self.levels[level].aggregates.push((variable, aggregate));
         Ok(variable.read(ty))
@@ -68,7 +72,12 @@ impl Binder<'_> {
             values.push(self.coerce(operand, ty, Coercion::Implicit)?);
         }
         match &values[..] {
-            [value] if function.result_type(value.ty()).is_some() => Ok(values.remove(0)),
+            [value]
+                if function.result_type(value.ty()).is_some()
+                    && (value.ty() != Type::Jsonb || function == AggregateFunction::Count) =>
+            {
+                Ok(values.remove(0))
+            }
             _ => {
                 let types = values.iter().map(Expr::ty).join(", ");
                 Err(Error::new(Code::UndefinedFunction, format!("function {name}({types}) does not exist"))

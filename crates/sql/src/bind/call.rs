@@ -6,6 +6,8 @@ use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, Fun
 
 use super::Binder;
 use super::aggregate::aggregate_named;
+use super::operand::Operand;
+use super::spread::Spread;
 use super::window::WINDOW_FUNCTIONS;
 use crate::errors::{refuse_any, unsupported};
 use crate::names;
@@ -27,7 +29,16 @@ pub(super) struct Arguments<'s> {
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> Result<Expr> {
         let name = names::builtin(&call.name);
+        if name == "make_interval"
+            && let FunctionArguments::List(list) = &call.args
+            && call.over.is_none()
+        {
+            return self.make_interval(&list.args);
+        }
         let arguments = arguments(call)?;
+        if let Some(spread) = Spread::named(&name) {
+            return self.spread(spread, &name, &arguments, call);
+        }
         if let Some(window) = &call.over {
             return self.window_function(&name, &arguments, call.filter.as_deref(), window);
         }
@@ -50,6 +61,31 @@ impl Binder<'_> {
             Some((_, modifier)) => misused(format!("{modifier} specified, but {name} is not an aggregate function")),
             None => Ok(expr),
         }
+    }
+
+    /// The one function whose arguments are mostly given by name.
+    fn make_interval(&mut self, given: &[FunctionArg]) -> Result<Expr> {
+        const FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let mut counts = vec![None; FIELDS.len()];
+        for (position, argument) in given.iter().enumerate() {
+            let named = |name| FIELDS.iter().position(|field| *field == names::folded(name));
+            let (field, count) = match argument {
+                FunctionArg::Unnamed(count) => (Some(position), count),
+                FunctionArg::Named { name, arg, .. }
+                | FunctionArg::ExprNamed { name: ast::Expr::Identifier(name), arg, .. } => (named(name), arg),
+                FunctionArg::ExprNamed { arg, .. } => (None, arg),
+            };
+            let (Some(slot @ None), FunctionArgExpr::Expr(count)) =
+                (field.and_then(|field| counts.get_mut(field)), count)
+            else {
+                return Err(Error::new(Code::UndefinedFunction, format!("make_interval does not take {argument}")));
+            };
+            *slot = Some(self.operand(count)?);
+        }
+        self.apply(
+            "make_interval",
+            counts.into_iter().map(|count| count.unwrap_or(Operand::Quoted("0".into()))).collect(),
+        )
     }
 
     /// A column, or one of the functions that need no parentheses and that the parser does not know.

@@ -99,6 +99,9 @@ impl Binder<'_> {
             Substring { expr, substring_from: start, substring_for: count, .. } => {
                 self.call("substring", [Some(&**expr), start.as_deref(), count.as_deref()].into_iter().flatten())
             }
+            Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                self.call("overlay", [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))
+            }
             Trim { trim_where, trim_what, expr, trim_characters } => {
                 let name = match trim_where {
                     Some(TrimWhereField::Leading) => "ltrim",

@@ -22,6 +22,7 @@ mod scope;
 mod select;
 mod series;
 mod sets;
+mod spread;
 mod subquery;
 mod time_windows;
 mod values;

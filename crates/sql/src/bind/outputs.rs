@@ -81,6 +81,7 @@ fn title(value: &ast::Expr) -> Option<String> {
         AtTimeZone { .. } => "timezone",
         Ceil { .. } => "ceil",
         Floor { .. } => "floor",
+        Overlay { .. } => "overlay",
         Position { .. } => "position",
         Substring { shorthand: true, .. } => "substr",
         Substring { .. } => "substring",

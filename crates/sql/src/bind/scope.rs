@@ -12,6 +12,8 @@ use crate::names;
 pub(super) struct Scope {
     /// Those that need no qualifying, in the order of `*`. A pair merged by `USING` is one column here.
     pub columns: Vec<Column>,
+    /// Other names for some of those, which `*` leaves out.
+    pub synonyms: Vec<Column>,
     pub ranges: Vec<Range>,
 }
 
@@ -33,7 +35,11 @@ pub(super) struct Column {
 impl Scope {
     /// A subquery that has no alias has no `name`.
     pub(super) fn of(name: Option<String>, columns: Vec<Column>, key: Vec<usize>) -> Self {
-        Self { ranges: name.map(|name| Range { name, columns: columns.clone(), key }).into_iter().collect(), columns }
+        Self {
+            ranges: name.map(|name| Range { name, columns: columns.clone(), key }).into_iter().collect(),
+            columns,
+            synonyms: Vec::new(),
+        }
     }
 
     pub(super) fn of_all(scopes: &[&Self]) -> Result<Self> {
@@ -48,6 +54,7 @@ impl Scope {
                 .with_hint("Give one of them an alias."));
         }
         self.columns.extend(other.columns);
+        self.synonyms.extend(other.synonyms);
         self.ranges.extend(other.ranges);
         Ok(())
     }
@@ -69,7 +76,7 @@ impl Binder<'_> {
     /// Looks in this query first, and then in each that encloses it.
     pub(super) fn column(&self, name: &str) -> Result<Expr> {
         for scope in self.scopes() {
-            if let Some(column) = find(&scope.columns, name)? {
+            if let Some(column) = find(&scope.columns, name)?.or(find(&scope.synonyms, name)?) {
                 return Ok(column.expr.clone());
             }
         }

@@ -6,19 +6,19 @@ use deltaflow_scalar::{Coercion, Expr};
 use sqlparser::ast;
 
 use super::operand::Operand;
-use super::scope::Scope;
+use super::scope::{Column, Scope};
 use super::{Binder, Query};
 use crate::algebra::Rows;
 use crate::errors::unsupported;
 use crate::names;
 
 /// How many rows a function gives, and its named columns, which read as column 0 how many rows came before.
-pub(super) struct Series {
-    pub count: Expr,
-    pub columns: Vec<(Option<&'static str>, Expr)>,
+struct Series {
+    count: Expr,
+    columns: Vec<(Option<&'static str>, Expr)>,
 }
 
-pub(super) const BEFORE: Expr = Expr::Column(0, Type::Int8);
+const BEFORE: Expr = Expr::Column(0, Type::Int8);
 
 impl Binder<'_> {
     pub(super) fn table_function(
@@ -30,6 +30,17 @@ impl Binder<'_> {
     ) -> Result<(Rows, Scope)> {
         let Series { count, mut columns } = match (name, arguments.len()) {
             ("generate_series", 2 | 3) => self.generate_series(arguments)?,
+            (
+                "jsonb_array_elements"
+                | "jsonb_array_elements_text"
+                | "jsonb_each"
+                | "jsonb_each_text"
+                | "jsonb_object_keys",
+                1,
+            ) => {
+                let json = self.coerce(arguments[0].clone(), Type::Jsonb, Coercion::Implicit)?;
+                parts_of_json(name, json)?
+            }
             _ => return Err(unsupported(format_args!("FROM {name}(...)"))),
         };
         columns.extend(ordinality.then(|| (Some("ordinality"), BEFORE.shift_count(1))));
@@ -50,7 +61,14 @@ impl Binder<'_> {
             nullable: true,
         };
         let query = Query::unordered(relation, columns.iter().map(field).collect());
-        self.name_columns(&query, Some(name.into()), alias)
+        let (rows, mut scope) = self.name_columns(&query, Some(name.into()), alias)?;
+        // It may also be read by the alias when it has a name of its own.
+        if let [only] = &scope.columns[..]
+            && only.name != own
+        {
+            scope.synonyms.push(Column { name: own, expr: only.expr.clone() });
+        }
+        Ok((rows, scope))
     }
 
     fn generate_series(&mut self, mut arguments: Vec<Operand>) -> Result<Series> {
@@ -97,6 +115,22 @@ impl Binder<'_> {
             columns: vec![(None, first.shift(call("*", &BEFORE, &micros)?).cast(ty, Coercion::Explicit)?)],
         })
     }
+}
+
+fn parts_of_json(function: &str, json: Expr) -> Result<Series> {
+    let index = BEFORE.cast(Type::Int4, Coercion::Explicit)?;
+    let part = |of: &Expr, at: &Expr| {
+        Expr::call(if function.ends_with("_text") { "->>" } else { "->" }, vec![of.clone(), at.clone()])
+    };
+    let (list, columns) = if function.starts_with("jsonb_array") {
+        (json.clone(), vec![(Some("value"), part(&json, &index)?)])
+    } else {
+        let keys = json.clone().json_keys();
+        let key = Expr::call("->>", vec![keys.clone(), index])?;
+        let pair = vec![(Some("key"), key.clone()), (Some("value"), part(&json, &key)?)];
+        (keys, if function == "jsonb_object_keys" { vec![(None, key)] } else { pair })
+    };
+    Ok(Series { count: Expr::call("jsonb_array_length", vec![list])?, columns })
 }
 
 /// How many multiples of `step`, from zero, don't pass `distance`.

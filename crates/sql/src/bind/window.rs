@@ -40,20 +40,30 @@ impl Binder<'_> {
         filter: Option<&ast::Expr>,
         window: &WindowType,
     ) -> Result<Expr> {
-        let clause = self.level().clause;
-        if clause != Clause::Output {
-            return Err(windowing(format!("window functions are not allowed in {}", clause.name()))
-                .with_hint("Compute it in a subquery, and refer to it from outside."));
-        }
         refuse_any(&[(arguments.distinct, "DISTINCT in a window function")])?;
-        self.in_clause(Clause::Window, |binder| {
-            let (over, frame) = binder.over(window)?;
+        self.in_window(window, |binder, over, frame| {
             if let Some(function) = aggregate_named(name) {
                 let call = binder.aggregate_call(name, function, arguments, filter)?;
                 return Ok(binder.over_frame(&over, call, frame));
             }
             refuse_any(&[(filter.is_some(), "FILTER on a window function that is not an aggregate")])?;
             binder.positional(name, &arguments.values, &over, frame)
+        })
+    }
+
+    pub(super) fn in_window(
+        &mut self,
+        window: &WindowType,
+        bind: impl FnOnce(&mut Self, Over, Frame) -> Result<Expr>,
+    ) -> Result<Expr> {
+        let clause = self.level().clause;
+        if clause != Clause::Output {
+            return Err(windowing(format!("window functions are not allowed in {}", clause.name()))
+                .with_hint("Compute it in a subquery, and refer to it from outside."));
+        }
+        self.in_clause(Clause::Window, |binder| {
+            let (over, frame) = binder.over(window)?;
+            bind(binder, over, frame)
         })
     }
 
@@ -142,7 +152,7 @@ impl Binder<'_> {
         Ok(Expr::Case(vec![(is_missing, default)], Box::new(value)))
     }
 
-    fn over_frame(&mut self, over: &Over, call: Aggregate, frame: Frame) -> Expr {
+    pub(super) fn over_frame(&mut self, over: &Over, call: Aggregate, frame: Frame) -> Expr {
         self.note_window(over, if frame == WHOLE { Call::Total(call) } else { Call::Aggregate(call, frame) })
     }
 

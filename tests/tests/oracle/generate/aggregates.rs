@@ -61,6 +61,14 @@ impl Writer<'_> {
             (Kind::Number, 1) => call(self.dice.pick(&["sum", "avg"]), Kind::Huge),
             (Kind::Number, 2 | 3) => call("avg", self.dice.pick(&[Kind::Int, Kind::Money])),
             // The scale of an average follows those of its inputs, which SQL leaves open.
+            (Kind::Number, 5) if self.dice.percent(50) => {
+                let spread = self.dice.pick(&["variance", "var_pop", "stddev", "stddev_pop"]);
+                call(spread, self.dice.pick(&[Kind::Int, Kind::Money])).replacen(
+                    &format!("{spread}(DISTINCT "),
+                    &format!("{spread}("),
+                    1,
+                )
+            }
             (Kind::Number, 4) => format!("round({}, 3)", call("avg", kind)),
             (Kind::Float, 4) => format!("floor({})", call("avg", kind)),
             _ => extreme(),

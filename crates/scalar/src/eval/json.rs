@@ -1,0 +1,145 @@
+//! Functions of `jsonb`. Those that make a value write plain JSON, and leave the rest to [`json::normalise`].
+
+use deltaflow_model::{Result, Type, Value, ValueRef};
+use itertools::Itertools;
+
+use super::call::Call;
+use super::{Evaluated, check_growth};
+use crate::json::{self, Json, quote};
+use crate::types::Family;
+use crate::{JsonFunction, errors, text};
+
+pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
+    use JsonFunction::*;
+    let by_index = call.arguments.len() == 2 && call.family_of(1) == Family::Integer;
+    let argument = |index, row| to_json(call.reader(index).read(row), call.type_of(index));
+    match function {
+        // To PostgreSQL a lone scalar is an array of one.
+        Member if by_index => call.map2(|json: &str, index| match Json::open(json) {
+            Json::Object(_) => None,
+            _ => item(&items(json), index),
+        }),
+        Member => call.map2(|json, key| member(&Json::open(json), key)),
+        Step => call.map2(|json, step: &str| match Json::open(json) {
+            Json::Array(items) => item(&items, step.trim_start().parse().ok()?),
+            other => member(&other, step),
+        }),
+        AsText => call.map(|json: &str| match json::kind(json) {
+            "null" => None,
+            "string" if let Json::String(text) = Json::open(json) => Some(text),
+            _ => Some(json.to_owned()),
+        }),
+        Contains => call.map2(|whole: &str, part: &str| match (json::kind(whole), json::kind(part)) {
+            ("array", "string" | "number" | "boolean" | "null") => contains(whole, &format!("[{part}]")),
+            _ => contains(whole, part),
+        }),
+        HasKey => call.map2(|json, key| match Json::open(json) {
+            object @ Json::Object(_) => member(&object, key).is_some(),
+            _ => items(json).contains(&&*quote(key)),
+        }),
+        Typeof => call.map(json::kind),
+        ArrayLength => call.map(|json| match Json::open(json) {
+            Json::Array(items) => Ok(items.len() as i64),
+            _ => Err(errors::invalid_argument(format!("expected a jsonb array, but found a {}", json::kind(json)))),
+        }),
+        Keys => call.map(|json| match Json::open(json) {
+            Json::Object(members) => array(members.iter().map(|(key, _)| quote(key))),
+            _ => Err(errors::invalid_argument(format!("expected a jsonb object, but found a {}", json::kind(json)))),
+        }),
+        Merge => call.map2(|this: &str, that: &str| {
+            check_growth(this.len().min(that.len()))?;
+            match (Json::open(this), Json::open(that)) {
+                (Json::Object(these), Json::Object(those)) => object(these.into_iter().chain(those)),
+                _ => array(items(this).into_iter().chain(items(that))),
+            }
+        }),
+        Remove => call.strictly(|row| match (Json::open(call.reader(0).read(row)), call.reader(1)) {
+            (Json::Array(mut items), index) if by_index => {
+                position(items.len(), index.read(row)).map(|at| items.remove(at));
+                array(items.into_iter())
+            }
+            (Json::Array(items), key) => array(items.into_iter().filter(|item| *item != quote(key.read(row)))),
+            (Json::Object(members), key) if !by_index => {
+                object(members.into_iter().filter(|(name, _)| name != key.read::<&str>(row)))
+            }
+            _ => Err(errors::invalid_argument("cannot delete from a scalar, or from an object by an index")),
+        }),
+        ToJsonb => call.strictly(|row| normal(&argument(0, row))),
+        BuildArray | BuildObject => call.leniently(|row| {
+            let parts = (0..call.columns.len()).map(|index| argument(index, row)).collect_vec();
+            check_growth(
+                parts.iter().map(String::len).sum::<usize>() - parts.iter().map(String::len).max().unwrap_or(0),
+            )?;
+            if function == BuildArray {
+                return array(parts.into_iter());
+            }
+            let members: Vec<_> =
+                parts.iter().tuples().map(|(key, value)| Ok((as_key(key)?, &**value))).collect::<Result<_>>()?;
+            object(members.into_iter())
+        }),
+    }
+}
+
+pub(super) fn to_json(value: ValueRef<'_>, ty: Type) -> String {
+    let text = text::to_string(value, ty);
+    match Family::of(ty) {
+        _ if value == ValueRef::Null => "null".into(),
+        Family::Bool => (text == "t").to_string(),
+        Family::Json | Family::Integer | Family::Numeric => text,
+        Family::Float if text.ends_with(|last: char| last.is_ascii_digit()) => text,
+        Family::Timestamp => quote(&text.replacen(' ', "T", 1).replace("+00", "+00:00")),
+        _ => quote(&text),
+    }
+}
+
+fn as_key(json: &str) -> Result<String> {
+    match Json::open(json) {
+        Json::String(key) => Ok(key),
+        Json::Plain(key) if key != "null" => Ok(key.to_owned()),
+        _ => Err(errors::invalid_argument("a key must be a scalar, and not null")),
+    }
+}
+
+fn contains(whole: &str, part: &str) -> bool {
+    match (Json::open(whole), Json::open(part)) {
+        (object @ Json::Object(_), Json::Object(wanted)) => {
+            wanted.iter().all(|(key, part)| member(&object, key).is_some_and(|whole| contains(whole, part)))
+        }
+        (Json::Array(items), Json::Array(wanted)) => {
+            wanted.iter().all(|part| items.iter().any(|item| contains(item, part)))
+        }
+        (Json::Plain(_), Json::Plain(_)) => json::sort_key(whole) == json::sort_key(part),
+        _ => whole == part,
+    }
+}
+
+fn member<'a>(json: &Json<'a>, key: &str) -> Option<&'a str> {
+    let Json::Object(members) = json else { return None };
+    members.iter().find(|(name, _)| name == key).map(|(_, value)| *value)
+}
+
+/// Those of an array, or else the value itself.
+fn items(json: &str) -> Vec<&str> {
+    if let Json::Array(items) = Json::open(json) { items } else { vec![json] }
+}
+
+fn item<'a>(items: &[&'a str], index: i64) -> Option<&'a str> {
+    position(items.len(), index).map(|at| items[at])
+}
+
+/// A negative index counts from the end.
+fn position(len: usize, index: i64) -> Option<usize> {
+    usize::try_from(if index < 0 { index + len as i64 } else { index }).ok().filter(|&at| at < len)
+}
+
+fn array(mut items: impl Iterator<Item = impl std::fmt::Display>) -> Result<Value> {
+    normal(&format!("[{}]", items.join(",")))
+}
+
+fn object<'a>(members: impl Iterator<Item = (String, &'a str)>) -> Result<Value> {
+    normal(&format!("{{{}}}", members.map(|(key, value)| format!("{}:{value}", quote(&key))).join(",")))
+}
+
+fn normal(json: &str) -> Result<Value> {
+    text::parse(json, Type::Jsonb, &mut Vec::new()).map(ValueRef::to_value)
+}

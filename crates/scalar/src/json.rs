@@ -1,0 +1,141 @@
+//! `jsonb`, which is kept as the text that PostgreSQL would print for it, so that sending it costs nothing.
+//!
+//! Invariant: a stored value is *normal*: valid, not too deep, and with each object's keys distinct and in order. So it
+//! can be opened one level at a time, and any part of it is a value too.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use deltaflow_model::{Code, Error, Result, Type};
+use itertools::Itertools;
+use serde_json::value::RawValue;
+
+use crate::numeric::{self, Numeric};
+use crate::{errors, eval};
+
+const MAX_DEPTH: usize = 100;
+
+/// One level of a value, with the text of each of its parts.
+pub(crate) enum Json<'a> {
+    /// Null, a boolean or a number.
+    Plain(&'a str),
+    String(String),
+    Array(Vec<&'a str>),
+    /// The shorter keys first.
+    Object(Vec<(String, &'a str)>),
+}
+
+impl<'a> Json<'a> {
+    pub(crate) fn open(normal: &'a str) -> Self {
+        Self::read(normal).expect("stored JSON is valid")
+    }
+
+    fn read(json: &'a str) -> serde_json::Result<Self> {
+        Ok(match json.as_bytes()[0] {
+            b'"' => Self::String(serde_json::from_str(json)?),
+            b'[' => Self::Array(serde_json::from_str::<Vec<&RawValue>>(json)?.into_iter().map(RawValue::get).collect()),
+            b'{' => {
+                let members = serde_json::from_str::<BTreeMap<String, &RawValue>>(json)?.into_iter();
+                Self::Object(
+                    members.map(|(key, value)| (key, value.get())).sorted_by_key(|(key, _)| key.len()).collect(),
+                )
+            }
+            _ => Self::Plain(json),
+        })
+    }
+}
+
+/// Appends the normal form of any JSON text.
+pub(crate) fn normalise(text: &str, out: &mut Vec<u8>) -> Result<()> {
+    let json: &RawValue = serde_json::from_str(text).map_err(|_| errors::invalid_text(Type::Jsonb, text))?;
+    // Spaces come to half as much again at most, but `1e99999` is written out in full.
+    write(json.get(), 0, out.len() + 2 * text.len(), out)
+}
+
+fn write(json: &str, depth: usize, usual_end: usize, out: &mut Vec<u8>) -> Result<()> {
+    if depth > MAX_DEPTH {
+        return Err(Error::new(Code::TooLarge, format!("jsonb may nest at most {MAX_DEPTH} deep")));
+    }
+    eval::check_growth(out.len().saturating_sub(usual_end))?;
+    let (brackets, parts): (_, Vec<(Option<String>, &str)>) =
+        match Json::read(json).map_err(|_| errors::invalid_text(Type::Jsonb, json))? {
+            Json::Array(items) => (b"[]", items.into_iter().map(|item| (None, item)).collect()),
+            Json::Object(members) => (b"{}", members.into_iter().map(|(key, value)| (Some(key), value)).collect()),
+            Json::String(text) => return write_string(&text, out),
+            Json::Plain(plain) => {
+                if kind(plain) == "number" {
+                    Numeric::parse(plain)?.print(out)
+                } else {
+                    out.extend(plain.as_bytes())
+                }
+                return Ok(());
+            }
+        };
+    out.push(brackets[0]);
+    for (index, (key, value)) in parts.into_iter().enumerate() {
+        out.extend(if index > 0 { &b", "[..] } else { b"" });
+        if let Some(key) = key {
+            write_string(&key, out)?;
+            out.extend(b": ");
+        }
+        write(value, depth + 1, usual_end, out)?;
+    }
+    out.push(brackets[1]);
+    Ok(())
+}
+
+fn write_string(text: &str, out: &mut Vec<u8>) -> Result<()> {
+    out.extend(quote(crate::text::fit(text, Type::Text)?).as_bytes());
+    Ok(())
+}
+
+pub(crate) fn quote(text: &str) -> String {
+    serde_json::to_string(text).expect("any string can be written")
+}
+
+/// As `jsonb_typeof` names it.
+pub(crate) fn kind(json: &str) -> &'static str {
+    match json.as_bytes()[0] {
+        b'{' => "object",
+        b'[' => "array",
+        b'"' => "string",
+        b't' | b'f' => "boolean",
+        b'n' => "null",
+        _ => "number",
+    }
+}
+
+/// A text that compares as the value does.
+pub(crate) fn sort_key(json: &str) -> String {
+    let mut key = String::new();
+    // Alone, an empty array comes before everything.
+    if json != "[]" {
+        write_key(json, &mut key);
+    }
+    key
+}
+
+fn write_key(json: &str, key: &mut String) {
+    const TAKES_ALL: &str = "a string takes all that is written";
+    match Json::open(json) {
+        Json::Plain("null") => key.push('0'),
+        Json::String(text) => key.extend(["1", &text, "\0"]),
+        Json::Plain(boolean @ ("false" | "true")) => key.extend(["3", boolean]),
+        Json::Plain(number) => {
+            let mut encoded = Vec::new();
+            Numeric::parse(number).expect("a stored number is valid").encode(&mut encoded);
+            write!(key, "2{:02x}\0", numeric::comparable(&encoded).iter().format("")).expect(TAKES_ALL);
+        }
+        Json::Array(items) => {
+            write!(key, "4{:08x}", items.len()).expect(TAKES_ALL);
+            items.into_iter().for_each(|item| write_key(item, key));
+        }
+        Json::Object(members) => {
+            write!(key, "5{:08x}", members.len()).expect(TAKES_ALL);
+            for (name, value) in members {
+                key.extend([&name, "\0"]);
+                write_key(value, key);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! `variance` and `stddev`, from a count and two exact sums. Being exact, those lose nothing when they are subtracted.
+
+use deltaflow_model::{Code, Error, Result, Type, float_to_word};
+use deltaflow_plan::{Aggregate, AggregateFunction};
+use deltaflow_scalar::{Coercion, Comparison, Expr};
+use sqlparser::ast;
+
+use super::Binder;
+use super::call::Arguments;
+use crate::errors::refuse_any;
+
+#[derive(Clone, Copy)]
+pub(super) struct Spread {
+    is_root: bool,
+    is_of_sample: bool,
+}
+
+impl Spread {
+    pub(super) fn named(name: &str) -> Option<Self> {
+        let known = matches!(name, "variance" | "var_samp" | "var_pop" | "stddev" | "stddev_samp" | "stddev_pop");
+        known.then(|| Self { is_root: name.starts_with("stddev"), is_of_sample: !name.ends_with("pop") })
+    }
+
+    /// `aggregate` stands for a call on the same rows as the `given` one.
+    fn of(self, name: &str, given: &Aggregate, mut aggregate: impl FnMut(Aggregate) -> Result<Expr>) -> Result<Expr> {
+        let (value, numeric) = (given.argument.clone(), Type::Numeric(None));
+        let is_float = matches!(value.ty(), Type::Float4 | Type::Float8);
+        let number = if is_float {
+            Ok(value.clone().exact_numeric())
+        } else {
+            Expr::call("*", vec![value.clone(), Expr::number("1.")?])
+        };
+        let number = number.ok().filter(|number| matches!(number.ty(), Type::Numeric(_)));
+        let number = number.ok_or_else(|| {
+            Error::new(Code::UndefinedFunction, format!("function {name}({}) does not exist", value.ty()))
+        })?;
+
+        let call = |name, left: &Expr, right: &Expr| Expr::call(name, vec![left.clone(), right.clone()]);
+        let mut over_rows = |function, argument| aggregate(Aggregate { function, argument, ..given.clone() });
+        let count = over_rows(AggregateFunction::Count, value)?;
+        let squares = over_rows(AggregateFunction::Sum, call("*", &number, &number)?)?;
+        let sum = over_rows(AggregateFunction::Sum, number.clone())?;
+        let degrees = count.clone().shift_count(-i64::from(self.is_of_sample));
+        let excess = call("-", &call("*", &squares, &count)?, &call("*", &sum, &sum)?)?;
+        let variance = call("/", &excess, &call("*", &count.clone().cast(numeric, Coercion::Implicit)?, &degrees)?)?;
+
+        let ty = if is_float { Type::Float8 } else { numeric };
+        let mut spread = variance.clone().cast(ty, Coercion::Explicit)?;
+        if self.is_root {
+            spread = Expr::call("sqrt", vec![spread])?;
+            spread = if is_float { spread } else { call("round", &spread, &Expr::call("scale", vec![variance])?)? };
+        }
+        let mut specials = vec![(degrees.compare(Comparison::Le, Expr::bigint(0)), Expr::null(ty))];
+        if is_float {
+            let has_infinity = over_rows(AggregateFunction::Count, number)?.compare(Comparison::Lt, count);
+            specials.push((has_infinity, Expr::Literal(float_to_word(f64::NAN).into(), ty)));
+        }
+        specials.push((call("=", &excess, &Expr::bigint(0))?, Expr::parse("0", ty)?));
+        Ok(Expr::Case(specials, Box::new(spread)))
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn spread(
+        &mut self,
+        spread: Spread,
+        name: &str,
+        arguments: &Arguments<'_>,
+        call: &ast::Function,
+    ) -> Result<Expr> {
+        refuse_any(&[(arguments.distinct, "DISTINCT in a variance or a deviation")])?;
+        let given = |binder: &mut Self| {
+            binder.aggregate_call(name, AggregateFunction::Count, arguments, call.filter.as_deref())
+        };
+        match &call.over {
+            None => spread.of(name, &given(self)?, |part| self.note_aggregate(name, part)),
+            Some(window) => self.in_window(window, |binder, over, frame| {
+                spread.of(name, &given(binder)?, |part| Ok(binder.over_frame(&over, part, frame.clone())))
+            }),
+        }
+    }
+}
