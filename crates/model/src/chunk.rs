@@ -191,28 +191,15 @@ impl Chunk {
 
     /// Groups the rows that agree on `columns`. Returns the first row of each group, and the group of each row.
     pub fn group(&self, columns: impl IntoIterator<Item = usize> + Clone) -> (Vec<u32>, Vec<u32>) {
-        const VACANT: u32 = u32::MAX;
         let hashes = self.hashes(columns.clone());
+        // Values are compared a column at a time, and afterwards, as it is so rare for a hash to mislead.
+        let (firsts, groups) = group(&hashes, |_, _| true);
+        let leaders: Vec<u32> = groups.iter().map(|&group| firsts[group as usize]).collect();
+        if firsts.len() == self.len() || columns.clone().into_iter().all(|at| self.column(at).repeats(&leaders)) {
+            return (firsts, groups);
+        }
         let order = RowOrder::by_columns(self, self, columns);
-        let mask = (2 * self.len()).next_power_of_two() - 1;
-        let (mut slots, mut firsts) = (vec![VACANT; mask + 1], Vec::new());
-        let groups = self.positions().zip(&hashes).map(|(row, &hash)| {
-            // The middle bits, since rows were routed here by the low ones, and may be sorted by the high ones.
-            let mut slot = (hash >> 16) as usize & mask;
-            loop {
-                let Some(&first) = firsts.get(slots[slot] as usize) else {
-                    slots[slot] = firsts.len() as u32;
-                    firsts.push(row);
-                    return slots[slot];
-                };
-                if hashes[first as usize] == hash && order.equal(first as usize, row as usize) {
-                    return slots[slot];
-                }
-                slot = (slot + 1) & mask;
-            }
-        });
-        let groups = groups.collect();
-        (firsts, groups)
+        group(&hashes, |this, that| order.equal(this, that))
     }
 
     /// The position of each row.
@@ -223,6 +210,30 @@ impl Chunk {
     pub fn heap_bytes(&self) -> usize {
         self.columns.iter().chain([&self.diffs]).map(Column::heap_bytes).sum()
     }
+}
+
+/// See [`Chunk::group`]. Rows are of one group if their `hashes` agree and they are `equal`.
+fn group(hashes: &[u64], equal: impl Fn(usize, usize) -> bool) -> (Vec<u32>, Vec<u32>) {
+    const VACANT: u32 = u32::MAX;
+    let mask = (2 * hashes.len()).next_power_of_two() - 1;
+    let (mut slots, mut firsts) = (vec![VACANT; mask + 1], Vec::with_capacity(hashes.len()));
+    let groups = (0..).zip(hashes).map(|(row, &hash)| {
+        // The middle bits, since rows were routed here by the low ones, and may be sorted by the high ones.
+        let mut slot = (hash >> 16) as usize & mask;
+        loop {
+            let Some(&first) = firsts.get(slots[slot] as usize) else {
+                slots[slot] = firsts.len() as u32;
+                firsts.push(row);
+                return slots[slot];
+            };
+            if hashes[first as usize] == hash && equal(first as usize, row as usize) {
+                return slots[slot];
+            }
+            slot = (slot + 1) & mask;
+        }
+    });
+    let groups = groups.collect();
+    (firsts, groups)
 }
 
 impl Serialize for Chunk {

@@ -121,6 +121,18 @@ impl Column {
         builder.finish()
     }
 
+    /// Whether each row has the same value as the one that `others` names for it.
+    pub(crate) fn repeats(&self, others: &[u32]) -> bool {
+        fn all(others: &[u32], same: impl Fn(usize, usize) -> bool) -> bool {
+            others.iter().enumerate().fold(true, |all, (row, &other)| all & same(row, other as usize))
+        }
+        self.nulls().is_none_or(|nulls| all(others, |row, other| nulls[row] == nulls[other]))
+            && match self.values() {
+                Values::Words(words) => all(others, |row, other| words[row] == words[other]),
+                Values::Strings(strings) => all(others, |row, other| strings.compare(row, strings, other).is_eq()),
+            }
+    }
+
     /// Mixes each value into the hash of its row. Files and routing depend on this, so it must never change.
     pub fn mix_into(&self, hashes: &mut [u64]) {
         match self.values() {

@@ -213,6 +213,13 @@ impl Groups {
         self.ranks.len()
     }
 
+    /// The first row of each of some rising `groups`.
+    pub(crate) fn select(&self, groups: &[u32]) -> Self {
+        let rows = self.rows.gather(&groups.iter().map(|&group| self.starts[group as usize]).collect::<Vec<_>>());
+        let starts = (0..=rows.positions().end).collect();
+        Self { rows, key: self.key.clone(), ranks: gather(&self.ranks, groups), starts }
+    }
+
     #[inline]
     pub(crate) fn rows_of(&self, group: usize) -> Range<usize> {
         self.starts[group] as usize..self.starts[group + 1] as usize

@@ -46,6 +46,9 @@ use crate::PIECE_ROWS;
 /// A commit time, and how many runs came before at that time: a node's opening content arrives in many.
 type Moment = (u64, u64);
 
+/// So many deferred chunks make a run, however small they are.
+const MOST_DEFERRED: usize = 32;
+
 /// The writing end. Clones are the same arrangement.
 #[derive(Clone)]
 pub(crate) struct Arrangement {
@@ -62,8 +65,9 @@ struct Head {
     /// Set by the spine when it is asked to merge with no new input, to say whether it had anything to merge.
     exerted: Arc<AtomicBool>,
     cache: Cache,
-    /// The time of the cache's last change.
-    cached_at: CommitTime,
+    deferred: Vec<Chunk>,
+    /// The time of the last change that was cached or deferred.
+    changed_at: CommitTime,
     cache_charge: Charge,
     /// Each reader has a clone.
     readers: Rc<()>,
@@ -112,7 +116,8 @@ impl Arrangement {
             upper: (0, 0),
             exerted,
             cache: Cache::new(&format, runs.is_empty()),
-            cached_at: time,
+            deferred: Vec::new(),
+            changed_at: time,
             cache_charge: Charge::new(memory),
             readers: Rc::default(),
         }));
@@ -130,6 +135,20 @@ impl Arrangement {
         self.write(time, self.format.for_run(changes).as_ref().unwrap_or(changes));
     }
 
+    /// Adds `changes` that are unlikely to be read soon. They are written when there are enough to be worth a run, or
+    /// when they are read after all.
+    pub(crate) fn defer(&self, time: CommitTime, changes: Chunk) {
+        let mut head = self.head.borrow_mut();
+        head.changed_at = time;
+        head.deferred.extend(Some(changes).filter(|changes| !changes.is_empty()));
+        let bytes: usize = head.deferred.iter().map(Chunk::heap_bytes).sum();
+        let is_enough = head.deferred.len() >= MOST_DEFERRED || bytes > self.memory.cache_bytes() / 4;
+        drop(head);
+        if is_enough || self.is_read() {
+            self.write_back();
+        }
+    }
+
     /// The row under the key of each of `rows`, where a key has at most one. This and [`replace`](Self::replace) go
     /// through a cache, so a writer that uses them uses nothing else.
     pub(crate) fn held_under(&self, rows: &Chunk) -> Held {
@@ -141,7 +160,7 @@ impl Arrangement {
     pub(crate) fn replace(&self, time: CommitTime, held: &Held, rows: &Chunk) {
         let mut head = self.head.borrow_mut();
         head.cache.replace(&self.format, held, rows);
-        head.cached_at = time;
+        head.changed_at = time;
         let bytes = head.cache.bytes();
         let is_full = bytes > self.memory.cache_bytes();
         head.cache_charge.set(if is_full { 0 } else { bytes });
@@ -165,8 +184,14 @@ impl Arrangement {
         changes.rows
     }
 
-    /// All that has been inserted.
+    /// All that has been added.
     pub(crate) fn latest(&self) -> Snapshot {
+        self.write_back();
+        self.written()
+    }
+
+    /// All but the changes that are cached or deferred.
+    pub(crate) fn written(&self) -> Snapshot {
         let head = &mut *self.head.borrow_mut();
         snapshot(&self.format, &mut head.agent, head.upper)
     }
@@ -183,14 +208,16 @@ impl Arrangement {
     }
 
     pub(crate) fn size(&self) -> Size {
-        let written: Size = self.latest().runs.iter().map(|run| run.size()).sum();
-        let cache = &self.head.borrow().cache;
-        written + Size { rows: cache.unwritten_rows(), bytes: cache.bytes(), ..Size::default() }
+        let written: Size = self.written().runs.iter().map(|run| run.size()).sum();
+        let Head { cache, deferred, .. } = &*self.head.borrow();
+        let size = |rows, bytes| Size { rows, bytes, ..Size::default() };
+        let deferred: Size = deferred.iter().map(|rows| size(rows.len(), rows.heap_bytes())).sum();
+        written + deferred + size(cache.unwritten_rows(), cache.bytes())
     }
 
     /// About how many of its bytes are only on disk.
     pub(crate) fn spilled_bytes(&self) -> usize {
-        if self.memory.has_spilled() { self.latest().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
+        if self.memory.has_spilled() { self.written().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
     }
 
     /// Merges a little if over half of a large arrangement would cancel, and says whether it did. Left to itself the
@@ -208,10 +235,12 @@ impl Arrangement {
 
     fn write_back(&self) {
         let mut head = self.head.borrow_mut();
-        if head.cache.unwritten_rows() > 0 {
-            let (time, rows) = (head.cached_at, head.cache.take_unwritten(&self.format));
-            drop(head);
-            self.write(time, &rows);
+        let (time, deferred) = (head.changed_at, std::mem::take(&mut head.deferred));
+        let cached = (head.cache.unwritten_rows() > 0).then(|| head.cache.take_unwritten(&self.format));
+        drop(head);
+        cached.inspect(|rows| self.write(time, rows));
+        if !deferred.is_empty() {
+            self.apply(time, &Chunk::concat(&deferred));
         }
     }
 

@@ -12,22 +12,29 @@ pub(super) struct Schedule {
     changes: Arrangement,
     /// Changes due by this time have been released.
     released: CommitTime,
+    /// No change that may still be deferred is due before this.
+    soonest_deferred: CommitTime,
 }
 
 impl Schedule {
     pub(super) fn new(changes: &Arrangement, now: CommitTime) -> Self {
-        Self { changes: changes.clone(), released: now }
+        Self { changes: changes.clone(), released: now, soonest_deferred: CommitTime::END }
     }
 
     /// Gives up the changes that are due by `now`. This comes before any are added at that time.
     pub(super) fn release(&mut self, now: CommitTime) -> Pieces {
         let first = std::mem::replace(&mut self.released, now).next();
+        if now < self.soonest_deferred {
+            return due(&self.changes.written(), first, now);
+        }
+        self.soonest_deferred = CommitTime::END;
         due(&self.changes.latest(), first, now)
     }
 
     /// Adds `changes`, each due at its time in `due`, which is after `now`.
-    pub(super) fn add(&self, now: CommitTime, changes: &Chunk, due: Vec<i64>) {
-        self.changes.apply(now, &changes.with_columns([changes.columns(), &[due.into()]].concat()));
+    pub(super) fn add(&mut self, now: CommitTime, changes: &Chunk, due: Vec<i64>) {
+        self.soonest_deferred = due.iter().map(|&due| CommitTime(due as u64)).fold(self.soonest_deferred, Ord::min);
+        self.changes.defer(now, changes.with_columns([changes.columns(), &[due.into()]].concat()));
     }
 }
 

@@ -55,7 +55,7 @@ impl Operator for Table {
             Some(rows) if !self.table.append_only => add_and_remove(rows, &sent),
             _ => sent,
         };
-        if let Some((retention, schedule)) = &self.expiries {
+        if let Some((retention, schedule)) = &mut self.expiries {
             // What has expired by now is not there to be replaced, and what comes already expired never is there.
             let expiries: Vec<CommitTime> = retention.expiries(&changes).collect();
             changes = changes.filter(|row| expiries[row] > now);

@@ -1,4 +1,4 @@
-//! Keeps the first few rows of each group, without ever reading the whole of one.
+//! Keeps the first few rows of each group, without ever reading the whole of a large one.
 //!
 //! A group's new winners are among its old winners and its changes, unless some have left and the places must be
 //! filled from the losers. Those are kept in order, so filling reads on from the last old winner: everything before it
@@ -34,36 +34,33 @@ impl Operator for Top {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let format = self.winners.format();
         let changes = format.sort(&first_input(&changes));
-        let everyone = self.everyone.as_ref().map(|everyone| {
-            everyone.insert(time, &changes);
-            everyone.latest()
-        });
+        self.everyone.as_ref().inspect(|everyone| everyone.defer(time, changes.rows.clone()));
         let changes = format.groups(changes);
         let old = self.winners.latest().lookup(&changes);
 
         let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
         let contest = Contest::new(self, &rows);
-        let (mut settled, mut filled) = (Picks::with_capacity(rows.len()), Vec::new());
-        for (group, winners) in old.by_group(changes.len()).enumerate() {
-            let changed = changes.rows_of(group);
+        let (mut settled, mut short) = (Picks::with_capacity(rows.len()), Vec::new());
+        for (group, winners) in (0..).zip(old.by_group(changes.len())) {
+            let changed = changes.rows_of(group as usize);
             let changed = old.rows.len() + changed.start..old.rows.len() + changed.end;
             // Past the last winner of a full group there may be losers, which are not in this contest.
-            let horizon = (everyone.is_some() && contest.is_full(winners.clone())).then(|| winners.end - 1);
+            let horizon = (self.everyone.is_some() && contest.is_full(winners.clone())).then(|| winners.end - 1);
             let settled_before = settled.len();
             let places = contest.settle(winners.clone(), changed.clone(), horizon, &mut settled);
-            if let (Some(everyone), Some(horizon)) = (&everyone, horizon)
-                && places.next_untied() <= self.limit
-            {
+            if horizon.is_some() && places.next_untied() <= self.limit {
                 settled.truncate(settled_before);
-                filled.push(rows.slice(winners.clone()).negate());
-                filled.push(contest.fill(winners.chain(changed), horizon, everyone, &changes, group));
+                winners.clone().for_each(|row| settled.push(row, -rows.diffs()[row]));
+                short.push(Short { group, winners, changed });
             }
         }
         let settled = settled.gather(&rows);
-        let output = if filled.is_empty() {
-            format.as_sorted(settled)
-        } else {
-            format.sort(&Chunk::concat(&[filled, vec![settled]].concat()))
+        let output = match self.everyone.as_ref().filter(|_| !short.is_empty()) {
+            None => format.as_sorted(settled),
+            Some(everyone) => {
+                let filled = contest.fill_all(short, &everyone.latest(), &changes);
+                format.sort(&Chunk::concat(&[filled, vec![settled]].concat()))
+            }
         };
         self.winners.insert(time, &output);
         one(output.rows)
@@ -99,6 +96,14 @@ struct Contest<'a> {
     rows: &'a Chunk,
     order: RowOrder<'a>,
     deciding: RowOrder<'a>,
+}
+
+/// A full group that has lost more winners than its changes make up for.
+struct Short {
+    group: u32,
+    /// Among the rows of the contest.
+    winners: Range<usize>,
+    changed: Range<usize>,
 }
 
 impl<'a> Contest<'a> {
@@ -153,17 +158,31 @@ impl<'a> Contest<'a> {
         places
     }
 
-    /// The new winners of `group`, when too few are left among its `contenders` up to `horizon`.
-    fn fill(
-        &self,
-        contenders: impl Iterator<Item = usize>,
-        horizon: usize,
-        everyone: &Snapshot,
-        changes: &Groups,
-        group: usize,
-    ) -> Chunk {
-        let format = everyone.format();
-        let ahead = contenders.filter(|&row| self.deciding.compare(row, horizon).is_lt());
+    /// The new winners of groups that are `short`. Searching a group costs as much as reading dozens of rows, so where
+    /// there are many, the small ones are read whole and all at once.
+    fn fill_all(&self, mut short: Vec<Short>, everyone: &Snapshot, changes: &Groups) -> Vec<Chunk> {
+        const MANY_GROUPS: usize = 4;
+        const SMALL_ROWS: usize = 64;
+        let keys = |short: &[Short]| changes.select(&short.iter().map(|short| short.group).collect::<Vec<_>>());
+        let mut filled = Vec::new();
+        if short.len() >= MANY_GROUPS {
+            let mut sizes = everyone.updates(&keys(&short)).into_iter();
+            let small: Vec<_> = short.extract_if(.., |_| sizes.next().is_some_and(|rows| rows <= SMALL_ROWS)).collect();
+            let found = everyone.lookup(&keys(&small));
+            let (contest, mut winners) = (Contest::new(self.top, &found.rows), Picks::with_capacity(small.len()));
+            for rows in found.by_group(small.len()) {
+                contest.settle(0..0, rows, None, &mut winners);
+            }
+            filled.push(winners.gather(&found.rows));
+        }
+        filled.extend(short.into_iter().map(|short| self.fill(short, everyone, changes)));
+        filled
+    }
+
+    /// The new winners of one group, found by reading on from its last old one.
+    fn fill(&self, Short { group, winners, changed }: Short, everyone: &Snapshot, changes: &Groups) -> Chunk {
+        let (format, group, horizon) = (everyone.format(), group as usize, winners.end - 1);
+        let ahead = winners.chain(changed).filter(|&row| self.deciding.compare(row, horizon).is_lt());
         let mut known = self.rows.gather(&ahead.map(|row| row as u32).collect::<Vec<_>>());
 
         let first = Mark::of_row(format, changes.ranks[group], self.rows, horizon, self.top.deciding_terms);

@@ -1,7 +1,8 @@
 //! Runs the operators that have news, each after its inputs, so that one sweep takes a tick as far as it can go.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
 use std::rc::{Rc, Weak};
 
 use deltaflow_model::CommitTime;
@@ -10,52 +11,50 @@ use super::{Harness, Meter, Outlet};
 
 #[derive(Default)]
 pub(crate) struct Agenda {
-    due: Rc<Due>,
+    due: Rc<RefCell<BinaryHeap<Turn>>>,
     launched: u64,
 }
-
-/// By the order in which they were launched.
-type Due = RefCell<BTreeMap<u64, Weak<Task>>>;
 
 /// Keeps an operator running. Dropping it frees the operator's state at once.
 pub(crate) struct Running {
     pub(crate) outlet: Rc<Outlet>,
-    pub(crate) meter: Meter,
+    pub(crate) meter: Rc<Meter>,
     _task: Rc<Task>,
 }
 
-struct Task {
+pub(super) struct Task {
     number: u64,
     is_due: Cell<bool>,
+    due: Rc<RefCell<BinaryHeap<Turn>>>,
     harness: RefCell<Harness>,
 }
+
+/// The greatest is that of the task that was launched first.
+struct Turn(u64, Weak<Task>);
 
 impl Agenda {
     /// An operator's inputs must be launched before it.
     pub(crate) fn launch(&mut self, harness: Harness) -> Running {
         self.launched += 1;
-        let (outlet, meter) = (Rc::clone(&harness.outlet), harness.meter.clone());
-        let task = Rc::new(Task { number: self.launched, is_due: false.into(), harness: harness.into() });
-        for inlet in &task.harness.borrow().inlets {
-            let (task, due) = (Rc::downgrade(&task), Rc::clone(&self.due));
-            inlet.subscription.on_news(move || task.upgrade().into_iter().for_each(|task| task.wake(&due)));
-        }
-        task.wake(&self.due);
+        let (outlet, meter, due) = (Rc::clone(&harness.outlet), Rc::clone(&harness.meter), Rc::clone(&self.due));
+        let task = Rc::new(Task { number: self.launched, is_due: false.into(), due, harness: harness.into() });
+        task.harness.borrow().inlets.iter().for_each(|inlet| inlet.subscription.is_read_by(&task));
+        task.wake();
         Running { outlet, meter, _task: task }
     }
 
     /// Gives each operator that has work one turn, on times up to `now`.
     pub(crate) fn sweep(&self, now: CommitTime) {
         let mut unfinished = Vec::new();
-        let next = || self.due.borrow_mut().pop_first();
-        while let Some((_, task)) = next() {
+        let next = || self.due.borrow_mut().pop();
+        while let Some(Turn(_, task)) = next() {
             let Some(task) = task.upgrade() else { continue };
             task.is_due.set(false);
             if task.harness.borrow_mut().work(now) {
                 unfinished.push(task);
             }
         }
-        unfinished.iter().for_each(|task| task.wake(&self.due));
+        unfinished.iter().for_each(Task::wake);
     }
 
     pub(crate) fn has_work(&self) -> bool {
@@ -64,9 +63,29 @@ impl Agenda {
 }
 
 impl Task {
-    fn wake(self: &Rc<Self>, due: &Due) {
+    pub(super) fn wake(self: &Rc<Self>) {
         if !self.is_due.replace(true) {
-            due.borrow_mut().insert(self.number, Rc::downgrade(self));
+            self.due.borrow_mut().push(Turn(self.number, Rc::downgrade(self)));
         }
     }
 }
+
+impl Ord for Turn {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.0.cmp(&self.0)
+    }
+}
+
+impl PartialOrd for Turn {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Turn {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for Turn {}

@@ -15,6 +15,7 @@ use super::{Meter, Outlet, Subscription};
 use crate::operators::{Operator, Pace, Pieces, Preparation};
 
 const SLICE: Duration = Duration::from_millis(2);
+const FEW_ROWS: usize = 512;
 
 pub(crate) struct Harness {
     operator: Box<dyn Operator>,
@@ -27,7 +28,8 @@ pub(crate) struct Harness {
     unstepped: CommitTime,
     emitting: Option<(CommitTime, Pieces)>,
     pub(super) outlet: Rc<Outlet>,
-    pub(super) meter: Meter,
+    pub(super) meter: Rc<Meter>,
+    counts_updates: bool,
 }
 
 /// One stream into an operator.
@@ -48,7 +50,7 @@ impl Inlet {
 }
 
 impl Harness {
-    pub(crate) fn new(operator: Box<dyn Operator>, inlets: Vec<Inlet>, opening: CommitTime, meter: Meter) -> Self {
+    pub(crate) fn new(operator: Box<dyn Operator>, inlets: Vec<Inlet>, opening: CommitTime, meter: Rc<Meter>) -> Self {
         let ports = inlets.iter().map(|inlet| inlet.port + 1).max().expect("an operator has an input");
         Self {
             operator,
@@ -60,38 +62,46 @@ impl Harness {
             emitting: None,
             outlet: Rc::default(),
             meter,
+            counts_updates: true,
         }
+    }
+
+    /// For an operator that works on behalf of the one whose meter it has, on updates that the other will count.
+    pub(super) fn on_behalf(self) -> Self {
+        Self { counts_updates: false, ..self }
     }
 
     /// Works on the times up to `now` for one slice, and says whether it had to leave some.
     pub(super) fn work(&mut self, now: CommitTime) -> bool {
-        let (began, frontier) = (Instant::now(), self.receive());
-        let mut yielded = false;
-        while !yielded && (self.emitting.is_some() || self.begin_step(frontier, now)) {
-            let (time, pieces) = self.emitting.as_mut().expect("a step has begun");
-            match pieces.next() {
-                Some(piece) if piece.is_empty() => {}
-                Some(piece) => self.outlet.send(*time, &piece),
-                None => self.emitting = None,
-            }
-            yielded = began.elapsed() > SLICE;
-        }
+        let inputs = || self.inlets.iter().map(|inlet| &inlet.subscription);
+        let frontier = inputs().map(|input| input.frontier()).min().expect("an operator has an input");
+        let has_work = self.emitting.is_some() || !self.waiting.is_empty() || inputs().any(|input| input.has_changes());
+        let yielded = has_work && self.take_turn(frontier, now);
 
         let unstepped = self.waiting.keys().next().map_or(frontier, |&time| frontier.min(time));
         if unstepped > std::mem::replace(&mut self.unstepped, unstepped) {
             self.operator.advance_to(unstepped);
         }
         let unfinished = self.emitting.as_ref().map_or(unstepped, |&(time, _)| unstepped.min(time));
-        if unfinished > self.outlet.frontier().max(self.opening) {
+        if self.counts_updates && unfinished > self.outlet.frontier().max(self.opening) {
             self.meter.updates_at_last_time.set(self.meter.updates.get());
         }
         self.outlet.advance_to(unfinished);
-        self.meter.charge(began);
         yielded
     }
 
-    /// Takes what has come, and returns the time before which nothing more will.
-    fn receive(&mut self) -> CommitTime {
+    fn take_turn(&mut self, frontier: CommitTime, now: CommitTime) -> bool {
+        let (began, mut taken) = (Instant::now(), Duration::ZERO);
+        self.receive();
+        while taken <= SLICE && (self.emitting.is_some() || self.begin_step(frontier, now)) {
+            self.emit(began);
+            taken = began.elapsed();
+        }
+        self.meter.busy.update(|busy| busy + if taken.is_zero() { began.elapsed() } else { taken });
+        taken > SLICE
+    }
+
+    fn receive(&mut self) {
         for Inlet { port, subscription, prepare, .. } in &self.inlets {
             subscription.drain(|time, changes| {
                 let changes = match prepare {
@@ -101,7 +111,26 @@ impl Harness {
                 self.waiting.entry(time).or_insert_with(|| Waiting::new(self.ports)).push(*port, changes);
             });
         }
-        self.inlets.iter().map(|inlet| inlet.subscription.frontier()).min().expect("an operator has an input")
+    }
+
+    /// Sends on some of a step's output. Small pieces go as one, since every reader pays for each.
+    fn emit(&mut self, began: Instant) {
+        let (time, pieces) = self.emitting.as_mut().expect("a step has begun");
+        let (time, mut gathered, mut rows) = (*time, Vec::new(), 0);
+        for drawn in 1.. {
+            let Some(piece) = pieces.next() else {
+                self.emitting = None;
+                break;
+            };
+            rows += piece.len();
+            gathered.extend(Some(piece).filter(|piece| !piece.is_empty()));
+            if rows >= FEW_ROWS || drawn > 1 && began.elapsed() > SLICE {
+                break;
+            }
+        }
+        if rows > 0 {
+            self.outlet.send(time, &Chunk::concat(&gathered));
+        }
     }
 
     /// Hands the operator the earliest changes, if it can have them yet. Other workers may be ahead of this one, but
@@ -122,7 +151,10 @@ impl Harness {
         if waiting.is_empty() {
             earliest.remove();
         }
-        self.meter.updates.update(|updates| updates + changes.iter().flatten().map(Chunk::len).sum::<usize>() as u64);
+        if self.counts_updates {
+            let rows: usize = changes.iter().flatten().map(Chunk::len).sum();
+            self.meter.updates.update(|updates| updates + rows as u64);
+        }
         let pieces = self.operator.step(time, changes);
         let pieces: Pieces = match time == self.opening {
             true if self.operator.works_as_it_is_read() => Box::new(pieces.map(|piece| piece.slice(0..0))),

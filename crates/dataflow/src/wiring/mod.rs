@@ -17,8 +17,7 @@ mod post;
 mod waiting;
 
 use std::cell::Cell;
-use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub(crate) use self::agenda::{Agenda, Running};
 pub(crate) use self::channel::{Channel, Network};
@@ -27,21 +26,10 @@ pub(crate) use self::outlet::{Outlet, Subscription};
 pub(crate) use self::post::Post;
 
 /// The work done for one operator on one worker.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Meter {
-    pub(crate) busy: Rc<Cell<Duration>>,
-    pub(crate) updates: Rc<Cell<u64>>,
+    pub(crate) busy: Cell<Duration>,
+    pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
-    pub(crate) updates_at_last_time: Rc<Cell<u64>>,
-}
-
-impl Meter {
-    /// For work that is done on the operator's behalf, on updates that it will count itself.
-    fn for_time_only(&self) -> Self {
-        Self { busy: Rc::clone(&self.busy), ..Self::default() }
-    }
-
-    fn charge(&self, began: Instant) {
-        self.busy.set(self.busy.get() + began.elapsed());
-    }
+    pub(crate) updates_at_last_time: Cell<u64>,
 }

@@ -5,6 +5,8 @@ use std::rc::{Rc, Weak};
 
 use deltaflow_model::{Chunk, CommitTime};
 
+use super::agenda::Task;
+
 #[derive(Default)]
 pub(crate) struct Outlet {
     /// No more changes will come before this time.
@@ -17,7 +19,7 @@ pub(crate) struct Subscription {
     from: CommitTime,
     frontier: Cell<CommitTime>,
     changes: RefCell<Vec<(CommitTime, Chunk)>>,
-    wake: OnceCell<Box<dyn Fn()>>,
+    reader: OnceCell<Weak<Task>>,
 }
 
 impl Outlet {
@@ -45,7 +47,7 @@ impl Outlet {
     pub(crate) fn subscribe(&self, from: CommitTime) -> Rc<Subscription> {
         assert!(self.frontier() <= from, "a subscription from {from} came after {}", self.frontier());
         let subscription =
-            Subscription { from, frontier: from.into(), changes: RefCell::default(), wake: OnceCell::new() };
+            Subscription { from, frontier: from.into(), changes: RefCell::default(), reader: OnceCell::new() };
         let subscription = Rc::new(subscription);
         self.subscriptions.borrow_mut().push(Rc::downgrade(&subscription));
         subscription
@@ -55,16 +57,20 @@ impl Outlet {
         self.subscriptions.borrow_mut().retain(|subscription| {
             let Some(subscription) = subscription.upgrade() else { return false };
             tell(&subscription);
-            subscription.wake.get().inspect(|wake| wake());
+            subscription.reader.get().and_then(Weak::upgrade).inspect(Task::wake);
             true
         });
     }
 }
 
 impl Subscription {
-    /// Has `wake` called whenever changes come or the frontier moves.
-    pub(super) fn on_news(&self, wake: impl Fn() + 'static) {
-        assert!(self.wake.set(Box::new(wake)).is_ok(), "a subscription has one reader");
+    /// Has `reader` woken whenever changes come or the frontier moves.
+    pub(super) fn is_read_by(&self, reader: &Rc<Task>) {
+        assert!(self.reader.set(Rc::downgrade(reader)).is_ok(), "a subscription has one reader");
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        !self.changes.borrow().is_empty()
     }
 
     pub(super) fn frontier(&self) -> CommitTime {

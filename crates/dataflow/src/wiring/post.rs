@@ -64,7 +64,7 @@ impl Post {
         agenda: &mut Agenda,
         inputs: impl Iterator<Item = Rc<Subscription>>,
         (route, prepare): (Route, Preparation),
-        meter: &Meter,
+        meter: &Rc<Meter>,
         from: CommitTime,
     ) -> Inlet {
         let (id, receiver) = (self.opened, Rc::new(RefCell::new(Receiver::new(self.channel.workers()))));
@@ -73,7 +73,7 @@ impl Post {
 
         let sender = Box::new(Sender { id, route, prepare, outbox: Rc::clone(&self.outbox) });
         let inlets = inputs.map(|rows| Inlet::new(0, rows, None)).collect();
-        let sending = agenda.launch(Harness::new(sender, inlets, from, meter.for_time_only()));
+        let sending = agenda.launch(Harness::new(sender, inlets, from, Rc::clone(meter)).on_behalf());
         let subscription = receiver.borrow().outlet.subscribe(from);
         Inlet { port: 0, subscription, prepare: None, _source: Some(Box::new((sending, receiver))) }
     }

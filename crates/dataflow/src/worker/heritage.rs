@@ -32,7 +32,7 @@ impl WorkerState {
 
 impl Worker {
     /// The way in for the node's former rows, if it is to be given any.
-    pub(super) fn inherit(&mut self, id: NodeId, meter: &Meter) -> Option<Inlet> {
+    pub(super) fn inherit(&mut self, id: NodeId, meter: &Rc<Meter>) -> Option<Inlet> {
         let route = match self.graph.node(id) {
             Node::Table(table) => Route::Hash(table.placement()),
             _ => self.graph.crossing(id)?.1.clone(),

@@ -47,7 +47,7 @@ impl Worker {
         let arrangements: Vec<_> = formats.into_iter().enumerate().map(restore).collect();
 
         let arrangements_of = |of: NodeId| if of == id { &arrangements[..] } else { &self.nodes[&of].arrangements[..] };
-        let (operator, meter) = (operators::build(&self.graph, id, now, arrangements_of), Meter::default());
+        let (operator, meter) = (operators::build(&self.graph, id, now, arrangements_of), Rc::default());
 
         self.export(id, &*operator, opening);
         let mut inlets = match self.graph.crossing(id) {
@@ -95,7 +95,7 @@ impl Worker {
         inputs: Vec<(usize, Rc<Subscription>)>,
         route: Option<&Route>,
         operator: &dyn Operator,
-        meter: &Meter,
+        meter: &Rc<Meter>,
     ) -> Vec<Inlet> {
         let place = self.place;
         let preparation = || -> Preparation {

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 
 use crate::collector::{Event, Purpose, SinkId};
 use crate::operators::{Operator, Pace, Pieces};
-use crate::wiring::{Agenda, Harness, Inlet, Meter, Running};
+use crate::wiring::{Agenda, Harness, Inlet, Running};
 
 /// Serves all the views that select from one node, however many they are.
 pub(super) struct Sink {
@@ -43,7 +43,7 @@ impl Sink {
         let members = Rc::default();
         let forward = Forward { id, worker, members: Rc::clone(&members), events };
         // It emits nothing, so its opening time is of no account.
-        let harness = Harness::new(Box::new(forward), inlets, CommitTime::default(), Meter::default());
+        let harness = Harness::new(Box::new(forward), inlets, CommitTime::default(), Rc::default());
         Self { members, _running: agenda.launch(harness) }
     }
 
