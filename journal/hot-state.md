@@ -27,3 +27,22 @@ no columns, which deleted its own bookkeeping.
 
 **What it costs.** Up to 2 MiB for each sum on each worker, which is counted against `--memory`: 90 MB for Marrow on twelve workers,
 however many scans are held. Where keys don't repeat it gains nothing, but loses little, as it makes fewer and larger runs.
+
+## Writes that nobody is waiting to read
+
+A top-k's losers are read only when a winner leaves, and a row that will expire in an hour is not read for an hour. Yet each tick made a run of
+them, often of a dozen rows. Now they are put by, unsorted, until there is half a megabyte or 32 ticks' worth, or someone does read.
+
+| 600 unlike views at 100,000 rows/s, 12 workers | cores |
+| --- | --- |
+| at first | over 27 |
+| all exchanges on one channel (`journal/progress-tracking.md`) | 22.1 |
+| no aggregating below a join that others share (`journal/sharing-and-narrowing.md`) | 13.9 |
+| the cache, and runs in key order | 12.4 |
+| deferred writes, and less to do in each operator's turn | 10.9 |
+
+These are single runs over the first few seconds, on a machine whose load moved them by a tenth.
+
+**What remains, and what we didn't build.** The profile is now flat, and mostly cache misses: each worker has an instance of each of
+4,100 operators, and gives it about a hundred rows a tick. Giving each light view one home worker, and copying the shared streams to it, would make a twelfth as
+many turns with twelve times the rows. But the planner can't tell a light view from a heavy one, and a wrong guess puts a whole stream on one core.

@@ -42,3 +42,7 @@ makes one probe and is never stored under another key.
 
 **What it doesn't do.** Aggregates are not moved below a join when their arguments can fail, as `price * quantity` can, and of several
 outer joins in a row they pass only the last.
+
+**Later.** With 600 unlike views over nine joins, aggregating first gave 170 views a join of their own, and saved nothing: by then the
+stream was stored for the others anyway. So unless the other side is small, the rule now gives way where the stream's whole arrangement is
+shared. That took the workload from 22.1 cores to 13.9, with the same checksum of all output.

@@ -21,5 +21,10 @@ with a retention), only winners are kept. Each worker ranks its own share first,
 **Measured** (`cargo bench --bench operators`, 8-core VM). The minimum over 17.5 M scans: 0.065 cores and 2.6 bytes a scan.
 The top 25 over the hot hub's parcels: 0.074 cores for 154,000 updates a second.
 
+**Many small groups.** A search costs about 7 µs, which is nothing for one group and ruinous for a sliding `min` by instrument, where
+every other expiry is some group's winner (`workloads/moving_key.py`: 18.7 of 25.3 cores' worth of time in its ten `Top`s). So when
+several groups are short at once, those of up to 64 rows are read whole, in one lookup. With runs in key order, which came at the same time, that
+workload fell from 9.8 cores to 4.4.
+
 **Limits.** A change costs O(k) in its group, so `LIMIT 100000` is slow. A row that is inserted ahead of a long dead stretch
 and then removed makes us cross that stretch again, until it is merged away.

@@ -66,6 +66,7 @@ struct Head {
     exerted: Arc<AtomicBool>,
     cache: Cache,
     deferred: Vec<Chunk>,
+    deferred_size: Size,
     /// The time of the last change that was cached or deferred.
     changed_at: CommitTime,
     cache_charge: Charge,
@@ -117,6 +118,7 @@ impl Arrangement {
             exerted,
             cache: Cache::new(&format, runs.is_empty()),
             deferred: Vec::new(),
+            deferred_size: Size::default(),
             changed_at: time,
             cache_charge: Charge::new(memory),
             readers: Rc::default(),
@@ -140,9 +142,10 @@ impl Arrangement {
     pub(crate) fn defer(&self, time: CommitTime, changes: Chunk) {
         let mut head = self.head.borrow_mut();
         head.changed_at = time;
+        head.deferred_size += Size { rows: changes.len(), bytes: changes.heap_bytes(), ..Size::default() };
         head.deferred.extend(Some(changes).filter(|changes| !changes.is_empty()));
-        let bytes: usize = head.deferred.iter().map(Chunk::heap_bytes).sum();
-        let is_enough = head.deferred.len() >= MOST_DEFERRED || bytes > self.memory.cache_bytes() / 4;
+        let is_enough =
+            head.deferred.len() >= MOST_DEFERRED || head.deferred_size.bytes > self.memory.cache_bytes() / 4;
         drop(head);
         if is_enough || self.is_read() {
             self.write_back();
@@ -209,10 +212,8 @@ impl Arrangement {
 
     pub(crate) fn size(&self) -> Size {
         let written: Size = self.written().runs.iter().map(|run| run.size()).sum();
-        let Head { cache, deferred, .. } = &*self.head.borrow();
-        let size = |rows, bytes| Size { rows, bytes, ..Size::default() };
-        let deferred: Size = deferred.iter().map(|rows| size(rows.len(), rows.heap_bytes())).sum();
-        written + deferred + size(cache.unwritten_rows(), cache.bytes())
+        let Head { cache, deferred_size, .. } = &*self.head.borrow();
+        written + *deferred_size + Size { rows: cache.unwritten_rows(), bytes: cache.bytes(), ..Size::default() }
     }
 
     /// About how many of its bytes are only on disk.
@@ -236,6 +237,7 @@ impl Arrangement {
     fn write_back(&self) {
         let mut head = self.head.borrow_mut();
         let (time, deferred) = (head.changed_at, std::mem::take(&mut head.deferred));
+        head.deferred_size = Size::default();
         let cached = (head.cache.unwritten_rows() > 0).then(|| head.cache.take_unwritten(&self.format));
         drop(head);
         cached.inspect(|rows| self.write(time, rows));

@@ -76,7 +76,9 @@ impl Harness {
         let inputs = || self.inlets.iter().map(|inlet| &inlet.subscription);
         let frontier = inputs().map(|input| input.frontier()).min().expect("an operator has an input");
         let has_work = self.emitting.is_some() || !self.waiting.is_empty() || inputs().any(|input| input.has_changes());
-        let yielded = has_work && self.take_turn(frontier, now);
+        // Most turns only pass a frontier on, which takes less time than it does to read the clock.
+        let began = has_work.then(Instant::now);
+        let yielded = began.is_some_and(|began| self.take_turn(began, frontier, now));
 
         let unstepped = self.waiting.keys().next().map_or(frontier, |&time| frontier.min(time));
         if unstepped > std::mem::replace(&mut self.unstepped, unstepped) {
@@ -87,18 +89,19 @@ impl Harness {
             self.meter.updates_at_last_time.set(self.meter.updates.get());
         }
         self.outlet.advance_to(unfinished);
+        began.inspect(|began| self.meter.busy.update(|busy| busy + began.elapsed()));
         yielded
     }
 
-    fn take_turn(&mut self, frontier: CommitTime, now: CommitTime) -> bool {
-        let (began, mut taken) = (Instant::now(), Duration::ZERO);
+    fn take_turn(&mut self, began: Instant, frontier: CommitTime, now: CommitTime) -> bool {
         self.receive();
-        while taken <= SLICE && (self.emitting.is_some() || self.begin_step(frontier, now)) {
+        while self.emitting.is_some() || self.begin_step(frontier, now) {
             self.emit(began);
-            taken = began.elapsed();
+            if (self.emitting.is_some() || !self.waiting.is_empty()) && began.elapsed() > SLICE {
+                return true;
+            }
         }
-        self.meter.busy.update(|busy| busy + if taken.is_zero() { began.elapsed() } else { taken });
-        taken > SLICE
+        false
     }
 
     fn receive(&mut self) {

@@ -34,7 +34,7 @@ use crate::wiring::{Agenda, Network, Outlet, Post, Running};
 use crate::{Memory, Opening, Report, Run, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy.
-const ROUNDS_EVERY: Duration = Duration::from_millis(400);
+const ROUNDS_EVERY: Duration = Duration::from_millis(800);
 
 /// One worker's part of a [`Command`](crate::Command).
 #[derive(Clone, Serialize, Deserialize)]
