@@ -16,7 +16,7 @@
 #include <unistd.h>
 
 struct switches {
-    int64_t clock_offset_seconds, sync_delay_ms, syncs_fail, writes_fail, syncs_lie;
+    int64_t clock_offset_seconds, sync_delay_ms, syncs_fail, writes_fail, syncs_lie, delayed_syncs;
 };
 
 static const struct switches all_off;
@@ -46,8 +46,21 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
     return result;
 }
 
-static int sync_fails(void) {
-    if (switches->sync_delay_ms) usleep(switches->sync_delay_ms * 1000);
+// As `Syncs` in src/system/shim.rs.
+enum { ALL, OF_TICKS, OF_ROWS, OF_FOLDERS };
+
+static int kind_of_sync(int file) {
+    struct stat status;
+    if (!fstat(file, &status) && S_ISDIR(status.st_mode)) return OF_FOLDERS;
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0) return OF_ROWS;
+    return strstr(path, "/ticks/") || strstr(path, "/witness/") ? OF_TICKS : OF_ROWS;
+}
+
+static int sync_fails(int file) {
+    int64_t delay_ms = switches->sync_delay_ms, delayed = switches->delayed_syncs;
+    if (delay_ms && (delayed == ALL || delayed == kind_of_sync(file))) usleep(delay_ms * 1000);
     if (switches->syncs_fail) errno = EIO;
     return switches->syncs_fail;
 }
@@ -55,13 +68,13 @@ static int sync_fails(void) {
 int fsync(int file) {
     REAL(fsync);
     if (switches->syncs_lie) return 0;
-    return sync_fails() ? -1 : real(file);
+    return sync_fails(file) ? -1 : real(file);
 }
 
 int fdatasync(int file) {
     REAL(fdatasync);
     if (switches->syncs_lie) return 0;
-    return sync_fails() ? -1 : real(file);
+    return sync_fails(file) ? -1 : real(file);
 }
 
 // Sockets and the node's own log go on working.

@@ -38,7 +38,12 @@ Since then seed 150 has passed, and so have 66 rounds of `damage-each-in-turn` a
 restarted, and exited each time with the bucket's 403 `RequestTimeTooSkewed`. The others went on, and no answer was wrong. But
 `docs/cluster.md` said that one wrong clock costs nothing.
 
-**Cause.** Every request to S3 is signed with the time, and is refused if that is over 15 minutes out.
+**Cause.** Every request to S3 is signed with the time, and is refused if that is over 15 minutes out. We state it as a limit, and
+the suite now asks only that the cluster carry on without that node.
+
+## `cluster resize` panics in a debug build
+
+**Seen.** The first short run that dealt `resize`. Two groups of its options had one name, which only a debug build checks.
 
 ## The suite's own mistakes
 
@@ -49,5 +54,8 @@ suite allowed 500 ms, found it alive, and so never restarted it. Now a node that
 **Kills stood in for power cuts.** A killed process keeps what it hasn't synced, so a missing sync could show only in
 `stalled-syncs`. With `--drives` each node has ext4 on a loop device, which is shut down without a flush. `lying-disks` turns the
 engine's syncs off, and a single cut then gave 346 violations. With syncs on, none has.
+
+**One sync hid another.** `stalled-syncs` missed the planted bug `store-confirms-before-writing`, since the tick's sync hung too, and
+held back the answer. The syncs of ticks, of rows and of folders now hang one kind at a time.
 
 **No batch was ever a backlog.** Bulk came in fresh batches of 5,000, so the rules that admit late rows had never met a fault.

@@ -12,7 +12,7 @@ use super::{ANY_ROLE, Nemesis};
 use crate::record::{Promise, Violation, clock};
 use crate::schema::Table;
 use crate::system::disk::{self, Damage};
-use crate::system::shim::Switch;
+use crate::system::shim::{Switch, Syncs};
 use crate::{PATIENCE, stalled, wait_until};
 
 /// The roles whose disks hold something, stores twice over since theirs hold the data.
@@ -137,21 +137,27 @@ pub(super) fn slow(nemesis: &mut Nemesis) -> Result<()> {
     with_switch(nemesis, node, Switch::SyncDelayMs, millis)
 }
 
-/// With too few disks that sync, nothing may be acknowledged.
+/// With too few disks that sync, nothing may be acknowledged. Each kind of sync stalls alone, lest waiting for one
+/// hide that another is skipped.
 pub(super) fn stall_syncs(nemesis: &mut Nemesis) -> Result<()> {
     const STALL: i64 = 2_000;
     let nodes =
         if nemesis.is_cluster() { nemesis.rng.choose_multiple(nemesis.system.with_role("store"), 2) } else { vec![0] };
     nemesis.announce(&nodes);
-    let set = |nemesis: &Nemesis, millis| {
-        nodes.iter().try_for_each(|&node| nemesis.system.shim.set(nemesis.node(node), Switch::SyncDelayMs, millis))
-    };
-    set(nemesis, STALL)?;
-    let stalled_at = clock();
-    let is_acknowledged = wait_until(Duration::from_millis(1_500), nemesis.load.send_waves(Table::Flood, 1));
-    let what = "a batch was acknowledged before it could have been synced".to_owned();
-    ensure!(!is_acknowledged || clock() >= stalled_at + STALL, Violation { promise: Promise::KeptOnce, what });
-    set(nemesis, 0)
+    let set =
+        |switch, value| nodes.iter().try_for_each(|&node| nemesis.system.shim.set(nemesis.node(node), switch, value));
+    let kinds = [Syncs::OfTicks, Syncs::OfRows, Syncs::OfFolders];
+    for &syncs in if nemesis.system.bucket.is_some() { &kinds[..1] } else { &kinds } {
+        set(Switch::DelayedSyncs, syncs as i64)?;
+        set(Switch::SyncDelayMs, STALL)?;
+        let stalled_at = clock();
+        let is_acknowledged = wait_until(Duration::from_millis(1_500), nemesis.load.send_waves(Table::Flood, 1));
+        let what = format!("a batch was acknowledged while syncs {syncs:?} hung");
+        ensure!(!is_acknowledged || clock() >= stalled_at + STALL, Violation { promise: Promise::KeptOnce, what });
+        set(Switch::SyncDelayMs, 0)?;
+        nemesis.load.await_progress("after syncs had hung")?;
+    }
+    set(Switch::DelayedSyncs, Syncs::All as i64)
 }
 
 pub(super) fn fail_syncs(nemesis: &mut Nemesis) -> Result<()> {

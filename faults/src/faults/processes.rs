@@ -171,6 +171,10 @@ pub(super) fn wrong_clock(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.note(format!("its clock is out by {hours} hours"));
     nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, hours * 3_600)?;
     nemesis.endure()?;
+    // A bucket refuses what is signed with such a clock, so there the node has already failed, and can't start.
+    if nemesis.system.bucket.is_some() {
+        return nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, 0);
+    }
     // Then it starts with that clock, or another node fails and leaves it more say.
     let second = if nemesis.rng.bool() { node } else { nemesis.pick(&["store", "sequencer"]) };
     nemesis.note(format!("{} is killed", nemesis.node(second).name));

@@ -31,7 +31,7 @@ pub(crate) struct System {
     folder: PathBuf,
     base_port: u16,
     memory: String,
-    bucket: Option<String>,
+    pub bucket: Option<String>,
     server: Option<Child>,
     pub shape: Shape,
     pub is_isolated: bool,

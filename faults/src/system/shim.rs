@@ -18,6 +18,16 @@ pub(crate) enum Switch {
     SyncsFail,
     WritesFail,
     SyncsLie,
+    /// Which `Syncs` are delayed.
+    DelayedSyncs,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Syncs {
+    All,
+    OfTicks,
+    OfRows,
+    OfFolders,
 }
 
 pub(crate) struct Shim {
@@ -33,7 +43,7 @@ impl Shim {
         let roles = ["gateway", "store", "sequencer", "worker"];
         let names = roles.iter().flat_map(|role| (0..8).map(move |place| format!("{role}-{place}")));
         for name in names.chain(["serve".to_owned()]) {
-            fs::write(folder.join(name), [0; 5 * size_of::<i64>()])?;
+            fs::write(folder.join(name), [0; 6 * size_of::<i64>()])?;
         }
         Ok(Self { folder })
     }
