@@ -45,6 +45,14 @@ the suite now asks only that the cluster carry on without that node.
 
 **Seen.** The first short run that dealt `resize`. Two groups of its options had one name, which only a debug build checks.
 
+## A sync could succeed after its sibling had failed
+
+**Seen.** Not as a breach, but in the log of the false stall below: after one thread's sync had failed, another was still syncing while
+the first printed its backtrace.
+
+**Cause.** Linux reports a failed write-back once, so the second sync of the same folder could succeed, and its batch be acknowledged.
+Syncs of folders now take turns, under a lock that a failure never releases.
+
 ## The suite's own mistakes
 
 **A stall that was a slow exit.** `--shape serve --drives --seed 203 --memory 256MiB` waited two minutes for an acknowledgement after

@@ -109,7 +109,7 @@ const fn portable(name: &'static str, sql: &'static str) -> View {
 }
 
 /// The views that exist throughout. The others exist only as short-lived copies, which need operators of their own.
-pub(crate) const STANDING: &[View] = VIEWS.split_at(14).0;
+pub(crate) const STANDING: &[View] = VIEWS.split_at(16).0;
 
 /// The view that a row can break.
 pub(crate) const FALLIBLE: &str = "shares";
@@ -139,6 +139,17 @@ pub(crate) const VIEWS: &[View] = &[
         "stocked",
         "SELECT name, count(item) AS items, count(DISTINCT item) AS kinds
          FROM members LEFT JOIN stock ON shelf = credit GROUP BY name",
+    ),
+    portable(
+        "ladder",
+        "SELECT name, sum(credit) OVER (PARTITION BY club ORDER BY credit) AS so_far,
+                lag(credit) OVER (PARTITION BY club ORDER BY credit, name) AS below FROM members",
+    ),
+    portable(
+        "heirs",
+        "WITH RECURSIVE line (credit) AS (
+           SELECT 0 UNION SELECT heir.credit FROM line JOIN members heir ON heir.credit / 3 = line.credit
+         ) SELECT credit FROM line",
     ),
     View {
         name: "quiet",
