@@ -53,6 +53,15 @@ the first printed its backtrace.
 **Cause.** Linux reports a failed write-back once, so the second sync of the same folder could succeed, and its batch be acknowledged.
 Syncs of folders now take turns, under a lock that a failure never releases.
 
+## With several squads, a rebuild forgets the last minute
+
+**Seen.** `faults run --bin B --isolate --drives --shape squads --seed 250 --seconds 290`, after `empty-all-workers`. A squad had no
+checkpoint left, so every cell built its views again, and their history began there. Reads and resumptions of two seconds earlier
+got 410, 305 times, where promise 3 says a minute. Two one-off queries got 400 `cancelled`, where resending would have helped. No
+answer was wrong.
+
+**Cause.** Not yet known.
+
 ## The suite's own mistakes
 
 **A stall that was a slow exit.** `--shape serve --drives --seed 203 --memory 256MiB` waited two minutes for an acknowledgement after
