@@ -45,7 +45,7 @@ pub struct Shape {
     /// Among how many squads the workers and the work are divided, for good [default: one for every nine workers].
     #[arg(long, value_name = "N")]
     pub squads: Option<usize>,
-    /// How many of the squads hold no tables, and only merge what the others find.
+    /// How many of the squads hold no tables, and only merge what the others find [default: a fifth, if over 16].
     #[arg(long, value_name = "N")]
     pub mergers: Option<usize>,
     /// How many workers make a cell [default: as many as leave each squad a twin and a spare].
@@ -130,7 +130,7 @@ impl Shape {
             etcd_urls: self.etcd_urls.clone(),
             bucket: self.bucket.clone(),
             squads: Some(squads),
-            mergers: self.mergers,
+            mergers: self.mergers.or_else(|| sizing::mergers(squads)),
             draining: None,
             processes_per_cell: Some(per_cell),
             threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, seated, machines, squads))),

@@ -11,15 +11,22 @@ const MOST_SQUADS: usize = 50;
 const PROCESSES_PER_CELL: usize = 4;
 /// Timely takes two threads for each other process of the cell, so beyond this a worker has over twenty.
 const SMALL_CELL: usize = 8;
+/// Beyond so many squads, it pays to have a fifth of them merge for the others, who then write to those alone.
+const MOST_EQUAL_SQUADS: usize = 16;
+const SQUADS_A_MERGER: usize = 5;
 const MOST_THREADS_PER_CELL: usize = 12;
 /// What a worker takes of a core for each tick, and more for each squad that its cell writes to, with slack.
-const TICK_COST_US: usize = 8_000;
+const TICK_COST_US: usize = 12_000;
 const TICK_COST_A_SQUAD_US: usize = 200;
 const USUAL_TICK_MS: u64 = 50;
 
 pub(crate) fn squads(workers: usize, processes_per_cell: Option<usize>) -> usize {
     let with_a_spare = PAIR * processes_per_cell.unwrap_or(PROCESSES_PER_CELL) + 1;
     (workers / with_a_spare).clamp(1, MOST_SQUADS)
+}
+
+pub(crate) fn mergers(squads: usize) -> Option<usize> {
+    (squads > MOST_EQUAL_SQUADS).then_some(squads / SQUADS_A_MERGER)
 }
 
 /// Leaves a spare, or one for each twin if they are on different machines, since then they can't share it. To keep
