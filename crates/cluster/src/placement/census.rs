@@ -116,8 +116,9 @@ impl Census {
 
     /// Those who could join a cell on this worker's side, if the `released` were idle too.
     fn free_beside(&self, me: usize, released: &[usize]) -> impl Iterator<Item = usize> {
-        let is_free =
-            |worker: &usize| self.standings.get(*worker) == Some(&Standing::Idle) || released.contains(worker);
+        let is_invited = move |worker: &usize| self.cells().any(|cell| cell.members.contains(worker));
+        let is_idle = move |worker: &usize| self.standings.get(*worker) == Some(&Standing::Idle) && !is_invited(worker);
+        let is_free = move |worker: &usize| is_idle(worker) || released.contains(worker);
         (0..self.seats.staying).filter(is_free).filter(move |&worker| self.seats.are_on_one_side(worker, me))
     }
 }

@@ -53,6 +53,13 @@ fn no_cell_is_founded_short_of_members_or_beside_two_others() {
 }
 
 #[test]
+fn workers_who_have_yet_to_get_their_invitation_are_left_alone() {
+    let mut census = census("aa..", "mmmm", 2);
+    census.standings[1] = Standing::Idle;
+    assert_eq!([census.cell_to_found(1), census.cell_to_found(2)], [None, Some(vec![2, 3])]);
+}
+
+#[test]
 fn of_three_cells_one_makes_way_and_only_for_two_that_are_caught_up() {
     assert_eq!(story("ABC", "mmm", 1), "ABC AB.");
     assert_eq!(story("aBC", "mmm", 1), "aBC .BC");

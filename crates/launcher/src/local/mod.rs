@@ -22,6 +22,7 @@ use deltaflow_quorum::etcd;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rustix::process::Signal;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::network::Network;
@@ -141,7 +142,10 @@ impl LocalCluster {
     /// Kills every node, which is safe since whatever was acknowledged is on disk, and removes the namespaces.
     pub async fn stop(&self) -> Result<()> {
         let _lock = self.lock()?;
-        join_all(self.listing()?.nodes.iter().map(|node| node.process.kill())).await;
+        let nodes = self.listing()?.nodes;
+        // Or the last to go would set about replacing the first, and without their checkpoints.
+        nodes.iter().for_each(|node| node.process.signal(Signal::STOP));
+        join_all(nodes.iter().map(|node| node.process.kill())).await;
         self.network.as_ref().map_or(Ok(()), |network| network.remove(&self.roster))
     }
 
