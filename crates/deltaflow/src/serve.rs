@@ -37,7 +37,7 @@ pub struct Options {
     /// How many threads maintain the views.
     #[arg(long, value_name = "N", default_value_t = default_workers())]
     pub workers: usize,
-    /// How much of the views' state is kept in memory, such as 4GiB. The rest goes to disk [default: half the machine's].
+    /// How much memory to use, such as 4GiB. State that doesn't fit goes to disk [default: half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
 }

@@ -7,8 +7,7 @@ use bytesize::ByteSize;
 /// For a system that won't say what it has.
 const ASSUMED_MEMORY: ByteSize = ByteSize::gib(8);
 
-/// How much memory the views' state may take unless the operator says: half of the machine's, or of the container's.
-/// The rest is for feeds, for work in flight, and for the system to cache what was spilled.
+/// How much memory the workers may take unless the operator says: half of the machine's, or of the container's.
 pub fn usual_memory() -> ByteSize {
     let number = |path, place| std::fs::read_to_string(path).ok()?.split_whitespace().nth(place)?.parse().ok();
     let machine = number("/proc/meminfo", 1).map_or(ASSUMED_MEMORY, ByteSize::kib);

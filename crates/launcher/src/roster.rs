@@ -56,7 +56,7 @@ pub struct Roster {
     /// How many threads each worker runs. Set it if their machines differ [default: by the machine's cores].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
-    /// How much of the views' state each worker keeps in memory. The rest goes to disk [default: half its machine's].
+    /// How much memory each worker uses. State that doesn't fit goes to disk [default: half its machine's].
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "in_bytes")]
     pub memory: Option<ByteSize>,

@@ -18,7 +18,7 @@ pub struct Batch {
 
 /// The opening rows, all due at `start_ms`, and then `rate` scans a second for `length_ms`, by rising due time.
 pub fn batches(schema: Schema, rate: u64, start_ms: u64, length_ms: u64) -> impl Iterator<Item = Batch> {
-    let traffic = Traffic { seed: 1, rate, schema, trucks: 1 };
+    let traffic = Traffic { seed: 1, rate, schema, trucks: 1, steady: false };
     let batch = move |dispatch: Dispatch| {
         let rows = traffic.rows(&dispatch);
         let (deletes, (table, rows)) = (matches!(rows, Rows::Cancellations(_)), rows.to_arrow());

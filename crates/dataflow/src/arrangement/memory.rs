@@ -1,7 +1,8 @@
 //! Keeps a process's arrangements within a budget, by leaving to the disk the pages that have gone longest unused.
 //!
 //! A thread of its own keeps some room free. If it falls behind, whoever needs room makes it, so merges and restores
-//! keep the budget too. See `journal/spilling.md`.
+//! keep the budget too. The budget is for the whole process: the keeper sees how much else is resident, and leaves the
+//! arrangements what remains, though never less than half. See `journal/spilling.md`.
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,6 +27,8 @@ const BURST_BYTES: usize = 8 << 20;
 #[derive(Debug)]
 pub struct Memory {
     budget_bytes: usize,
+    /// The arrangements' share of the budget.
+    allowed_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
     /// Counts the pages that have joined `evictable`.
     clock: AtomicU64,
@@ -40,6 +43,7 @@ impl Memory {
     pub fn new(budget_bytes: usize, folder: PathBuf) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
+            allowed_bytes: AtomicUsize::new(budget_bytes / 2),
             used_bytes: AtomicUsize::new(0),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
@@ -61,7 +65,7 @@ impl Memory {
         self.used_bytes.load(Relaxed)
     }
 
-    pub(super) fn has_spilled(&self) -> bool {
+    pub(super) fn may_have_spilled(&self) -> bool {
         self.keeper.is_completed()
     }
 
@@ -75,7 +79,7 @@ impl Memory {
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
         if used > self.comfortable_bytes() {
             self.keeper.call_once(|| start_keeper(Arc::downgrade(self)));
-            self.evict_down_to(self.budget_bytes, 2 * bytes);
+            self.evict_down_to(self.allowed_bytes.load(Relaxed), 2 * bytes);
         }
         // However full memory is, so few rows are not worth a block of the disk.
         if page.row_bytes() > (self.budget_bytes / 4096).min(1024) {
@@ -102,7 +106,16 @@ impl Memory {
     }
 
     fn comfortable_bytes(&self) -> usize {
-        self.budget_bytes - self.budget_bytes / SLACK
+        self.allowed_bytes.load(Relaxed) - self.budget_bytes / SLACK
+    }
+
+    /// Makes room, and says whether there is more to make.
+    fn keep(&self) -> bool {
+        let others = resident_bytes().map_or(0, |resident| resident.saturating_sub(self.used_bytes()));
+        self.allowed_bytes.store(self.budget_bytes.saturating_sub(others).max(self.budget_bytes / 2), Relaxed);
+        let is_behind = self.evict_down_to(self.comfortable_bytes(), BURST_BYTES);
+        self.disk.tidy();
+        is_behind
     }
 
     /// Evicts until no more than `target_bytes` are used, and says whether it stopped short because it had freed
@@ -159,13 +172,17 @@ impl Drop for Charge {
     }
 }
 
+/// Of this process, where the system says.
+fn resident_bytes() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes: usize = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kibibytes << 10)
+}
+
 /// If no thread can be had, the budget is still kept, by those who need the room.
 fn start_keeper(memory: Weak<Memory>) {
     let keep = move || {
-        while let Some(memory) = memory.upgrade() {
-            let is_behind = memory.evict_down_to(memory.comfortable_bytes(), BURST_BYTES);
-            memory.disk.tidy();
-            drop(memory);
+        while let Some(is_behind) = memory.upgrade().map(|memory| memory.keep()) {
             if !is_behind {
                 std::thread::sleep(KEEPER_REST);
             }

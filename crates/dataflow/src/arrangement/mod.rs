@@ -218,7 +218,7 @@ impl Arrangement {
 
     /// About how many of its bytes are only on disk.
     pub(crate) fn spilled_bytes(&self) -> usize {
-        if self.memory.has_spilled() { self.written().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
+        if self.memory.may_have_spilled() { self.written().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
     }
 
     /// Merges a little if over half of a large arrangement would cancel, and says whether it did. Left to itself the

@@ -14,6 +14,7 @@ Examples:
   deltaflow bench --rate 50000                        one process, for a minute
   deltaflow bench --nodes 12 --find-max               the highest rate that a cluster holds
   deltaflow bench --rate 50000 --hold 50000000 --kill-after 30     recovery from kill -9
+  deltaflow bench --hold 50000000 --steady --start-at $(($(date +%s) + 90)) -- --memory 1GiB     cold state
   deltaflow bench --producers 39000 --dashboards 2000 --processes 3 --nodes 14 -- --gateways 4     many clients
   deltaflow bench --http HOST:7070 --lane 1/4 --start-at TIME      one of four machines' share")]
 pub struct Options {
@@ -74,6 +75,10 @@ pub(super) struct Load {
     /// First loads this many scans, as fast as they are accepted.
     #[arg(long, value_name = "SCANS", default_value_t = 0)]
     pub hold: u64,
+    /// Makes those scans the whole retention, up to --start-at. So they expire as fast as new ones come, and backlogs
+    /// are for parcels from their oldest tenth.
+    #[arg(long, requires_all = ["hold", "start_at"], conflicts_with_all = ["lateness", "retention", "processes"])]
+    pub steady: bool,
     /// Creates three more views halfway through.
     #[arg(long, conflicts_with = "kill_after")]
     pub late_views: bool,
@@ -84,7 +89,7 @@ pub(super) struct Load {
     #[arg(long, value_name = "I/N", default_value_t = Lane::ONLY, hide_default_value = true, requires = "start_at")]
     pub lane: Lane,
     /// When all lanes begin, in Unix seconds. Leave lane 0 time to set up, and keep the machines' clocks in step.
-    #[arg(long, value_name = "TIME", requires = "http")]
+    #[arg(long, value_name = "TIME")]
     pub start_at: Option<u64>,
 }
 
@@ -121,8 +126,10 @@ pub(super) const MOST_RATE: u64 = 5_000_000;
 
 impl Load {
     pub(super) fn traffic(&self) -> Traffic {
-        let schema = Schema { lateness_s: self.lateness, retention_s: self.retention, views: self.views as usize };
-        Traffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks }
+        let held_s = (self.history_ms() / 1000) as u32;
+        let (lateness_s, retention_s) = if self.steady { (held_s, held_s) } else { (self.lateness, self.retention) };
+        let schema = Schema { lateness_s, retention_s, views: self.views as usize };
+        Traffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks, steady: self.steady }
     }
 
     /// The options that another lane needs, to send its share of the same stream.

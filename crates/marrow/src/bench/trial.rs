@@ -98,7 +98,8 @@ impl Trial<'_> {
         let created_ms = now_ms();
         eprintln!("created {} views in {} ms", traffic.schema.views, created_ms.saturating_sub(began_ms));
 
-        let (start_ms, mut ledger) = (created_ms - history_ms, Vec::new());
+        let end_ms = self.load.start_at.filter(|_| self.load.steady).map_or(created_ms, |seconds| seconds * 1000);
+        let (start_ms, mut ledger) = (end_ms - history_ms, Vec::new());
         let dispatches = traffic.opening(start_ms).chain(traffic.history(start_ms, history_ms));
         sender::send(sender::pool(&self.client, LOADING), traffic, dispatches, |sent| ledger.push(sent)).await?;
         let rows = ledger.iter().map(|sent| sent.applied.receipt.accepted).sum();

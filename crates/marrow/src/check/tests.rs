@@ -7,7 +7,7 @@ const START_MS: u64 = 1_798_761_600_000;
 
 /// As if an engine had stamped each batch of twelve seconds' traffic the moment it was due.
 fn tables_at(time: u64) -> Tables {
-    let traffic = Traffic { seed: 1, rate: 20_000, schema: Schema::default(), trucks: 1 };
+    let traffic = Traffic { seed: 1, rate: 20_000, schema: Schema::default(), trucks: 1, steady: false };
     let dispatches = traffic.opening(START_MS).chain(traffic.stream(START_MS, 0..12_000, Lane::ONLY));
     let apply = |(dispatch, order): (Dispatch, u64)| Applied {
         receipt: Receipt { stamp: dispatch.due_ms(), order, accepted: 0, refused: Vec::new() },

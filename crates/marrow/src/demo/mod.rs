@@ -40,7 +40,8 @@ pub struct Demo {
 impl Demo {
     pub async fn run(&self) -> Result<()> {
         let client = Client::new(vec![self.http.to_string()], None)?;
-        let traffic = Traffic { seed: 1, rate: self.rate, schema: Schema::default(), trucks: OTHER_BACKLOGS };
+        let traffic =
+            Traffic { seed: 1, rate: self.rate, schema: Schema::default(), trucks: OTHER_BACKLOGS, steady: false };
         set_up(&client, traffic).await?;
 
         let board = RefCell::new(Board::default());

@@ -45,6 +45,9 @@ pub(crate) struct Traffic {
     pub schema: Schema,
     /// How many trucks upload their backlogs within one second, once in each cycle.
     pub trucks: u64,
+    /// Whether the traffic comes after a whole retention of history, as on any day but the first. Backlogs are then for
+    /// parcels from the oldest tenth of that.
+    pub steady: bool,
 }
 
 /// Names one batch.

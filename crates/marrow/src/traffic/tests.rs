@@ -9,7 +9,7 @@ use crate::rows::{Manifest, Scan};
 const START_MS: u64 = 1_798_761_600_000;
 
 fn traffic() -> Traffic {
-    Traffic { seed: 1, rate: 12_345, schema: Schema::default(), trucks: 1 }
+    Traffic { seed: 1, rate: 12_345, schema: Schema::default(), trucks: 1, steady: false }
 }
 
 fn cycle(traffic: Traffic, lanes: u64) -> impl Iterator<Item = Dispatch> {

@@ -145,10 +145,10 @@ impl<'a> World<'a> {
         }
     }
 
-    /// The parcels that are live at the start were booked evenly over the scans' retention.
+    /// The parcels that are live at the start were booked evenly over the scans' retention, unless history is to fill that.
     fn created_at(&self, parcel: u64) -> Micros {
         let at_start = self.traffic.live_parcels();
-        let seconds_apart = if parcel < at_start {
+        let seconds_apart = if parcel < at_start && !self.traffic.steady {
             f64::from(self.traffic.schema.retention_s) / at_start as f64
         } else {
             SCANS_PER_PARCEL as f64 / self.traffic.rate as f64
@@ -195,7 +195,8 @@ impl<'a> World<'a> {
     /// One silent truck's scans of the parcels on three routes, from ten minutes that are five hours past.
     fn backlog(&mut self) -> Vec<Scan> {
         let count = (self.traffic.rate / 5).clamp(10, LARGEST_BACKLOG);
-        let mut load: Vec<u64> = (0..2 * count).map(|_| self.live_parcel()).collect();
+        let parcels = if self.traffic.steady { self.oldest_tenth() } else { self.live.clone() };
+        let mut load: Vec<u64> = (0..2 * count).map(|_| self.one_of(&parcels)).collect();
         let routes = [load[0], load[1], load[2]].map(|parcel| self.route_of(parcel, Fact::Route));
         load.retain(|&parcel| routes.contains(&self.route_of(parcel, Fact::Route)));
 
@@ -233,7 +234,18 @@ impl<'a> World<'a> {
     }
 
     fn live_parcel(&mut self) -> u64 {
-        self.live.start + self.dice.below((self.live.end - self.live.start) as i64) as u64
+        self.one_of(&self.live.clone())
+    }
+
+    fn one_of(&mut self, parcels: &Range<u64>) -> u64 {
+        parcels.start + self.dice.below((parcels.end - parcels.start) as i64) as u64
+    }
+
+    /// The parcels that were booked in the first tenth of the time for which scans are now held.
+    fn oldest_tenth(&self) -> Range<u64> {
+        let retention_ms = u64::from(self.traffic.schema.retention_s) * 1000;
+        let from_ms = self.dispatch.slot.start.saturating_sub(retention_ms);
+        booked_by(self.traffic, from_ms)..booked_by(self.traffic, from_ms + retention_ms / 10) + 1
     }
 
     fn bulk(&self, first: u64) -> Range<u64> {
