@@ -244,6 +244,9 @@ impl ColumnBuilder {
         if !self.nulls.contains(&true) {
             self.nulls = Vec::new();
         }
+        if let Values::Strings(strings) = &mut self.values {
+            *strings = std::mem::take(strings).shared();
+        }
         Column(Arc::new(self))
     }
 

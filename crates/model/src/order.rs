@@ -80,7 +80,7 @@ impl<'a> RowOrder<'a> {
 
     #[inline]
     pub fn equal(&self, left: usize, right: usize) -> bool {
-        self.terms.iter().all(|term| term.compare(left, right).is_eq())
+        self.terms.iter().all(|term| term.is_equal(left, right))
     }
 
     /// Sorts some rows of a chunk that is compared with itself, and passes each set that ties to `visit`, in order.
@@ -93,7 +93,7 @@ impl<'a> RowOrder<'a> {
 }
 
 fn sort(terms: &[Term<'_>], rows: &mut [u32], visit: &mut impl FnMut(&[u32])) {
-    let alike = |term: &&Term<'_>| rows.iter().skip(1).all(|&row| term.compare(rows[0] as usize, row as usize).is_eq());
+    let alike = |term: &&Term<'_>| rows.iter().skip(1).all(|&row| term.is_equal(rows[0] as usize, row as usize));
     match terms[terms.iter().take_while(alike).count()..].split_first() {
         None => visit(rows),
         Some((Term { values: Pair::Words(words, _), nulls: None, key }, rest)) => {
@@ -113,6 +113,16 @@ fn sort_by(rows: &mut [u32], rest: &[Term<'_>], visit: &mut impl FnMut(&[u32]), 
 }
 
 impl Term<'_> {
+    #[inline(always)]
+    fn is_equal(&self, left: usize, right: usize) -> bool {
+        let is_null = |nulls: &[bool], row: usize| nulls.get(row) == Some(&true);
+        self.nulls.is_none_or(|[these, those]| is_null(these, left) == is_null(those, right))
+            && match self.values {
+                Pair::Words(these, those) => these[left] == those[right],
+                Pair::Strings(these, those) => these.is_equal(left, those, right),
+            }
+    }
+
     #[inline(always)]
     fn compare(&self, left: usize, right: usize) -> Ordering {
         if let Some([left_nulls, right_nulls]) = self.nulls {

@@ -1,15 +1,24 @@
 //! A column of byte strings, in which the short ones cost no more to move, compare or hash than a number.
 
 use std::cmp::Ordering;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
 
 /// Byte strings, each behind a view of sixteen bytes.
 ///
 /// A view holds a string of up to `INLINE` bytes itself, padded with zeros and followed by its length, so that two
-/// such views compare as big-endian numbers. A longer string lies in `heap`, and its view says where.
+/// such views compare as big-endian numbers. A longer string lies in `heap`, and its view says where. Strings that
+/// are picked from others share their heap, so sorting and filtering move views alone.
 #[derive(Clone, Debug, Default)]
 pub struct Strings {
     views: Vec<View>,
-    heap: Vec<u8>,
+    heap: Heap,
+}
+
+#[derive(Clone, Debug)]
+enum Heap {
+    Growing(Vec<u8>),
+    Shared(Arc<Vec<u8>>),
 }
 
 type View = [u8; 16];
@@ -17,10 +26,12 @@ type View = [u8; 16];
 const INLINE: usize = 15;
 /// In place of the length, in the view of a string that lies in the heap.
 const IN_HEAP: u8 = u8::MAX;
+/// A few strings are copied, rather than keep alive a heap that is more than this many times their size.
+const MOST_WASTE: usize = 4;
 
 impl Strings {
     pub fn with_capacity(strings: usize) -> Self {
-        Self { views: Vec::with_capacity(strings), heap: Vec::new() }
+        Self { views: Vec::with_capacity(strings), heap: Heap::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -35,11 +46,7 @@ impl Strings {
     pub fn get(&self, index: usize) -> &[u8] {
         let view = &self.views[index];
         match view[INLINE] {
-            IN_HEAP => {
-                let place = u128::from_le_bytes(*view);
-                let (start, len) = (place as u64 as usize, (place >> 64) as u32 as usize);
-                &self.heap[start..start + len]
-            }
+            IN_HEAP => &self.heap[place(view)],
             len => &view[..usize::from(len)],
         }
     }
@@ -50,17 +57,7 @@ impl Strings {
 
     #[inline]
     pub fn push(&mut self, string: &[u8]) {
-        let mut view = View::default();
-        if string.len() <= INLINE {
-            view[..string.len()].copy_from_slice(string);
-            view[INLINE] = string.len() as u8;
-        } else {
-            let len = u32::try_from(string.len()).expect("a value is smaller than 4 GiB");
-            view = (self.heap.len() as u128 | u128::from(len) << 64).to_le_bytes();
-            view[INLINE] = IN_HEAP;
-            self.heap.extend_from_slice(string);
-        }
-        self.views.push(view);
+        self.push_joined([string, &[]]);
     }
 
     /// Appends the string at `index` in `source`.
@@ -80,21 +77,32 @@ impl Strings {
 
     /// Appends the strings at `indices` in `source`.
     pub fn extend_from(&mut self, source: &Self, indices: impl Iterator<Item = usize>) {
-        if source.heap.is_empty() {
-            let views = &source.views[..];
-            self.views.extend(indices.map(move |index| views[index]));
-        } else {
-            indices.for_each(|index| self.push_from(source, index));
+        let (start, views) = (self.len(), &source.views[..]);
+        self.views.extend(indices.map(move |index| views[index]));
+        if !source.heap.is_empty() {
+            self.adopt(start, &source.heap);
         }
     }
 
     /// Compares the string at `index` with the one at `other_index` in `other`.
     #[inline]
     pub fn compare(&self, index: usize, other: &Self, other_index: usize) -> Ordering {
-        match (self.inline(index), other.inline(other_index)) {
-            (Some(this), Some(that)) => this.cmp(&that),
-            _ => self.get(index).cmp(other.get(other_index)),
+        if let (Some(this), Some(that)) = (self.inline(index), other.inline(other_index)) {
+            return this.cmp(&that);
         }
+        let (this, that) = (self.get(index), other.get(other_index));
+        if std::ptr::eq(this, that) { Ordering::Equal } else { this.cmp(that) }
+    }
+
+    /// Whether [`compare`](Self::compare) would find them equal. Long strings mostly differ in their length or their end.
+    #[inline]
+    pub fn is_equal(&self, index: usize, other: &Self, other_index: usize) -> bool {
+        let (this, that) = (&self.views[index], &other.views[other_index]);
+        if this[INLINE] != IN_HEAP || that[INLINE] != IN_HEAP {
+            return this == that;
+        }
+        let (this, that) = (&self.heap[place(this)], &other.heap[place(that)]);
+        std::ptr::eq(this, that) || this.last_chunk::<8>() == that.last_chunk() && this == that
     }
 
     /// The string at `index` as a number that orders as the string does, if it is short enough to be one.
@@ -113,9 +121,9 @@ impl Strings {
         (0..self.len()).map(head).collect()
     }
 
-    /// Whether every string is short enough to be a [number](Self::inline).
-    pub(crate) fn are_inline(&self) -> bool {
-        self.heap.is_empty()
+    /// Whether each of these strings is short enough to be a [number](Self::inline).
+    pub(crate) fn are_inline(&self, indices: Range<usize>) -> bool {
+        self.heap.is_empty() || self.views[indices].iter().all(|view| view[INLINE] != IN_HEAP)
     }
 
     /// Whether some string has this [number](Self::inline).
@@ -129,14 +137,123 @@ impl Strings {
         self.views.extend(numbers.map(u128::to_be_bytes));
     }
 
-    pub(crate) fn shrink_to_fit(&mut self) {
-        self.views.shrink_to_fit();
-        self.heap.shrink_to_fit();
+    /// Appends strings that each come in two parts. One that lies where the one before did is not copied again.
+    pub(crate) fn extend_joined<'a>(&mut self, strings: impl Iterator<Item = [&'a [u8]; 2]>) {
+        let mut previous: Option<[&[u8]; 2]> = None;
+        for parts in strings {
+            match previous.replace(parts) {
+                Some([head, rest]) if std::ptr::eq(head, parts[0]) && std::ptr::eq(rest, parts[1]) => {
+                    self.views.push(self.views[self.len() - 1]);
+                }
+                _ => self.push_joined(parts),
+            }
+        }
+    }
+
+    /// The same strings, with a heap that others can share.
+    pub(crate) fn shared(self) -> Self {
+        match self.heap {
+            Heap::Growing(heap) if !heap.is_empty() => Self { heap: Heap::Shared(heap.into()), ..self },
+            _ => self,
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.views) + self.heap.len()
     }
+
+    #[inline]
+    fn push_joined(&mut self, [head, rest]: [&[u8]; 2]) {
+        let (mut view, len) = (View::default(), head.len() + rest.len());
+        if len <= INLINE {
+            view[..head.len()].copy_from_slice(head);
+            view[head.len()..len].copy_from_slice(rest);
+            view[INLINE] = len as u8;
+        } else {
+            let heap = self.heap.with_room_for(len, self.views.len(), self.views.capacity());
+            view = view_of(heap.len(), len);
+            heap.extend_from_slice(head);
+            heap.extend_from_slice(rest);
+        }
+        self.views.push(view);
+    }
+
+    /// Makes good the views from `start` on, which point into `source`.
+    fn adopt(&mut self, start: usize, source: &Heap) {
+        let (len, capacity) = (self.views.len(), self.views.capacity());
+        let long = self.views[start..].iter_mut().filter(|view| view[INLINE] == IN_HEAP);
+        let mut long: Vec<&mut View> = long.collect();
+        let bytes: usize = long.iter().map(|view| place(view).len()).sum();
+        match (&self.heap, source) {
+            _ if bytes == 0 => {}
+            (Heap::Shared(own), Heap::Shared(theirs)) if Arc::ptr_eq(own, theirs) => {}
+            (own, Heap::Shared(theirs)) if own.is_empty() && bytes * MOST_WASTE >= theirs.len() => {
+                self.heap = source.clone();
+            }
+            _ if bytes >= source.len() => {
+                let heap = self.heap.with_room_for(source.len(), len, capacity);
+                long.iter_mut().for_each(|view| **view = view_of(heap.len() + place(view).start, place(view).len()));
+                heap.extend_from_slice(source);
+            }
+            _ => {
+                let heap = self.heap.with_room_for(bytes, len, capacity);
+                for view in long {
+                    let string = &source[place(view)];
+                    *view = view_of(heap.len(), string.len());
+                    heap.extend_from_slice(string);
+                }
+            }
+        }
+    }
+}
+
+impl Heap {
+    /// If it must grow, it is by as much as `expected` strings would need, going by the first so many.
+    #[inline]
+    fn with_room_for(&mut self, bytes: usize, strings: usize, expected: usize) -> &mut Vec<u8> {
+        const MOST_GUESSED_BYTES: usize = 1 << 20;
+        if let Self::Shared(shared) = self {
+            *self = Self::Growing(Arc::unwrap_or_clone(std::mem::take(shared)));
+        }
+        let Self::Growing(heap) = self else { unreachable!("it was just made so") };
+        if heap.capacity() - heap.len() < bytes {
+            let guess = (heap.len() + bytes) / strings.max(1) * expected.saturating_sub(strings);
+            heap.reserve(bytes + guess.min(MOST_GUESSED_BYTES));
+        }
+        heap
+    }
+}
+
+impl Default for Heap {
+    fn default() -> Self {
+        Self::Growing(Vec::new())
+    }
+}
+
+impl Deref for Heap {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Growing(heap) => heap,
+            Self::Shared(heap) => heap,
+        }
+    }
+}
+
+#[inline]
+fn view_of(start: usize, len: usize) -> View {
+    let len = u32::try_from(len).expect("a value is smaller than 4 GiB");
+    (start as u128 | u128::from(len) << 64 | u128::from(IN_HEAP) << 120).to_le_bytes()
+}
+
+/// Where in the heap a long string lies.
+#[inline]
+fn place(view: &View) -> Range<usize> {
+    let place = u128::from_le_bytes(*view);
+    let (start, len) = (place as u64 as usize, (place >> 64) as u32 as usize);
+    start..start + len
 }
 
 impl<S: AsRef<[u8]>> FromIterator<S> for Strings {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bits::{BitRows, Field, Loom};
 use super::dictionary;
+use super::texts::Texts;
 use crate::column::Values;
 use crate::{Column, ColumnBuilder, Layout, Strings, Value};
 
@@ -18,10 +19,12 @@ pub(super) struct PackedColumn {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Encoding {
     Words(Field),
-    /// Positions in a list of the distinct strings.
+    /// Positions in a list of the distinct strings, which are short.
     Listed(Field, Box<Strings>),
     /// Short strings that seldom repeat, as the halves of their [numbers](Strings::inline).
     Halves(Box<[Field; 2]>),
+    /// Positions in a list of the distinct strings, some of which are long.
+    Long(Field, Box<Texts>),
 }
 
 impl PackedColumn {
@@ -36,10 +39,14 @@ impl PackedColumn {
                 let words: Vec<i64> = words.map(|(&word, &null)| if null { stand_in } else { word }).collect();
                 Encoding::Words(loom.add(words))
             }
-            (Values::Strings(strings), _) => match dictionary::encode(strings, rows.clone()) {
+            (Values::Strings(strings), _) if !strings.are_inline(rows.clone()) => {
+                let (distinct, positions) = dictionary::of_long(strings, rows);
+                Encoding::Long(loom.add(positions), Box::new(Texts::new(&distinct)))
+            }
+            (Values::Strings(strings), _) => match dictionary::of_short(strings, rows.clone()) {
                 Some((distinct, positions)) => Encoding::Listed(loom.add(positions), Box::new(distinct)),
                 None => Encoding::Halves(Box::new([64, 0].map(|shift| {
-                    let half = |row| (strings.inline(row).expect("long strings are listed") >> shift) as i64;
+                    let half = |row| (strings.inline(row).expect("the strings are short") >> shift) as i64;
                     loom.add(rows.clone().map(half).collect::<Vec<_>>())
                 }))),
             },
@@ -57,6 +64,7 @@ impl PackedColumn {
             _ if self.nulls.as_ref().is_some_and(|nulls| packed.get(**nulls, row) != 0) => Value::Null,
             Encoding::Words(words) => Value::Word(packed.get(*words, row)),
             Encoding::Listed(positions, list) => Value::Bytes(list.get(packed.get(*positions, row) as usize).into()),
+            Encoding::Long(positions, texts) => Value::Bytes(texts.get(packed.get(*positions, row) as usize).concat()),
             Encoding::Halves(halves) => {
                 let view = join(packed, **halves, row).to_be_bytes();
                 Value::Bytes(view[..usize::from(view[15])].into())
@@ -76,6 +84,11 @@ impl PackedColumn {
                 let halves = **halves;
                 strings.extend_inline(rows.clone().map(move |row| join(packed, halves, row)));
             }
+            (Values::Strings(strings), &Encoding::Long(field, ref texts)) => {
+                let mut positions = Vec::new();
+                packed.unpack(field, rows.clone(), &mut positions);
+                texts.unpack(&positions, strings);
+            }
             _ => panic!("chunks of different layouts were unpacked into one"),
         }
         into.extend_nulls(start, self.nulls.as_deref().map(|&nulls| rows.map(move |row| packed.get(nulls, row) != 0)));
@@ -89,6 +102,7 @@ impl PackedColumn {
             Encoding::Words(_) => 0,
             Encoding::Listed(_, list) => size_of::<Strings>() + list.heap_bytes(),
             Encoding::Halves(halves) => size_of_val(&**halves),
+            Encoding::Long(_, texts) => size_of::<Texts>() + texts.heap_bytes(),
         };
         size_of::<Self>() + values + self.nulls.as_deref().map_or(0, size_of_val)
     }
@@ -96,12 +110,13 @@ impl PackedColumn {
     /// Whether each of `len` rows can be read without going astray.
     pub(super) fn is_sound(&self, packed: &BitRows, len: usize) -> bool {
         let is_held = |field: &Field| packed.holds(len, *field);
+        let is_below =
+            |field: &Field, end| is_held(field) && (0..len).all(|row| (packed.get(*field, row) as usize) < end);
         self.nulls.as_deref().is_none_or(is_held)
             && match &self.values {
                 Encoding::Words(words) => is_held(words),
-                Encoding::Listed(positions, list) => {
-                    is_held(positions) && (0..len).all(|row| (packed.get(*positions, row) as usize) < list.len())
-                }
+                Encoding::Listed(positions, list) => is_below(positions, list.len()),
+                Encoding::Long(positions, texts) => texts.is_sound() && is_below(positions, texts.len()),
                 Encoding::Halves(halves) => {
                     halves.iter().all(is_held) && (0..len).all(|row| Strings::is_inline(join(packed, **halves, row)))
                 }

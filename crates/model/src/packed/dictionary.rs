@@ -2,44 +2,68 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Strings;
 
-/// Short strings are only worth listing if each stands for this many rows.
+/// Short strings are worth listing if each stands for this many rows, and long ones looking for if one in so many is found.
 const LEAST_REPEATS: usize = 8;
 
-/// Returns the distinct strings among `rows`, and for each row its position among them; or nothing, if they are all
-/// short and too many differ.
-pub(super) fn encode(strings: &Strings, rows: Range<usize>) -> Option<(Strings, Vec<i64>)> {
-    let most = if strings.are_inline() { rows.len() / LEAST_REPEATS } else { usize::MAX };
-    if most == 0 {
-        return None;
-    }
-    let (mut distinct, mut codes) = (Strings::default(), HashMap::<&[u8], i64>::default());
-    // Most columns have a few short values, which this finds at a fraction of the map's cost.
+/// Returns the distinct strings among `rows`, which are all short, and for each row its position among them; or
+/// nothing, if too many differ.
+pub(super) fn of_short(strings: &Strings, rows: Range<usize>) -> Option<(Strings, Vec<i64>)> {
+    let most = Some(rows.len() / LEAST_REPEATS).filter(|&most| most > 0)?;
+    let (mut distinct, mut known) = (Vec::new(), HashMap::<u128, i64>::new());
+    // Most columns have a few values, which this finds at a fraction of the map's cost.
     let mut recent = [(u128::MAX, 0); 64];
-    let mut encoded = vec![0; rows.len()];
-    for (row, code) in rows.zip(&mut encoded) {
-        let short = strings.inline(row);
-        let slot =
-            short.map_or(0, |short| ((short >> 64) as u64 ^ short as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58);
-        let (cached, cached_code) = &mut recent[slot as usize];
-        if short != Some(*cached) {
-            *cached = short.unwrap_or(u128::MAX);
-            *cached_code = *codes.entry(strings.get(row)).or_insert_with(|| {
-                distinct.push_from(strings, row);
+    let mut positions = vec![0; rows.len()];
+    for (row, position) in rows.zip(&mut positions) {
+        let short = strings.inline(row).expect("the strings are short");
+        let slot = ((short >> 64) as u64 ^ short as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58;
+        let (cached, cached_position) = &mut recent[slot as usize];
+        if short != *cached {
+            *cached = short;
+            *cached_position = *known.entry(short).or_insert_with(|| {
+                distinct.push(short);
                 distinct.len() as i64 - 1
             });
             if distinct.len() > most {
                 return None;
             }
         }
-        *code = *cached_code;
+        *position = *cached_position;
     }
-    distinct.shrink_to_fit();
-    Some((distinct, encoded))
+    let mut list = Strings::with_capacity(distinct.len());
+    list.extend_inline(distinct.into_iter());
+    Some((list, positions))
+}
+
+/// Returns a list of the strings among `rows`, and for each row its position in it. Neighbours that are equal are
+/// listed once, and so are others if a trial finds enough of those to be worth looking for.
+pub(super) fn of_long(strings: &Strings, rows: Range<usize>) -> (Vec<&[u8]>, Vec<i64>) {
+    const TRIAL: usize = 128;
+    let (mut list, mut positions) = (Vec::<&[u8]>::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
+    let (mut known, mut lookups) = (HashMap::with_capacity(TRIAL.min(rows.len())), 0);
+    for row in rows.clone() {
+        let mut add = || {
+            list.push(strings.get(row));
+            list.len() as i64 - 1
+        };
+        let position = match positions.last() {
+            Some(&previous) if strings.is_equal(row, strings, row - 1) => previous,
+            _ if lookups >= TRIAL && lookups - known.len() < lookups / LEAST_REPEATS => add(),
+            _ => {
+                lookups += 1;
+                if known.len() == TRIAL {
+                    known.reserve(rows.end - row);
+                }
+                *known.entry(strings.get(row)).or_insert_with(add)
+            }
+        };
+        positions.push(position);
+    }
+    (list, positions)
 }
 
 impl Serialize for Strings {

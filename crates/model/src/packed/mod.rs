@@ -8,6 +8,7 @@ mod bits;
 mod column;
 mod dictionary;
 mod stride;
+mod texts;
 
 use std::ops::Range;
 

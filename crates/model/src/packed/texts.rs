@@ -1,0 +1,92 @@
+//! A list of long strings, in which one that begins like an earlier one holds only the rest.
+//!
+//! Addresses, paths and prefixed identifiers mostly differ in their last few bytes. Any string can still be read on its
+//! own, as two slices.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::bits::{BitRows, Field, Loom};
+use crate::Strings;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Texts {
+    len: usize,
+    bytes: Bytes,
+    /// For each string: the start and length of its borrowed beginning, and then those of its own rest.
+    fields: [Field; 4],
+    places: BitRows,
+}
+
+impl Texts {
+    pub(super) fn new(strings: &[&[u8]]) -> Self {
+        let mut bytes = Vec::with_capacity(strings.iter().map(|string| string.len()).sum());
+        let mut places = [(); 4].map(|()| vec![0; strings.len()]);
+        // Strings that are held whole, and where. Those that share their first half are likely to have the same slot.
+        let mut lenders: [(&[u8], usize); 64] = [(&[], 0); 64];
+        for (index, &string) in strings.iter().enumerate() {
+            let half = string.len() / 8 * 4;
+            let sample = string[..half].last_chunk().map_or(0, |&sample| u64::from_le_bytes(sample));
+            let lender = &mut lenders[(sample.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58) as usize];
+            let shared = Some(common_prefix(lender.0, string)).filter(|&shared| shared >= half).unwrap_or(0);
+            let place = [if shared > 0 { lender.1 } else { 0 }, shared, bytes.len(), string.len() - shared];
+            places.iter_mut().zip(place).for_each(|(places, place)| places[index] = place as i64);
+            if shared == 0 {
+                *lender = (string, bytes.len());
+            }
+            bytes.extend_from_slice(&string[shared..]);
+        }
+        let mut loom = Loom::new(strings.len());
+        let fields = places.map(|places| loom.add(places));
+        // A copy, since shrinking in place seldom gives the room back.
+        Self { len: strings.len(), bytes: Bytes::copy_from_slice(&bytes), fields, places: loom.weave(strings.len()) }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub(super) fn get(&self, index: usize) -> [&[u8]; 2] {
+        self.try_get(index).expect("the list was checked when it was read")
+    }
+
+    /// Appends the strings at `positions`. Where they must repeat, each is copied only once.
+    pub(super) fn unpack(&self, positions: &[i64], into: &mut Strings) {
+        if positions.len() > 2 * self.len {
+            let mut all = Strings::with_capacity(self.len);
+            all.extend_joined((0..self.len).map(|index| self.get(index)));
+            into.extend_from(&all.shared(), positions.iter().map(|&position| position as usize));
+        } else {
+            into.extend_joined(positions.iter().map(|&position| self.get(position as usize)));
+        }
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        self.bytes.len() + self.places.bytes()
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        let is_held = self.len <= self.places.bytes() && self.fields.iter().all(|&f| self.places.holds(self.len, f));
+        is_held && (0..self.len).all(|index| self.try_get(index).is_some())
+    }
+
+    #[inline]
+    fn try_get(&self, index: usize) -> Option<[&[u8]; 2]> {
+        let number = |field: usize| self.places.get(self.fields[field], index) as usize;
+        Some([self.bytes.get(number(0)..)?.get(..number(1))?, self.bytes.get(number(2)..)?.get(..number(3))?])
+    }
+}
+
+#[inline]
+fn common_prefix(left: &[u8], right: &[u8]) -> usize {
+    let mut shared = 0;
+    for (&left, &right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
+        let differences = u64::from_le_bytes(left) ^ u64::from_le_bytes(right);
+        if differences != 0 {
+            return shared + differences.trailing_zeros() as usize / 8;
+        }
+        shared += 8;
+    }
+    shared + left[shared..].iter().zip(&right[shared..]).take_while(|(left, right)| left == right).count()
+}
