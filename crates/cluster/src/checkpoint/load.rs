@@ -103,13 +103,12 @@ impl Assembly {
 
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
         let mut run = Run::new(&self.memory);
-        for _ in stored {
+        for &extent in stored {
             let Piece::Pages(pages) = self.piece()? else { return Err(cut_short()) };
+            self.ledger.note_pages(&pages, extent);
             pages.into_iter().for_each(|page| run.push_page(page));
         }
-        let run = Arc::new(run);
-        self.ledger.note(&run, stored);
-        Ok(run)
+        Ok(Arc::new(run))
     }
 
     fn view(&mut self, view: StoredView) -> io::Result<(ViewId, History)> {

@@ -1,33 +1,46 @@
 //! Writes a part, less whatever an earlier part has written already.
 //!
-//! Things that die together share a file: each large run has its own, a checkpoint's small runs have one, and its
-//! views' updates another. Once half of a file is dead, what still lives in it is written again, so the folder stays
-//! within a small multiple of the state.
+//! State is reused by the stretch of pages, since a merge of large runs takes most of their pages over as they are.
+//! Things that die together share a file: a checkpoint's large runs have one, its small runs another, and its views'
+//! updates a third. Once half of a file is dead, what still lives in it is written again, so the folder stays within a
+//! small multiple of the state.
 
 use std::any::Any;
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::{Arc, Weak};
 
-use deltaflow_dataflow::{Run, STATE_VERSION, TraceId, WorkerState};
+use deltaflow_dataflow::{Page, Run, STATE_VERSION, TraceId, WorkerState};
 use deltaflow_model::ViewId;
+use itertools::Itertools;
 
 use super::folder::{DataFile, Folder};
-use super::manifest::{FileId, Manifest, PIECE, Piece, Stored, StoredHead, StoredView};
+use super::manifest::{Extent, FileId, Manifest, PIECE, Piece, Stored, StoredHead, StoredView};
 use super::{Head, Part, PartId};
 use crate::feed::{History, Update};
 
-const OWN_FILE_BYTES: usize = 4 << 20;
+const LARGE_BYTES: usize = 4 << 20;
+/// A part is read with all its files open. Beyond so many, the smallest are written again, into one.
+const MOST_FILES: usize = 500;
 const PAGES_IN_PIECE: usize = 64;
 
 /// What the last part saved or loaded holds, and where.
 #[derive(Default)]
 pub(crate) struct Ledger {
-    /// By the address of a run, a base, or the last update of a stretch. The `Weak` keeps that from being used again.
+    /// By the address of a base, or the last update of a stretch. The `Weak` keeps that from being used again.
     stored: HashMap<usize, (Weak<dyn Any + Send + Sync>, Stored)>,
+    /// By the address of their first page.
+    stretches: HashMap<usize, Arc<Stretch>>,
     file_names: Vec<String>,
     /// Those of the part before, which is kept in case the last turns out to be damaged.
     older_file_names: Vec<String>,
+}
+
+/// Some neighbouring pages that were written as one piece.
+struct Stretch {
+    pages: Vec<Weak<Page>>,
+    extent: Extent,
 }
 
 struct Saving<'a> {
@@ -40,7 +53,8 @@ struct Saving<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Bundle {
-    State,
+    Large,
+    Small,
     Updates,
     Letters,
 }
@@ -62,6 +76,11 @@ impl Ledger {
         self.stored.insert(address(anchor), (Arc::downgrade(anchor) as _, stored.clone()));
     }
 
+    pub(super) fn note_pages(&mut self, pages: &[Arc<Page>], extent: Extent) {
+        let stretch = Stretch { pages: pages.iter().map(Arc::downgrade).collect(), extent };
+        self.stretches.extend(pages.first().map(|first| (address(first), Arc::new(stretch))));
+    }
+
     pub(super) fn note_files(&mut self, manifest: &Manifest) {
         let files: HashSet<FileId> = manifest.extents().map(|extent| extent.file).collect();
         self.file_names = files.into_iter().map(FileId::name).chain([manifest.part.name()]).collect();
@@ -70,11 +89,13 @@ impl Ledger {
     /// Those that are here, which a part fetched from another node's are not, and are at least half alive.
     fn files_worth_keeping(&self, folder: &Folder) -> HashSet<FileId> {
         let mut live_bytes = HashMap::<FileId, u64>::new();
-        for extent in self.stored.values().flat_map(|(_, stored)| stored) {
+        let pages = self.stretches.values().map(|stretch| &stretch.extent);
+        for extent in self.stored.values().flat_map(|(_, stored)| stored).chain(pages) {
             *live_bytes.entry(extent.file).or_default() += extent.bytes as u64;
         }
         let worth_keeping = |(file, bytes): &(FileId, u64)| live_bytes.get(file).is_some_and(|live| 2 * live >= *bytes);
-        folder.data_file_bytes().into_iter().filter(worth_keeping).map(|(file, _)| file).collect()
+        let files = folder.data_file_bytes().into_iter().filter(worth_keeping);
+        files.k_largest_by_key(MOST_FILES, |&(_, bytes)| bytes).map(|(file, _)| file).collect()
     }
 }
 
@@ -94,7 +115,7 @@ impl Saving<'_> {
 
     fn head(&mut self, Head { place, position, views, letters }: Head) -> io::Result<StoredHead> {
         let views = views.into_iter().map(|(id, history)| self.view(id, history)).collect::<io::Result<_>>()?;
-        let store = |sack| self.store(sack, Some(Bundle::Letters), std::iter::once(Piece::Letters(Arc::clone(sack))));
+        let store = |sack| self.store(sack, Bundle::Letters, || Piece::Letters(Arc::clone(sack)));
         let stored = letters.sacks.iter().map(store).collect::<io::Result<_>>()?;
         Ok(StoredHead { place, position, views, released: letters.released, letters: stored })
     }
@@ -105,50 +126,73 @@ impl Saving<'_> {
         state.traces.into_iter().map(|(trace, its_runs)| Ok((trace, runs(its_runs)?))).collect()
     }
 
-    fn run(&mut self, run: &Arc<Run>) -> io::Result<Stored> {
-        let pieces = run.pages().chunks(PAGES_IN_PIECE).map(|pages| Piece::Pages(pages.to_vec()));
-        self.store(run, (run.bytes() < OWN_FILE_BYTES).then_some(Bundle::State), pieces)
+    fn run(&mut self, run: &Run) -> io::Result<Stored> {
+        let (mut rest, mut stored) = (run.pages(), Stored::new());
+        while !rest.is_empty() {
+            let (len, extent) = if let Some(stretch) = self.written_already(rest).cloned() {
+                self.new.stretches.insert(address(&rest[0]), Arc::clone(&stretch));
+                (stretch.pages.len(), stretch.extent)
+            } else {
+                let most = rest.len().min(PAGES_IN_PIECE);
+                let pages = &rest[..(1..most).find(|&at| self.written_already(&rest[at..]).is_some()).unwrap_or(most)];
+                let extent = self.append(Bundle::for_size(run.bytes()), &Piece::Pages(pages.to_vec()))?;
+                self.new.note_pages(pages, extent);
+                (pages.len(), extent)
+            };
+            stored.push(extent);
+            rest = &rest[len..];
+        }
+        Ok(stored)
+    }
+
+    /// The stretch that `pages` begin with, if it is in a file that is being kept.
+    fn written_already(&self, pages: &[Arc<Page>]) -> Option<&Arc<Stretch>> {
+        let stretch = self.old.stretches.get(&address(&pages[0]))?;
+        let is_same =
+            pages.iter().take(stretch.pages.len()).map(Arc::as_ptr).eq(stretch.pages.iter().map(Weak::as_ptr));
+        (is_same && self.reusable.contains(&stretch.extent.file)).then_some(stretch)
     }
 
     fn view(&mut self, id: ViewId, history: History) -> io::Result<StoredView> {
         let History { outline, base, updates } = history;
-        let base =
-            self.updates(std::slice::from_ref(&base), (base.bytes() < OWN_FILE_BYTES).then_some(Bundle::State))?;
+        let base = self.updates(std::slice::from_ref(&base), Bundle::for_size(base.bytes()))?;
         let (old, updates) = (self.old, Vec::from(updates));
         let stretches = updates.split_inclusive(|update| old.stored.contains_key(&address(update)));
-        let stretches = stretches.map(|stretch| self.updates(stretch, Some(Bundle::Updates)));
+        let stretches = stretches.map(|stretch| self.updates(stretch, Bundle::Updates));
         Ok(StoredView { id, outline, base, stretches: stretches.collect::<io::Result<_>>()? })
     }
 
-    fn updates(&mut self, updates: &[Arc<Update>], bundle: Option<Bundle>) -> io::Result<Stored> {
+    fn updates(&mut self, updates: &[Arc<Update>], bundle: Bundle) -> io::Result<Stored> {
         let last = updates.last().expect("a stretch has an update");
-        self.store(last, bundle, std::iter::once_with(|| Piece::Updates(updates.to_vec())))
+        self.store(last, bundle, || Piece::Updates(updates.to_vec()))
     }
 
     fn store<T: Any + Send + Sync>(
         &mut self,
         anchor: &Arc<T>,
-        bundle: Option<Bundle>,
-        pieces: impl Iterator<Item = Piece>,
+        bundle: Bundle,
+        piece: impl FnOnce() -> Piece,
     ) -> io::Result<Stored> {
         let stored = match self.old.stored.get(&address(anchor)) {
             Some((_, stored)) if stored.iter().all(|extent| self.reusable.contains(&extent.file)) => stored.clone(),
-            _ => self.append(bundle, pieces)?,
+            _ => vec![self.append(bundle, &piece())?],
         };
         self.new.note(anchor, &stored);
         Ok(stored)
     }
 
-    /// With no `bundle`, the pieces get a file of their own.
-    fn append(&mut self, bundle: Option<Bundle>, pieces: impl Iterator<Item = Piece>) -> io::Result<Stored> {
-        let open = bundle.and_then(|bundle| self.bundles.remove(&bundle));
-        let mut file = open.map_or_else(|| self.folder.create(), Ok)?;
-        let stored = pieces.map(|piece| file.append(&PIECE.encode(&piece))).collect::<io::Result<_>>()?;
-        match bundle {
-            Some(bundle) => drop(self.bundles.insert(bundle, file)),
-            None => file.finish()?,
-        }
-        Ok(stored)
+    fn append(&mut self, bundle: Bundle, piece: &Piece) -> io::Result<Extent> {
+        let file = match self.bundles.entry(bundle) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(none) => none.insert(self.folder.create()?),
+        };
+        file.append(&PIECE.encode(piece))
+    }
+}
+
+impl Bundle {
+    fn for_size(bytes: usize) -> Self {
+        if bytes < LARGE_BYTES { Self::Small } else { Self::Large }
     }
 }
 
