@@ -45,7 +45,7 @@ impl Cursor {
     pub(crate) fn next_piece(&mut self, rows: usize) -> Option<Chunk> {
         let cuts = self.cuts(|lane| lane.passed + rows)?;
         self.pass(cuts);
-        let (ranks, piece) = self.take();
+        let (ranks, piece) = self.take_passed();
         let has = |sign: i64| piece.diffs().iter().any(|diff| diff.signum() == sign);
         Some(if self.format.is_unique && (has(0) || has(-1)) {
             // Once every run has had its say, a key's diff is its number of rows.
@@ -60,6 +60,9 @@ impl Cursor {
     /// Passes rows until the next piece has about `rows`, or until what comes next is a whole page that no other run's
     /// rows fall within. Such a page is returned, and is in no piece.
     pub(super) fn pass_until_page(&mut self, rows: usize) -> Option<Arc<Page>> {
+        if self.lanes.iter().map(|lane| lane.end - lane.start).sum::<usize>() < PAGE_ROWS / 2 {
+            self.lanes.iter_mut().for_each(|lane| lane.passed = lane.end);
+        }
         while self.passed_rows() < rows {
             let cuts = self.cuts(|lane| lane.run.page_end(lane.passed))?;
             let lone_page = self.lone_page(&cuts);
@@ -76,7 +79,7 @@ impl Cursor {
     }
 
     /// The rows that have been passed and their ranks, just as they lie in the runs.
-    pub(super) fn take(&mut self) -> (Vec<Rank>, Chunk) {
+    pub(super) fn take_passed(&mut self) -> (Vec<Rank>, Chunk) {
         let mut ranks = Vec::with_capacity(self.passed_rows());
         let mut unpacker = Unpacker::new(self.format.layouts.iter().copied().enumerate(), self.passed_rows());
         for lane in &mut self.lanes {

@@ -14,23 +14,42 @@ use deltaflow_model::CommitTime;
 use differential_dataflow::trace::implementations::spine_fueled::{Merger, SpineBatch};
 use timely::progress::frontier::AntichainRef;
 
+use super::Size;
 use super::cursor::Cursor;
 use super::format::Format;
 use super::mark::Mark;
 use super::page::PAGE_ROWS;
 use super::run::Run;
-use super::{Moment, Size};
+use super::trace::Moment;
 
-/// Fewer rows cost less to merge than one more run costs its lookups.
-const FEWEST_LISTED_ROWS: usize = 1024;
-/// Fuel is counted in rows merged.
-const FUEL_TO_PASS_A_PAGE: isize = 64;
+/// The spine counts sizes and fuel in so many rows, since it visits a level for each power of two at every insertion.
+pub(super) const ROWS_IN_UNIT: usize = 32;
+/// Fewer rows than this are not worth a merge to be rid of.
+const FEWEST_DEAD_ROWS: usize = 256;
 
 /// Some runs, oldest first, as the spine holds them.
 #[derive(Clone)]
 pub(super) struct Batch {
     pub(super) runs: Rc<[Arc<Run>]>,
-    pub(super) format: Rc<Format>,
+    pub(super) size: Size,
+    format: Rc<Format>,
+}
+
+pub(super) enum Merge {
+    PutOff(Batch),
+    UnderWay(Box<Progress>),
+}
+
+pub(super) struct Progress {
+    format: Rc<Format>,
+    unmerged: Cursor,
+    merged: Run,
+}
+
+impl Batch {
+    pub(super) fn new(runs: Rc<[Arc<Run>]>, format: Rc<Format>) -> Self {
+        Self { size: runs.iter().map(|run| run.size()).sum(), runs, format }
+    }
 }
 
 impl SpineBatch for Batch {
@@ -38,49 +57,36 @@ impl SpineBatch for Batch {
     type Merger = Merge;
 
     fn len(&self) -> usize {
-        self.runs.iter().map(|run| run.len()).sum()
+        self.size.rows.div_ceil(ROWS_IN_UNIT)
     }
-}
-
-pub(super) enum Merge {
-    PutOff(Batch),
-    UnderWay { format: Rc<Format>, unmerged: Cursor, merged: Run },
 }
 
 impl Merger<Batch> for Merge {
     fn new(older: &Batch, newer: &Batch, since: AntichainRef<Moment>) -> Self {
-        let (format, runs) = (Rc::clone(&older.format), [&older.runs[..], &newer.runs].concat());
+        let runs: Rc<[_]> = older.runs.iter().chain(&*newer.runs).cloned().collect();
+        let (format, size) = (Rc::clone(&older.format), older.size + newer.size);
         let since = Mark::of_time(CommitTime(since.first().map_or(0, |&(time, _)| time)));
         let forgotten =
             |run: &Run| if format.is_schedule { run.seek(&format, 0..run.len(), &since, Ordering::is_lt) } else { 0 };
 
         // What later runs take back may be in older batches. Only an oldest run that takes little back is sure to have it.
-        let (size, oldest): (Size, _) = (runs.iter().map(|run| run.size()).sum(), runs[0].size());
+        let oldest = runs[0].size();
         let at_risk = oldest.rows.saturating_sub(oldest.undone_rows());
         let dead_rows = (size.undone_rows() - oldest.undone_rows()).min(at_risk)
             + runs.iter().map(|run| forgotten(run)).sum::<usize>();
-        if runs.len() < format.fan_in && size.rows > FEWEST_LISTED_ROWS && dead_rows < size.rows / 4 {
-            return Self::PutOff(Batch { runs: runs.into(), format });
+        if runs.len() < format.fan_in && dead_rows < FEWEST_DEAD_ROWS.max(size.rows / 4) {
+            return Self::PutOff(Batch { runs, size, format });
         }
         let unmerged = Cursor::new(&format, &runs, |run| forgotten(run)..run.len());
-        let merged = Run::new(runs[0].memory());
-        Self::UnderWay { format, unmerged, merged }
+        Self::UnderWay(Box::new(Progress { merged: Run::new(runs[0].memory()), unmerged, format }))
     }
 
     fn work(&mut self, _: &Batch, _: &Batch, fuel: &mut isize) {
-        if let Self::UnderWay { format, unmerged, merged } = self {
-            while *fuel > 0 && !unmerged.is_done() {
-                // Rows that arrive nearly in order, as serial numbers and due times do, are taken over page by page.
-                if let Some(page) = unmerged.pass_until_page(4 * PAGE_ROWS) {
-                    *fuel -= FUEL_TO_PASS_A_PAGE;
-                    merged.push_page(page);
-                } else {
-                    let (ranks, rows) = unmerged.take();
-                    *fuel -= rows.len() as isize;
-                    merged.push_rows(format, &format.merge(&rows, &ranks));
-                }
+        if let Self::UnderWay(progress) = self {
+            while *fuel > 0 && !progress.unmerged.is_done() {
+                *fuel -= progress.advance() as isize;
             }
-            if !unmerged.is_done() {
+            if !progress.unmerged.is_done() {
                 return;
             }
         }
@@ -91,9 +97,24 @@ impl Merger<Batch> for Merge {
     fn done(self) -> Option<Batch> {
         match self {
             Self::PutOff(batch) => Some(batch),
-            Self::UnderWay { format, merged, .. } => {
-                (merged.len() > 0).then(|| Batch { runs: [merged.into()].into(), format })
+            Self::UnderWay(progress) => {
+                let Progress { format, merged, .. } = *progress;
+                (merged.len() > 0).then(|| Batch::new([merged.into()].into(), format))
             }
         }
+    }
+}
+
+impl Progress {
+    /// Merges one piece, and says how much fuel that took.
+    fn advance(&mut self) -> usize {
+        // Rows that arrive nearly in order, as serial numbers and due times do, are taken over page by page.
+        if let Some(page) = self.unmerged.pass_until_page(4 * PAGE_ROWS) {
+            self.merged.push_page(page);
+            return 2;
+        }
+        let (ranks, rows) = self.unmerged.take_passed();
+        self.merged.push_rows(&self.format, &self.format.merge(&rows, &ranks));
+        rows.len() / ROWS_IN_UNIT
     }
 }

@@ -132,7 +132,7 @@ impl Gathering {
 
     fn advance(&mut self) -> Progress {
         let is_past = |outlet: &Weak<Outlet>| outlet.upgrade().is_some_and(|outlet| outlet.frontier() > self.time);
-        for (trace, _, mut reader) in self.missing.extract_if(.., |(_, outlet, _)| is_past(outlet)) {
+        for (trace, _, reader) in self.missing.extract_if(.., |(_, outlet, _)| is_past(outlet)) {
             self.gathered.insert(trace, reader.before(self.time.next()));
         }
         match &self.missing[..] {

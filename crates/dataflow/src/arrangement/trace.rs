@@ -1,0 +1,140 @@
+//! An arrangement's runs through time, in a differential trace.
+//!
+//! Differential's spine decides when batches merge and meters out the work, and its agents let any number of readers
+//! hold compaction back to what they still need.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use deltaflow_model::CommitTime;
+use differential_dataflow::operators::arrange::{TraceAgent, TraceWriter};
+use differential_dataflow::trace::implementations::spine_fueled::Spine;
+use differential_dataflow::trace::{Description, Span, Trace as _, TraceReader};
+use timely::dataflow::operators::generic::OperatorInfo;
+use timely::progress::{Antichain, Stamp};
+
+use super::Size;
+use super::format::Format;
+use super::merge::{Batch, ROWS_IN_UNIT};
+use super::run::Run;
+use super::snapshot::Snapshot;
+use crate::PIECE_ROWS;
+
+/// A commit time, and how many runs came before at that time: a node's opening content arrives in many.
+pub(super) type Moment = (u64, u64);
+
+pub(super) struct Trace {
+    writer: TraceWriter<Spine<Batch>>,
+    /// Keeps the trace alive, and is always at its end.
+    own: Reader,
+    /// Set by the spine when it is asked to merge with no new input, to say whether it had anything to merge.
+    exerted: Arc<AtomicBool>,
+}
+
+/// The right to read an arrangement from some time on. Until it advances or is dropped, later runs are not merged.
+pub(crate) struct Reader {
+    format: Rc<Format>,
+    agent: TraceAgent<Spine<Batch>>,
+    /// What the agent was last told.
+    holds: Moment,
+    /// Where the trace ends.
+    upper: Rc<Cell<Moment>>,
+}
+
+impl Trace {
+    pub(super) fn new(format: &Rc<Format>) -> Self {
+        // It only labels log events, which are off.
+        let operator = OperatorInfo::new(0, 0, Rc::from([]));
+        let (mut spine, exerted) = (Spine::new(operator.clone(), None, None), Arc::new(AtomicBool::new(false)));
+        let note = Arc::clone(&exerted);
+        spine.set_exert_logic(Arc::new(move |levels| {
+            let batches: usize = levels.iter().filter(|(_, _, rows)| *rows > 0).map(|(_, batches, _)| batches).sum();
+            note.store(batches > 1, Ordering::Relaxed);
+            (batches > 1).then_some(PIECE_ROWS / ROWS_IN_UNIT)
+        }));
+        let (agent, writer) = TraceAgent::new(spine, operator, None);
+        Self { writer, own: Reader { format: Rc::clone(format), agent, holds: (0, 0), upper: Rc::default() }, exerted }
+    }
+
+    /// Adds the changes of `time`, which is no earlier than any before.
+    pub(super) fn append(&mut self, time: CommitTime, run: Arc<Run>) {
+        let lower = self.own.upper.get();
+        assert!(lower.0 <= time.0, "changes at {time} came after changes at {}", lower.0);
+        let upper = (time.0, lower.max(start_of(time)).1 + 1);
+        self.own.upper.set(upper);
+        let [from, until, since] = [lower, upper, (0, 0)].map(Antichain::from_elem);
+        let batch = Batch::new([run].into(), Rc::clone(&self.own.format));
+        self.writer.insert(Span::new(Description::new(from, until, since), Some(batch)), Stamp::new());
+        self.own.hold(upper);
+    }
+
+    pub(super) fn latest(&self) -> Snapshot {
+        self.own.snapshot(self.own.upper.get())
+    }
+
+    /// A reader of the times after `time`. Nothing later may have been appended yet.
+    pub(super) fn reader(&self, time: CommitTime) -> Reader {
+        let Reader { format, agent, holds, upper } = &self.own;
+        assert!(upper.get() <= start_of(time.next()), "a reader at {time} came after changes at {}", upper.get().0);
+        Reader { format: Rc::clone(format), agent: agent.clone(), holds: *holds, upper: Rc::clone(upper) }
+    }
+
+    pub(super) fn is_read(&self) -> bool {
+        Rc::strong_count(&self.own.upper) > 1
+    }
+
+    pub(super) fn size(&self) -> Size {
+        let mut size = Size::default();
+        self.own.agent.map_spans(|span| size += span.inner.as_ref().map(|batch| batch.size).unwrap_or_default());
+        size
+    }
+
+    /// Merges a little with no new input, and says whether there was anything to merge.
+    pub(super) fn exert(&mut self) -> bool {
+        self.writer.exert();
+        self.exerted.load(Ordering::Relaxed)
+    }
+}
+
+impl Reader {
+    /// The rows as of the time before `time`, which the writer must have completed.
+    pub(crate) fn before(&self, time: CommitTime) -> Snapshot {
+        assert!(self.holds <= start_of(time), "the time before {time} was given up at {}", self.holds.0);
+        self.snapshot(start_of(time))
+    }
+
+    /// Gives up the right to read before any time earlier than `time`.
+    pub(crate) fn advance_to(&mut self, time: CommitTime) {
+        // Most arrangements don't change at most ticks, and then there is nothing to let go of.
+        if self.holds < start_of(time).min(self.upper.get()) {
+            self.hold(start_of(time));
+        }
+    }
+
+    /// A span begins where the last one ended, but its changes are all at its end. So it is wholly in or wholly out.
+    fn snapshot(&self, until: Moment) -> Snapshot {
+        let mut runs = Vec::with_capacity(16);
+        self.agent.map_spans(|span| {
+            if let Some(batch) = span.inner.as_ref().filter(|_| span.upper().less_equal(&until)) {
+                runs.extend_from_slice(&batch.runs);
+            }
+        });
+        Snapshot { format: Rc::clone(&self.format), runs }
+    }
+
+    fn hold(&mut self, moment: Moment) {
+        self.holds = moment;
+        let frontier = Antichain::from_elem(moment);
+        // Only a schedule's merges look at the logical frontier.
+        if self.format.is_schedule {
+            self.agent.set_logical_compaction(frontier.borrow());
+        }
+        self.agent.set_physical_compaction(frontier.borrow());
+    }
+}
+
+fn start_of(time: CommitTime) -> Moment {
+    (time.0, 0)
+}
