@@ -84,3 +84,21 @@ SELECT sum(DISTINCT x) FROM (VALUES (1.50), (1.5), (2.5)) AS t (x)
 ---
 sum numeric
 (4.00)
+
+# A list is in the order that it asks for, and otherwise in that of its values.
+CREATE TABLE stops (route int, place int, town text);
+CREATE MATERIALIZED VIEW routes AS
+SELECT route, string_agg(town, ' > ' ORDER BY place DESC) AS back, string_agg(DISTINCT town, '/') AS towns, jsonb_agg(place)
+FROM stops GROUP BY route
+---
+ok
+
+INSERT INTO stops VALUES (1, 9, 'York'), (1, 10, 'Hull'), (1, 11, 'York'), (2, NULL, NULL)
+---
+09:00 routes +1 (1, York > Hull > York, Hull/York, [9,10,11])
+09:00 routes +1 (2, null, null, [null])
+
+INSERT INTO stops VALUES (1, -1, 'Leeds')
+---
+09:00 routes -1 (1, York > Hull > York, Hull/York, [9,10,11])
+09:00 routes +1 (1, York > Hull > York > Leeds, Hull/Leeds/York, [-1,9,10,11])

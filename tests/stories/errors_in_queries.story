@@ -204,9 +204,9 @@ SELECT hub, count(*) FROM parcels GROUP BY ROLLUP (hub)
 ERROR:  the expression ROLLUP (hub) is not supported [not_supported]
 HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
 
-SELECT string_agg(region, ',') FROM hubs
+SELECT array_agg(region) FROM hubs
 ---
-ERROR:  function string_agg(text, unknown) does not exist [undefined_function]
+ERROR:  function array_agg(text) does not exist [undefined_function]
 HINT:   Check its spelling.
 
 SELECT * FROM string_to_table('a b', ' ')

@@ -25,6 +25,8 @@ pub enum AggregateFunction {
     Max,
     BoolAnd,
     BoolOr,
+    /// The [list](deltaflow_scalar::list) of some entries.
+    List,
 }
 
 impl Aggregate {
@@ -65,6 +67,7 @@ impl AggregateFunction {
             (Self::Avg, Float4 | Float8) => Some(Float8),
             (Self::BoolAnd | Self::BoolOr, Bool) => Some(Bool),
             (Self::Sum | Self::Avg | Self::BoolAnd | Self::BoolOr, _) | (Self::Min | Self::Max, Bool) => None,
+            (Self::List, _) => Some(Text),
             (Self::Min | Self::Max, Varchar(_)) => Some(Text),
             (Self::Min | Self::Max, _) => Some(argument),
         }

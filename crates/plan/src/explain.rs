@@ -146,6 +146,7 @@ impl fmt::Display for Node {
             Self::Join { kind: JoinKind::Inner, .. } => f.write_str("Join"),
             Self::Join { kind, .. } => write!(f, "{kind:?} join"),
             Self::Distinct { input } => write!(f, "Distinct{}", route(&input.route)),
+            Self::List { input } => write!(f, "List{}", route(&input.route)),
             Self::Sum { input, keys } => {
                 write!(f, "Sum by {}{}", columns(&(0..*keys).collect_vec()), route(&input.route))
             }

@@ -57,7 +57,7 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
             };
             vec![(*left, moved(&|column| (column < split).then_some(column))), (*right, moved(&on_right))]
         }
-        Node::Sum { input, .. } | Node::Top { input, .. } | Node::Number { input, .. } => {
+        Node::Sum { input, .. } | Node::Top { input, .. } | Node::Number { input, .. } | Node::List { input } => {
             let group = graph.arranged_by(id).unwrap_or_default();
             vec![(input.node, moved(&|column| group.contains(&column).then_some(column)))]
         }

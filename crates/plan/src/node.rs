@@ -49,6 +49,8 @@ pub enum Node {
     /// other column. Nulls count as zero. Words wrap on overflow, and bytes are numerics, which are summed exactly.
     /// Each worker sums what it has before routing it, so the route may only name keys, and a hot key costs nothing.
     Sum { input: Input, keys: usize },
+    /// For each group of rows that agree on all but their last column: the [list](deltaflow_scalar::list) of that.
+    List { input: Input },
     /// The first rows of each group.
     Top { input: Input, top: Top },
     /// Each row followed by its place in its group, from 1. A change renumbers the group, so keep groups small.
@@ -161,7 +163,7 @@ impl Node {
             Self::Join { left, right, .. } => vec![*left, *right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![input.node],
             Self::Top { input, .. } | Self::Number { input, .. } => vec![input.node],
-            Self::Window { input, .. } | Self::Recursion { input, .. } => vec![input.node],
+            Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => vec![input.node],
             Self::Series { input, .. } => vec![*input],
         }
     }
@@ -171,7 +173,7 @@ impl Node {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(&input.route),
             Self::Top { input, .. } | Self::Number { input, .. } => Some(&input.route),
-            Self::Window { input, .. } | Self::Recursion { input, .. } => Some(&input.route),
+            Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => Some(&input.route),
             _ => None,
         }
     }
@@ -180,7 +182,7 @@ impl Node {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(input),
             Self::Top { input, .. } | Self::Number { input, .. } => Some(input),
-            Self::Window { input, .. } | Self::Recursion { input, .. } => Some(input),
+            Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => Some(input),
             _ => None,
         }
     }
@@ -196,7 +198,7 @@ impl Node {
             Self::Join { left, right, .. } => vec![left, right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],
             Self::Top { input, .. } | Self::Number { input, .. } => vec![&mut input.node],
-            Self::Window { input, .. } | Self::Recursion { input, .. } => vec![&mut input.node],
+            Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => vec![&mut input.node],
             Self::Series { input, .. } => vec![input],
         };
         inputs.into_iter().for_each(|input| *input = replace(*input));
@@ -265,6 +267,7 @@ impl Graph {
         match self.node(id) {
             Node::Table(table) if !table.key.is_empty() => Some(table.key.clone()),
             Node::Arrange { key, .. } => Some(key.clone()),
+            Node::List { .. } => Some((0..self.layouts(id).len() - 1).collect()),
             Node::Sum { keys, .. } => Some((0..*keys).collect()),
             Node::Top { top: Top { group, .. }, .. } | Node::Number { group, .. } => Some(group.clone()),
             _ => None,
@@ -331,7 +334,9 @@ impl Graph {
             Node::Union(inputs) => self.layouts(inputs[0]).to_vec(),
             Node::Join { left, right, kind: JoinKind::Inner } => [self.layouts(*left), self.layouts(*right)].concat(),
             Node::Join { left, .. } => self.layouts(*left).to_vec(),
-            Node::Arrange { input, .. } | Node::Distinct { input } | Node::Top { input, .. } => all_but(input.node, 0),
+            Node::Arrange { input, .. } | Node::Distinct { input } | Node::Top { input, .. } | Node::List { input } => {
+                all_but(input.node, 0)
+            }
             Node::Sum { input, keys } => {
                 let (keys, summed) = self.layouts(input.node).split_at(*keys);
                 [keys, &[Layout::Word], summed].concat()

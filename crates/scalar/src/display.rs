@@ -6,7 +6,7 @@ use deltaflow_model::{Type, Value};
 use itertools::Itertools;
 
 use crate::types::Family;
-use crate::{Comparison, Expr, Function, TextFunction, TimeFunction, text};
+use crate::{Comparison, Expr, Function, ListFunction, TextFunction, TimeFunction, text};
 
 impl Display for Expr {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -27,6 +27,9 @@ impl Display for Expr {
                 let (first, mut rest) = (Operand(&arguments[0], self), arguments[1..].iter());
                 match function {
                     Function::Not => write!(f, "NOT {first}"),
+                    Function::List(ListFunction::Key { descending, .. }) => {
+                        write!(f, "key({}{})", first.0, if *descending { " DESC" } else { "" })
+                    }
                     Function::Negate => write!(f, "-{first}"),
                     Function::IsNull => write!(f, "{first} IS NULL"),
                     Function::In => write!(f, "{first} IN ({})", rest.join(", ")),

@@ -42,6 +42,15 @@ pub enum Function {
     Time(TimeFunction),
     Sum(SumFunction),
     Json(JsonFunction),
+    List(ListFunction),
+}
+
+/// See [`Expr::list_entry`](crate::Expr::list_entry).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ListFunction {
+    Key { descending: bool, nulls_first: bool },
+    Entry,
+    Join,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ mod fold;
 mod function;
 mod interval;
 mod json;
+mod list;
 mod map;
 mod nulls;
 mod numeric;
@@ -26,8 +27,11 @@ mod typing;
 pub use aggregate::{sum_numeric_ranges, sum_numerics};
 pub use calendar::Unit;
 pub use expr::Expr;
-pub use function::{Comparison, Function, JsonFunction, MathFunction, SumFunction, TextFunction, TimeFunction};
+pub use function::{
+    Comparison, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction, TimeFunction,
+};
 pub use interval::Interval;
+pub use list::list;
 pub use map::{Map, Mapped};
 pub use numeric::MAX_PRECISION;
 pub use types::check_range;

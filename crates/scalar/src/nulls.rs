@@ -2,7 +2,7 @@
 
 use deltaflow_model::Value;
 
-use crate::{Expr, Function, JsonFunction, SumFunction, TextFunction, TimeFunction};
+use crate::{Expr, Function, JsonFunction, ListFunction, SumFunction, TextFunction, TimeFunction};
 
 impl Expr {
     /// Whether it might be null, given which columns might.
@@ -33,7 +33,8 @@ impl Expr {
         match self {
             Self::Column(index, _) => column(*index),
             Self::Literal(value, _) => *value == Value::Null,
-            Self::Now | Self::Call(Function::IsNull | Function::Same, ..) => false,
+            Self::Now
+            | Self::Call(Function::IsNull | Function::Same | Function::List(ListFunction::Key { .. }), ..) => false,
             Self::Call(Function::Json(JsonFunction::BuildArray | JsonFunction::BuildObject), ..) => false,
             Self::Case(branches, otherwise) => {
                 propagates(otherwise) && branches.iter().all(|(_, result)| propagates(result))

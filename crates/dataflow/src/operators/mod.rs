@@ -8,6 +8,7 @@ mod arrange;
 mod clock;
 mod distinct;
 mod join;
+mod list;
 mod number;
 mod ranking;
 mod recursion;
@@ -78,6 +79,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<Format> {
         Node::Arrange { key, .. } => vec![Format::new(layouts, key, &[])],
         Node::Distinct { .. } => vec![distinct::format(layouts)],
         Node::Sum { keys, .. } => vec![sum::format(layouts, *keys)],
+        Node::List { .. } => list::formats(layouts),
         Node::Top { top, .. } => top::formats(layouts, top),
         Node::Number { group, order, .. } => vec![Format::new(layouts, group, order)],
         Node::Window { framing, .. } => vec![window::format(layouts, framing)],
@@ -102,6 +104,7 @@ pub(crate) fn build<'a>(
         Node::Arrange { .. } => Box::new(arrange::Arrange(own[0].clone())),
         Node::Distinct { .. } => Box::new(distinct::Distinct(sum::Sum(own[0].clone()))),
         Node::Sum { .. } => Box::new(sum::Sum(own[0].clone())),
+        Node::List { .. } => Box::new(list::List { lists: own[0].clone(), entries: own[1].clone() }),
         Node::Top { top, .. } => Box::new(top::Top::new(top, own)),
         Node::Number { order, ranking, .. } => Box::new(number::Number::new(&own[0], order, *ranking)),
         Node::Window { framing, .. } => Box::new(window::Window::new(framing, &own[0])),
@@ -152,7 +155,7 @@ pub(crate) fn content(
         Node::Distinct { .. } => Box::new(state(id).scan().map(|counts| distinct::content(&counts))),
         Node::Join { left, right, kind } => join::content(&state(*left), state(*right), *kind),
         Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => Box::new(state(id).scan()),
-        Node::Recursion { .. } => Box::new(state(id).scan()),
+        Node::Recursion { .. } | Node::List { .. } => Box::new(state(id).scan()),
         Node::Window { framing, .. } => {
             let calls = framing.calls.len();
             Box::new(state(id).scan().map(move |rows| window::output(&rows, calls)))
@@ -171,7 +174,9 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
     let fullest = state.last().expect("the node keeps state");
     match graph.node(id) {
         Node::Table(table) => table::content(table, &state[0], now),
-        Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::Top { .. } => Box::new(fullest.scan()),
+        Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::Top { .. } | Node::List { .. } => {
+            Box::new(fullest.scan())
+        }
         Node::Number { .. } => Box::new(fullest.scan().map(|rows| rows.project(0..rows.width() - 1))),
         Node::Window { input, .. } => {
             let width = graph.layouts(input.node).len();

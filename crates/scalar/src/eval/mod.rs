@@ -9,6 +9,7 @@ mod cast;
 mod compare;
 mod failures;
 mod json;
+mod list;
 mod logic;
 mod math;
 mod pattern;
@@ -173,6 +174,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Text(function) => text::apply(function, call),
         Function::Time(function) => time::apply(function, call),
         Function::Json(function) => json::apply(function, call),
+        Function::List(function) => list::apply(function, call),
         Function::Sum(function) => sum::apply(function, call),
     }
 }

@@ -2,7 +2,9 @@
 
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Coercion, Expr};
-use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
+use sqlparser::ast::{
+    self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+};
 
 use super::Binder;
 use super::aggregate::aggregate_named;
@@ -24,6 +26,7 @@ pub(super) struct Arguments<'s> {
     pub values: Vec<&'s ast::Expr>,
     pub star: bool,
     pub distinct: bool,
+    pub order: &'s [ast::OrderByExpr],
 }
 
 impl Binder<'_> {
@@ -36,6 +39,9 @@ impl Binder<'_> {
             return self.make_interval(&list.args);
         }
         let arguments = arguments(call)?;
+        if matches!(&*name, "string_agg" | "jsonb_agg") {
+            return self.list(&name, &arguments, call);
+        }
         if let Some(spread) = Spread::named(&name) {
             return self.spread(spread, &name, &arguments, call);
         }
@@ -121,14 +127,16 @@ pub(super) fn arguments(call: &ast::Function) -> Result<Arguments<'_>> {
         FunctionArguments::Subquery(_) => return Err(unsupported(format_args!("{}(SELECT ...)", call.name))),
         FunctionArguments::List(list) => list,
     };
-    if let Some(clause) = list.clauses.first() {
-        return Err(unsupported(format_args!("{}(... {clause})", call.name)));
-    }
+    let order = match &list.clauses[..] {
+        [] => &[][..],
+        [FunctionArgumentClause::OrderBy(order)] if names::builtin(&call.name).ends_with("_agg") => order,
+        [clause, ..] => return Err(unsupported(format_args!("{}(... {clause})", call.name))),
+    };
     let distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
     if let [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] = list.args[..] {
-        return Ok(Arguments { values: Vec::new(), star: true, distinct });
+        return Ok(Arguments { values: Vec::new(), star: true, distinct, order });
     }
-    Ok(Arguments { values: plain_arguments(&list.args)?, star: false, distinct })
+    Ok(Arguments { values: plain_arguments(&list.args)?, star: false, distinct, order })
 }
 
 pub(super) fn plain_arguments(list: &[FunctionArg]) -> Result<Vec<&ast::Expr>> {

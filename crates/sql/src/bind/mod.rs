@@ -13,6 +13,7 @@ mod expr;
 mod frame;
 mod from;
 mod group;
+mod list;
 mod operand;
 mod order;
 mod outputs;

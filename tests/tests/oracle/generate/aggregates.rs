@@ -54,6 +54,7 @@ impl Writer<'_> {
         let extreme = || call(self.dice.pick(&["min", "max"]), kind);
         let sql = match (kind, self.dice.roll(6)) {
             (Kind::Bool, _) => call(self.dice.pick(&["bool_and", "bool_or"]), kind),
+            (Kind::Text, 0 | 1) if self.window.is_none() => self.list(),
             (Kind::Int, 0 | 1) => self.aggregate_call("count", "*"),
             (Kind::Int, 2) => self.aggregate_call("count", &self.any_term().sql),
             (Kind::Int, 3 | 4) => format!("{}::bigint", call("sum", kind)),
@@ -74,6 +75,17 @@ impl Writer<'_> {
             _ => extreme(),
         };
         Term { sql, kind }
+    }
+
+    /// Kept short by a digest, since it may be grouped by, joined on and listed again.
+    fn list(&self) -> String {
+        let (function, kind, rest) =
+            self.dice.pick(&[("string_agg", Kind::Text, ", ', '"), ("jsonb_agg", Kind::Int, "")]);
+        let value = format!("({})::{}", self.term(kind).sql, if kind == Kind::Int { "bigint" } else { "text" });
+        let order =
+            self.total_order(self.dice.percent(70).then(|| self.any_term().sql).into_iter().chain([value.clone()]));
+        let call = self.aggregate_call(function, &format!("{value}{rest} ORDER BY {order}"));
+        format!("left(md5(({call})::text), 3)")
     }
 
     fn aggregate_call(&self, function: &str, argument: &str) -> String {

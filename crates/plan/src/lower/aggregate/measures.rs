@@ -1,4 +1,4 @@
-//! Reduces every aggregate function to sums and extremes, and an expression that finishes it.
+//! Reduces every aggregate function to sums, extremes and lists, and an expression that finishes it.
 //!
 //! Invariant: each measure is exact, so a result depends on the rows that are there, and not on their order or on
 //! rows that have come and gone.
@@ -24,6 +24,7 @@ pub(super) enum Kind {
     Sum,
     Least,
     Greatest,
+    List,
 }
 
 /// Returns the measures, and each call as an expression over `keys` columns followed by one for each measure. In a
@@ -41,6 +42,7 @@ impl Aggregate {
         let (measures, results) = decompose(std::slice::from_ref(self), 0);
         let keep = |Measure { kind, of, .. }| match kind {
             Kind::Sum => fold(Fold::Sum, of),
+            Kind::List => unreachable!("a list is refused a window"),
             Kind::Least => fold(Fold::Least, of),
             Kind::Greatest => fold(Fold::Greatest, of),
         };
@@ -66,10 +68,10 @@ struct Builder<'a> {
 
 impl Builder<'_> {
     fn call(mut self, call: &Aggregate) -> Expr {
-        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min, Sum};
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, List, Max, Min, Sum};
         let mut value = call.filtered_argument();
         let original = value.clone();
-        if call.distinct && matches!(call.function, Count | Sum | Avg) {
+        if call.distinct && matches!(call.function, Count | Sum | Avg | List) {
             let distinct = self.distinct.insert(value.canonical());
             value = Expr::Column(0, distinct.ty());
         }
@@ -80,6 +82,7 @@ impl Builder<'_> {
         let is_numeric = matches!(value.ty(), Type::Numeric(_));
         let result = match call.function {
             Count => return self.count(is_present),
+            List => return self.measure(Kind::List, value),
             Min => return self.measure(Kind::Least, value),
             Max => return self.measure(Kind::Greatest, value),
             BoolAnd => !self.any(!value),

@@ -74,6 +74,13 @@ impl Lowering<'_> {
                         members.iter().map(|&at| Measure { distinct: None, ..measures[at].clone() }).collect();
                     self.reduce_distinct(keyed(vec![argument]), &shared)
                 }
+                (Kind::List, None) => {
+                    let input = self.materialize(&keyed(vec![argument.clone()]));
+                    let route = self.facts[&input].route_to(&Vec::from_iter(0..keys.len()));
+                    let lists = self.add(Node::List { input: Input { node: input, route } });
+                    Stream::of(lists, &keyed(vec![argument]).types())
+                        .select((0..keys.len()).chain(members.iter().map(|_| keys.len())))
+                }
                 (kind, None) => {
                     let window = Window::extreme((0..keys.len()).collect(), keys.len(), kind == Kind::Greatest);
                     let best = self.top(&keyed(vec![argument]), &window, 1);

@@ -1,0 +1,39 @@
+//! Strings together the entries of each group. A change makes its group's list again, as it must send it again anyway.
+
+use deltaflow_model::{Chunk, Column, CommitTime, Layout, Value};
+
+use super::{Operator, Pace, Pieces, first_input, one};
+use crate::arrangement::{Arrangement, Format};
+
+pub(super) struct List {
+    pub(super) lists: Arrangement,
+    pub(super) entries: Arrangement,
+}
+
+pub(super) fn formats(layouts: &[Layout]) -> Vec<Format> {
+    let format = || Format::new(layouts, &Vec::from_iter(0..layouts.len() - 1), &[]);
+    vec![format().unique(), format()]
+}
+
+impl Operator for List {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let format = self.entries.format();
+        let changes = format.sort(&first_input(&changes));
+        self.entries.insert(time, &changes);
+        let changed = format.groups(changes);
+        let (old, found) = (self.lists.latest().lookup(&changed).rows, self.entries.latest().lookup(&changed));
+
+        let (last, diffs) = (old.width() - 1, found.rows.diffs());
+        let groups = found.by_group(changed.len()).filter(|rows| !rows.is_empty());
+        let entry = |row| (found.rows.column(last).get(row), diffs[row]);
+        let (firsts, lists): (Vec<u32>, Vec<Value>) =
+            groups.map(|rows| (rows.start as u32, deltaflow_scalar::list(rows.map(entry)))).unzip();
+        let mut columns = found.rows.project(0..last).gather_columns(&firsts);
+        columns.push(Column::from_values(Layout::Bytes, lists.iter().map(Value::as_ref)));
+        one(self.lists.apply(time, &Chunk::concat(&[old.negate(), Chunk::new(columns, vec![1; firsts.len()])])))
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::WholeTimes
+    }
+}

@@ -1,0 +1,43 @@
+//! The steps into and out of a [list](crate::list).
+
+use deltaflow_model::{Code, Error, ValueRef};
+use itertools::Itertools;
+
+use super::Evaluated;
+use super::call::{Call, written};
+use crate::ListFunction;
+use crate::list::MOST_BYTES;
+
+pub(super) fn apply(function: ListFunction, call: &Call<'_>) -> Evaluated {
+    match function {
+        ListFunction::Key { descending, nulls_first } => call.leniently(|row| {
+            written(move |out| match call.reader(0).read(row) {
+                ValueRef::Null => out.push(if nulls_first { b'0' } else { b'2' }),
+                ValueRef::Word(word) => write_key(&(word ^ i64::MIN).to_be_bytes(), descending, out),
+                ValueRef::Bytes(bytes) => write_key(bytes, descending, out),
+            })
+        }),
+        ListFunction::Entry => call.strictly(|row| {
+            let part = move |argument| call.reader(argument).read::<&[u8]>(row);
+            written(move |out| out.extend((1..call.columns.len()).flat_map(part).chain(b" ").chain(part(0))))
+        }),
+        ListFunction::Join => call.map2(|list: &str, separator: &str| {
+            let mut texts = list.split_terminator('\0').map(|entry| entry.split_once(' ').map_or("", |(_, text)| text));
+            if list.is_empty() || texts.clone().count() * separator.len() > MOST_BYTES {
+                return Err(Error::new(
+                    Code::TooLarge,
+                    format!("a group's list may take at most {} MiB", MOST_BYTES >> 20),
+                ));
+            }
+            Ok(texts.join(separator))
+        }),
+    }
+}
+
+/// Two letters for each byte, and then a mark that puts a shorter value in its place among the longer ones.
+fn write_key(bytes: &[u8], descending: bool, out: &mut Vec<u8>) {
+    let (flip, end) = if descending { (0xff, b'z') } else { (0, b'.') };
+    out.push(b'1');
+    out.extend(bytes.iter().flat_map(|byte| [b'a' + ((byte ^ flip) >> 4), b'a' + ((byte ^ flip) & 15)]));
+    out.push(end);
+}

@@ -1,0 +1,64 @@
+//! `string_agg` and `jsonb_agg`, the aggregates that have an order. Without one, theirs is that of their values.
+
+use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_plan::{Aggregate, AggregateFunction};
+use deltaflow_scalar::{Coercion, Expr};
+use sqlparser::ast;
+
+use super::call::Arguments;
+use super::order::Ordering;
+use super::{Binder, Clause};
+use crate::algebra::equality::is_canonical;
+use crate::errors::{refuse_any, unsupported};
+
+impl Binder<'_> {
+    pub(super) fn list(&mut self, name: &str, arguments: &Arguments<'_>, call: &ast::Function) -> Result<Expr> {
+        refuse_any(&[(call.over.is_some(), "string_agg or jsonb_agg as a window function")])?;
+        let (text, literal) =
+            (|expr: Expr| expr.cast(Type::Text, Coercion::Explicit), |text| Expr::parse(text, Type::Text));
+        let (value, written, separator) = match (name, &arguments.values[..]) {
+            ("string_agg", [value, separator]) => {
+                let (value, separator) =
+                    (self.expr(value)?, self.expr(separator)?.cast(Type::Text, Coercion::Implicit)?);
+                let separator = Expr::Coalesce(vec![separator, literal("")?]).fold();
+                separator.as_text().ok_or_else(|| unsupported("a separator that is not a constant"))?;
+                (value.clone(), value.cast(Type::Text, Coercion::Implicit)?, separator)
+            }
+            ("jsonb_agg", [value]) => {
+                let value = self.expr(value)?;
+                let json = text(Expr::call("to_jsonb", vec![value.clone()])?)?;
+                (value, Expr::Coalesce(vec![json, literal("null")?]), literal(",")?)
+            }
+            _ => {
+                return Err(Error::new(
+                    Code::UndefinedFunction,
+                    format!("{name} does not take {} arguments", arguments.values.len()),
+                ));
+            }
+        };
+        refuse_any(&[(arguments.distinct && !is_canonical(value.ty()), "a list of DISTINCT values of this type")])?;
+
+        let mut keys = Vec::new();
+        for term in arguments.order {
+            let (expr, key) = Ordering::new(self.expr(&term.expr)?, term)?.into_pair();
+            if arguments.distinct && expr != value {
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return Err(Error::new(Code::InvalidReference, message));
+            }
+            keys.push(expr.list_key(key.descending, key.nulls_first));
+        }
+        keys.extend((keys.is_empty() && name == "jsonb_agg").then(|| value.list_key(false, false)));
+        let filter = call
+            .filter
+            .as_ref()
+            .map(|filter| self.in_clause(Clause::Filter, |binder| binder.condition(filter, "FILTER")));
+        let (function, argument) = (AggregateFunction::List, written.list_entry(keys));
+        let list = Aggregate { function, argument, distinct: arguments.distinct, filter: filter.transpose()? };
+        let joined = self.note_aggregate(name, list)?.list_join(separator);
+        if name == "string_agg" {
+            return Ok(joined);
+        }
+        Expr::call("||", vec![Expr::call("||", vec![literal("[")?, joined])?, literal("]")?])?
+            .cast(Type::Jsonb, Coercion::Explicit)
+    }
+}
