@@ -27,3 +27,16 @@ of a fold's end, so the network now lies in wait there. And a write used to vani
 
 The new faults broke exact replay. Tokio's `watch` wakes several waiters in a random order, and two clients could now be
 waiting for the head at once. One task now waits on behalf of all, which is also less work.
+
+## What it found once it ran the whole cluster
+
+Each was rare enough to pass the 2,000 schedules of CI. Seeds are those of commit a78f516, and for the first, of f6318dc.
+
+| seed | what happened | cause | now |
+| --- | --- | --- | --- |
+| 1937 | one stalled worker left no cell | a member lost power and was back in 0.6 s. Its leader took 3 s to notice, and meanwhile the squad said that it was whole | a cell counts only if its members say that they are in it |
+| 5219, 15440 | **a confirmed segment was lost** | one store synced it, lost its disk and caught up, all before a slow second store had it. The third was full. The writer counted two copies, and there was one | after the second answer, the writer asks both whether they still have it |
+| 8881 | **two ticks stood at one index** | etcd forgot and chose twice, leaving one witness with the loser. Before its next audit another witness lost its disk, and copied that loser | a witness has caught up only once it has audited, and etcd only once the witnesses have |
+
+For the second we weighed a lease: no store counts as caught up for 250 ms, and only slower writes ask again. That spares most writes a
+round trip, but rests on clocks, and leaves the asking seldom tested. A round trip is small beside two syncs.

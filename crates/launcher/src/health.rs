@@ -2,6 +2,7 @@
 //!
 //! The answer is worked out afresh for each question. A node that was paused or cut off doesn't know that it is behind.
 
+use deltaflow_quorum::Witnesses;
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies};
 use tokio::net::TcpListener;
 
@@ -33,7 +34,11 @@ where
 pub async fn ask(roster: &Roster, node: NodeName) -> CaughtUp {
     let address = roster.address(node).map_err(|error| error.to_string())?;
     if node.role == Role::Etcd {
-        return address.as_etcd_member().check().await.map_err(|error| error.to_string());
+        address.as_etcd_member().check().await.map_err(|error| error.to_string())?;
+        return Witnesses::connect(&roster.witness_addresses(), roster.id())
+            .catch_up()
+            .await
+            .map_err(|error| error.message);
     }
     let answer = Client::<HealthProtocol>::new(address.health(), roster.id()).call(&()).await;
     answer.unwrap_or_else(|error| Err(format!("no answer: {error}")))

@@ -2,6 +2,7 @@
 //!
 //! Invariant: no call waits for a single store, except to conclude that a blob does not exist.
 
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +56,17 @@ impl Stores {
         }
     }
 
+    /// Succeeds once enough of the stores that have `synced` a blob say that they still have it. One might have lost its
+    /// disk and caught up before the next had any copy to give it.
+    async fn call_the_roll(&self, name: &BlobName, synced: Vec<usize>) -> Result<()> {
+        let request = Request::Confirm(name.clone());
+        let answers: FuturesUnordered<_> = synced.into_iter().map(|store| self.ask(store, &request)).collect();
+        match answers.filter(|answer| ready(answer.is_ok())).take(QUORUM).count().await {
+            QUORUM => Ok(()),
+            _ => Err(unavailable("a store was lost meanwhile")),
+        }
+    }
+
     async fn ask(&self, store: usize, request: &Request) -> Result<Response> {
         let client = &self.0[store];
         match timeout(PATIENCE, client.call(request)).await {
@@ -71,17 +83,25 @@ impl BlobStore for Stores {
         // Each write is a task of its own, so that the third goes on after we return.
         let write = |store| {
             let (stores, request) = (self.clone(), Request::Put(name.clone(), bytes.clone()));
-            tokio::spawn(async move { stores.ask(store, &request).await })
+            tokio::spawn(async move { stores.ask(store, &request).await.map(|_| store) })
         };
         let mut writes: FuturesUnordered<_> = homes(name, self.len()).map(write).collect();
-        let (mut synced, mut failures) = (0, Vec::new());
-        while let Some(Ok(outcome)) = writes.next().await {
-            match outcome {
-                Ok(_) => synced += 1,
-                Err(error) => failures.push(error),
-            }
-            if synced == QUORUM {
-                return Ok(());
+        let (mut synced, mut failures, mut roll_calls) = (Vec::new(), Vec::new(), FuturesUnordered::new());
+        loop {
+            tokio::select! {
+                biased;
+                Some(outcome) = roll_calls.next() => match outcome {
+                    Ok(()) => return Ok(()),
+                    Err(error) => failures.push(error),
+                },
+                Some(Ok(outcome)) = writes.next() => match outcome {
+                    Ok(store) => {
+                        synced.push(store);
+                        roll_calls.extend((synced.len() >= QUORUM).then(|| self.call_the_roll(name, synced.clone())));
+                    }
+                    Err(error) => failures.push(error),
+                },
+                else => break,
             }
         }
         Err(sum_up(format!("cannot write {name} to {QUORUM} stores"), &failures))

@@ -46,6 +46,8 @@ pub(crate) enum Request {
         folder: String,
     },
     Delete(Vec<BlobName>),
+    /// Fails unless the store has a synced copy.
+    Confirm(BlobName),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -89,6 +89,8 @@ impl Store {
                     None => Err(unavailable(format!("store {} is still catching up", self.number))),
                 }
             }
+            Request::Confirm(name) if self.inventory.lock().contains(&name) => Ok(Response::Done),
+            Request::Confirm(name) => Err(unavailable(format!("store {} no longer has {name}", self.number))),
             Request::List { folder } => {
                 let is_inside =
                     |name: &&BlobName| folder.is_empty() || name.as_str().split('/').next() == Some(&folder);

@@ -23,6 +23,8 @@ pub(crate) enum Request {
     /// etcd has chosen this tick.
     Offer(TickIndex, Bytes),
     Trim(TickIndex),
+    /// Answered as having caught up only if [`Witness::catch_up`](super::Witness::catch_up) succeeds afresh.
+    CatchUp,
 }
 
 /// The answer to any request. It speaks only of what is synced to the witness's disk.

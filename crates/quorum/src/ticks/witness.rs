@@ -6,6 +6,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltaflow_log::{Clock, TickIndex, offload};
@@ -38,6 +39,8 @@ pub struct Witness {
     ledger: watch::Sender<Ledger>,
     file: Arc<Mutex<LedgerFile>>,
     has_caught_up: watch::Sender<bool>,
+    /// The ticks held before this one are known to stand.
+    audited: AtomicU64,
 }
 
 impl Witness {
@@ -50,7 +53,8 @@ impl Witness {
     ) -> io::Result<Arc<Self>> {
         let (file, ledger) = LedgerFile::open(folder)?;
         let (file, ledger) = (Arc::new(Mutex::new(file)), watch::Sender::new(ledger));
-        Ok(Arc::new(Self { number, witnesses, etcd, clock, ledger, file, has_caught_up: watch::Sender::new(false) }))
+        let (has_caught_up, audited) = (watch::Sender::new(false), AtomicU64::new(0));
+        Ok(Arc::new(Self { number, witnesses, etcd, clock, ledger, file, has_caught_up, audited }))
     }
 
     /// Serves and keeps up with its peers, until dropped.
@@ -62,14 +66,20 @@ impl Witness {
         });
         let copying = join_all(self.peers().map(|peer| self.keep_copying(peer)));
         tokio::join!(serving, copying, self.keep_auditing(), async {
-            while self.catch_up().await.is_err() {
+            while self.recover().await.is_err() {
                 sleep(COPY_EVERY).await;
             }
         });
     }
 
-    /// Succeeds once this witness holds every tick that stood when the call began.
+    /// Succeeds once this witness holds every tick that stood when the call began, and no rival to any. A rival would
+    /// come to stand if a peer lost its disk and copied it.
     pub async fn catch_up(&self) -> Result<()> {
+        self.recover().await?;
+        timeout(PATIENCE, self.audit()).await.map_err(|_| unavailable("the witness is still checking its ticks"))?
+    }
+
+    async fn recover(&self) -> Result<()> {
         let peers = join_all(self.peers().map(|peer| self.witnesses.ask(peer, &Request::Status)));
         let (peers, etcd_head) = tokio::join!(peers, self.etcd.head());
         let mut heads: Vec<_> = peers.into_iter().flatten().map(|statement| statement.head).collect();
@@ -100,9 +110,10 @@ impl Witness {
     }
 
     async fn answer(&self, request: Request) -> Statement {
-        let mut ticks = Vec::new();
+        let (mut ticks, mut is_behind) = (Vec::new(), false);
         match request {
             Request::Status => {}
+            Request::CatchUp => is_behind = self.catch_up().await.is_err(),
             Request::Read(from) => {
                 self.reach(from.saturating_add(1)).await;
                 ticks.extend(self.ledger.borrow().starting_at(from).take(MOST_TICKS_PER_READ).cloned());
@@ -114,7 +125,7 @@ impl Witness {
             }
             Request::Trim(before) => self.amend(|ledger| ledger.trim(before)).await,
         }
-        let has_caught_up = *self.has_caught_up.borrow();
+        let has_caught_up = *self.has_caught_up.borrow() && !is_behind;
         let ledger = self.ledger.borrow();
         Statement { first: ledger.first(), head: ledger.head(), has_caught_up, clock: self.clock.now(), ticks }
     }
@@ -134,21 +145,25 @@ impl Witness {
         }
     }
 
-    /// Compares each tick held with the one that stands. They differ only if etcd forgot, and chose twice.
     async fn keep_auditing(&self) {
-        let mut audited = 0;
         loop {
-            let head = self.head();
-            audited = audited.max(self.ledger.borrow().first());
-            while audited < head
-                && let Ok(standing) = self.witnesses.read(audited).await
-            {
-                let count = standing.len() as TickIndex;
-                self.amend(|ledger| ledger.correct(audited, standing)).await;
-                audited = head.min(audited + count);
-            }
+            self.audit().await.ok();
             sleep(AUDIT_EVERY).await;
         }
+    }
+
+    /// Compares each tick held with the one that stands. They differ only if etcd forgot, and chose twice.
+    async fn audit(&self) -> Result<()> {
+        let head = self.head();
+        while let from = self.audited.load(Ordering::Relaxed).max(self.first())
+            && from < head
+        {
+            let standing = self.witnesses.read(from).await?;
+            let until = head.min(from + standing.len() as TickIndex);
+            self.amend(|ledger| ledger.correct(from, standing)).await;
+            self.audited.fetch_max(until, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Syncs the entries that `decide` makes of the ledger, and only then shows them.
@@ -174,6 +189,10 @@ impl Witness {
 
     async fn reach(&self, head: TickIndex) {
         self.ledger.subscribe().wait_for(|ledger| ledger.head() >= head).await.ok();
+    }
+
+    fn first(&self) -> TickIndex {
+        self.ledger.borrow().first()
     }
 
     fn head(&self) -> TickIndex {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use deltaflow_log::TickIndex;
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_wire::{Client, ClusterId};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use tokio::time::{sleep, timeout};
@@ -31,6 +32,16 @@ impl Witnesses {
     /// Whether two witnesses have yet to hear of any tick, which is so only of a new cluster.
     pub async fn know_no_ticks(&self) -> Result<bool> {
         Ok(self.first_two(&Request::Status, |_| true).await?.iter().all(|statement| statement.head == 0))
+    }
+
+    /// Fails while they could make up for what etcd may have forgotten, and have yet to. With one out of touch they can't.
+    pub async fn catch_up(&self) -> Result<()> {
+        let statements = join_all((0..Self::COUNT).map(|witness| self.ask(witness, &Request::CatchUp))).await;
+        let statements: Option<Vec<Statement>> = statements.into_iter().collect();
+        match statements.is_none_or(|all| all.iter().all(|statement| statement.has_caught_up)) {
+            true => Ok(()),
+            false => Err(unavailable("the witnesses are still comparing their ticks")),
+        }
     }
 
     /// Waits for some consecutive ticks that stand.

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobName, BlobStore};
-use deltaflow_model::Code;
+use deltaflow_model::{Code, Error, Result};
 use deltaflow_quorum::{Store, Stores};
 use deltaflow_wire::ClusterId;
 use tempfile::TempDir;
+use tokio::sync::watch;
 
 use crate::support::{Running, eventually, reserve_addresses};
 
@@ -18,13 +19,49 @@ struct Rig {
     addresses: [String; 3],
     running: [Option<(Arc<Store>, Running)>; 3],
     client: Stores,
+    fates: [watch::Sender<Fate>; 3],
+}
+
+/// What becomes of a write.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Fate {
+    #[default]
+    Succeeds,
+    Waits,
+    Fails,
+}
+
+struct Disk {
+    folder: Folder,
+    fate: watch::Receiver<Fate>,
+}
+
+#[async_trait::async_trait]
+impl BlobStore for Disk {
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+        let fails = *self.fate.clone().wait_for(|fate| *fate != Fate::Waits).await.unwrap() == Fate::Fails;
+        if fails { Err(Error::new(Code::Unavailable, "the disk is full")) } else { self.folder.put(name, bytes).await }
+    }
+
+    async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        self.folder.get(name).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
+        self.folder.list(folder).await
+    }
+
+    async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        self.folder.delete(names).await
+    }
 }
 
 impl Rig {
     async fn new() -> Self {
         let addresses = reserve_addresses();
         let client = Stores::connect(&addresses, ClusterId::named("test"));
-        let mut rig = Self { folder: TempDir::new().unwrap(), addresses, running: Default::default(), client };
+        let (running, fates) = Default::default();
+        let mut rig = Self { folder: TempDir::new().unwrap(), addresses, running, client, fates };
         for number in 0..3 {
             rig.start(number).await;
         }
@@ -35,7 +72,8 @@ impl Rig {
     }
 
     async fn start(&mut self, number: usize) {
-        let disk = Arc::new(Folder::open(&self.folder.path().join(number.to_string())).unwrap());
+        let folder = Folder::open(&self.folder.path().join(number.to_string())).unwrap();
+        let disk = Arc::new(Disk { folder, fate: self.fates[number].subscribe() });
         let store = Store::open(disk, number, self.client.clone()).await.unwrap();
         let running = Running::on(&self.addresses[number], |listener, cluster| store.clone().run(listener, cluster));
         self.running[number] = Some((store, running));
@@ -165,4 +203,23 @@ async fn a_blob_that_comes_back_can_be_found_and_deleted_again() {
         rig.get(&names[0]).await.map_or(Ok(()), Err)
     })
     .await;
+}
+
+/// Found by the simulation.
+#[tokio::test]
+async fn a_copy_that_was_lost_before_the_next_was_made_does_not_count() {
+    let mut rig = Rig::new().await;
+    rig.fates[1].send_replace(Fate::Waits);
+    rig.fates[2].send_replace(Fate::Fails);
+    let (client, name) = (rig.client.clone(), BlobName::new("segments/test", "txt", b"scan"));
+    let copy = rig.copy(0, &name);
+    let writing = tokio::spawn(async move { client.put(&name, Bytes::from("scan")).await });
+    eventually(|| async { fs::metadata(&copy) }).await;
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+
+    rig.wipe(0);
+    rig.start(0).await;
+    rig.repair(0).await;
+    rig.fates[1].send_replace(Fate::Succeeds);
+    assert!(writing.await.unwrap().is_err() || copy.exists());
 }
