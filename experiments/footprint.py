@@ -47,12 +47,13 @@ def peers(pids):
     return {pid: len(found[pid] - {None, pid}) for pid in pids}
 
 
-def main(folder, seconds="10"):
+def measure(folder, seconds):
+    """By kind of node, each one's cores, threads, megabytes and peers."""
     nodes = {node["pid"]: node["role"] for node in json.loads(Path(folder, "cluster.json").read_text())["nodes"]}
     nodes = {pid: role for pid, role in nodes.items() if Path(f"/proc/{pid}").exists()}
     before, began = {pid: cpu_seconds(pid) for pid in nodes}, time.monotonic()
     most_peers, most_threads = defaultdict(int), defaultdict(int)
-    while time.monotonic() - began < float(seconds):
+    while time.monotonic() - began < seconds:
         for pid, count in peers(nodes).items():
             most_peers[pid] = max(most_peers[pid], count)
             with suppress(OSError):
@@ -64,6 +65,11 @@ def main(folder, seconds="10"):
         with suppress(OSError):
             kind = "leader" if "collector" in thread_names(pid) else role
             kinds[kind].append(((cpu_seconds(pid) - before[pid]) / took, most_threads[pid], private_mb(pid), most_peers[pid]))
+    return kinds
+
+
+def main(folder, seconds="10"):
+    kinds = measure(folder, float(seconds))
     print(f"{'':10}{'nodes':>6}{'cores':>7}   the most in one:{'cores':>6}{'threads':>8}{'MB':>6}{'peers':>6}")
     for kind, rows in kinds.items():
         cores, threads, memory, links = map(max, zip(*rows))

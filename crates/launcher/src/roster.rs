@@ -97,14 +97,11 @@ impl Roster {
         Ok(())
     }
 
-    /// Whether running nodes can go over from this roster to the `next`, or else why not.
+    /// Whether running nodes can go over to the workers of the `next` roster, or else why not.
     pub fn check_change(&self, next: &Self) -> Result<()> {
         next.check()?;
-        let Self { workers, draining, processes_per_cell, .. } = self.clone();
-        ensure!(
-            *self == Self { workers, draining, processes_per_cell, ..next.clone() },
-            "only `workers`, `draining` and `processes-per-cell` can change without a restart"
-        );
+        let division = |it: &Self| (it.id(), it.squads(), it.mergers.unwrap_or(0));
+        ensure!(division(self) == division(next), "`name`, `squads` and `mergers` can't change while nodes run");
         let are_in_place = self.workers.iter().zip(&next.workers).all(|(now, next)| now == next);
         ensure!(are_in_place, "workers can be added and removed only at the end of their list");
         Ok(())

@@ -33,6 +33,7 @@ pub(super) async fn choose_start(
     members: &[usize],
     passed_over: &mut PassedOver,
 ) -> Option<Choice> {
+    let mut has_waited = false;
     loop {
         let mut held = parts_held(node, squad).await;
         held.retain(|(_, part)| Some(part.checkpoint.time) > passed_over.stranded_at);
@@ -40,6 +41,9 @@ pub(super) async fn choose_start(
         let choice = choose(cell, members, &held, &passed_over.unusable);
         if choice.is_some() || node.host.place.is_whole() || !node.seating.has_senior(node).await {
             return choice;
+        }
+        if !std::mem::replace(&mut has_waited, true) {
+            tracing::info!("waiting for the twin to take a checkpoint");
         }
         sleep(LOOK_AGAIN_AFTER).await;
     }
