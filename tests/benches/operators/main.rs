@@ -7,6 +7,7 @@ mod script;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::Parser;
 use deltaflow_dataflow::WorkerStats;
@@ -80,6 +81,8 @@ fn main() {
     print_costs(&cut.apply(graph, []), &before.expect("the warm-up ends"), &rig.stats(), &options);
     latencies.sort();
     let [median, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+    let mean = latencies.iter().sum::<Duration>() / latencies.len() as u32;
+    println!("the mean of {} ticks is {:.2} ms", latencies.len(), 1e3 * mean.as_secs_f64());
     println!("a tick takes {median:.1?}, p99 {p99:.1?}, at worst {max:.1?}; checksum {:016x}", rig.checksum);
 }
 
