@@ -1,6 +1,7 @@
 //! What every connection shares.
 
 use std::convert::Infallible;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -19,12 +20,15 @@ const READY_WITHIN: Duration = Duration::from_secs(1);
 
 /// Serves clients. It can't tell whether its log and its cells are in this process or on other machines.
 #[derive(Clone)]
-pub struct Gateway {
+pub struct Gateway(Arc<Parts>);
+
+/// Behind one pointer, since each request clones the gateway several times, on threads that contend for every count.
+pub struct Parts {
     pub(crate) writer: Writer,
     pub(crate) cells: Cells,
     pub(crate) token: Option<Arc<str>>,
     pub(crate) budget: Budget,
-    pub(crate) counters: Arc<Counters>,
+    pub(crate) counters: Counters,
 }
 
 #[derive(Default)]
@@ -40,13 +44,13 @@ pub(crate) struct Counters {
 impl Gateway {
     /// With a `token`, clients must present it.
     pub fn new(writer: Writer, cells: Cells, token: Option<&str>) -> Self {
-        Self {
+        Self(Arc::new(Parts {
             writer,
             cells,
             token: token.map(Arc::from),
             budget: Budget::new(IN_FLIGHT_BYTES),
-            counters: Arc::default(),
-        }
+            counters: Counters::default(),
+        }))
     }
 
     /// Serves both protocols until it is dropped, which also closes every connection.
@@ -61,6 +65,14 @@ impl Gateway {
         }
         let head = tokio::time::timeout(READY_WITHIN, self.writer.head()).await;
         head.unwrap_or_else(|_| Err(Error::new(Code::Unavailable, "this node cannot reach the log"))).map(|_| ())
+    }
+}
+
+impl Deref for Gateway {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.0
     }
 }
 

@@ -1,14 +1,19 @@
 //! Accepts clients' connections.
 //!
 //! Invariant: no connection outlives its listener, or a client that has vanished or stopped reading.
+//! Invariant: however many clients come, the process can still open its own files and reach its peers.
 
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 use std::time::Duration;
 
+use futures::FutureExt;
+use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 /// After an outage every producer reconnects at once, and one that overflows this queue waits a second to try again.
@@ -17,6 +22,16 @@ const BACKLOG: u32 = 8192;
 const STUCK_FOR: Duration = Duration::from_secs(30);
 const IDLE_BEFORE_PROBING: Duration = Duration::from_secs(60);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+/// Of the files that the process may have open, clients are denied this many, or a quarter if that is less.
+const RESERVED_FILES: usize = 1024;
+
+/// How many clients may be connected at once, to all listeners together.
+static SEATS: LazyLock<usize> = LazyLock::new(|| {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into()) as usize;
+    files - RESERVED_FILES.min(files / 4)
+});
+static FREE_SEATS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*SEATS));
 
 pub struct Listener(TcpListener);
 
@@ -40,14 +55,14 @@ impl Listener {
     {
         let mut connections = JoinSet::new();
         loop {
+            let accept = async { (FREE_SEATS.acquire().await, self.0.accept().await) };
             tokio::select! {
                 Some(_) = connections.join_next() => {}
-                accepted = self.0.accept() => match accepted {
+                (seat, accepted) = accept => match accepted {
                     Ok((stream, _)) => {
                         tune(&stream).unwrap_or_else(|error| tracing::debug!(%error, "cannot tune a connection"));
-                        connections.spawn(converse(stream));
+                        connections.spawn(converse(stream).map(move |()| drop(seat)));
                     }
-                    // Most likely we are out of file descriptors, until some client leaves.
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
                         tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
@@ -56,6 +71,11 @@ impl Listener {
             }
         }
     }
+}
+
+/// Whether clients should give up their connections between requests, so that those who are waiting get a turn.
+pub(crate) fn is_crowded() -> bool {
+    FREE_SEATS.available_permits() < *SEATS / 8
 }
 
 fn tune(stream: &TcpStream) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! What clients see of `deltaflow serve`: real requests, from real clients, to the real engine.
 
 mod client;
+mod crowd;
 mod ingest;
 mod postgres;
 mod restart;

@@ -15,7 +15,11 @@ const BATCHES_PER_LIFE: u64 = 40;
 
 /// Dropping the child kills it.
 async fn serve(data: &Path) -> (Child, Client) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data).await
+}
+
+/// `command` runs the program with whatever arguments it is given.
+pub(crate) async fn launch(mut command: Command, data: &Path) -> (Child, Client) {
     command.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--data"]).arg(data);
     command.env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG");
     let mut child = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();

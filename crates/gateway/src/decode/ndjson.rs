@@ -5,35 +5,34 @@ use std::fmt;
 
 use deltaflow_model::{Code, Error, Result, Type, ValueRef};
 use deltaflow_scalar::text;
-use serde::de::{MapAccess, Visitor};
+use serde::de::{Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::Sheet;
 
 pub(super) fn read(body: &[u8], sheet: &mut Sheet<'_>) -> Result<()> {
-    let mut scratch = Scratch::default();
-    for line in body.split(|&byte| byte == b'\n').filter(|line| !line.trim_ascii().is_empty()) {
+    let (mut object, mut order, mut scratch) = (Object::default(), Order::default(), Scratch::default());
+    for line in lines(body).filter(|line| !line.trim_ascii().is_empty()) {
         sheet.open_rows(1)?;
-        match serde_json::from_slice(line) {
-            Ok(object) => read_object(&object, sheet, &mut scratch)?,
-            Err(fault) => sheet.spoil_row(format_args!("not a JSON object: {fault}")),
+        if let Err(fault) = object.read(line) {
+            sheet.spoil_row(format_args!("not a JSON object: {fault}"));
+        } else if let Err(fault) = order.follow(&object, sheet) {
+            sheet.spoil_row(fault);
+        } else {
+            for (&column, json) in order.columns.iter().zip(&object.values) {
+                if let Some(column) = column {
+                    sheet.push(column, value(json.get(), sheet.ty(column), &mut scratch))?;
+                }
+            }
         }
     }
     Ok(())
 }
 
-fn read_object(Object(members): &Object<'_>, sheet: &mut Sheet<'_>, scratch: &mut Scratch) -> Result<()> {
-    let columns = sheet.match_names(members.iter().map(|(Text(name), _)| name)).unwrap_or_else(|fault| {
-        sheet.spoil_row(fault);
-        Vec::new()
-    });
-    for (column, (_, json)) in columns.into_iter().zip(members) {
-        if let Some(column) = column {
-            sheet.push(column, value(json.get(), sheet.ty(column), scratch))?;
-        }
-    }
-    Ok(())
+fn lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
+    ends.scan(0, |start, end| Some(&body[std::mem::replace(start, end + 1)..end]))
 }
 
 /// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits, so that none is rounded on the way.
@@ -61,29 +60,55 @@ struct Scratch {
     encoded: Vec<u8>,
 }
 
+/// The column that each name fills. Most lines have the same names as the one before.
+#[derive(Default)]
+struct Order<'a> {
+    names: Vec<Cow<'a, str>>,
+    columns: Vec<Option<usize>>,
+}
+
+impl<'a> Order<'a> {
+    fn follow(&mut self, object: &Object<'a>, sheet: &Sheet<'_>) -> Result<()> {
+        if self.names != object.names {
+            *self = Self { columns: sheet.match_names(&object.names)?, names: object.names.clone() };
+        }
+        Ok(())
+    }
+}
+
 /// Members in their order, repeats included, with their values not yet interpreted.
-struct Object<'a>(Vec<(Text<'a>, &'a RawValue)>);
+#[derive(Default)]
+struct Object<'a> {
+    names: Vec<Cow<'a, str>>,
+    values: Vec<&'a RawValue>,
+}
 
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
-impl<'de> Deserialize<'de> for Object<'de> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self(Vec::new()))
+impl<'a> Object<'a> {
+    fn read(&mut self, line: &'a [u8]) -> serde_json::Result<()> {
+        self.names.clear();
+        self.values.clear();
+        // Checking the whole line at once saves checking each name and value.
+        let mut json = serde_json::Deserializer::from_str(str::from_utf8(line).map_err(serde_json::Error::custom)?);
+        json.deserialize_map(self)?;
+        json.end()
     }
 }
 
-impl<'de> Visitor<'de> for Object<'de> {
-    type Value = Self;
+impl<'de> Visitor<'de> for &mut Object<'de> {
+    type Value = ();
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an object")
     }
 
-    fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<Self, A::Error> {
-        while let Some(member) = members.next_entry()? {
-            self.0.push(member);
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
+        while let Some((Text(name), value)) = members.next_entry()? {
+            self.names.push(name);
+            self.values.push(value);
         }
-        Ok(self)
+        Ok(())
     }
 }

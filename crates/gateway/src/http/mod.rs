@@ -9,18 +9,20 @@ mod sql;
 mod subscribe;
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
-use axum::http::{Method, StatusCode, Uri, header};
-use axum::middleware::{self, Next};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use deltaflow_model::{Code, CommitTime, Error};
+use futures::{FutureExt, TryFutureExt};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde::Deserialize;
@@ -28,6 +30,7 @@ use subtle::ConstantTimeEq;
 
 use self::failure::Failure;
 use crate::json::Bigints;
+use crate::listener::is_crowded;
 use crate::read::materialized_view;
 use crate::{Gateway, Listener};
 
@@ -39,7 +42,11 @@ type Name = Result<Path<String>, PathRejection>;
 type Options<T> = Result<Query<T>, QueryRejection>;
 
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
-    let service = TowerToHyperService::new(router(gateway));
+    let (token, router) = (gateway.token.clone(), TowerToHyperService::new(router(gateway)));
+    let service = service_fn(move |request: Request<Incoming>| match authorize(token.as_deref(), &request) {
+        Ok(()) => router.call(request).map_ok(make_way).left_future(),
+        Err(refusal) => refuse(request.map(Body::new), refusal).map(make_way).map(Ok).right_future(),
+    });
     let mut protocol = http1::Builder::new();
     protocol.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE);
     let converse = |stream| {
@@ -61,31 +68,41 @@ fn router(gateway: Gateway) -> Router {
         .route("/readyz", get(ready))
         .method_not_allowed_fallback(wrong_method)
         .fallback(unknown_path)
-        .layer(middleware::from_fn_with_state(gateway.token.clone(), authorize))
         .with_state(gateway)
 }
 
 /// The front page is open too, since it holds no data and a browser can't send it a token.
-async fn authorize(State(token): State<Option<Arc<str>>>, request: Request, next: Next) -> Response {
+fn authorize(token: Option<&str>, request: &Request<Incoming>) -> Result<(), Error> {
     let is_open = matches!(request.uri().path(), "/" | "/healthz" | "/readyz");
-    let refusal = match token {
-        Some(token) if !is_open && !bool::from(bearer(&request).ct_eq(token.as_bytes())) => {
-            Error::new(Code::Unauthorized, "the token is missing or wrong")
-                .with_hint("Send the header \"Authorization: Bearer TOKEN\".")
+    match token {
+        Some(token) if !is_open && !bool::from(bearer(request).ct_eq(token.as_bytes())) => {
+            Err(Error::new(Code::Unauthorized, "the token is missing or wrong")
+                .with_hint("Send the header \"Authorization: Bearer TOKEN\"."))
         }
-        None if is_forged(&request) => Error::new(Code::Unauthorized, "another site's page may not post here"),
-        _ => return next.run(request).await,
-    };
+        None if is_forged(request) => Err(Error::new(Code::Unauthorized, "another site's page may not post here")),
+        _ => Ok(()),
+    }
+}
+
+async fn refuse(request: Request, refusal: Error) -> Response {
     body::discard(request).await;
     Failure::from(refusal).into_response()
 }
 
+/// More producers than we may have connections can then take turns, at the price of connecting for each batch.
+fn make_way(mut response: Response) -> Response {
+    if is_crowded() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}
+
 /// With no token, any page open in the operator's browser could otherwise post `DROP TABLE` to a server on localhost.
-fn is_forged(request: &Request) -> bool {
+fn is_forged(request: &Request<Incoming>) -> bool {
     request.method() == Method::POST && request.headers().get("Sec-Fetch-Site").is_some_and(|site| site == "cross-site")
 }
 
-fn bearer(request: &Request) -> &[u8] {
+fn bearer(request: &Request<Incoming>) -> &[u8] {
     let credentials = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
     match credentials.and_then(|credentials| credentials.split_at_checked("Bearer ".len())) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => token.trim_ascii(),

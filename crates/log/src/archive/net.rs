@@ -3,6 +3,8 @@
 //! Deleting what isn't there does nothing, so in a multiset the changes to a row can't simply be summed. They remove as
 //! many earlier copies as their running sum ever falls below zero, and then add as many as it has risen since.
 
+use std::io::Write;
+
 use deltaflow_model::{Chunk, Diff, RowOrder, Table, ValueRef};
 use serde::{Deserialize, Serialize};
 
@@ -57,16 +59,19 @@ impl Net {
     }
 }
 
-/// Bounds on some rows' keys, by the first eight bytes of each. Where keys are handed out in order, this is enough to
-/// spare nearly every file from being looked at.
+/// Bounds on some rows' keys, by how each begins. Where keys are handed out in order, this is enough to spare nearly
+/// every file from being looked at.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct KeySpan {
-    least: i64,
-    greatest: i64,
+    least: Prefix,
+    greatest: Prefix,
 }
 
+/// Long enough to reach the digits that change in `shipment-eu-west-000001234567`.
+type Prefix = [u8; 32];
+
 impl KeySpan {
-    const EMPTY: Self = Self { least: i64::MAX, greatest: i64::MIN };
+    const EMPTY: Self = Self { least: [u8::MAX; _], greatest: [0; _] };
 
     pub(super) fn of(table: &Table, rows: &Chunk) -> Self {
         Self::around(table, rows, |_| true)
@@ -89,9 +94,9 @@ impl KeySpan {
         if table.only_grows() {
             return Self::EMPTY;
         }
-        let column = identity(table).first().map(|&column| rows.column(column));
+        let identity = identity(table);
         let counted = rows.diffs().iter().enumerate().filter(|&(_, &diff)| counts(diff));
-        let keys = counted.map(|(row, _)| column.map_or(0, |column| prefix(column.get(row))));
+        let keys = counted.map(|(row, _)| prefix(identity.iter().map(|&column| rows.column(column).get(row))));
         keys.fold(Self::EMPTY, |span, key| span.union(Self { least: key, greatest: key }))
     }
 }
@@ -100,10 +105,17 @@ fn identity(table: &Table) -> Vec<usize> {
     if table.key.is_empty() { (0..table.fields.len()).collect() } else { table.key.clone() }
 }
 
-fn prefix(value: ValueRef<'_>) -> i64 {
-    match value {
-        ValueRef::Word(word) => word,
-        ValueRef::Bytes(bytes) => i64::from_be_bytes(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0))),
-        ValueRef::Null => i64::MAX,
+/// Equal keys must have equal prefixes. That they mostly sort alike as well is only what makes spans narrow.
+fn prefix<'a>(key: impl Iterator<Item = ValueRef<'a>>) -> Prefix {
+    let mut prefix = Prefix::default();
+    let mut room = &mut prefix[..];
+    for value in key {
+        // What doesn't fit is left out.
+        match value {
+            ValueRef::Word(word) => room.write_all(&(word ^ i64::MIN).to_be_bytes()).ok(),
+            ValueRef::Bytes(bytes) => room.write_all(bytes).ok(),
+            ValueRef::Null => None,
+        };
     }
+    prefix
 }

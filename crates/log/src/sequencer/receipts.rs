@@ -66,12 +66,15 @@ impl Receipts {
 
     /// Notes a batch to which there was no objection.
     pub(crate) fn record(&mut self, batch: &BatchHeader, stamp: Stamp, running: Duration) {
-        let Some(Origin { producer, sequence, digest }) = batch.origin.clone() else { return };
+        let Some(Origin { ref producer, sequence, digest }) = batch.origin else { return };
         if batch.rows == 0 {
-            self.refused.insert((producer, sequence), stamp.judged_at);
+            self.refused.insert((producer.clone(), sequence), stamp.judged_at);
             return;
         }
-        let producer = self.producers.entry(producer).or_default();
+        let producer = match self.producers.get_mut(producer) {
+            Some(known) => known,
+            None => self.producers.entry(producer.clone()).or_default(),
+        };
         if !producer.is_remembered(stamp.time) {
             *producer = Producer { since: stamp.time, ..Producer::default() };
         }

@@ -1,6 +1,6 @@
 //! The log folds into Parquet, gives the same tables back, and stops growing.
 
-use deltaflow_model::{Code, ColumnBuilder, ValueRef};
+use deltaflow_model::{Code, Column, ColumnBuilder, ValueRef};
 use deltaflow_scalar::text;
 use fastrand::Rng;
 use tokio::time::sleep;
@@ -60,6 +60,20 @@ async fn every_type_comes_back_exactly() {
     server.writer.submit(batch(Chunk::new(samples.iter().map(column).collect(), vec![1; 4]))).await.unwrap();
     sleep(UNTIL_FOLDED).await;
     assert_eq!((base(&stores).await.len(), count(&stores, "parquet")), (4, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn text_keys_that_come_in_order_leave_earlier_files_alone() {
+    let fields = vec![Field { name: "label".into(), ty: Type::Text, nullable: false }];
+    let table = Table { fields, key: vec![0], append_only: false, event_time: None, lateness: None, ..scans() };
+    let (stores, server) = start(table).await;
+    for numbers in [0..120_000, 120_000..120_010] {
+        let labels: Vec<String> = numbers.map(|number| format!("shipment-eu-{number:09}")).collect();
+        let column = Column::from_values(Layout::Bytes, labels.iter().map(|label| ValueRef::Bytes(label.as_bytes())));
+        server.writer.submit(batch(Chunk::new(vec![column], vec![1; labels.len()]))).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+    }
+    assert_eq!((count(&stores, "parquet"), count(&stores, "changes")), (2, 0));
 }
 
 #[tokio::test(start_paused = true)]
