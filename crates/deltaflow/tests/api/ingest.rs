@@ -101,7 +101,8 @@ async fn a_request_that_can_never_succeed_says_so() {
 async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
     use tokio::io::AsyncWriteExt;
     let engine = Engine::with(SCHEMA).await;
-    let (budget_bytes, part) = (512 << 20, vec![b'\n'; 32 << 20]);
+    // Large requests may have three quarters of the budget.
+    let (budget_bytes, part) = (384 << 20, vec![b'\n'; 32 << 20]);
     let mut stalled = Vec::new();
     for _ in 0..budget_bytes / part.len() {
         let mut stream = tokio::net::TcpStream::connect(engine.server.http).await.unwrap();
@@ -110,11 +111,13 @@ async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
         stalled.push(stream);
     }
     while !engine.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {budget_bytes}\n")) {}
-    let reply = engine.csv("hubs", "id,name\n1,Leeds").await;
+    let large = format!("id,name\n1,Leeds{}", "\n".repeat(16 << 20));
+    let reply = engine.csv("hubs", &large).await;
     reply.fails(429, "overloaded");
     assert_eq!(reply.headers["retry-after"], "1");
+    engine.csv("hubs", "id,name\n1,York").await.expect(200);
 
     drop(stalled);
-    while engine.csv("hubs", "id,name\n1,Leeds").await.status == 429 {}
+    while engine.csv("hubs", &large).await.status == 429 {}
     assert_eq!(engine.rows("SELECT * FROM names").await, json!([["Leeds"]]));
 }
