@@ -10,6 +10,7 @@ const HELPERS: &str = include_str!("../sql/helpers.sql");
 const NATIONAL: &str = include_str!("../sql/national.sql");
 const ONE_OFFS: &str = include_str!("../sql/one_offs.sql");
 const AFTERTHOUGHT: &str = include_str!("../sql/afterthought.sql");
+const HINTS: [&str; 2] = ["\n  WITH (replicated = true)", " partition_by = 'parcel_id',"];
 const CREATE_STANDING: &str = "CREATE MATERIALIZED VIEW";
 
 /// A parcel is scanned for a minute, and its manifest must outlive those scans.
@@ -24,11 +25,13 @@ pub struct Schema {
     pub retention_s: u32,
     /// How many standing queries there are. Views of hubs and customers make up the number.
     pub views: usize,
+    /// Whether the tables say how they are best partitioned or replicated.
+    pub hints: bool,
 }
 
 impl Default for Schema {
     fn default() -> Self {
-        Self { lateness_s: 6 * 3600, retention_s: 8 * 3600, views: 600 }
+        Self { lateness_s: 6 * 3600, retention_s: 8 * 3600, views: 600, hints: true }
     }
 }
 
@@ -66,7 +69,10 @@ impl Schema {
     }
 
     fn tables(&self) -> String {
-        TABLES
+        let unwanted: &[&str] = if self.hints { &[] } else { &HINTS };
+        unwanted
+            .iter()
+            .fold(TABLES.to_owned(), |tables, hint| tables.replace(hint, ""))
             .replace("{lateness}", &self.lateness_s.to_string())
             .replace("{retention}", &self.retention_s.to_string())
             .replace("{manifest_retention}", &self.manifest_retention_s().to_string())

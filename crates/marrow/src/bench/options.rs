@@ -54,6 +54,9 @@ pub(super) struct Load {
     /// How many standing queries to create.
     #[arg(long, value_name = "N", default_value_t = 600, value_parser = value_parser!(u32).range(300..))]
     pub views: u32,
+    /// Creates the tables without `partition_by` or `replicated`.
+    #[arg(long)]
+    pub no_hints: bool,
     /// How late a scan may be.
     #[arg(long, value_name = "SECONDS", default_value_t = Schema::default().lateness_s)]
     pub lateness: u32,
@@ -128,7 +131,7 @@ impl Load {
     pub(super) fn traffic(&self) -> Traffic {
         let held_s = (self.history_ms() / 1000) as u32;
         let (lateness_s, retention_s) = if self.steady { (held_s, held_s) } else { (self.lateness, self.retention) };
-        let schema = Schema { lateness_s, retention_s, views: self.views as usize };
+        let schema = Schema { lateness_s, retention_s, views: self.views as usize, hints: !self.no_hints };
         Traffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks, steady: self.steady }
     }
 
