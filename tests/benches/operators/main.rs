@@ -17,7 +17,7 @@ use deltaflow_plan::{Cut, Graph, Migration, Node, NodeId, Planner, Route};
 use itertools::Itertools;
 
 use self::cells::Cells;
-use self::script::{START, Script, decode};
+use self::script::{START, Script, bind, decode};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -44,6 +44,9 @@ struct Options {
     leaves: usize,
     #[arg(long, default_value_t = 0)]
     mergers: usize,
+    /// Leave out the tables' `partition_by` and `replicated`
+    #[arg(long)]
+    no_hints: bool,
     /// In seconds
     #[arg(long, default_value_t = Schema::default().retention_s)]
     retention: u32,
@@ -58,10 +61,11 @@ struct Options {
 fn main() {
     let options = Options::parse();
     let seconds = options.warmup + options.seconds;
-    let Script { catalog, batches } = match &options.recording {
+    let Script { sql, batches } = match &options.recording {
         Some(path) => Script::recorded(path),
         None => Script::marrow(options.rate, options.retention, seconds),
     };
+    let catalog = bind(&sql, !options.no_hints);
     let cut = Cut { leaves: options.leaves, mergers: options.mergers };
     let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
     let mut rig = Cells::start(cut, options.workers, &graph, &tables, &views);

@@ -3,18 +3,19 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_gateway::BatchFormat;
 use deltaflow_marrow::{Schema, rehearsal};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId};
-use deltaflow_plan::{Catalog, Item, choose_plans};
+use deltaflow_plan::{Catalog, Edit, Item, choose_plans};
 use deltaflow_sql::Statement;
 
 pub(crate) const START: CommitTime = CommitTime(1_800_001_000_000);
 
 pub(crate) struct Script {
-    pub(crate) catalog: Catalog,
+    pub(crate) sql: String,
     /// By rising due time.
     pub(crate) batches: Box<dyn Iterator<Item = rehearsal::Batch>>,
 }
@@ -24,7 +25,7 @@ impl Script {
         let lateness_s = Schema::default().lateness_s.min(retention_s * 4 / 5);
         let schema = Schema { retention_s, lateness_s, ..Schema::default() };
         let batches = rehearsal::batches(schema, rate, START.0, 1000 * seconds);
-        Self { catalog: bind(&schema.sql()), batches: Box::new(batches) }
+        Self { sql: schema.sql(), batches: Box::new(batches) }
     }
 
     pub(crate) fn recorded(path: &Path) -> Self {
@@ -36,7 +37,7 @@ impl Script {
             let due_ms = due_ms.parse().expect("a due time is a number");
             rehearsal::Batch { due_ms, table: table.into(), deletes: op == "delete", body: Bytes::from(body) }
         };
-        Self { catalog: bind(&String::from_utf8_lossy(&sql)), batches: Box::new(parts.map(batch)) }
+        Self { sql: String::from_utf8_lossy(&sql).into(), batches: Box::new(parts.map(batch)) }
     }
 }
 
@@ -54,12 +55,16 @@ fn read_part(file: &mut impl BufRead) -> Option<(String, Vec<u8>)> {
     Some((heading.into(), body))
 }
 
-fn bind(script: &str) -> Catalog {
+pub(crate) fn bind(script: &str, keeps_hints: bool) -> Catalog {
     let mut catalog = Catalog::default();
     for statement in deltaflow_sql::parse(script).expect("the SQL parses") {
-        let Ok(Statement::Define { edits, .. }) = statement.bind(&catalog, &[], START) else {
+        let Ok(Statement::Define { mut edits, .. }) = statement.bind(&catalog, &[], START) else {
             panic!("not a definition")
         };
+        if let (false, [Edit::Create(Item::Table(table))]) = (keeps_hints, &mut edits[..]) {
+            let table = Arc::make_mut(table);
+            (table.partition_by, table.replicated) = (Vec::new(), false);
+        }
         edits.iter().for_each(|edit| catalog.edit(edit).expect("it was bound against this catalog"));
     }
     choose_plans(&mut catalog);
