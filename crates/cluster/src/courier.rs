@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_model::CommitTime;
+use deltaflow_plan::Build;
 use deltaflow_wire::{Error, Replies};
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -76,14 +77,18 @@ pub(crate) async fn collect(post: &Post, topology: &watch::Receiver<Topology>) -
 }
 
 /// Hands over this cell's letters for the cell `to`, until they run out or the reader hangs up.
-pub(crate) async fn hand_over(cell: Cell, to: usize, after: CommitTime, replies: &Replies<Control>) {
+pub(crate) async fn hand_over(cell: Cell, to: usize, build: Build, after: CommitTime, replies: &Replies<Control>) {
+    // Even a cell that has yet to open must say something, or the reader would look no further for its twin.
     let reporting = async {
-        let report = || Response::Saved { through: cell.post.saved(), caught_up: cell.is_caught_up() };
+        let report = || Response::Saved { through: cell.post.saved(build), caught_up: cell.is_caught_up() };
         while replies.send(&report()).await.is_ok() {
             tokio::time::sleep(REPORT_EVERY).await;
         }
     };
     let handing = async {
+        if cell.post.build().await != build {
+            return Ok(());
+        }
         let mut letters = match cell.post.outgoing(to, after).await {
             Ok(letters) => letters.boxed(),
             Err(TooOld) => return replies.send(&Response::TooOld).await,
@@ -101,8 +106,9 @@ pub(crate) async fn hand_over(cell: Cell, to: usize, after: CommitTime, replies:
 
 impl Round {
     async fn call_on(self: Arc<Self>, leader: Arc<Leader>) -> Result<(), Error> {
-        let after = self.post.wanted_after().await;
-        let mut responses = leader.client.stream(&Request::Collect { to: self.post.place().cell, after }).await?;
+        let (build, after) = (self.post.build().await, self.post.wanted_after().await);
+        let mut responses =
+            leader.client.stream(&Request::Collect { to: self.post.place().cell, build, after }).await?;
         loop {
             match responses.next().await? {
                 Some(Response::Letter(letter)) => self.post.deliver(letter),

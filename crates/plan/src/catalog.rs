@@ -24,7 +24,7 @@ pub struct Catalog {
     choices: Arc<Vec<Arc<Choice>>>,
     suspensions: Arc<BTreeMap<ViewId, String>>,
     questions: Arc<BTreeMap<ViewId, Arc<Question>>>,
-    builds: u64,
+    build: Build,
 }
 
 /// Tables and views share one space of names, and one of ids.
@@ -58,6 +58,14 @@ pub struct Question {
     pub plan: ViewPlan,
 }
 
+/// One start of all the cells from the log's tables. The first is from the start of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Build {
+    pub number: u64,
+    /// The index of the first tick that is not in those tables.
+    pub base: u64,
+}
+
 /// Edits that take effect together, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogChange {
@@ -82,8 +90,10 @@ pub enum Edit {
     /// Has no effect if a table that it reads is gone. Its id is one that no view will ever have.
     Ask(ViewId, Arc<Question>),
     Withdraw(ViewId),
-    /// Has every cell start all views again from its tables.
-    Rebuild,
+    /// Begins the next [`Build`].
+    Rebuild {
+        base: u64,
+    },
 }
 
 impl Catalog {
@@ -126,9 +136,8 @@ impl Catalog {
         &self.questions
     }
 
-    /// How many times the views have been rebuilt.
-    pub fn builds(&self) -> u64 {
-        self.builds
+    pub fn build(&self) -> Build {
+        self.build
     }
 
     /// Each has a view that still exists.
@@ -191,7 +200,7 @@ impl Catalog {
             }
             Edit::Ask(..) => {}
             Edit::Withdraw(id) => drop(Arc::make_mut(&mut self.questions).remove(id)),
-            Edit::Rebuild => (self.builds, self.questions) = (self.builds + 1, Arc::default()),
+            Edit::Rebuild { base } => self.build = Build { number: self.build.number + 1, base: *base },
         }
         Ok(())
     }

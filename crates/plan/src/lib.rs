@@ -28,7 +28,7 @@ mod relation;
 mod route;
 
 pub use aggregate::{Aggregate, AggregateFunction};
-pub use catalog::{Catalog, CatalogChange, Edit, Item, Question, View};
+pub use catalog::{Build, Catalog, CatalogChange, Edit, Item, Question, View};
 pub use choice::{Choice, choose_plans};
 pub use cut::{Cut, Place, Tier};
 pub use explain::explain;

@@ -7,9 +7,9 @@ use deltaflow_model::{Error, ViewId};
 use futures::future::join_all;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::Cell;
 use super::driver::Request;
 use super::process::Saver;
+use super::{Cell, stopped};
 use crate::checkpoint::Head;
 use crate::feed::History;
 use crate::threads::blocking;
@@ -31,7 +31,7 @@ pub(super) async fn keep_saving(
         // A slow disk is given a rest between one checkpoint and the next.
         tokio::time::sleep(saver.every.saturating_sub(took).max(took.min(saver.every))).await;
         let began = Instant::now();
-        let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { continue };
+        let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
         took = began.elapsed();
         if saved || position.running > last_saved.running + LOG_KEPT_AT_MOST {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
@@ -57,7 +57,8 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
     if let Some(workers) = workers {
         cell.post.sent(time).await;
         let views = histories(cell, &position).await;
-        let head = Head { place: cell.post.place(), position: position.clone(), views, letters: cell.post.kept() };
+        let (place, build) = (cell.post.place(), cell.post.build().await);
+        let head = Head { place, build, position: position.clone(), views, letters: cell.post.kept() };
         saved = saver.save(time, workers, Some(head)).await;
     }
     parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();

@@ -10,11 +10,11 @@
 //! never repaired: at its first failure it is dropped, and another is made.
 
 mod amend;
+mod build;
 mod checkpoints;
 mod currency;
 mod driver;
 mod footprint;
-mod joining;
 mod memory;
 mod opening;
 mod pace;
@@ -32,6 +32,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_plan::Relation;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
+pub(crate) use self::build::rebuild;
 use self::driver::{Driver, Request};
 pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{Process, STATS_EVERY};

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use deltaflow_dataflow::{Command, WorkerState};
 use deltaflow_log::{Base, Position, Progress, Writer};
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{Migration, Planner};
+use deltaflow_plan::{Build, Migration, Planner};
 
-use super::Process;
 use super::checkpoints::keep_log_for;
-use super::joining::Joining;
 use super::publisher::Publisher;
+use super::{Process, build};
 use crate::Host;
 use crate::checkpoint::{CheckpointId, Head, Incarnation, Ledger, Loading, Part, PartId, Pieces};
 use crate::feed::News;
+use crate::post::Kept;
 use crate::threads::blocking;
 
 /// How many batches of the tables' rows may be in flight.
@@ -33,7 +33,7 @@ pub(crate) struct Restored {
 pub(super) struct Opened {
     pub(super) position: Position,
     pub(super) planner: Arc<Planner>,
-    pub(super) joining: Option<Joining>,
+    pub(super) build: Build,
 }
 
 /// Loads what one `process` of a `cell` needs of a checkpoint. An error says why that must be passed over.
@@ -62,8 +62,8 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Pieces>>>(
 async fn load(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
     let loading = Loading::begin(pieces, id).await?;
     let progress = match loading.origin() {
-        Some((place, _)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
-        Some((_, position)) => Some(hold_log(host, position.clone()).await?),
+        Some((place, ..)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
+        Some((_, build, position)) => Some(hold_log(host, build, position.clone()).await?),
         None => None,
     };
     let (part, ledger) = loading.finish(host.memory.clone()).await?;
@@ -71,7 +71,10 @@ async fn load(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
 }
 
 /// Makes sure that the log goes on from `position`, and will still do so when the loading is done.
-async fn hold_log(host: &Host, position: Position) -> io::Result<Progress> {
+async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<Progress> {
+    if !host.place.is_whole() && build::latest(&Writer::start(host.log.clone(), host.link.clone())).await != build {
+        return Err(io::Error::other("the cells have started again since it was taken"));
+    }
     let progress = Progress::start(host.link.clone(), host.place.cell);
     keep_log_for(&position, &progress);
     match host.log.contains(&position).await.map_err(io::Error::other)? {
@@ -88,47 +91,41 @@ pub(super) async fn open(
     process: &mut Process,
     publisher: &Publisher,
 ) -> Result<Opened> {
+    let is_restored = head.is_some();
     let (opened, views) = match head {
-        Some(Head { position, views, letters, .. }) => {
-            publisher.post.open(process.inbox(), Some(letters), position.time);
+        Some(Head { build, position, views, letters, .. }) => {
+            publisher.post.open(build, process.inbox(), letters, position.time.next());
             publisher.post.note_saved(position.time);
-            (Opened { planner: plan(&position).await, position, joining: None }, views)
+            (Opened { planner: plan(&position).await, position, build }, views)
         }
-        None => (open_tables(host, writer, progress, process, publisher).await?, Vec::new()),
+        None => {
+            let (build, base) = match host.place.is_whole() {
+                true => (Build::default(), host.log.base().await?),
+                false => build::join(host, writer, progress).await?,
+            };
+            progress.keep_from(base.position.next);
+            publisher.post.open(build, process.inbox(), Kept::default(), base.position.time);
+            let (position, planner) = (base.position.clone(), plan(&base.position).await);
+            load_tables(base, planner.everything(), process, publisher).await?;
+            (Opened { position, planner, build }, Vec::new())
+        }
     };
-    let Opened { position, planner, joining } = &opened;
-    publisher.list(position.time, &position.catalog);
+    publisher.list(opened.position.time, &opened.position.catalog);
     let listed = publisher.feed.listing().views;
     for (id, history) in views {
         if let Some(view) = listed.get(&id) {
             view.hear(News::Whole(history));
         }
     }
-    process.send(Command::Tick { time: position.time, batches: Vec::new() });
-    let mut everything = planner.everything();
-    everything.views.retain(|_| joining.is_none());
-    publisher.resume(everything, position.time).into_iter().for_each(|command| process.send(command));
+    process.send(Command::Tick { time: opened.position.time, batches: Vec::new() });
+    // Only a lone cell's checkpoint leaves views out.
+    let has_begun = |id| match host.place.is_whole() {
+        true => listed.get(&id).is_some_and(|view| view.complete().is_some()),
+        false => is_restored,
+    };
+    publisher.migrate(opened.planner.everything(), has_begun).into_iter().for_each(|command| process.send(command));
     publisher.feed.pulse();
     Ok(opened)
-}
-
-async fn open_tables(
-    host: &Host,
-    writer: &Writer,
-    progress: &Progress,
-    process: &mut Process,
-    publisher: &Publisher,
-) -> Result<Opened> {
-    let base = host.log.base().await?;
-    progress.keep_from(base.position.next);
-    let (position, planner, mut joining) = (base.position.clone(), plan(&base.position).await, None);
-    load_tables(base, planner.everything(), process, publisher).await?;
-    if !host.place.is_whole() {
-        let head = writer.head().await?;
-        publisher.post.open(process.inbox(), None, head.time);
-        joining = Some(Joining::new(&head));
-    }
-    Ok(Opened { position, planner, joining })
 }
 
 async fn plan(position: &Position) -> Arc<Planner> {

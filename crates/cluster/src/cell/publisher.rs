@@ -28,8 +28,7 @@ pub(super) struct Publisher {
 
 /// Where a view's next report goes.
 enum Sink {
-    /// At this time. If the view is being rebuilt, earlier reports may still come.
-    Content(Arc<View>, CommitTime),
+    Content(Arc<View>),
     Changes(Arc<View>),
     Answer(oneshot::Sender<Result<Content>>),
 }
@@ -67,32 +66,16 @@ impl Publisher {
         self.feed.list(time, Some(fronted.map(|view| entry(view.id, &view.name)).collect()));
     }
 
-    /// Gets ready for the reports that a migration at `now` will cause, and returns the commands that carry it out. Its
-    /// views must have been listed.
-    pub(super) fn migrate(&self, migration: Migration, now: CommitTime) -> [Command; 2] {
-        self.commands(migration, now, |_| Opening::Content)
-    }
-
-    /// The same, for a cell that has just opened. A lone one lacks the views that its checkpoint left out.
-    pub(super) fn resume(&self, everything: Migration, now: CommitTime) -> [Command; 2] {
-        let is_whole = self.post.place().is_whole();
-        let is_lacking = |view: Option<&Arc<View>>| is_whole && view.is_some_and(|view| view.complete().is_none());
-        self.commands(everything, now, |view| if is_lacking(view) { Opening::Content } else { Opening::Changes })
-    }
-
-    fn commands(
-        &self,
-        migration: Migration,
-        now: CommitTime,
-        opening: impl Fn(Option<&Arc<View>>) -> Opening,
-    ) -> [Command; 2] {
+    /// Gets ready for the reports that a migration will cause, and returns the commands that carry it out. Its views
+    /// must have been listed. One that `has_begun` is only asked for its changes.
+    pub(super) fn migrate(&self, migration: Migration, has_begun: impl Fn(ViewId) -> bool) -> [Command; 2] {
         let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
         let (listed, mut sinks) = (self.feed.listing().views, self.sinks.lock());
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
         let views = views.into_iter().map(|(id, plan)| {
-            let opening = opening(listed.get(&id));
+            let opening = if has_begun(id) { Opening::Changes } else { Opening::Content };
             sinks.extend(listed.get(&id).cloned().map(|view| match opening {
-                Opening::Content => (id, Sink::Content(view, now)),
+                Opening::Content => (id, Sink::Content(view)),
                 Opening::Changes => (id, Sink::Changes(view)),
             }));
             (id, plan, opening)
@@ -101,11 +84,6 @@ impl Publisher {
             Command::Install { graph, tables, views: views.collect() },
             Command::Drop { tables: dropped_tables, views: dropped_views },
         ]
-    }
-
-    /// Whether the view's content is awaited, though it may have had one before it was rebuilt.
-    pub(super) fn is_beginning(&self, view: ViewId) -> bool {
-        matches!(self.sinks.lock().get(&view), Some(Sink::Content(..)))
     }
 
     /// The views and queries that the engine has given up on since the last call.
@@ -128,17 +106,14 @@ impl Publisher {
 fn deliver(sinks: &Mutex<HashMap<ViewId, Sink>>, id: ViewId, time: CommitTime, changes: Changes) {
     let sink = {
         let mut sinks = sinks.lock();
-        if matches!(sinks.get(&id), Some(Sink::Content(_, due)) if time < *due) {
-            return;
-        }
         let sink = sinks.remove(&id);
-        if let Some(Sink::Content(view, _) | Sink::Changes(view)) = &sink {
+        if let Some(Sink::Content(view) | Sink::Changes(view)) = &sink {
             sinks.insert(id, Sink::Changes(view.clone()));
         }
         sink
     };
     match sink {
-        Some(Sink::Content(view, _)) => view.begin(time, &changes),
+        Some(Sink::Content(view)) => view.begin(time, &changes),
         Some(Sink::Changes(view)) => view.advance(time, &changes),
         Some(Sink::Answer(answer)) => drop(answer.send(to_answer(time, changes))),
         None => {} // It was dropped while this was on its way, or is the twin's question.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use deltaflow_dataflow::{Memory, Run, STATE_VERSION, WorkerState};
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
-use deltaflow_plan::Place;
+use deltaflow_plan::{Build, Place};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
@@ -55,8 +55,8 @@ impl Loading {
     }
 
     /// Whose it is, and where the log must be read from, if this is the first process's part.
-    pub(crate) fn origin(&self) -> Option<(Place, &Position)> {
-        self.manifest.head.as_ref().map(|head| (head.place, &head.position))
+    pub(crate) fn origin(&self) -> Option<(Place, Build, &Position)> {
+        self.manifest.head.as_ref().map(|head| (head.place, head.build, &head.position))
     }
 
     /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there.
@@ -89,10 +89,13 @@ impl Assembly {
         Ok((Part { workers, head }, self.ledger))
     }
 
-    fn head(&mut self, StoredHead { place, position, views, released, letters }: StoredHead) -> io::Result<Head> {
+    fn head(
+        &mut self,
+        StoredHead { place, build, position, views, released, letters }: StoredHead,
+    ) -> io::Result<Head> {
         let views = views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
         let sacks = letters.iter().map(|stored| self.letters(stored)).collect::<io::Result<_>>()?;
-        Ok(Head { place, position, views, letters: Kept { released, sacks } })
+        Ok(Head { place, build, position, views, letters: Kept { released, sacks } })
     }
 
     fn letters(&mut self, stored: &Stored) -> io::Result<Arc<Sack>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use deltaflow_dataflow::{Page, TraceId};
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
-use deltaflow_plan::Place;
+use deltaflow_plan::{Build, Place};
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use crate::feed::{Outline, Update};
 use crate::post::Sack;
 
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 2);
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 4);
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 5);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -29,6 +29,7 @@ pub(crate) struct Manifest {
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredHead {
     pub(super) place: Place,
+    pub(super) build: Build,
     pub(super) position: Position,
     pub(super) views: Vec<StoredView>,
     pub(super) released: Vec<CommitTime>,

@@ -17,7 +17,7 @@ use std::hash::{BuildHasher, RandomState};
 use deltaflow_dataflow::WorkerState;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
-use deltaflow_plan::Place;
+use deltaflow_plan::{Build, Place};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::choice::{Choice, choose};
@@ -59,6 +59,8 @@ pub(crate) struct Part {
 /// What a cell holds outside its dataflow. Its plans follow from the position's catalog.
 pub(crate) struct Head {
     pub(crate) place: Place,
+    /// It may be later than the position knows of, since a build replays the ticks before its own.
+    pub(crate) build: Build,
     pub(crate) position: Position,
     /// Each is complete at the position, or later. A view that was not is left out, and begins afresh.
     pub(crate) views: Vec<(ViewId, History)>,

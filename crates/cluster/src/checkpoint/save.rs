@@ -113,11 +113,11 @@ impl Saving<'_> {
         Ok(self.new)
     }
 
-    fn head(&mut self, Head { place, position, views, letters }: Head) -> io::Result<StoredHead> {
+    fn head(&mut self, Head { place, build, position, views, letters }: Head) -> io::Result<StoredHead> {
         let views = views.into_iter().map(|(id, history)| self.view(id, history)).collect::<io::Result<_>>()?;
         let store = |sack| self.store(sack, Bundle::Letters, || Piece::Letters(Arc::clone(sack)));
         let stored = letters.sacks.iter().map(store).collect::<io::Result<_>>()?;
-        Ok(StoredHead { place, position, views, released: letters.released, letters: stored })
+        Ok(StoredHead { place, build, position, views, released: letters.released, letters: stored })
     }
 
     /// Lets go of each run once it is written, since the worker may have merged it away by now.

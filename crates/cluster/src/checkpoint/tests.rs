@@ -34,8 +34,13 @@ impl Bench {
         count(&self.view, 10);
         let id = part(self.view.complete().unwrap().0, CELL, 0);
         let views = vec![(self.view.id(), self.view.history().unwrap())];
-        let head =
-            Head { place: Default::default(), position: Position::default(), views, letters: Default::default() };
+        let head = Head {
+            place: Default::default(),
+            build: Default::default(),
+            position: Position::default(),
+            views,
+            letters: Default::default(),
+        };
         self.ledger.save(&self.folder, id, Part { workers: Vec::new(), head: Some(head) }).map(|()| id)
     }
 

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::legacy::{self, PassedOver};
 use super::protocol::{Charter, Control, Membership, Request, Response};
 use super::{Node, mesh};
-use crate::cell::{Cell, Process, Restored, STATS_EVERY, restore};
+use crate::cell::{Cell, Process, Restored, STATS_EVERY, rebuild, restore};
 use crate::checkpoint::{Choice, Incarnation, PartId};
 use crate::courier::{self, Stranded};
 use crate::stats::Usage;
@@ -54,6 +54,9 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Pa
         Some(ending) = memberships.next() => ending,
         Stranded { squad, after } = courier::collect(&cell.post, &node.topology) => {
             passed_over.stranded_at = Some(after);
+            if charter.start_from.is_none() && let Err(error) = rebuild(&node.host, cell.post.build().await).await {
+                return error;
+            }
             return Error::new(Code::HistoryGone, format!("squad {squad} no longer has its letters after {after}"));
         }
     };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::Relation;
+use deltaflow_plan::{Build, Relation};
 use deltaflow_wire::{Format, Protocol};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,7 @@ pub(crate) enum Request {
     /// A stream of the letters for the cell `to` that are later than `after`, and now and then of what has been saved.
     Collect {
         to: usize,
+        build: Build,
         after: CommitTime,
     },
     Query {

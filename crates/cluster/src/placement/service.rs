@@ -28,8 +28,8 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
         Request::Fetch(part) => return send_part(&node, part, &replies).await,
         Request::Join { charter, process } => return founding::join(&node, charter, process, replies).await,
         Request::Follow(known) => while_leading(&node, |cell| send_feed(cell, known, &replies)).await.and(None),
-        Request::Collect { to, after } if to < node.host.place.cut.cells() => {
-            while_leading(&node, |cell| courier::hand_over(cell, to, after, &replies)).await.and(None)
+        Request::Collect { to, build, after } if to < node.host.place.cut.cells() => {
+            while_leading(&node, |cell| courier::hand_over(cell, to, build, after, &replies)).await.and(None)
         }
         Request::Collect { .. } => None,
         Request::Query { relation, at_least } => {

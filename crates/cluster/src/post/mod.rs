@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use deltaflow_dataflow::{Inbox, Parcel};
 use deltaflow_model::CommitTime;
-use deltaflow_plan::Place;
+use deltaflow_plan::{Build, Place};
 use futures::Stream;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -44,6 +44,7 @@ struct Office {
 /// No letter of an earlier time has yet to be written, or is still needed here.
 #[derive(Clone, Copy)]
 struct Crossed {
+    build: Build,
     sent_before: CommitTime,
     received_before: CommitTime,
 }
@@ -76,6 +77,11 @@ impl Post {
         }))
     }
 
+    /// Letters may pass only between cells of the same build.
+    pub(crate) async fn build(&self) -> Build {
+        self.crossed(|_| true).await.build
+    }
+
     /// What to ask the other cells for, once this one is ready to take letters.
     pub(crate) async fn wanted_after(&self) -> CommitTime {
         CommitTime(self.crossed(|_| true).await.received_before.0.saturating_sub(1))
@@ -92,9 +98,10 @@ impl Post {
         if is_large { drop(tokio::task::spawn_blocking(open)) } else { open() }
     }
 
-    /// The time of the oldest checkpoint that this twin might go back to. Zero while that is unknown.
-    pub(crate) fn saved(&self) -> CommitTime {
-        *self.0.saved.lock()
+    /// The time of the oldest checkpoint that this twin might go back to. Zero unless it is known to be of `build`.
+    pub(crate) fn saved(&self, build: Build) -> CommitTime {
+        let is_of_build = self.0.crossed.borrow().is_some_and(|crossed| crossed.build == build);
+        if is_of_build { *self.0.saved.lock() } else { CommitTime::default() }
     }
 
     /// No twin of the cell `to` will ask again for what is `through` this time or earlier.
@@ -117,13 +124,15 @@ impl Post {
         self.0.place
     }
 
-    /// Begins to send what a checkpoint `kept`, and to take letters that are later than `after`.
-    pub(crate) fn open(&self, inbox: Inbox, kept: Option<Kept>, after: CommitTime) {
-        kept.into_iter().for_each(|kept| self.0.outbox.lock().restore(kept));
+    /// Begins to send what a checkpoint `kept`, and to take letters of the time `first` and later.
+    pub(crate) fn open(&self, build: Build, inbox: Inbox, kept: Kept, first: CommitTime) {
+        self.0.outbox.lock().restore(kept);
         *self.0.inbox.lock() = inbox;
-        self.0
-            .crossed
-            .send_replace(Some(Crossed { sent_before: CommitTime::default(), received_before: after.next() }));
+        self.0.crossed.send_replace(Some(Crossed {
+            build,
+            sent_before: CommitTime::default(),
+            received_before: first,
+        }));
     }
 
     pub(crate) fn send(&self, to: usize, parcel: &Parcel) {
@@ -145,8 +154,11 @@ impl Post {
 
     pub(crate) fn note_crossed(&self, sent_before: CommitTime, received_before: CommitTime) {
         self.0.crossed.send_modify(|crossed| {
-            *crossed =
-                crossed.map(|it| Crossed { sent_before, received_before: received_before.max(it.received_before) });
+            *crossed = crossed.map(|it| Crossed {
+                sent_before,
+                received_before: received_before.max(it.received_before),
+                ..it
+            });
         });
     }
 

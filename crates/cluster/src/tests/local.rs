@@ -1,7 +1,6 @@
 //! One cell in one process, as `deltaflow serve` runs it.
 
 use std::fs;
-use std::time::Instant;
 
 use deltaflow_model::Code;
 use deltaflow_plan::Edit;
@@ -130,15 +129,7 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables() {
-    /// As fast as a clock can go without the gaps between ticks counting as outages.
-    struct Hurried(Instant, CommitTime);
-    impl Clock for Hurried {
-        fn now(&self) -> Option<CommitTime> {
-            Some(self.1.saturating_add(5 * self.0.elapsed()))
-        }
-    }
-
-    let mut world = World::by(Arc::new(Hurried(Instant::now(), SystemClock.now().unwrap()))).await;
+    let mut world = World::hurried().await;
     let cells = start(&world, "cell", 2);
     let stamp = Auditor::open(&world, &cells).await.audit(&mut world).await;
     world.checkpointed("cell", stamp).await;

@@ -8,7 +8,7 @@ mod twins;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
 use deltaflow_model::{Chunk, CommitTime, Layout, Op, Result, Value};
@@ -47,6 +47,18 @@ struct Auditor {
 impl World {
     async fn new() -> Self {
         Self::by(Arc::new(SystemClock)).await
+    }
+
+    async fn hurried() -> Self {
+        /// As fast as a clock can go without the gaps between ticks counting as outages.
+        struct Hurried(Instant, CommitTime);
+        impl Clock for Hurried {
+            fn now(&self) -> Option<CommitTime> {
+                Some(self.1.saturating_add(5 * self.0.elapsed()))
+            }
+        }
+
+        Self::by(Arc::new(Hurried(Instant::now(), SystemClock.now().unwrap()))).await
     }
 
     async fn by(clock: Arc<dyn Clock>) -> Self {

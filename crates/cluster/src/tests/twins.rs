@@ -24,6 +24,10 @@ struct Node {
 
 impl Cluster {
     async fn start(world: &World, workers: usize, processes_per_cell: usize) -> Self {
+        Self::cut(world, Cut::WHOLE, workers, processes_per_cell).await
+    }
+
+    async fn cut(world: &World, cut: Cut, workers: usize, processes_per_cell: usize) -> Self {
         let ports: Vec<_> = (0..workers).map(|_| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap())).collect();
         let address = |(index, ports): (usize, &[TcpListener; 2])| {
             let [control, exchange] = ports.each_ref().map(|port| port.local_addr().unwrap().to_string());
@@ -31,7 +35,7 @@ impl Cluster {
         };
         let topology = watch::Sender::new(Topology {
             cluster: ClusterId::named("test"),
-            cut: Cut::WHOLE,
+            cut,
             workers: ports.iter().enumerate().map(address).collect(),
             draining: 0,
             processes_per_cell,
@@ -188,4 +192,35 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
     let (stamp, gateway) = (world.churn().await, cluster.gateway());
     let content = patiently(world.view(&gateway, "wide").await.unwrap().read(stamp)).await.unwrap();
     assert_eq!(content.rows.len(), world.truth[&stamp].len().pow(2));
+}
+
+/// At first the log still has the base that the cells began from, and later it has not.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_squad_that_loses_every_checkpoint_has_all_cells_start_again_and_a_subscription_only_pauses() {
+    let mut world = World::hurried().await;
+    let mut cluster = Cluster::cut(&world, Cut { leaves: 2, mergers: 0 }, 4, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    for (squad, has_aged) in [([0, 2], false), ([1, 3], true)] {
+        let stamp = auditor.audit(&mut world).await;
+        let base = world.writer.head().await.unwrap().catalog.build().base;
+        until(async || {
+            auditor.audit(&mut world).await;
+            !has_aged || world.log.base_at(base).await.unwrap().is_none()
+        })
+        .await;
+        for worker in squad {
+            world.checkpointed(&format!("worker-{worker}"), stamp).await;
+        }
+        squad.into_iter().for_each(|worker| cluster.kill(worker));
+        world.churn().await;
+        for worker in squad {
+            let folder = world.checkpoints(&format!("worker-{worker}"));
+            std::fs::rename(&folder, folder.with_extension("lost")).unwrap();
+        }
+        squad.into_iter().for_each(|worker| cluster.revive(&world, worker));
+        auditor.audit(&mut world).await;
+        cluster.whole().await;
+    }
+    assert!(world.writer.head().await.unwrap().catalog.build().base > 0);
 }

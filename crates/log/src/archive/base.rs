@@ -6,9 +6,10 @@ use deltaflow_model::{Chunk, Op, Result, Table};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
+use super::manifest::Mark;
 use super::shelf::Shelf;
 use crate::segment::Write;
-use crate::{BlobName, Log, Position};
+use crate::{BlobName, Log, Position, TickIndex};
 
 const FILES_AT_ONCE: usize = 3;
 const ROWS_A_BATCH: usize = 100_000;
@@ -22,7 +23,16 @@ pub struct Base {
 impl Log {
     /// The tables as of a position at least a minute of running time old, or the very start of a young log.
     pub async fn base(&self) -> Result<Base> {
-        let mark = self.last_manifest().await?.base();
+        self.open_base(self.last_manifest().await?.base()).await
+    }
+
+    /// What [`base`](Self::base) once gave, with `next` in its position, if that is still kept.
+    pub async fn base_at(&self, next: TickIndex) -> Result<Option<Base>> {
+        let Some(mark) = self.last_manifest().await?.base_at(next) else { return Ok(None) };
+        self.open_base(mark).await.map(Some)
+    }
+
+    async fn open_base(&self, mark: Mark) -> Result<Base> {
         let manifest = self.manifest(mark.manifest, mark.next).await?;
 
         let mut blobs: Vec<(Arc<Table>, BlobName)> = Vec::new();

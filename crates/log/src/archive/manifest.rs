@@ -99,6 +99,10 @@ impl Manifest {
         old_enough.cloned().unwrap_or_else(|| self.oldest())
     }
 
+    pub(super) fn base_at(&self, next: TickIndex) -> Option<Mark> {
+        self.earlier.iter().cloned().chain([self.oldest()]).find(|mark| mark.next == next)
+    }
+
     pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {
         let memory = self.memory.iter().map(|layer| &layer.blob);
         self.base_blobs().chain(memory).chain(&self.script).chain(self.retired.iter().map(|(blob, _)| blob))

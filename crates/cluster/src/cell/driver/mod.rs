@@ -9,13 +9,12 @@ use std::time::{Duration, Instant};
 use deltaflow_dataflow::Command;
 use deltaflow_log::{Position, Progress, Reader, Tick, Writer};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
-use deltaflow_plan::{Migration, Planner, Question};
+use deltaflow_plan::{Build, Migration, Planner, Question};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use super::footprint::Footprint;
-use super::joining::Joining;
 use super::opening::Opened;
 use super::pace::{Pace, Pacer};
 use super::process::{Process, STATS_EVERY};
@@ -30,7 +29,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 
 pub(super) enum Request {
     Query(Query),
-    /// Answered with what the checkpoint will be as of, or dropped if the cell has no views to save yet.
+    /// Answered with what the checkpoint will be as of.
     Checkpoint(oneshot::Sender<Position>),
 }
 
@@ -40,8 +39,7 @@ pub(super) struct Driver {
     /// Of the last tick sent.
     position: Position,
     planner: Arc<Planner>,
-    /// While there is one, the engine runs the tables alone.
-    joining: Option<Joining>,
+    build: Build,
     /// Of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
     pacer: Pacer,
@@ -61,20 +59,19 @@ impl Driver {
     pub(super) fn new(
         process: Process,
         publisher: Publisher,
-        Opened { position, planner, joining }: Opened,
+        Opened { position, planner, build }: Opened,
         host: Host,
         writer: Writer,
         vitals: Vitals,
     ) -> Self {
-        let Migration { graph, mut views, .. } = planner.everything();
-        views.retain(|_| joining.is_none());
+        let Migration { graph, views, .. } = planner.everything();
         Self {
             process,
             publisher,
             pacer: Pacer::new(position.time, position.next),
             position,
             planner,
-            joining,
+            build,
             footprints: Footprint::of(&views, &graph, host.place.cut).into_iter().collect(),
             running: Duration::ZERO,
             woke: Instant::now(),
@@ -105,12 +102,14 @@ impl Driver {
             tokio::select! {
                 error = self.process.failed() => return error,
                 tick = reader.next(), if pace.has_room => match tick {
+                    Ok(tick) if tick.position.catalog.build() > self.build && !self.host.place.is_whole() => {
+                        return Error::new(Code::Unavailable, "every cell is to start again from the log's tables");
+                    }
                     Ok(tick) => self.apply(tick).await,
                     Err(error) => return error,
                 },
                 Some(request) = requests.recv() => match request {
                     Request::Query(query) => self.begin_query(query).await,
-                    Request::Checkpoint(_) if self.joining.is_some() => {}
                     Request::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
@@ -132,43 +131,26 @@ impl Driver {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
         let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
         self.pacer.note_sent(self.running, position.time, position.next, rows);
-        // Nothing can be dropped and installed again at one time, so the old views go as of the tick before.
-        let rebuilds = position.catalog.builds() != self.position.catalog.builds();
-        if rebuilds {
-            self.migrate(Migration { dropped_views: self.planner.views().collect(), ..Migration::default() });
-        }
         self.process.send(Command::Tick { time: position.time, batches });
-        let before = std::mem::replace(&mut self.position, position);
-        let mut migration = None;
-        if change.is_some() {
-            let (mut planner, catalog) = (std::mem::take(&mut self.planner), self.position.catalog.clone());
-            (migration, self.planner) =
-                blocking(move || (Some(Arc::make_mut(&mut planner).follow(&catalog)), planner)).await;
-            self.publisher.list(self.position.time, &self.position.catalog);
-        } else {
-            self.publisher.feed.list(self.position.time, None);
+        self.position = position;
+        if change.is_none() {
+            return self.publisher.feed.list(self.position.time, None);
         }
-        self.joining.take_if(|joining| joining.is_over(&before, rebuilds, &self.writer));
-        if let Some(mut migration) = migration {
-            if rebuilds {
-                migration = Migration { dropped_tables: migration.dropped_tables, ..self.planner.everything() };
-            }
-            migration.views.retain(|_| self.joining.is_none());
-            self.migrate(migration);
-        }
+        let (mut planner, catalog) = (std::mem::take(&mut self.planner), self.position.catalog.clone());
+        let migration;
+        (migration, self.planner) = blocking(move || (Arc::make_mut(&mut planner).follow(&catalog), planner)).await;
+        self.publisher.list(self.position.time, &self.position.catalog);
+        self.migrate(migration);
     }
 
     fn migrate(&mut self, migration: Migration) {
         for view in &migration.dropped_views {
             self.footprints.remove(view);
-            let reason = "the query was stopped: it went over its budget, or what it reads was dropped or rebuilt";
+            let reason = "the query was stopped: it went over its budget, or what it reads was dropped";
             self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
         }
         self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place.cut));
-        self.publisher
-            .migrate(migration, self.position.time)
-            .into_iter()
-            .for_each(|command| self.process.send(command));
+        self.publisher.migrate(migration, |_| false).into_iter().for_each(|command| self.process.send(command));
     }
 
     async fn begin_query(&mut self, Query { relation, answer, abandoned }: Query) {

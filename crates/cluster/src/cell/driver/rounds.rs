@@ -66,8 +66,7 @@ impl Driver {
     }
 
     fn runaways(&mut self) -> Vec<(ViewId, String)> {
-        let views = self.publisher.feed.positions().into_iter();
-        let views: Vec<_> = views.filter(|&(view, _)| !self.publisher.is_beginning(view)).collect();
+        let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
         let applied = self.publisher.post.heard_from_all().min(*self.publisher.applied.borrow());
         let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
         self.pacer.runaways(self.running, applied, &views).into_iter().map(|view| (view, reason.clone())).collect()

@@ -1,0 +1,51 @@
+//! Brings a cell that has no checkpoint in among the others.
+//!
+//! Its tables it can load from the log. But its views need all that the other cells have sent since the views began,
+//! and that is soon released. So it starts a new *build*: every cell ends, and begins again from one of the log's bases.
+//! That is a minute old, so the views come back with their history, and subscribers see only a pause.
+//!
+//! Invariant: cells of different builds take nothing from each other, and no checkpoint outlives its build.
+
+use std::time::Duration;
+
+use deltaflow_log::{Base, Progress, Writer};
+use deltaflow_model::Result;
+use deltaflow_plan::{Build, Edit};
+
+use super::amend::amend;
+use crate::Host;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// The log's latest build. It never gives up, since a good checkpoint might then be passed over.
+pub(super) async fn latest(writer: &Writer) -> Build {
+    loop {
+        match writer.head().await {
+            Ok(head) => return head.catalog.build(),
+            Err(_) => tokio::time::sleep(RETRY_AFTER).await,
+        }
+    }
+}
+
+/// The latest build and its base. If the log no longer has that, there has to be a new one.
+pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> Result<(Build, Base)> {
+    loop {
+        let build = latest(writer).await;
+        progress.keep_from(build.base);
+        match host.log.base_at(build.base).await? {
+            Some(base) => return Ok((build, base)),
+            None => rebuild(host, build).await?,
+        }
+    }
+}
+
+/// Ends the build `old`, unless another cell has.
+pub(crate) async fn rebuild(host: &Host, old: Build) -> Result<()> {
+    tracing::warn!("no checkpoint of this cell will do, so every cell must start again from the log's tables");
+    let (writer, progress) =
+        (Writer::start(host.log.clone(), host.link.clone()), Progress::start(host.link.clone(), host.place.cell));
+    let base = host.log.base().await?.position.next;
+    progress.keep_from(base);
+    amend(&writer, |catalog| (catalog.build() == old).then_some(Edit::Rebuild { base })).await;
+    Ok(())
+}
