@@ -61,11 +61,16 @@ need_rust() {
     export RUSTUP_TOOLCHAIN=$RUST_VERSION
 }
 
+# To bundle the console. Without it the engine still builds.
+need_npm() {
+    command -v npm >/dev/null || need_packages nodejs npm
+}
+
 # The tests use no stand-ins. They start each of these servers themselves, on their own ports and folders.
 need_test_servers() {
     local cluster=(etcd-server iproute2 nftables e2fsprogs)
     local oracle=(postgresql)
-    local clients=(postgresql-client python3-psycopg)
+    local clients=(postgresql-client python3-psycopg chromium)
     need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"
     need_s3_server
 }

@@ -13,7 +13,7 @@ use crate::checkpoint::{Incarnation, choose};
 use crate::mirror::Mirror;
 use crate::stats::Vitals;
 use crate::threads::Task;
-use crate::{Content, Host, ProcessStats, Topology, View};
+use crate::{Content, Feed, Host, ProcessStats, Topology, View};
 
 /// What a lone process is called in metrics.
 const LOCAL: &str = "local";
@@ -60,11 +60,12 @@ impl Cells {
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
     pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<View>> {
-        let feed = match &*self.0 {
-            Place::Local(cell, _) => &cell.feed,
-            Place::Remote(mirror) => mirror.feed_of(id),
-        };
-        feed.view(id, listed_at).await
+        self.feed_of(id).view(id, listed_at).await
+    }
+
+    /// The same, if it has been heard of yet.
+    pub fn view_if_heard(&self, id: ViewId) -> Option<Arc<View>> {
+        self.feed_of(id).watch().borrow().views.get(&id).cloned()
     }
 
     /// Runs a one-off query at one complete time, `at_least` or later. Dropping the future cancels it.
@@ -83,10 +84,18 @@ impl Cells {
         }
     }
 
-    /// The latest from each process of each cell.
+    /// The names of each squad's workers, by rank.
+    pub fn squads(&self) -> Vec<Vec<String>> {
+        match &*self.0 {
+            Place::Local(..) => vec![vec![LOCAL.into()]],
+            Place::Remote(mirror) => mirror.squads(),
+        }
+    }
+
+    /// The latest from each worker that answers.
     pub async fn stats(&self) -> Vec<ProcessStats> {
         match &*self.0 {
-            Place::Local(cell, _) => vec![cell.vitals.lock().stats(LOCAL)],
+            Place::Local(cell, _) => vec![cell.vitals.lock().stats(LOCAL, vec![0])],
             Place::Remote(mirror) => mirror.stats().await,
         }
     }
@@ -96,6 +105,13 @@ impl Cells {
         match &*self.0 {
             Place::Local(_, task) => task.failed().await,
             Place::Remote(_) => std::future::pending().await,
+        }
+    }
+
+    fn feed_of(&self, view: ViewId) -> &Feed {
+        match &*self.0 {
+            Place::Local(cell, _) => &cell.feed,
+            Place::Remote(mirror) => mirror.feed_of(view),
         }
     }
 }

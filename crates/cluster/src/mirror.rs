@@ -78,6 +78,11 @@ impl Mirror {
         self.fronts.iter().all(|(_, leaders)| leaders.current() > 0)
     }
 
+    pub(crate) fn squads(&self) -> Vec<Vec<String>> {
+        let topology = self.topology.borrow();
+        (0..self.cut.cells()).map(|squad| topology.squad(squad).map(|worker| worker.name.clone()).collect()).collect()
+    }
+
     pub(crate) async fn stats(&self) -> Vec<ProcessStats> {
         let Topology { cluster, workers, .. } = self.topology.borrow().clone();
         // A stream's link closes with it, where a call's would linger.

@@ -18,6 +18,8 @@ const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
 pub struct ProcessStats {
     /// The name of its node.
     pub node: String,
+    /// If it leads a cell, the ranks in its squad of that cell's processes.
+    pub members: Vec<usize>,
     pub workers: Vec<WorkerStats>,
     /// How long ago its latest checkpoint was taken. None until it has saved one.
     pub checkpoint_age: Option<Duration>,
@@ -51,9 +53,10 @@ pub(crate) struct Readings {
 }
 
 impl Readings {
-    pub(crate) fn stats(&self, node: &str) -> ProcessStats {
+    pub(crate) fn stats(&self, node: &str, members: Vec<usize>) -> ProcessStats {
         ProcessStats {
             node: node.to_owned(),
+            members,
             workers: self.workers.clone(),
             checkpoint_age: self.checkpoint_taken.map(|taken| taken.elapsed()),
             lag: self.lag,

@@ -1,12 +1,15 @@
-//! `deltaflow demo`: an engine in a temporary folder, with Marrow's demo as its client.
+//! `deltaflow demo`: an engine or a cluster in a temporary folder, with Marrow's demo as its client.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, Result};
+use clap::Parser;
+use deltaflow_launcher::{LocalCluster, Shape};
 use deltaflow_log::SystemClock;
-use deltaflow_marrow::demo::Demo;
+use deltaflow_marrow::demo::{Demo, Nodes};
 use tempfile::TempDir;
 
 use crate::process;
@@ -25,26 +28,82 @@ pub struct Options {
     /// Stops after this long, in place of waiting for Ctrl-C.
     #[arg(long)]
     seconds: Option<u64>,
+    /// Runs a cluster of twelve processes, whose nodes the board can kill. It needs etcd.
+    #[arg(long)]
+    cluster: bool,
+    /// The first of the cluster's ports.
+    #[arg(long, value_name = "PORT", default_value_t = 7070, requires = "cluster")]
+    base_port: u16,
 }
 
-/// Runs until the time is up or the operator interrupts, and then deletes the folder.
-pub async fn run(options: Options) -> anyhow::Result<()> {
-    let folder = TempDir::with_prefix("deltaflow-demo-").context("cannot make a temporary folder")?;
-    let (http, pg, workers) = (usual_or_any(7070), usual_or_any(7432), serve::default_workers());
-    let engine = serve::Options { data: folder.path().into(), http, pg, token: None, workers, memory: None };
-    let server = Server::start(&engine, Arc::new(SystemClock))?;
+/// What `cluster up` makes by default.
+#[derive(Parser)]
+struct Usual {
+    #[command(flatten)]
+    shape: Shape,
+}
 
-    let length = options.seconds.map(Duration::from_secs);
-    let demo = Demo { http: server.http, pg: server.pg, rate: options.rate, length };
-    let outcome = tokio::select! {
-        outcome = demo.run() => outcome,
-        failure = server.failed() => Err(failure),
-        outcome = process::interrupted() => outcome,
+struct Strikable(LocalCluster);
+
+/// Runs until the time is up or the operator interrupts, and then deletes the folder.
+pub async fn run(options: Options) -> Result<()> {
+    let folder = TempDir::with_prefix("deltaflow-demo-").context("cannot make a temporary folder")?;
+    let outcome = match options.cluster {
+        true => on_a_cluster(&options, folder.path()).await,
+        false => in_this_process(&options, folder.path()).await,
     };
-    drop(server);
     println!("\nStopping, and deleting {}.", folder.path().display());
     tokio::time::sleep(LAST_WRITES).await;
     outcome
+}
+
+async fn in_this_process(options: &Options, folder: &Path) -> Result<()> {
+    let (http, pg, workers) = (usual_or_any(7070), usual_or_any(7432), serve::default_workers());
+    let engine = serve::Options { data: folder.into(), http, pg, token: None, workers, memory: None };
+    let server = Server::start(&engine, Arc::new(SystemClock))?;
+    let demo = options.demo(vec![server.http.to_string()], server.pg.to_string());
+    tokio::select! {
+        outcome = demo.run(None::<&Strikable>) => outcome,
+        failure = server.failed() => Err(failure),
+        outcome = process::interrupted() => outcome,
+    }
+}
+
+async fn on_a_cluster(options: &Options, folder: &Path) -> Result<()> {
+    let shape = Shape { base_port: options.base_port, ..Usual::parse_from([""]).shape };
+    let nodes = Strikable(LocalCluster::open_or_create(folder, &shape)?);
+    let show = async {
+        nodes.0.start(&nodes.0.names(), None)?;
+        nodes.0.wait_for(&nodes.0.names()).await?;
+        let mut listing = nodes.0.listing()?;
+        options.demo(listing.http, listing.pg.swap_remove(0)).run(Some(&nodes)).await
+    };
+    let outcome = tokio::select! {
+        outcome = show => outcome,
+        outcome = process::interrupted() => outcome,
+    };
+    nodes.0.stop().await.and(outcome)
+}
+
+impl Options {
+    fn demo(&self, http: Vec<String>, pg: String) -> Demo {
+        Demo { http, pg, rate: self.rate, length: self.seconds.map(Duration::from_secs) }
+    }
+}
+
+impl Nodes for Strikable {
+    async fn kill(&self, name: &str) -> Result<()> {
+        let listing = self.0.listing()?;
+        let node = listing.nodes.iter().find(|node| node.name.to_string() == name);
+        node.with_context(|| format!("There is no node called {name}."))?.process.kill().await;
+        Ok(())
+    }
+
+    async fn revive(&self, name: &str) -> Result<()> {
+        let names = Vec::from_iter(self.0.names().into_iter().filter(|node| node.to_string() == name));
+        self.0.start(&names, None)?;
+        self.0.wait_for(&names).await
+    }
 }
 
 fn default_rate() -> u64 {

@@ -77,7 +77,7 @@ impl Server {
         let sequencer = Sequencer::start(log.clone(), clock, 0);
         let host = Host::new(log.clone(), sequencer.link(), &options.data, memory_bytes(options.memory));
         let cells = Cells::local(host, options.workers);
-        let gateway = Gateway::new(Writer::start(log, sequencer.link()), cells.clone(), options.token.as_deref());
+        let gateway = Gateway::new(Writer::start(log, sequencer.link()), cells.clone(), options.token.as_deref(), None);
         Ok(Self {
             http: http.address()?,
             pg: pg.address()?,

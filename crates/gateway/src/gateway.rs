@@ -11,6 +11,7 @@ use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result};
 
 use crate::budget::Budget;
+use crate::intake::Intake;
 use crate::{Listener, http, postgres};
 
 /// For bodies that are arriving, and rows that await their stamp or their `COMMIT`.
@@ -29,6 +30,18 @@ pub struct Parts {
     pub(crate) token: Option<Arc<str>>,
     pub(crate) budget: Budget,
     pub(crate) counters: Counters,
+    pub(crate) intake: Intake,
+    pub(crate) neighbours: Option<Box<dyn Neighbours>>,
+}
+
+/// The rest of a cluster, of which a gateway knows only so that it can tell its clients.
+#[async_trait::async_trait]
+pub trait Neighbours: Send + Sync {
+    /// The `host:port` at which each gateway speaks HTTP.
+    fn gateways(&self) -> Vec<String>;
+
+    /// The name of each node but the workers, and whether it has caught up; if not, why not.
+    async fn call_the_roll(&self) -> Vec<(String, Result<(), String>)>;
 }
 
 #[derive(Default)]
@@ -43,13 +56,15 @@ pub(crate) struct Counters {
 
 impl Gateway {
     /// With a `token`, clients must present it.
-    pub fn new(writer: Writer, cells: Cells, token: Option<&str>) -> Self {
+    pub fn new(writer: Writer, cells: Cells, token: Option<&str>, neighbours: Option<Box<dyn Neighbours>>) -> Self {
         Self(Arc::new(Parts {
             writer,
             cells,
             token: token.map(Arc::from),
             budget: Budget::new(IN_FLIGHT_BYTES),
             counters: Counters::default(),
+            intake: Intake::default(),
+            neighbours,
         }))
     }
 

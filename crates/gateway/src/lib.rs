@@ -17,6 +17,7 @@ mod follow;
 pub mod fuzz;
 mod gateway;
 mod http;
+mod intake;
 mod json;
 mod listener;
 mod offload;
@@ -25,5 +26,5 @@ mod read;
 mod session;
 
 pub use decode::{Decoded, Format as BatchFormat};
-pub use gateway::Gateway;
+pub use gateway::{Gateway, Neighbours};
 pub use listener::Listener;

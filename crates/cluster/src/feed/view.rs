@@ -92,6 +92,17 @@ impl View {
         }
     }
 
+    /// Over the last few seconds that it has completed.
+    pub fn changes_per_second(&self) -> usize {
+        const SECONDS: u64 = 5;
+        let recent = |history: &History| {
+            let through = history.outline.complete;
+            let updates = history.between(through.saturating_sub(Duration::from_secs(SECONDS)), through);
+            updates.map(|update| update.rows()).sum::<usize>().div_ceil(SECONDS as usize)
+        };
+        self.with_history(CommitTime(u64::MAX), recent).unwrap_or(0)
+    }
+
     /// Looks at the history, provided that it reaches back to `from`.
     pub(super) fn with_history<T>(&self, from: CommitTime, look: impl FnOnce(&History) -> T) -> Result<T> {
         match &*self.state.lock() {

@@ -13,6 +13,7 @@ use crate::cell::Cell;
 use crate::checkpoint::PartId;
 use crate::courier;
 use crate::feed::{Follower, Positions};
+use crate::stats::Readings;
 
 /// A checkpoint is drawn from the twin that is doing all the serving, so it gets only so much of its disk and network.
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
@@ -21,9 +22,11 @@ const PIECE_BYTES: usize = 1 << 20;
 pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<Control>) {
     let response = match request {
         Request::Standing => Some(Response::Standing(node.standing())),
-        Request::Stats => {
-            (node.standing() != Standing::Idle).then(|| Response::Stats(node.vitals.lock().stats(&node.name)))
-        }
+        Request::Stats => Some(Response::Stats(match node.standing() {
+            Standing::Leading { members, .. } => node.vitals.lock().stats(&node.name, members),
+            Standing::Assisting => node.vitals.lock().stats(&node.name, Vec::new()),
+            Standing::Idle | Standing::Absent => Readings::default().stats(&node.name, Vec::new()),
+        })),
         Request::Parts => Some(Response::Parts(node.host.folder.parts().await)),
         Request::Fetch(part) => return send_part(&node, part, &replies).await,
         Request::Join { charter, process } => return founding::join(&node, charter, process, replies).await,

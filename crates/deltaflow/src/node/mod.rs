@@ -3,6 +3,7 @@
 //! Nodes may start in any order, and with any disk. Each dials the others until they answer, and catches up by itself.
 
 mod folder;
+mod neighbours;
 mod roles;
 mod topology;
 

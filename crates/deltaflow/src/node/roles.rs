@@ -17,6 +17,7 @@ use deltaflow_quorum::etcd::{self, Etcd, Member};
 use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, Witness, Witnesses};
 use tokio::net::{TcpListener, lookup_host};
 
+use super::neighbours::Rostered;
 use super::topology;
 use crate::process::explain;
 use crate::serve::memory_bytes;
@@ -102,7 +103,9 @@ impl Node {
     pub(super) async fn run_gateway(self, token: Option<String>) -> Result<()> {
         let (http, postgres) = (admit(self.address.first()).await?, admit(self.address.second()).await?);
         let writer = Writer::start(self.log().await?, self.link());
-        let gateway = Gateway::new(writer, Cells::remote(self.topology().subscribe()), token.as_deref());
+        let neighbours = Box::new(Rostered(self.roster.clone()));
+        let gateway =
+            Gateway::new(writer, Cells::remote(self.topology().subscribe()), token.as_deref(), Some(neighbours));
         tokio::spawn(gateway.clone().serve(http, postgres));
         self.report(move || {
             let gateway = gateway.clone();

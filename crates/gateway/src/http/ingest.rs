@@ -71,15 +71,20 @@ pub(super) async fn accept(
     options: Options<IngestOptions>,
     request: Request,
 ) -> Result<Response, Failure> {
-    let outcome = async {
-        let upload = Upload::receive(&gateway, options, request).await?;
-        let Path(name) = name?;
-        upload.deliver(&gateway, &name).await
+    let producer = request.headers().get(PRODUCER).filter(|name| name.len() <= LONGEST_PRODUCER_BYTES).cloned();
+    let upload = Upload::receive(&gateway, options, request).await;
+    let Path(name) = name?;
+    let outcome = async { upload?.deliver(&gateway, &name).await }.await;
+    let refusal = match &outcome {
+        Ok(receipt) => receipt.refused.first().filter(|_| !receipt.duplicate).map(|refusal| &refusal.error),
+        Err(failure) => Some(&failure.error),
     };
-    let receipt = outcome.await.inspect_err(|failure| {
-        gateway.counters.batches_deferred.fetch_add((failure.error.code == Code::Overloaded).into(), Relaxed);
-    })?;
-    Ok(acknowledge(&receipt))
+    if let Some(error) = refusal {
+        gateway.counters.batches_deferred.fetch_add((error.code == Code::Overloaded).into(), Relaxed);
+        let producer = producer.as_ref().and_then(|producer| str::from_utf8(producer.as_bytes()).ok());
+        gateway.intake.refused(producer, &name, error, gateway.writer.latest().time);
+    }
+    Ok(acknowledge(&outcome?))
 }
 
 impl Upload {
@@ -118,6 +123,9 @@ impl Upload {
             return Err(Failure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
         self.share.grow(batch.rows.heap_bytes())?;
+        if self.op == Op::Upsert {
+            gateway.intake.arrived(table.id, &batch.rows);
+        }
         let receipt = gateway.writer.submit(batch).await?;
         if !receipt.duplicate {
             gateway.counters.rows_accepted.fetch_add(receipt.accepted as u64, Relaxed);

@@ -2,8 +2,10 @@
 
 mod answer;
 mod body;
+mod console;
 mod failure;
 mod ingest;
+mod inspect;
 mod metrics;
 mod sql;
 mod subscribe;
@@ -16,7 +18,7 @@ use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
-use axum::response::{Html, IntoResponse, Response};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use deltaflow_model::{Code, CommitTime, Error};
 use futures::{FutureExt, TryFutureExt};
@@ -42,8 +44,8 @@ type Name = Result<Path<String>, PathRejection>;
 type Options<T> = Result<Query<T>, QueryRejection>;
 
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
-    let (token, router) = (gateway.token.clone(), TowerToHyperService::new(router(gateway)));
-    let service = service_fn(move |request: Request<Incoming>| match authorize(token.as_deref(), &request) {
+    let router = TowerToHyperService::new(router(gateway.clone()));
+    let service = service_fn(move |request: Request<Incoming>| match authorize(&gateway, &request) {
         Ok(()) => router.call(request).map_ok(make_way).left_future(),
         Err(refusal) => refuse(request.map(Body::new), refusal).map(make_way).map(Ok).right_future(),
     });
@@ -59,27 +61,33 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
 fn router(gateway: Gateway) -> Router {
     Router::new()
         .route("/v1/sql", post(sql::run))
-        .route("/v1/tables/{name}/rows", post(ingest::accept))
         .route("/v1/views/{name}", get(read_view))
         .route("/v1/subscribe", get(subscribe::open))
         .route("/metrics", get(metrics::report))
-        .route("/", get(Html(include_str!("index.html"))))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
+        .merge(inspect::routes())
+        .merge(console::files())
+        .layer(console::across_gateways(&gateway))
+        .route("/v1/tables/{name}/rows", post(ingest::accept))
         .method_not_allowed_fallback(wrong_method)
         .fallback(unknown_path)
         .with_state(gateway)
 }
 
-/// The front page is open too, since it holds no data and a browser can't send it a token.
-fn authorize(token: Option<&str>, request: &Request<Incoming>) -> Result<(), Error> {
-    let is_open = matches!(request.uri().path(), "/" | "/healthz" | "/readyz");
-    match token {
+/// A browser sends no token when it asks whether it may call at all.
+fn authorize(gateway: &Gateway, request: &Request<Incoming>) -> Result<(), Error> {
+    let path = request.uri().path();
+    let is_open =
+        matches!(path, "/healthz" | "/readyz") || console::PATHS.contains(&path) || request.method() == Method::OPTIONS;
+    match &gateway.token {
         Some(token) if !is_open && !bool::from(bearer(request).ct_eq(token.as_bytes())) => {
             Err(Error::new(Code::Unauthorized, "the token is missing or wrong")
                 .with_hint("Send the header \"Authorization: Bearer TOKEN\"."))
         }
-        None if is_forged(request) => Err(Error::new(Code::Unauthorized, "another site's page may not post here")),
+        None if is_forged(gateway, request) => {
+            Err(Error::new(Code::Unauthorized, "another site's page may not post here"))
+        }
         _ => Ok(()),
     }
 }
@@ -98,8 +106,11 @@ fn make_way(mut response: Response) -> Response {
 }
 
 /// With no token, any page open in the operator's browser could otherwise post `DROP TABLE` to a server on localhost.
-fn is_forged(request: &Request<Incoming>) -> bool {
-    request.method() == Method::POST && request.headers().get("Sec-Fetch-Site").is_some_and(|site| site == "cross-site")
+fn is_forged(gateway: &Gateway, request: &Request<Incoming>) -> bool {
+    let headers = request.headers();
+    request.method() == Method::POST
+        && headers.get("Sec-Fetch-Site").is_some_and(|site| site == "cross-site")
+        && !headers.get(header::ORIGIN).is_some_and(|origin| console::is_a_gateway(gateway, origin))
 }
 
 fn bearer(request: &Request<Incoming>) -> &[u8] {
@@ -138,5 +149,5 @@ async fn wrong_method(method: Method, uri: Uri) -> Failure {
 async fn unknown_path(request: Request) -> Failure {
     let error = Error::new(Code::UndefinedObject, format!("there is nothing at {}", request.uri().path()));
     body::discard(request).await;
-    Failure::new(StatusCode::NOT_FOUND, error.with_hint("The page at / lists the API."))
+    Failure::new(StatusCode::NOT_FOUND, error.with_hint("The API is described in docs/http.md."))
 }

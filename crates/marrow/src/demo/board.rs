@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use serde::de::IgnoredAny;
 
+use super::buttons::{REQUESTS, Request};
 use super::story::{ROUTES_IN_THE_STORY, Truck};
 use crate::client::Progress;
 use crate::clock::{self, Micros};
@@ -28,6 +29,8 @@ type ThroughputRow<'a> = (i32, &'a str, i64, IgnoredAny);
 pub(super) struct Board {
     pub truck: Option<Truck>,
     pub sealed: Option<u64>,
+    /// The actions that the console's buttons have asked for, until they are taken up.
+    pub requests: HashMap<String, Option<String>>,
     /// Copies of each row of the view `delayed_routes`.
     delayed: HashMap<Delayed, i64>,
     /// Scans by route and hour, from the `throughput` views.
@@ -79,6 +82,8 @@ impl Board {
                 self.change_delayed(changes.rows()?)?;
             } else if changes.view.starts_with("throughput_") {
                 self.change_hourly(changes.rows()?)?;
+            } else if changes.view == REQUESTS {
+                self.requests.extend(changes.rows::<Request>()?.into_iter().map(|(_, request)| request));
             }
         }
         self.sealed = progress.sealed;

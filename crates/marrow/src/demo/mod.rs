@@ -4,17 +4,19 @@
 //! its five-hour-old scans show that it delivered them. The route drops, and an hour long past is corrected.
 
 mod board;
+mod buttons;
 mod screen;
 mod story;
 
 use std::cell::RefCell;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::OptionFuture;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::board::Board;
+pub use self::buttons::Nodes;
 use self::screen::Screen;
 use crate::Schema;
 use crate::client::{Client, Subscription};
@@ -29,8 +31,9 @@ const FRAME: Duration = Duration::from_millis(200);
 
 /// An engine that is running and empty, and what to do with it.
 pub struct Demo {
-    pub http: SocketAddr,
-    pub pg: SocketAddr,
+    /// Each gateway's address.
+    pub http: Vec<String>,
+    pub pg: String,
     /// Scans a second.
     pub rate: u64,
     /// Without one, it runs until it is dropped.
@@ -38,8 +41,9 @@ pub struct Demo {
 }
 
 impl Demo {
-    pub async fn run(&self) -> Result<()> {
-        let client = Client::new(vec![self.http.to_string()], None)?;
+    /// Given a cluster's `nodes`, it lets the board kill them.
+    pub async fn run(&self, nodes: Option<&impl Nodes>) -> Result<()> {
+        let client = Client::new(self.http.clone(), None)?;
         let traffic =
             Traffic { seed: 1, rate: self.rate, schema: Schema::default(), trucks: OTHER_BACKLOGS, steady: false };
         set_up(&client, traffic).await?;
@@ -51,6 +55,7 @@ impl Demo {
             outcome = sender::send(producers, traffic, stream, |sent| board.borrow_mut().note(&sent)) => outcome,
             outcome = follow(&client, &board) => outcome,
             outcome = story::tell(&client, &board) => outcome,
+            Some(outcome) = OptionFuture::from(nodes.map(|nodes| buttons::strike(&client, &board, nodes))) => outcome,
             outcome = self.show(&board) => outcome,
             () = sleep(self.length.unwrap_or(Duration::MAX)) => Ok(()),
         }
@@ -68,7 +73,7 @@ impl Demo {
 
 async fn set_up(client: &Client, traffic: Traffic) -> Result<()> {
     let began_ms = now_ms();
-    client.sql(&traffic.schema.sql()).await?;
+    client.sql(&(traffic.schema.sql() + buttons::BOARD_SQL)).await?;
     println!("Created Marrow's tables and {} views in {} ms.", traffic.schema.views, now_ms().saturating_sub(began_ms));
     let mut rows = 0;
     let producers = sender::pool(client, LOADING);

@@ -1,7 +1,6 @@
 //! Draws the board. A terminal gets a live picture that fits 80 by 24; a pipe gets one for each turn of the story.
 
 use std::io::{self, Write};
-use std::net::SocketAddr;
 
 use chrono::DateTime;
 use console::{Alignment, Style, Term, pad_str, style, truncate_str};
@@ -26,8 +25,8 @@ const CLEAR_BELOW: &str = "\x1b[J";
 
 pub(super) struct Screen {
     terminal: Term,
-    http: SocketAddr,
-    pg: SocketAddr,
+    http: String,
+    pg: String,
     /// The truck last shown to a pipe, and whether it had reconnected.
     shown: Option<(i32, bool)>,
 }
@@ -39,7 +38,7 @@ impl Screen {
             terminal.hide_cursor()?;
             write!(&terminal, "{CLEAR_SCREEN}")?;
         }
-        Ok(Self { terminal, http: demo.http, pg: demo.pg, shown: None })
+        Ok(Self { terminal, http: demo.http[0].clone(), pg: demo.pg.clone(), shown: None })
     }
 
     pub(super) fn draw(&mut self, board: &Board) -> io::Result<()> {
@@ -62,7 +61,10 @@ impl Screen {
 
     fn invitation(&self) -> Vec<String> {
         vec![
-            style(" Ask your own questions from another terminal. Ctrl-C ends the demo.").dim().to_string(),
+            format!(
+                " Open {} for the board, or ask from a terminal. Ctrl-C ends it.",
+                style(format!("http://{}/", self.http)).bold()
+            ),
             format!("   psql postgres://deltaflow@{} -c 'SELECT * FROM service_scorecard'", self.pg),
             format!("   curl -N 'http://{}/v1/subscribe?views=delayed_routes'", self.http),
         ]

@@ -8,15 +8,17 @@ use anyhow::{Context, Result};
 use tokio::time::sleep;
 
 use super::board::Board;
+use super::buttons::{News, asked};
 use crate::client::{Client, Producer};
 use crate::clock::{HOUR, Micros, SECOND, micros, now_ms, sleep_until, truncate};
+use crate::figures::grouped;
 use crate::network::{Kind, SCANNERS};
 use crate::rows::{Manifest, Rows, Scan};
 use crate::sender;
 
 /// Busy enough to be among the delayed routes anyway, so that they are seen to fall and not just to vanish.
 pub(super) const ROUTES_IN_THE_STORY: Range<i32> = 3..7;
-const SILENCE_MS: u64 = 7000;
+const SILENCE_MS: u64 = 15_000;
 const TIME_TO_READ: Duration = Duration::from_secs(10);
 /// Far above any parcel of the ordinary traffic.
 const FIRST_PARCEL: i64 = 1 << 40;
@@ -62,13 +64,19 @@ pub(super) async fn tell(client: &Client, board: &RefCell<Board>) -> Result<()> 
         publish(&mut producer, board, truck.scans(parcels.clone(), Kind::Loaded, truck.delivered_at - HOUR / 2))
             .await?;
         board.borrow_mut().truck = Some(truck);
-        sleep_until(truck.reconnects_ms).await;
+        let impatience = asked(board, "reconnect");
+        truck.news().post(client).await?;
+        tokio::select! {
+            () = sleep_until(truck.reconnects_ms) => {}
+            _ = impatience => {}
+        }
 
         let before = truck.standing(&board.borrow());
         let backlog = truck.scans(parcels, Kind::Delivered, truck.delivered_at);
         let visible_after_ms = publish(&mut producer, board, backlog).await?;
         truck.correction = Some(Correction { visible_after_ms, before, after: truck.standing(&board.borrow()) });
         board.borrow_mut().truck = Some(truck);
+        truck.news().post(client).await?;
         sleep(TIME_TO_READ).await;
     }
     Ok(())
@@ -82,6 +90,21 @@ impl Truck {
     fn new(device: i32, route: i32, parcels: u64) -> Self {
         let delivered_at = truncate(micros(now_ms()), SECOND) - 5 * HOUR;
         Self { device, route, parcels, delivered_at, reconnects_ms: now_ms() + SILENCE_MS, correction: None }
+    }
+
+    fn news(&self) -> News<'static> {
+        let (Self { device, route, .. }, parcels) = (self, grouped(self.parcels));
+        let words = match self.correction {
+            None => format!(
+                "Truck {device} has been out of signal for five hours, so its {parcels} parcels on route {route} seem \
+                 to be undelivered."
+            ),
+            Some(Correction { visible_after_ms, .. }) => format!(
+                "Truck {device} is back, and had delivered all {parcels}. Route {route} and an hour long past were \
+                 corrected in {visible_after_ms} ms."
+            ),
+        };
+        News { topic: "truck", words, route: Some(*route), takes_requests: self.correction.is_none() }
     }
 
     /// They were promised for before they were even loaded, which is what makes them late.

@@ -1,0 +1,58 @@
+// The API's answers, as docs/http.md describes them. Times are commit times: milliseconds since the Unix epoch.
+
+export type Row = unknown[];
+export type Column = { name: string; type: string };
+export type SortKey = { column: number; descending: boolean; nulls_first: boolean };
+export type Answer = { time: number; columns: Column[]; rows: Row[] };
+export type Problem = { code: string; message: string; detail?: string; hint?: string };
+
+export type Head = { time: number; catalog_version: number; gateways: string[] };
+
+export type Item = {
+  name: string;
+  kind: "table" | "view" | "materialized view";
+  columns: Column[];
+  sql?: string;
+  order?: SortKey[];
+};
+export type Catalog = { version: number; items: Item[] };
+
+export type Plans = {
+  operators: Record<string, { label: string; inputs: string[] }>;
+  views: Record<string, string[]>;
+};
+
+export type ViewStatus = {
+  name: string;
+  complete: number | null;
+  changes_per_s: number;
+  absorbed_rows: number | null;
+  trouble: string | null;
+};
+export type WorkerNode = {
+  name: string;
+  is_up: boolean;
+  cell?: string | null;
+  lag_ms?: number | null;
+  checkpoint_age_ms?: number | null;
+  workers: { busy_s: number; bytes: number }[];
+};
+export type Status = {
+  time: number;
+  views: ViewStatus[];
+  operators: Record<string, { busy_s: number; rows: number; bytes: number; spilled_bytes: number }>;
+  squads: WorkerNode[][];
+};
+
+export type OtherNode = { name: string; trouble: string | null };
+
+export type Commonest = { column: string; value: string; share: number; values: number };
+export type Refusals = {
+  producer: string | null;
+  table: string;
+  code: string;
+  batches: number;
+  message: string;
+  time: number;
+};
+export type Input = { tables: { name: string; rows: number; commonest: Commonest[] }[]; refusals: Refusals[] };

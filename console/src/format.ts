@@ -1,0 +1,26 @@
+// Figures as people read them. Times are shown in UTC, as the engine keeps them.
+
+const grouped = new Intl.NumberFormat("en");
+const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const count = (value: number) => grouped.format(Math.round(value));
+export const roughly = (value: number) => short.format(value);
+export const percent = (share: number) => `${Math.round(100 * share)}%`;
+export const plural = (value: number, noun: string) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+export const clock = (ms: number) => new Date(ms).toISOString().slice(11, 19);
+export const sum = (values: number[]) => values.reduce((total, value) => total + value, 0);
+
+export function bytes(value: number) {
+  const power = Math.min(Math.floor(Math.log10(Math.max(value, 1)) / 3), 4);
+  return `${Number((value / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+export function span(ms: number) {
+  if (ms < 1000) return `${Math.max(0, Math.round(ms))} ms`;
+  if (ms < 60_000) return `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
+  const minutes = Math.floor(ms / 60_000);
+  return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+export const isNumeric = (type: string) => /^(smallint|integer|bigint|real|double|numeric)/.test(type);
+export const isTemporal = (type: string) => /^(timestamp|date)/.test(type);

@@ -1,0 +1,99 @@
+// The frame around the pages: signing in, the catalog that they all need, and getting from one to another.
+
+import { render } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { client } from "./api/client";
+import { usePoll } from "./api/poll";
+import type { Catalog } from "./api/types";
+import { Board, BOARD_VIEWS } from "./pages/Board";
+import { Cluster } from "./pages/Cluster";
+import { Sql } from "./pages/Sql";
+import { Views } from "./pages/Views";
+import { Waiting } from "./parts/states";
+import "./style/base.css";
+import "./style/parts.css";
+import "./style/pages.css";
+
+const PAGES = { Board, SQL: Sql, Views, Cluster };
+
+function Console() {
+  const [token, setToken] = useState(client.token);
+  const head = usePoll(() => client.head(), 1000, token);
+  const version = head.latest?.catalog_version;
+  const catalog = usePoll(() => client.get<Catalog>("/v1/catalog"), Infinity, version).latest;
+  const hasBoard = BOARD_VIEWS.every((view) => catalog?.items.some(({ name }) => name === view));
+  const titles = (Object.keys(PAGES) as (keyof typeof PAGES)[]).filter((title) => title !== "Board" || hasBoard);
+  const [title, chosen] = usePlace(titles);
+  const signIn = (token: string | null) => setToken((client.token = token));
+
+  if (head.failure?.status === 401) return <SignIn wasWrong={token !== null} onToken={signIn} />;
+  const Page = PAGES[title];
+  return (
+    <>
+      <nav class="top">
+        <span class="brand">DeltaFlow</span>
+        {catalog &&
+          titles.map((each, at) => (
+            <a href={`#${each.toLowerCase()}`} aria-current={each === title && "page"} title={`Press ${at + 1}`}>
+              {each}
+            </a>
+          ))}
+        <span class={`gateway ${head.failure ? "bad" : "quiet"}`}>
+          {head.failure ? "Reconnecting…" : new URL(client.origin).host}
+        </span>
+        <button onClick={toggleTheme} aria-label="Switch between light and dark">
+          ◐
+        </button>
+        {token && <button onClick={() => signIn(null)}>Sign out</button>}
+      </nav>
+      {catalog ? <Page catalog={catalog} chosen={chosen} /> : <Waiting what="Connecting" failure={head.failure} />}
+    </>
+  );
+}
+
+function SignIn({ wasWrong, onToken }: { wasWrong: boolean; onToken(token: string): void }) {
+  const submit = (event: SubmitEvent) => {
+    event.preventDefault();
+    onToken(new FormData(event.target as HTMLFormElement).get("token") as string);
+  };
+  return (
+    <form class="sign-in panel" onSubmit={submit}>
+      <span class="brand">DeltaFlow</span>
+      <label>
+        Token <input name="token" type="password" required autofocus />
+      </label>
+      {wasWrong && (
+        <p class="bad" role="alert">
+          That token was not accepted.
+        </p>
+      )}
+      <button class="primary">Sign in</button>
+    </form>
+  );
+}
+
+/** The page and the name that the address points to. Outside a field, a digit goes to that page. */
+function usePlace<Title extends string>(titles: Title[]): [Title, string] {
+  const [hash, setHash] = useState(location.hash);
+  useEffect(() => {
+    const stop = new AbortController();
+    const onKey = ({ key, target, ctrlKey, metaKey, altKey }: KeyboardEvent) => {
+      const isTyping = (target as Element).closest("input, [contenteditable]") || ctrlKey || metaKey || altKey;
+      if (!isTyping && titles[Number(key) - 1]) location.hash = titles[Number(key) - 1].toLowerCase();
+    };
+    addEventListener("hashchange", () => setHash(location.hash), stop);
+    addEventListener("keydown", onKey, stop);
+    return () => stop.abort();
+  }, [titles.length]);
+  const [page, name = ""] = hash.slice(1).split("/");
+  return [titles.find((title) => title.toLowerCase() === page) ?? titles[0], decodeURIComponent(name)];
+}
+
+function toggleTheme() {
+  const { style } = document.documentElement;
+  const isDark = style.colorScheme ? style.colorScheme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
+  localStorage.setItem("theme", (style.colorScheme = isDark ? "light" : "dark"));
+}
+
+document.documentElement.style.colorScheme = localStorage.getItem("theme") ?? "";
+render(<Console />, document.body);

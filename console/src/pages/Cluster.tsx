@@ -1,0 +1,183 @@
+// Whether all is well, and if not, why not. Each squad is one line, so a thousand nodes fit on a screen.
+
+import { client } from "../api/client";
+import { type Polled, useInputs, usePoll } from "../api/poll";
+import type { Input, OtherNode, Status, WorkerNode } from "../api/types";
+import { bytes, count, percent, plural, roughly, span, sum } from "../format";
+import { Panel, STALE_MS, Tile } from "../parts/figures";
+import { Empty, Waiting } from "../parts/states";
+
+const MOST_NAMED = 5;
+/** With more squads than this, each gets a line and not a card. */
+const MOST_CARDS = 3;
+
+/** A process, and how busy each of its workers is. */
+type Loaded = WorkerNode & { loads: number[] };
+
+export function Cluster() {
+  const status = usePoll(() => client.get<Status>("/v1/status"), 1500);
+  const others = usePoll(() => client.get<OtherNode[]>("/v1/nodes"), 4000).latest ?? [];
+  const inputs = useInputs();
+  if (!status.latest) return <Waiting what="Asking the nodes" failure={status.failure} />;
+
+  const squads = withLoads(status);
+  const [nodes, loads] = [squads.flat(), squads.flat().flatMap((node) => node.loads)];
+  const up = nodes.filter((node) => node.is_up).length + others.filter((node) => !node.trouble).length;
+  const worries = status.failure ? [status.failure.message] : worriesOf(squads, others, status.latest);
+  return (
+    <main class="cluster">
+      <div class={`verdict ${worries.length ? "bad" : "good"}`} role="status">
+        <span class="dot" />
+        <strong>{worries.length ? "Needs attention" : "All is well"}</strong>
+        <span>{worries.join(" ")}</span>
+      </div>
+      <div class="tiles">
+        <Tile label="Nodes in order">{`${count(up)} of ${count(nodes.length + others.length)}`}</Tile>
+        <Tile label="Rows arriving a second">{roughly(arrivalRate(inputs))}</Tile>
+        <Tile label="Cores at work">{sum(loads).toFixed(1)}</Tile>
+        <Tile label="Busiest worker">{percent(Math.max(0, ...loads))}</Tile>
+        <Tile label="Views' state">{bytes(sum(nodes.map(bytesOf)))}</Tile>
+      </div>
+      <Panel title="Cells" aside={<span class="quiet">Each block is a worker, filled by how busy it is.</span>}>
+        <div class={`squads ${squads.length > MOST_CARDS ? "dense" : ""}`}>
+          {squads.map((squad, number) => (
+            <Squad nodes={squad} name={squads.length > 1 ? `${number}` : ""} />
+          ))}
+        </div>
+      </Panel>
+      <div class="column">
+        {others.length > 0 && <Others nodes={others} />}
+        <Refused inputs={inputs.latest} />
+      </div>
+    </main>
+  );
+}
+
+function Squad({ nodes, name }: { nodes: Loaded[]; name: string }) {
+  const cells = Map.groupBy(nodes, (node) => node.cell ?? (node.is_up ? "spare" : "down"));
+  const cell = ([leader, members]: [string, Loaded[]]) => {
+    const { lag_ms, checkpoint_age_ms } = members.find((node) => node.name === leader) ?? {};
+    const isCell = members[0].cell;
+    const tone = leader === "down" || (isCell && (lag_ms ?? Infinity) > STALE_MS) ? "bad" : "";
+    return (
+      <div class={`cell ${tone} ${isCell ? "" : leader}`} key={leader}>
+        <header>
+          <strong>
+            {members.length > 3
+              ? `${members[0].name} and ${members.length - 1} more`
+              : members.map((node) => node.name).join(", ")}
+          </strong>
+          <span class="lag">{!isCell ? leader : lag_ms == null ? "starting" : span(lag_ms)}</span>
+        </header>
+        <div class="workers">
+          {members.flatMap(({ name, loads }) =>
+            (loads.length ? loads : [0]).map((load) => (
+              <span title={`${name}: ${percent(load)} busy`} style={{ "--load": percent(Math.min(load, 1)) }} />
+            )),
+          )}
+        </div>
+        {isCell && (
+          <p class="quiet">
+            {bytes(sum(members.map(bytesOf)))} ·{" "}
+            {checkpoint_age_ms == null ? "no checkpoint yet" : `checkpoint ${span(checkpoint_age_ms)} old`}
+          </p>
+        )}
+      </div>
+    );
+  };
+  return (
+    <div class="squad">
+      {name && <span class="quiet name">{name}</span>}
+      {[...cells].sort(([, [a]], [, [b]]) => Number(!a.cell) - Number(!b.cell)).map(cell)}
+    </div>
+  );
+}
+
+function Others({ nodes }: { nodes: OtherNode[] }) {
+  const roles = Map.groupBy(nodes, ({ name }) => name.replace(/-\d+$/, ""));
+  return (
+    <Panel title="The log and the gateways">
+      <table>
+        <tbody>
+          {[...roles].map(([role, members]) => (
+            <tr>
+              <td>{role}</td>
+              <td class="chips">
+                {members.map(({ name, trouble }) => (
+                  <span class={`badge ${trouble ? "bad" : "good"}`} title={trouble ?? "caught up"}>
+                    {trouble ? "✕" : "✓"} {name}
+                  </span>
+                ))}
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </Panel>
+  );
+}
+
+function Refused({ inputs }: { inputs?: Input[] }) {
+  const refusals = inputs?.flatMap((input) => input.refusals).sort((a, b) => b.time - a.time);
+  return (
+    <Panel title="Refused input">
+      {refusals?.length === 0 && <Empty>Nothing has been refused.</Empty>}
+      {refusals?.slice(0, 50).map(({ producer, table, code, batches, message, time }) => (
+        <div class="refusal">
+          <span class="badge warn">{code}</span>
+          <strong class="clipped">{producer ?? "unnamed producer"}</strong>
+          <span class="quiet">{`${count(batches)}× to ${table}, last ${span(client.now() - time)} ago`}</span>
+          <p class="quiet">{message}</p>
+        </div>
+      ))}
+    </Panel>
+  );
+}
+
+function worriesOf(squads: Loaded[][], others: OtherNode[], { views, time }: Status) {
+  const some = (names: string[], predicate: string) => {
+    const more = names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : "";
+    return names.length ? [`${predicate}: ${names.slice(0, MOST_NAMED).join(", ")}${more}.`] : [];
+  };
+  const names = <T extends { name: string }>(all: T[], is: (each: T) => unknown) =>
+    all.filter(is).map(({ name }) => name);
+  const isLevel = (node: Loaded) => node.cell === node.name && (node.lag_ms ?? Infinity) <= STALE_MS;
+  const alone = squads.filter((squad) => squad.length > 1 && squad.filter(isLevel).length < 2).length;
+  return [
+    ...some(
+      names(squads.flat(), (node) => !node.is_up),
+      "Down",
+    ),
+    ...others.filter(({ trouble }) => trouble).map(({ name, trouble }) => `${name}: ${trouble}.`),
+    ...(alone ? [`${plural(alone, "squad")} without a twin that could take over.`] : []),
+    ...some(
+      names(views, (view) => view.trouble),
+      "Stopped",
+    ),
+    ...some(
+      names(views, ({ complete }) => complete && time - complete > STALE_MS),
+      "Over a second behind",
+    ),
+  ];
+}
+
+function withLoads({ latest, earlier }: Polled<Status>): Loaded[][] {
+  const before = new Map(earlier?.value.squads.flat().map((node) => [node.name, node.workers]));
+  const loaded = (node: WorkerNode) => {
+    const load = (busy_s: number, then = busy_s) => Math.max(busy_s - then, 0) / (earlier?.seconds ?? 1);
+    return { ...node, loads: node.workers.map(({ busy_s }, at) => load(busy_s, before.get(node.name)?.[at]?.busy_s)) };
+  };
+  return latest!.squads.map((squad) => squad.map(loaded));
+}
+
+/** A gateway that has come or gone in between would look like a flood or an ebb. */
+function arrivalRate({ latest, earlier }: Polled<Input[]>) {
+  const rows = (inputs: Input[]) => sum(inputs.flatMap((input) => input.tables.map((table) => table.rows)));
+  return latest && earlier?.value.length === latest.length
+    ? Math.max(rows(latest) - rows(earlier.value), 0) / earlier.seconds
+    : 0;
+}
+
+function bytesOf(node: WorkerNode) {
+  return sum(node.workers.map((worker) => worker.bytes));
+}

@@ -1,0 +1,97 @@
+// Draws the operators that do a view's work, and shows which of them other views read too.
+
+import { Graph, layout } from "@dagrejs/dagre";
+import { useMemo, useState } from "preact/hooks";
+import type { Polled } from "../api/poll";
+import type { Status } from "../api/types";
+import { bytes, count, plural } from "../format";
+import { Panel } from "../parts/figures";
+import { costOf, type Sharing } from "./costs";
+
+const [WIDTH, HEIGHT] = [210, 46];
+const MOST_NAMED = 12;
+/** These keep nothing and cost little, so they would only be clutter. */
+const SLIGHT = /^(Map|Union|Failures|Repeat)\b/;
+
+export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sharing; status: Polled<Status> }) {
+  const graph = useMemo(() => lay(view, sharing), [view, sharing]);
+  const [chosen, choose] = useState<string>();
+  const others = (id: string) => sharing.users.get(id)!.filter((user) => user !== view);
+
+  const box = (id: string) => {
+    const [{ x, y }, cost, shared] = [graph.node(id), costOf(id, status), others(id).length];
+    const label = sharing.plans.operators[id].label;
+    const facts = [
+      cost.bytes > 0 && bytes(cost.bytes),
+      `${cost.cores.toFixed(2)} cores`,
+      shared > 0 && `+${plural(shared, "view")}`,
+    ];
+    return (
+      <g
+        class={`operator ${shared ? "shared" : ""}`}
+        transform={`translate(${x! - WIDTH / 2} ${y! - HEIGHT / 2})`}
+        role="button"
+        tabindex={0}
+        aria-pressed={id === chosen}
+        onFocus={() => choose(id)}
+      >
+        <title>{label}</title>
+        <rect width={WIDTH} height={HEIGHT} rx={7} />
+        <text x={10} y={19}>
+          {label.length > 29 ? `${label.slice(0, 28)}…` : label}
+        </text>
+        <text x={10} y={36} class="facts">
+          {facts.filter(Boolean).join(" · ")}
+        </text>
+      </g>
+    );
+  };
+
+  const { width = 0, height = 0 } = graph.graph();
+  const named = chosen && graph.hasNode(chosen) ? others(chosen) : undefined;
+  return (
+    <Panel
+      title="What it shares"
+      aside={<span class="quiet">Tinted operators are shared. Choose one to see with whom.</span>}
+    >
+      {named && (
+        <p class="sharers">
+          <strong>{sharing.plans.operators[chosen!].label}</strong>
+          {named.length ? " is also read by " : " serves this view alone."}
+          {named.slice(0, MOST_NAMED).map((name) => (
+            <a href={`#views/${encodeURIComponent(name)}`}>{name}</a>
+          ))}
+          {named.length > MOST_NAMED && `and ${count(named.length - MOST_NAMED)} more.`}
+        </p>
+      )}
+      <svg
+        class="plan"
+        viewBox={`0 0 ${width} ${height}`}
+        style={{ maxWidth: `${width}px`, minWidth: `${0.6 * width}px` }}
+      >
+        {graph.edges().map((edge) => (
+          <polyline
+            points={graph
+              .edge(edge)
+              .points!.map(({ x, y }: { x: number; y: number }) => `${x},${y}`)
+              .join(" ")}
+          />
+        ))}
+        {graph.nodes().map(box)}
+      </svg>
+    </Panel>
+  );
+}
+
+/** Tables at the top, and the view at the bottom. */
+function lay(view: string, { plans, needs }: Sharing) {
+  const graph = new Graph().setGraph({ nodesep: 16, ranksep: 26, marginx: 4, marginy: 4 });
+  const isDrawn = (id: string) => !SLIGHT.test(plans.operators[id].label);
+  const drawnInputs = (id: string): string[] =>
+    plans.operators[id].inputs.flatMap((input) => (isDrawn(input) ? [input] : drawnInputs(input)));
+  const drawn = (needs.get(view) ?? []).filter(isDrawn);
+  drawn.forEach((id) => graph.setNode(id, { width: WIDTH, height: HEIGHT }));
+  drawn.forEach((id) => drawnInputs(id).forEach((input) => graph.setEdge(input, id, {})));
+  layout(graph);
+  return graph;
+}

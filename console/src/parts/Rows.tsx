@@ -1,0 +1,131 @@
+// Any rows, as a table or as a chart.
+
+import { useEffect, useRef } from "preact/hooks";
+import uPlot from "uplot";
+import "uplot/dist/uPlot.min.css";
+import type { Column, Row, SortKey } from "../api/types";
+import { count, isNumeric, isTemporal, roughly } from "../format";
+import { Empty } from "./states";
+
+const MOST_ROWS = 500;
+const MOST_BARS = 60;
+const COLOURS = ["#3b7cf5", "#e8853a", "#1fa37a", "#b565d8"];
+
+type Props = { columns: Column[]; rows: Row[] };
+
+export function RowTable({ columns, rows }: Props) {
+  if (!rows.length) return <Empty>No rows.</Empty>;
+  const classes = columns.map(({ type }) => (isNumeric(type) ? "number" : ""));
+  return (
+    <>
+      <table class="rows">
+        <thead>
+          <tr>
+            {columns.map(({ name, type }, at) => (
+              <th class={classes[at]} title={type}>
+                {name}
+              </th>
+            ))}
+          </tr>
+        </thead>
+        <tbody>
+          {rows.slice(0, MOST_ROWS).map((row) => (
+            <tr>
+              {columns.map((_, at) => (
+                <td class={row[at] === null ? `${classes[at]} quiet` : classes[at]}>{text(row[at])}</td>
+              ))}
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {rows.length > MOST_ROWS && <Empty>and {count(rows.length - MOST_ROWS)} more rows</Empty>}
+    </>
+  );
+}
+
+/** Lines against the first column if that is a time, and otherwise a bar for each row. */
+export function RowChart({ columns, rows }: Props) {
+  const holder = useRef<HTMLDivElement>(null);
+  const plot = useRef<uPlot>(null);
+  const labels = useRef<string[]>([]);
+  const overTime = isTemporal(columns[0].type);
+  const numeric = columns.flatMap(({ type }, at) => (isNumeric(type) && (at > 0 || columns.length === 1) ? [at] : []));
+  const plotted = numeric.slice(0, overTime ? COLOURS.length : 1);
+
+  useEffect(() => {
+    if (!holder.current) return;
+    const size = () => ({ width: holder.current!.clientWidth, height: 280 });
+    const names = plotted.map((at) => columns[at].name);
+    const chart = new uPlot(
+      { ...size(), ...options(columns[0].name, names, overTime ? null : labels) },
+      [],
+      holder.current,
+    );
+    const observer = new ResizeObserver(() => holder.current && chart.setSize(size()));
+    observer.observe(holder.current);
+    plot.current = chart;
+    return () => (observer.disconnect(), chart.destroy());
+  }, [JSON.stringify(columns)]);
+
+  useEffect(() => {
+    const dated = () => sorted(rows, columns, []).filter(([time]) => time !== null);
+    const shown = overTime ? dated() : rows.slice(0, MOST_BARS);
+    labels.current = shown.map(([label]) => text(label));
+    const across = shown.map(([time], at) => (overTime ? Date.parse(time as string) / 1000 : at));
+    plot.current?.setData([
+      across,
+      ...plotted.map((at) => shown.map((row) => (row[at] === null ? null : Number(row[at])))),
+    ]);
+  });
+
+  return plotted.length ? <div class="chart" ref={holder} /> : <Empty>There is no column of numbers to draw.</Empty>;
+}
+
+/** By `order`, and then by each column, as the engine would list them. */
+export function sorted(rows: Row[], columns: Column[], order: SortKey[]) {
+  const keys = [...order, ...columns.map((_, column) => ({ column, descending: false, nulls_first: false }))];
+  const readers = columns.map(({ type }) => (isNumeric(type) ? Number : isTemporal(type) ? Date.parse : String));
+  const compare = (a: Row, b: Row) => {
+    for (const { column, descending, nulls_first } of keys) {
+      if (a[column] === b[column]) continue;
+      if (a[column] === null || b[column] === null) return (a[column] === null) === nulls_first ? -1 : 1;
+      const [x, y] = [a, b].map((row) => readers[column](text(row[column])));
+      if (x !== y) return x < y !== descending ? -1 : 1;
+    }
+    return 0;
+  };
+  return rows.toSorted(compare);
+}
+
+function options(
+  across: string,
+  names: string[],
+  labels: { current: string[] } | null,
+): Omit<uPlot.Options, "width" | "height"> {
+  const axis = { stroke: "#868fa0", grid: { stroke: "#868fa022" }, ticks: { show: false } };
+  const label = (at: number) => labels?.current[at] ?? "";
+  const bars = { paths: uPlot.paths.bars!({ size: [0.7, 60] }), points: { show: false } };
+  const series = names.map((name, at) => ({
+    label: name,
+    stroke: COLOURS[at],
+    ...(labels ? { ...bars, fill: COLOURS[at] } : { width: 2 }),
+  }));
+  return {
+    tzDate: (seconds) => uPlot.tzDate(new Date(1000 * seconds), "Etc/UTC"),
+    scales: labels
+      ? {
+          x: { time: false, range: (_, min, max) => [min - 0.6, max + 0.6] },
+          y: { range: (_, min, max) => [Math.min(min, 0), Math.max(max, 0) * 1.05] },
+        }
+      : {},
+    axes: [
+      labels ? { ...axis, grid: { show: false }, values: (_, places) => places.map(label) } : axis,
+      { ...axis, values: (_, values) => values.map(roughly) },
+    ],
+    series: [labels ? { label: across, value: (_, at) => label(at) } : { label: across }, ...series],
+  };
+}
+
+function text(value: unknown) {
+  return typeof value === "string" ? value : JSON.stringify(value);
+}

@@ -1,0 +1,53 @@
+// Small ways to show a figure.
+
+import type { ComponentChildren } from "preact";
+import { client } from "../api/client";
+import { clock, span } from "../format";
+
+/** Dispatchers act on these answers, and need them to be under a second old. */
+export const STALE_MS = 1000;
+
+export const isStale = (complete: number) => client.now() - complete > STALE_MS;
+
+export function Freshness({ complete }: { complete: number }) {
+  const stale = isStale(complete);
+  return (
+    <span class={`freshness ${stale ? "bad" : "good"}`} data-complete={complete}>
+      <span class="dot" />
+      <strong>{stale ? "Stale" : "Live"}</strong>
+      <span class="age">{span(client.now() - complete)} old</span>
+      <span class="quiet">complete to {clock(complete)} UTC</span>
+    </span>
+  );
+}
+
+export function Bar({ share, tone = "" }: { share: number; tone?: string }) {
+  return (
+    <span class={`bar ${tone}`}>
+      <span style={{ width: `${100 * Math.min(Math.max(share || 0, 0), 1)}%` }} />
+    </span>
+  );
+}
+
+export function Tile({ label, tone = "", children }: { label: string; tone?: string; children: ComponentChildren }) {
+  return (
+    <div class={`tile ${tone}`}>
+      <span class="quiet">{label}</span>
+      <strong>{children}</strong>
+    </div>
+  );
+}
+
+export function Panel(props: { title: ComponentChildren; aside?: ComponentChildren; children: ComponentChildren }) {
+  return (
+    <section class="panel">
+      <header>
+        <h2>{props.title}</h2>
+        <div class="aside">{props.aside}</div>
+      </header>
+      <div class="content" tabIndex={0}>
+        {props.children}
+      </div>
+    </section>
+  );
+}

@@ -1,0 +1,28 @@
+//! Tells a gateway's clients of the rest of the cluster, by way of the roster.
+
+use std::time::Duration;
+
+use deltaflow_gateway::Neighbours;
+use deltaflow_launcher::{Address, Role, Roster, health};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) struct Rostered(pub(super) Roster);
+
+#[async_trait::async_trait]
+impl Neighbours for Rostered {
+    fn gateways(&self) -> Vec<String> {
+        self.0.gateways.iter().map(Address::first).collect()
+    }
+
+    async fn call_the_roll(&self) -> Vec<(String, Result<(), String>)> {
+        let others = Vec::from_iter(self.0.nodes().map(|(name, _)| name).filter(|name| name.role != Role::Worker));
+        let answers = others.into_iter().map(async |name| {
+            let answer = timeout(PATIENCE, health::ask(&self.0, name)).await;
+            (name.to_string(), answer.unwrap_or_else(|_| Err("it is slow to answer, or still catching up".into())))
+        });
+        join_all(answers).await
+    }
+}

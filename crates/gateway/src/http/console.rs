@@ -1,0 +1,45 @@
+//! Serves the console, and lets a page that one gateway served carry on at another.
+
+use axum::Router;
+use axum::http::{HeaderValue, Method, header};
+use axum::routing::get;
+use tower_http::cors::{AllowOrigin, CorsLayer};
+
+use crate::Gateway;
+
+/// They hold no data, and a browser can't send a token for them.
+pub(super) const PATHS: [&str; 3] = ["/", "/console.js", "/console.css"];
+const POLICY: &str =
+    "default-src 'self'; connect-src *; style-src 'self' 'unsafe-inline'; img-src data:; frame-ancestors 'none'";
+
+pub(super) fn files() -> Router<Gateway> {
+    let file = |kind, text: &'static str| {
+        let headers = [
+            (header::CONTENT_TYPE, kind),
+            (header::CACHE_CONTROL, "no-cache"),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+        ];
+        get((headers, text))
+    };
+    let [page, script, style] = PATHS;
+    Router::new()
+        .route(page, file("text/html; charset=utf-8", deltaflow_console::PAGE))
+        .route(script, file("text/javascript; charset=utf-8", deltaflow_console::SCRIPT))
+        .route(style, file("text/css; charset=utf-8", deltaflow_console::STYLE))
+}
+
+pub(super) fn across_gateways(gateway: &Gateway) -> CorsLayer {
+    let gateway = gateway.clone();
+    CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| is_a_gateway(&gateway, origin)))
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([header::AUTHORIZATION])
+        .vary([])
+}
+
+/// Whether a page from this `origin` was served by one of the cluster's own gateways.
+pub(super) fn is_a_gateway(gateway: &Gateway, origin: &HeaderValue) -> bool {
+    let Some((_, address)) = origin.to_str().ok().and_then(|origin| origin.split_once("://")) else { return false };
+    let address = address.strip_prefix("localhost:").map_or_else(|| address.into(), |port| format!("127.0.0.1:{port}"));
+    gateway.neighbours.iter().any(|neighbours| neighbours.gateways().contains(&address))
+}

@@ -1,0 +1,46 @@
+//! What exists, and how it is planned. Neither changes until the catalog's version does.
+
+use axum::Json;
+use axum::extract::State;
+use deltaflow_model::Field;
+use deltaflow_plan::{Catalog, Cut, Item, Planner};
+use serde_json::{Map, Value, json};
+
+use super::Failure;
+use crate::Gateway;
+use crate::offload::offload_if;
+use crate::read::outward;
+
+pub(super) async fn definitions(State(gateway): State<Gateway>) -> Result<Json<Value>, Failure> {
+    let catalog = gateway.writer.head().await?.catalog;
+    Ok(Json(json!({ "version": catalog.version(), "items": Vec::from_iter(catalog.items().map(definition)) })))
+}
+
+pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>, Failure> {
+    let (catalog, cut) = (gateway.writer.head().await?.catalog, gateway.cells.cut());
+    Ok(Json(offload_if(true, move || plan(&catalog, cut)).await))
+}
+
+fn definition(item: &Item) -> Value {
+    let column = |field: &Field| json!({ "name": field.name, "type": outward(field.ty).to_string() });
+    let (name, columns) = (item.name(), Vec::from_iter(item.fields().iter().map(column)));
+    let Item::View(view) = item else { return json!({ "name": name, "kind": "table", "columns": columns }) };
+    let order = Vec::from_iter(view.order.iter().take_while(|key| key.column < columns.len()));
+    let kind = if view.materialized { "materialized view" } else { "view" };
+    json!({ "name": name, "kind": kind, "columns": columns, "sql": view.sql, "order": order })
+}
+
+fn plan(catalog: &Catalog, cut: Cut) -> Value {
+    let mut planner = Planner::default();
+    planner.follow(catalog);
+    let views = catalog.materialized_views().filter_map(|view| Some((&view.name, planner.plan(view.id)?.clone())));
+    let mut views = Vec::from_iter(views);
+    let graph = cut.apply(planner.graph().clone(), views.iter_mut().map(|(_, plan)| plan));
+
+    let operators = graph.iter().map(|(id, node)| {
+        let inputs = Vec::from_iter(node.inputs().iter().map(ToString::to_string));
+        (id.to_string(), json!({ "label": node.to_string(), "inputs": inputs }))
+    });
+    let views = views.iter().map(|(name, plan)| ((*name).clone(), plan.nodes().map(|id| id.to_string()).collect()));
+    json!({ "version": catalog.version(), "operators": Map::from_iter(operators), "views": Map::from_iter(views) })
+}

@@ -1,0 +1,28 @@
+//! What the engine says about itself, for the console or anyone else. `docs/http.md` describes each answer.
+
+mod catalog;
+mod status;
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+
+use super::Failure;
+use crate::Gateway;
+
+pub(super) fn routes() -> Router<Gateway> {
+    Router::new()
+        .route("/v1/head", get(head))
+        .route("/v1/catalog", get(catalog::definitions))
+        .route("/v1/plans", get(catalog::plans))
+        .route("/v1/status", get(status::computation))
+        .route("/v1/nodes", get(status::other_nodes))
+        .route("/v1/input", get(status::input))
+}
+
+async fn head(State(gateway): State<Gateway>) -> Result<Json<Value>, Failure> {
+    let head = gateway.writer.head().await?;
+    let gateways = gateway.neighbours.as_ref().map(|neighbours| neighbours.gateways()).unwrap_or_default();
+    Ok(Json(json!({ "time": head.time, "catalog_version": head.catalog.version(), "gateways": gateways })))
+}

@@ -1,0 +1,88 @@
+//! How things are going. None of this asks the log, so it is answered in an outage too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use deltaflow_cluster::{ProcessStats, WorkerStats};
+use deltaflow_log::Position;
+use deltaflow_model::Code;
+use deltaflow_plan::View;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::Gateway;
+
+#[derive(Default, Serialize)]
+struct Cost {
+    busy_s: f64,
+    rows: usize,
+    bytes: usize,
+    spilled_bytes: usize,
+}
+
+pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
+    let processes = gateway.cells.stats().await;
+    let mut operators = BTreeMap::<_, Cost>::new();
+    for node in processes.iter().flat_map(|process| &process.workers).flat_map(|worker| &worker.nodes) {
+        let cost = operators.entry(node.node).or_default();
+        cost.busy_s += node.busy.as_secs_f64();
+        (cost.rows, cost.bytes) = (cost.rows + node.rows, cost.bytes + node.bytes);
+        cost.spilled_bytes += node.spilled_bytes;
+    }
+    let operators = BTreeMap::from_iter(operators.into_iter().map(|(id, cost)| (id.to_string(), cost)));
+    let squads = Vec::from_iter(gateway.cells.squads().iter().map(|names| squad(names, &processes)));
+    let latest = gateway.writer.latest();
+    let views = Vec::from_iter(latest.catalog.materialized_views().map(|it| view(&gateway, &latest, it, &processes)));
+    Json(json!({ "time": latest.time, "views": views, "operators": operators, "squads": squads }))
+}
+
+pub(super) async fn other_nodes(State(gateway): State<Gateway>) -> Json<Value> {
+    let Some(neighbours) = &gateway.neighbours else { return Json(json!([])) };
+    let node = |(name, health): (String, Result<(), String>)| json!({ "name": name, "trouble": health.err() });
+    Json(neighbours.call_the_roll().await.into_iter().map(node).collect())
+}
+
+pub(super) async fn input(State(gateway): State<Gateway>) -> Json<Value> {
+    Json(gateway.intake.report(&gateway.writer.latest().catalog))
+}
+
+fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessStats]) -> Value {
+    let feed = gateway.cells.view_if_heard(view.id);
+    let ending = feed.as_ref().and_then(|feed| feed.ending()).filter(|error| error.code != Code::UndefinedTable);
+    let absorbed = processes.iter().flat_map(|process| &process.catching_up).filter(|(id, _)| *id == view.id);
+    json!({
+        "name": view.name,
+        "complete": feed.as_ref().and_then(|feed| feed.complete()),
+        "changes_per_s": feed.map_or(0, |feed| feed.changes_per_second()),
+        "absorbed_rows": absorbed.map(|&(_, rows)| rows).max(),
+        "trouble": latest.catalog.suspension(view.id).map(String::from).or(ending.map(|error| error.message)),
+    })
+}
+
+/// `names` are by rank.
+fn squad(names: &[String], processes: &[ProcessStats]) -> Value {
+    let heard = Vec::from_iter(names.iter().map(|name| processes.iter().find(|process| process.node == *name)));
+    let node = |(rank, name): (usize, &String)| {
+        let leader = heard.iter().flatten().find(|process| process.members.contains(&rank));
+        let Some(process) = heard[rank] else { return json!({ "name": name, "is_up": false, "workers": [] }) };
+        json!({
+            "name": name,
+            "is_up": true,
+            "cell": leader.map(|leader| &leader.node),
+            "lag_ms": process.lag.map(millis),
+            "checkpoint_age_ms": process.checkpoint_age.map(millis),
+            "workers": Vec::from_iter(process.workers.iter().map(worker)),
+        })
+    };
+    names.iter().enumerate().map(node).collect()
+}
+
+fn worker(worker: &WorkerStats) -> Value {
+    json!({ "busy_s": worker.busy.as_secs_f64(), "bytes": worker.nodes.iter().map(|node| node.bytes).sum::<usize>() })
+}
+
+fn millis(span: Duration) -> u64 {
+    span.as_millis() as u64
+}

@@ -1,0 +1,116 @@
+//! What this gateway has lately been sent: a sample of each table's rows, to show which keys are hot, and who was
+//! refused for what.
+//!
+//! Invariant: it takes a bounded amount of memory for each table, whatever is sent.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use deltaflow_model::{Chunk, CommitTime, Error, Field, Table, TableId, Value, ValueRef};
+use deltaflow_plan::Catalog;
+use foldhash::HashMap;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde_json::json;
+
+const SAMPLE_EVERY: Duration = Duration::from_millis(40);
+const ROWS_AT_ONCE: usize = 16;
+const MOST_SAMPLED_ROWS: usize = 2000;
+/// In fewer, any value might look common.
+const FEWEST_SAMPLED_ROWS: usize = 100;
+const LONGEST_VALUE_BYTES: usize = 256;
+const MOST_REFUSALS: usize = 200;
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    tables: Mutex<HashMap<TableId, Arrivals>>,
+    /// The most recent last.
+    refusals: Mutex<VecDeque<Refusals>>,
+}
+
+#[derive(Default)]
+struct Arrivals {
+    rows: u64,
+    sample: VecDeque<Vec<Value>>,
+    sampled_at: Option<Instant>,
+}
+
+/// All those of one producer and table that have one code.
+#[derive(Serialize)]
+struct Refusals {
+    producer: Option<String>,
+    table: String,
+    code: &'static str,
+    batches: u64,
+    /// Of the latest.
+    message: String,
+    time: CommitTime,
+}
+
+impl Intake {
+    pub(crate) fn arrived(&self, table: TableId, rows: &Chunk) {
+        let mut tables = self.tables.lock();
+        let arrivals = tables.entry(table).or_default();
+        arrivals.rows += rows.len() as u64;
+        if arrivals.sampled_at.is_none_or(|at| at.elapsed() >= SAMPLE_EVERY) {
+            arrivals.sampled_at = Some(Instant::now());
+            let picked = (0..rows.len()).step_by(rows.len().div_ceil(ROWS_AT_ONCE).max(1));
+            arrivals.sample.extend(picked.map(|row| rows.row(row).map(unless_long).collect()));
+            arrivals.sample.drain(..arrivals.sample.len().saturating_sub(MOST_SAMPLED_ROWS));
+        }
+    }
+
+    /// Notes that some or all of a batch was refused.
+    pub(crate) fn refused(&self, producer: Option<&str>, table: &str, error: &Error, time: CommitTime) {
+        let (mut refusals, code) = (self.refusals.lock(), error.code.name());
+        let is_alike = |old: &Refusals| (old.code, old.producer.as_deref(), &*old.table) == (code, producer, table);
+        let earlier = refusals.iter().rposition(is_alike).and_then(|at| refusals.remove(at));
+        refusals.push_back(Refusals {
+            producer: producer.map(String::from),
+            table: shortened(table),
+            code,
+            batches: earlier.map_or(1, |earlier| earlier.batches + 1),
+            message: shortened(&error.message),
+            time,
+        });
+        if refusals.len() > MOST_REFUSALS {
+            refusals.pop_front();
+        }
+    }
+
+    pub(crate) fn report(&self, catalog: &Catalog) -> serde_json::Value {
+        self.tables.lock().retain(|&table, _| catalog.table(table).is_some());
+        let table = |table: &Table| {
+            let (rows, sample) = self.tables.lock().get(&table.id).map(|it| (it.rows, it.sample.clone()))?;
+            let columns = table.fields.iter().enumerate().filter(|_| sample.len() >= FEWEST_SAMPLED_ROWS);
+            let commonest = columns.filter_map(|(at, field)| commonest(field, sample.iter().map(|row| row.get(at))));
+            Some(json!({ "name": table.name, "rows": rows, "commonest": Vec::from_iter(commonest) }))
+        };
+        let tables = Vec::from_iter(catalog.tables().filter_map(|it| table(it)));
+        json!({ "tables": tables, "refusals": *self.refusals.lock() })
+    }
+}
+
+/// The column's commonest value that is not null, its share of the rows, and how many values there are.
+fn commonest<'a>(field: &Field, sample: impl ExactSizeIterator<Item = Option<&'a Value>>) -> Option<serde_json::Value> {
+    let rows = sample.len();
+    let counts = sample.flatten().filter(|value| **value != Value::Null).counts();
+    let (value, &count) = counts.iter().max_by_key(|&(value, count)| (count, value))?;
+    let mut text = Vec::new();
+    deltaflow_scalar::text::print(value.as_ref(), field.ty, &mut text);
+    let (value, share) = (String::from_utf8_lossy(&text), count as f64 / rows as f64);
+    Some(json!({ "column": field.name, "value": value, "share": share, "values": counts.len() }))
+}
+
+fn unless_long(value: ValueRef<'_>) -> Value {
+    if matches!(value, ValueRef::Bytes(bytes) if bytes.len() > LONGEST_VALUE_BYTES) {
+        Value::Null
+    } else {
+        value.to_value()
+    }
+}
+
+fn shortened(text: &str) -> String {
+    text.chars().take(LONGEST_VALUE_BYTES).collect()
+}
