@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use deltaflow_log::{Position, Progress};
-use deltaflow_model::{Error, ViewId};
+use deltaflow_model::{CommitTime, Error, ViewId};
 use futures::future::join_all;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -26,13 +26,15 @@ pub(super) async fn keep_saving(
     progress: &Progress,
     mut last_saved: Position,
 ) -> Error {
-    let mut took = Duration::ZERO;
+    // Among other squads, the twin of a cell that began with no checkpoint is waiting for its first.
+    let is_awaited = !cell.post.place().is_whole() && cell.post.saved(cell.post.build().await) == CommitTime::default();
+    let mut rest = if is_awaited { saver.every / 5 } else { saver.every };
     loop {
-        // A slow disk is given a rest between one checkpoint and the next.
-        tokio::time::sleep(saver.every.saturating_sub(took).max(took.min(saver.every))).await;
+        tokio::time::sleep(rest).await;
         let began = Instant::now();
         let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
-        took = began.elapsed();
+        // A slow disk is given a rest between one checkpoint and the next.
+        rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
         if saved || position.running > last_saved.running + LOG_KEPT_AT_MOST {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
             let older = std::mem::replace(&mut last_saved, position);

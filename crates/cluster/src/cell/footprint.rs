@@ -1,24 +1,26 @@
 //! The nodes that a view or a one-off query is charged for.
 
 use deltaflow_model::ViewId;
-use deltaflow_plan::{Cut, Graph, Node, NodeId, ViewPlan};
+use deltaflow_plan::{Graph, Node, NodeId, Place, Tier, ViewPlan};
 
 pub(super) struct Footprint {
     /// Those that it keeps alive.
     pub(super) nodes: Vec<NodeId>,
-    /// Those that it reads, which would be there without it.
-    pub(super) tables: Vec<NodeId>,
+    /// Those that bring it rows: tables, or in a merger the nodes that other cells feed.
+    pub(super) sources: Vec<NodeId>,
 }
 
 impl Footprint {
-    /// By the names that the nodes have once they are `cut`, as in the workers' statistics.
-    pub(super) fn of(views: &[(ViewId, ViewPlan)], graph: &Graph, cut: Cut) -> Vec<(ViewId, Self)> {
+    /// By the names that the nodes have once they are cut, as in the workers' statistics.
+    pub(super) fn of(views: &[(ViewId, ViewPlan)], graph: &Graph, place: Place) -> Vec<(ViewId, Self)> {
         let mut views = views.to_vec();
-        let graph = cut.apply(graph.clone(), views.iter_mut().map(|(_, plan)| plan));
+        let graph = place.cut.apply(graph.clone(), views.iter_mut().map(|(_, plan)| plan));
         let footprint = |(view, plan): (ViewId, ViewPlan)| {
             let reachable = graph.reachable(plan.nodes()).into_iter();
-            let (tables, nodes) = reachable.partition(|&node| matches!(graph.node(node), Node::Table(_)));
-            (view, Self { nodes, tables })
+            let (mut sources, nodes): (Vec<_>, Vec<_>) =
+                reachable.partition(|&node| matches!(graph.node(node), Node::Table(_)));
+            sources.extend(nodes.iter().filter(|&&node| !place.is_in(Tier::Leaves) && graph.crossing(node).is_some()));
+            (view, Self { nodes, sources })
         };
         views.into_iter().map(footprint).collect()
     }

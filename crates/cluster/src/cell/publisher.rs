@@ -15,7 +15,7 @@ use crate::post::Post;
 
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// In commit time.
-const GREET_EVERY: Duration = Duration::from_secs(1);
+pub(super) const GREET_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Publisher {
     pub(super) feed: Feed,
@@ -43,8 +43,9 @@ impl Publisher {
         let publish = move |report| match report {
             Report::Applied(time) => {
                 let period = |time: CommitTime| u128::from(time.0) / GREET_EVERY.as_millis();
-                if period(note_applied.send_replace(time)) < period(time) {
-                    post.greet_fronts(time);
+                if period(note_applied.send_replace(time)) < period(time) && !post.place().is_whole() {
+                    let is_punctual = |complete: &&CommitTime| complete.saturating_add(GREET_EVERY) >= time;
+                    post.greet_fronts(time, feed.positions().values().filter(is_punctual).count());
                 }
             }
             Report::Completed { time, views } => {

@@ -33,13 +33,10 @@ impl Stall {
         absorbed: &HashMap<NodeId, usize>,
         taken: Duration,
     ) -> Self {
+        let brought = |source| rows.get(source).into_iter().chain(absorbed.get(source));
+        let table_rows = footprint.sources.iter().flat_map(brought).sum();
         let absorbed = || footprint.nodes.iter().filter_map(|node| absorbed.get(node).copied());
-        Self {
-            absorbed: absorbed().sum(),
-            absorbed_by_busiest: absorbed().max().unwrap_or(0),
-            table_rows: footprint.tables.iter().filter_map(|table| rows.get(table)).sum(),
-            taken,
-        }
+        Self { absorbed: absorbed().sum(), absorbed_by_busiest: absorbed().max().unwrap_or(0), table_rows, taken }
     }
 
     /// The reason to stop the view, if there is one.

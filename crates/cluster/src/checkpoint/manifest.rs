@@ -14,7 +14,7 @@ use super::{CheckpointId, Incarnation, PartId};
 use crate::feed::{Outline, Update};
 use crate::post::Sack;
 
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 2);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 3);
 pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 5);
 
 #[derive(Serialize, Deserialize)]

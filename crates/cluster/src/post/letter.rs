@@ -11,17 +11,27 @@ use crate::checkpoint::nonce;
 
 const PAGE_BYTES: usize = 1 << 20;
 
-/// One page of a parcel, which is usually all of it.
+/// Usually a whole parcel.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Letter {
     pub(crate) from: usize,
     pub(crate) time: CommitTime,
-    page: Option<Page>,
+    pub(super) kind: Kind,
     pub(super) bytes: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Page {
+pub(super) enum Kind {
+    Parcel,
+    Page(Page),
+    /// The sender's tables have got to this time, and so many of its views are keeping up with them.
+    Greeting {
+        punctual_views: usize,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Page {
     /// Twins' parcels differ, so their pages must not be mixed.
     parcel: u64,
     number: usize,
@@ -33,8 +43,8 @@ struct Page {
 pub(super) struct Torn(HashMap<(CommitTime, u64), BTreeMap<usize, Bytes>>);
 
 impl Letter {
-    pub(super) fn blank(from: usize, time: CommitTime) -> Self {
-        Self { from, time, page: None, bytes: Bytes::new() }
+    pub(super) fn greeting(from: usize, time: CommitTime, punctual_views: usize) -> Self {
+        Self { from, time, kind: Kind::Greeting { punctual_views }, bytes: Bytes::new() }
     }
 }
 
@@ -42,9 +52,12 @@ impl Torn {
     /// All the pages of the letter's parcel, if they have now come and its time is `needed_from` or later.
     pub(super) fn join(&mut self, letter: Letter, needed_from: CommitTime) -> Option<Vec<Bytes>> {
         self.0.retain(|&(time, _), _| time >= needed_from);
-        let Letter { time, page, bytes, .. } =
-            Some(letter).filter(|it| it.time >= needed_from && !it.bytes.is_empty())?;
-        let Some(Page { parcel, number, of }) = page else { return Some(vec![bytes]) };
+        let Letter { time, kind, bytes, .. } = Some(letter).filter(|letter| letter.time >= needed_from)?;
+        let Page { parcel, number, of } = match kind {
+            Kind::Parcel => return Some(vec![bytes]),
+            Kind::Page(page) => page,
+            Kind::Greeting { .. } => return None,
+        };
         let pages = self.0.entry((time, parcel)).or_default();
         pages.insert(number, bytes);
         (pages.len() == of).then_some(())?;
@@ -62,7 +75,7 @@ pub(super) fn tear(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<Letter> 
     let letter = |(number, page)| Letter {
         from,
         time,
-        page: (of > 1).then_some(Page { parcel: id, number, of }),
+        kind: if of == 1 { Kind::Parcel } else { Kind::Page(Page { parcel: id, number, of }) },
         bytes: bytes.slice_ref(page),
     };
     bytes.chunks(PAGE_BYTES).enumerate().map(letter).collect()

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::letter::Letter;
-use self::letter::Torn;
+use self::letter::{Kind, Torn};
 use self::outbox::Outbox;
 pub(crate) use self::outbox::{Kept, Sack};
 
@@ -34,8 +34,8 @@ struct Office {
     posted: Vec<Notify>,
     inbox: Mutex<Inbox>,
     torn: Mutex<Torn>,
-    /// The latest time of a letter from each cell.
-    heard: Mutex<Vec<CommitTime>>,
+    /// The latest from each cell: its time, and how many punctual views it has.
+    greetings: Mutex<Vec<(CommitTime, usize)>>,
     saved: Mutex<CommitTime>,
     /// `None` until the cell knows where it starts.
     crossed: watch::Sender<Option<Crossed>>,
@@ -88,8 +88,10 @@ impl Post {
     }
 
     pub(crate) fn deliver(&self, letter: Letter) {
-        if let Some(heard) = self.0.heard.lock().get_mut(letter.from) {
-            *heard = letter.time.max(*heard);
+        if let Kind::Greeting { punctual_views } = letter.kind
+            && let Some(latest) = self.0.greetings.lock().get_mut(letter.from)
+        {
+            *latest = (letter.time, punctual_views).max(*latest);
         }
         let needed_from = self.0.crossed.borrow().map(|crossed| crossed.received_before).unwrap_or_default();
         let Some(pages) = self.0.torn.lock().join(letter, needed_from) else { return };
@@ -114,10 +116,10 @@ impl Post {
 impl Post {
     pub(crate) fn new(place: Place) -> Self {
         let cells = place.cut.cells();
-        let (outbox, heard) = (Outbox::new(cells).into(), vec![CommitTime::default(); cells].into());
+        let (outbox, greetings) = (Outbox::new(cells).into(), vec![Default::default(); cells].into());
         let (inbox, torn, saved, crossed) = Default::default();
         let posted = std::iter::repeat_with(Notify::new).take(cells).collect();
-        Self(Arc::new(Office { place, outbox, posted, inbox, torn, heard, saved, crossed }))
+        Self(Arc::new(Office { place, outbox, posted, inbox, torn, greetings, saved, crossed }))
     }
 
     pub(crate) fn place(&self) -> Place {
@@ -139,17 +141,23 @@ impl Post {
         self.post(to, letter::write(parcel));
     }
 
-    /// Tells the fronts that this cell is alive and has got to `time`, so that they can tell a slow view from an outage.
-    pub(crate) fn greet_fronts(&self, time: CommitTime) {
+    /// Tells the fronts how this cell is doing, so that they can tell a slow view from an outage or an overload.
+    pub(crate) fn greet_fronts(&self, applied: CommitTime, punctual_views: usize) {
         let Place { cut, cell } = self.0.place;
-        cut.fronts().filter(|&front| front != cell).for_each(|front| self.post(front, vec![Letter::blank(cell, time)]));
+        let greeting = Letter::greeting(cell, applied, punctual_views);
+        cut.fronts().filter(|&front| front != cell).for_each(|front| self.post(front, vec![greeting.clone()]));
     }
 
-    /// A time that every other cell has got to.
-    pub(crate) fn heard_from_all(&self) -> CommitTime {
-        let heard = self.0.heard.lock();
-        let others = heard.iter().enumerate().filter(|&(cell, _)| cell != self.0.place.cell);
-        others.map(|(_, &time)| time).min().unwrap_or(CommitTime::END)
+    /// A time that the tables of every other cell have got to.
+    pub(crate) fn applied_elsewhere(&self) -> CommitTime {
+        let greetings = self.0.greetings.lock();
+        let others = greetings.iter().enumerate().filter(|&(cell, _)| cell != self.0.place.cell);
+        others.map(|(_, &(time, _))| time).min().unwrap_or(CommitTime::END)
+    }
+
+    /// How many views other fronts have said, `since` some time, to be keeping up.
+    pub(crate) fn punctual_views_elsewhere(&self, since: CommitTime) -> usize {
+        self.0.greetings.lock().iter().filter(|(time, _)| *time >= since).map(|(_, views)| views).sum()
     }
 
     pub(crate) fn note_crossed(&self, sent_before: CommitTime, received_before: CommitTime) {

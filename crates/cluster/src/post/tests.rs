@@ -22,9 +22,9 @@ fn twins_pages_are_never_mixed_in_whatever_order_they_come() {
 #[test]
 fn a_restored_outbox_has_all_that_was_not_released_and_says_so_of_the_rest() {
     let mut outbox = Outbox::new(2);
-    outbox.extend(1, [10, 30, 20].map(|time| Letter::blank(0, CommitTime(time))).into());
+    outbox.extend(1, [10, 30, 20].map(|time| Letter::greeting(0, CommitTime(time), 0)).into());
     outbox.kept();
-    outbox.extend(1, vec![Letter::blank(0, CommitTime(40))]);
+    outbox.extend(1, vec![Letter::greeting(0, CommitTime(40), 0)]);
     outbox.release(1, CommitTime(20));
 
     let mut restored = Outbox::new(2);
@@ -36,4 +36,14 @@ fn a_restored_outbox_has_all_that_was_not_released_and_says_so_of_the_rest() {
     }
     outbox.release(1, CommitTime(40));
     assert!(outbox.kept().sacks.is_empty());
+}
+
+#[test]
+fn a_front_knows_of_an_outage_and_counts_only_recent_word_of_the_others_views() {
+    let post = Post::new(Place { cut: deltaflow_plan::Cut { leaves: 3, mergers: 0 }, cell: 0 });
+    for (from, time, views) in [(1, 9000, 5), (2, 2000, 7), (1, 8000, 1)] {
+        post.deliver(Letter::greeting(from, CommitTime(time), views));
+    }
+    assert_eq!(post.applied_elsewhere(), CommitTime(2000));
+    assert_eq!(post.punctual_views_elsewhere(CommitTime(6000)), 5);
 }

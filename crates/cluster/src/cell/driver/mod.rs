@@ -18,7 +18,7 @@ use super::footprint::Footprint;
 use super::opening::Opened;
 use super::pace::{Pace, Pacer};
 use super::process::{Process, STATS_EVERY};
-use super::publisher::Publisher;
+use super::publisher::{GREET_EVERY, Publisher};
 use super::queries::{Queries, Query};
 use crate::Host;
 use crate::stats::Vitals;
@@ -72,7 +72,7 @@ impl Driver {
             position,
             planner,
             build,
-            footprints: Footprint::of(&views, &graph, host.place.cut).into_iter().collect(),
+            footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::new(host.place, writer.clone()),
@@ -124,12 +124,16 @@ impl Driver {
         self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(LONGEST_GAP);
         let mut views: Vec<_> =
             self.publisher.feed.listing().views.values().filter_map(|view| view.complete()).collect();
-        self.pacer.review(self.running, *self.publisher.applied.borrow(), &mut views)
+        // Whether a slow view is alone, or in the majority, is a question about the views of all fronts.
+        let applied = *self.publisher.applied.borrow();
+        let elsewhere = self.publisher.post.punctual_views_elsewhere(applied.saturating_sub(3 * GREET_EVERY));
+        views.extend(std::iter::repeat_n(applied, elsewhere));
+        self.pacer.review(self.running, applied, &mut views)
     }
 
     async fn apply(&mut self, Tick { position, batches, change }: Tick) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
-        let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
+        let rows = batches.iter().map(|(.., rows)| rows.len()).sum::<usize>() / self.host.place.cut.leaves;
         self.pacer.note_sent(self.running, position.time, position.next, rows);
         self.process.send(Command::Tick { time: position.time, batches });
         self.position = position;
@@ -149,7 +153,7 @@ impl Driver {
             let reason = "the query was stopped: it went over its budget, or what it reads was dropped";
             self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
         }
-        self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place.cut));
+        self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
         self.publisher.migrate(migration, |_| false).into_iter().for_each(|command| self.process.send(command));
     }
 

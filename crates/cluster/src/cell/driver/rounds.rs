@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use deltaflow_dataflow::NodeStats;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
-use deltaflow_plan::{NodeId, Tier};
+use deltaflow_plan::NodeId;
 
 use super::Driver;
 use crate::cell::pace::RUNAWAY_AFTER;
@@ -27,9 +27,7 @@ impl Driver {
         self.queries.sweep(&self.position.catalog, self.running);
         while self.suspending.try_join_next().is_some() {}
         if self.suspending.is_empty() {
-            // Work is weighed against the tables, of which a merger has none.
-            let stalls = stalls.into_iter().filter(|_| self.host.place.is_in(Tier::Leaves));
-            let verdicts = stalls.filter_map(|(view, stall)| Some((view, stall.over_budget()?)));
+            let verdicts = stalls.into_iter().filter_map(|(view, stall)| Some((view, stall.over_budget()?)));
             let hogs = usages.iter().filter_map(|usage| self.hog(usage));
             let over: HashMap<_, _> = verdicts.chain(hogs).chain(self.oversized()).collect();
             over.into_iter().chain(self.runaways()).for_each(|(view, reason)| self.stop(view, reason));
@@ -67,7 +65,7 @@ impl Driver {
 
     fn runaways(&mut self) -> Vec<(ViewId, String)> {
         let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
-        let applied = self.publisher.post.heard_from_all().min(*self.publisher.applied.borrow());
+        let applied = self.publisher.post.applied_elsewhere().min(*self.publisher.applied.borrow());
         let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
         self.pacer.runaways(self.running, applied, &views).into_iter().map(|view| (view, reason.clone())).collect()
     }
