@@ -31,6 +31,8 @@ const LIVE_ROWS_A_TICK: usize = 250_000;
 /// How many rows of backlogs may be undigested, to begin with and at the most.
 const LEAST_HELPING_ROWS: usize = 50_000;
 const MOST_HELPING_ROWS: usize = 400_000;
+/// Those counts of rows are for each squad, but for no more than this many, since every cell reads all the rows.
+const MOST_SQUADS_COUNTED: usize = 16;
 /// A cell that has been silent for this long no longer sets the pace,
 const PACES_FOR: Duration = Duration::from_secs(1);
 /// and after this long, which is time enough to restart, no longer pins the log.
@@ -44,6 +46,7 @@ pub(super) struct Pace {
     /// The latest ticks, oldest first.
     loads: VecDeque<Load>,
     helping_rows: usize,
+    squads: usize,
 }
 
 struct Load {
@@ -62,7 +65,13 @@ pub(super) struct Budget {
 
 impl Pace {
     pub(super) fn new(now: Instant) -> Self {
-        Self { started: now, cells: BTreeMap::new(), loads: VecDeque::new(), helping_rows: LEAST_HELPING_ROWS }
+        Self {
+            started: now,
+            cells: BTreeMap::new(),
+            loads: VecDeque::new(),
+            helping_rows: LEAST_HELPING_ROWS,
+            squads: 1,
+        }
     }
 
     pub(super) fn hear(&mut self, report: Report, now: Instant) {
@@ -72,7 +81,10 @@ impl Pace {
     /// `headers` has one for each of the tick's segments.
     pub(super) fn record(&mut self, entry: &Entry, headers: &[Arc<Header>], now: Instant) {
         let index = entry.index;
-        self.helping_rows = self.next_helping_rows(index, now).clamp(LEAST_HELPING_ROWS, MOST_HELPING_ROWS);
+        self.squads =
+            self.cells.values().map(|(report, _)| report.squad + 1).max().unwrap_or(1).min(MOST_SQUADS_COUNTED);
+        self.helping_rows =
+            self.next_helping_rows(index, now).clamp(LEAST_HELPING_ROWS * self.squads, MOST_HELPING_ROWS * self.squads);
         let mut load = Load { index, at: now, rows: 0, backlog_rows: 0 };
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let rows = header.applied_rows(admission);
@@ -112,11 +124,12 @@ impl Pace {
         let lag = self.lag(next, now);
         let undigested = || self.undigested(next, lag);
         let is_stale = undigested().next().is_some_and(|oldest| now - oldest.at >= MAX_LAG);
-        if is_stale || lag >= MAX_LAG_TICKS || undigested().map(|load| load.rows).sum::<usize>() >= MAX_LAG_ROWS {
+        let is_swamped = undigested().map(|load| load.rows).sum::<usize>() >= MAX_LAG_ROWS * self.squads;
+        if is_stale || is_swamped || lag >= MAX_LAG_TICKS {
             return Budget::default();
         }
         let backlog_rows = self.helping_rows.saturating_sub(undigested().map(|load| load.backlog_rows).sum());
-        Budget { live_rows: LIVE_ROWS_A_TICK, backlog_rows }
+        Budget { live_rows: LIVE_ROWS_A_TICK * self.squads, backlog_rows }
     }
 
     /// Doubles when a whole helping took under a tick, and halves when one takes over two, or none has come of late.
