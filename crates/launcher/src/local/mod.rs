@@ -152,7 +152,7 @@ impl LocalCluster {
     async fn wait_for_one(&self, name: NodeName) -> Result<()> {
         let mut restarts = if name.role == Role::Etcd { ETCD_RESTARTS } else { 0 };
         let mut report_at = Instant::now() + REPORT_EVERY;
-        while let Err(why_not) = health::ask(&self.roster, name).await {
+        while let Err(why_not) = self.ask_patiently(name).await {
             let process = self.listing()?.node(name).map(|node| node.process);
             if process.is_some_and(|process| !process.is_alive()) {
                 restarts = restarts.checked_sub(1).with_context(|| self.last_words(name))?;
@@ -174,6 +174,17 @@ impl LocalCluster {
             sleep(POLL_EVERY).await;
         }
         Ok(())
+    }
+
+    /// A store that is copying a large disk takes long to answer, and hanging up would only make it start over.
+    async fn ask_patiently(&self, name: NodeName) -> health::CaughtUp {
+        let mut answer = std::pin::pin!(health::ask(&self.roster, name));
+        loop {
+            match timeout(REPORT_EVERY, &mut answer).await {
+                Ok(answer) => return answer,
+                Err(_) => eprintln!("waiting for {name}: it is still catching up"),
+            }
+        }
     }
 
     /// A member that was out of touch while the others forgot part of their log never follows them again.
