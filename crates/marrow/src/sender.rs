@@ -19,7 +19,7 @@ use crate::traffic::{Dispatch, Traffic};
 /// Batches under way at once, and also made ahead: more than a second's worth.
 pub(crate) const STREAMING: usize = 256;
 /// The same for batches that are all overdue, and large.
-pub(crate) const LOADING: usize = 4;
+pub(crate) const LOADING: usize = 12;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sent {

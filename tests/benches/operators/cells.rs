@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{Command, Engine, Inbox, Opening, Report, Shape, WorkerStats};
+use deltaflow_dataflow::{Command, Engine, Inbox, Memory, Opening, Report, Shape, WorkerStats};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, ViewId};
 use deltaflow_plan::{Cut, Graph, NodeId, Place, ViewPlan};
 use rustix::time::{ClockId, clock_gettime};
@@ -32,14 +32,15 @@ impl Cells {
     pub(crate) fn start(
         cut: Cut,
         workers: usize,
+        memory: &Arc<Memory>,
         graph: &Graph,
         tables: &[NodeId],
         views: &[(ViewId, ViewPlan)],
     ) -> Self {
         let ((sender, reports), post) = (mpsc::channel(), Arc::<Post>::default());
         let start = |cell| {
-            let (shape, sender, post) =
-                (Shape { place: Place { cut, cell }, ..Shape::alone(workers) }, sender.clone(), post.clone());
+            let shape = Shape { place: Place { cut, cell }, memory: memory.clone(), ..Shape::alone(workers) };
+            let (sender, post) = (sender.clone(), post.clone());
             Engine::start(shape, Vec::new(), move |report| match report {
                 Report::Parcel { to, parcel } => {
                     let bytes = postcard::to_stdvec(&parcel).expect("it encodes");

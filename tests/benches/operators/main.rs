@@ -3,24 +3,30 @@
 //! `cargo bench --bench operators -- --help`. It ends with a checksum of all output, which no speed-up may change.
 
 mod cells;
+mod growth;
 mod script;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use clap::Parser;
-use deltaflow_dataflow::WorkerStats;
+use deltaflow_dataflow::{Memory, WorkerStats};
 use deltaflow_marrow::Schema;
 use deltaflow_model::CommitTime;
-use deltaflow_plan::{Cut, Graph, Migration, Node, NodeId, Planner, Route};
+use deltaflow_plan::{Cut, Graph, Item, Migration, Node, NodeId, Planner, Route};
 use itertools::Itertools;
 
 use self::cells::Cells;
+use self::growth::Sample;
 use self::script::{START, Script, bind, decode};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A whole number of the cycles in which Marrow's rarer events repeat.
+const SAMPLE_EVERY_MS: u64 = 40_000;
 
 #[derive(Parser)]
 struct Options {
@@ -50,6 +56,12 @@ struct Options {
     /// In seconds
     #[arg(long, default_value_t = Schema::default().retention_s)]
     retention: u32,
+    /// State that doesn't fit in this much goes to the temporary folder
+    #[arg(long, default_value_t = ByteSize::pib(1))]
+    memory: ByteSize,
+    /// Plot the cost of a scan against the scans held, in this SVG file
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["recording", "retention"])]
+    plot: Option<PathBuf>,
     /// How many operators to list
     #[arg(long, default_value_t = 30)]
     top: usize,
@@ -68,17 +80,28 @@ fn main() {
     let catalog = bind(&sql, !options.no_hints);
     let cut = Cut { leaves: options.leaves, mergers: options.mergers };
     let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
-    let mut rig = Cells::start(cut, options.workers, &graph, &tables, &views);
+    let memory = Memory::new(options.memory.0 as usize, std::env::temp_dir());
+    let mut rig = Cells::start(cut, options.workers, &memory, &graph, &tables, &views);
 
     let batches = batches.take_while(|batch| batch.due_ms < START.0 + 1000 * seconds);
     let (mut now, mut before, mut latencies) = (START, None, Vec::new());
+    let scans_table = catalog.get("scans").and_then(Item::as_table).map(|table| table.id);
+    let (mut scans, mut samples) = (0, Vec::new());
     for (tick, batches) in &batches.chunk_by(|batch| (batch.due_ms - START.0) / options.tick_ms) {
         now = now.next().max(CommitTime(START.0 + (tick + 1) * options.tick_ms));
         if before.is_none() && now.since(START).as_secs() >= options.warmup {
             (before, latencies) = (Some(rig.stats()), Vec::new());
             rig.begin_measuring();
         }
-        latencies.push(rig.tick(now, batches.map(|batch| decode(&catalog, batch)).collect()));
+        let batches: Vec<_> = batches.map(|batch| decode(&catalog, batch)).collect();
+        scans += batches.iter().filter(|batch| Some(batch.0) == scans_table).map(|batch| batch.2.len()).sum::<usize>();
+        latencies.push(rig.tick(now, batches));
+        if options.plot.is_some() && (tick * options.tick_ms).is_multiple_of(SAMPLE_EVERY_MS) {
+            samples.push(Sample::new(scans, &rig.stats()));
+        }
+    }
+    if let Some(path) = &options.plot {
+        growth::plot(&samples, path).expect("the plot can be written");
     }
 
     rig.print_traffic(latencies.len(), options.seconds);

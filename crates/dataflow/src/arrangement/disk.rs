@@ -1,9 +1,10 @@
 //! Holds the rows of evicted pages.
 //!
-//! Files are only appended to, and the blocks of pages that are gone are punched out of them. They have no names and
-//! die with the process: it is checkpoints that make state durable. The system is told not to cache them, since what is
-//! worth having in memory is kept there within the budget.
+//! The blocks of a page that is gone are used for another of its size, or punched out of their file once too many lie
+//! unused. Files have no names and die with the process: it is checkpoints that make state durable. The system is told
+//! not to cache them, since what is worth having in memory is kept there within the budget.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::num::NonZero;
 use std::ops::Range;
@@ -17,8 +18,9 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
-const BLOCK_BYTES: u64 = 4096;
+const BLOCK_BYTES: usize = 4096;
 const FILE_BYTES: u64 = 1 << 30;
+const MOST_UNUSED_BYTES: u64 = 128 << 20;
 
 #[derive(Debug)]
 pub(super) struct Disk {
@@ -32,7 +34,8 @@ pub(super) struct Disk {
 #[derive(Debug, Default)]
 struct Chores {
     unsynced: Vec<Arc<File>>,
-    unused: Vec<(Arc<File>, Range<u64>)>,
+    /// Offsets, by the size of what is unused there.
+    unused: BTreeMap<u64, Vec<(Arc<File>, u64)>>,
 }
 
 /// One page's rows on disk.
@@ -51,8 +54,10 @@ impl Disk {
     }
 
     pub(super) fn write(&self, rows: &Packed) -> Option<Spilled> {
-        let bytes = postcard::to_stdvec(rows).expect("rows are plain data");
-        let (file, offset) = self.reserve(bytes.len())?;
+        let mut bytes = postcard::to_stdvec(rows).expect("rows are plain data");
+        // To write part of a block, the system would first read it.
+        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+        let (file, offset) = self.reserve(bytes.len() as u64)?;
         let chores = Arc::clone(&self.chores);
         let spilled = Spilled { file, offset, bytes: bytes.len(), checksum: xxh3_64(&bytes), chores };
         spilled.file.write_all_at(&bytes, offset).ok()?;
@@ -66,11 +71,12 @@ impl Disk {
     /// Gives back to the system the memory and the blocks that the files no longer need. Nothing is lost if it won't
     /// have them.
     pub(super) fn tidy(&self) {
-        let Chores { unsynced, mut unused } = std::mem::take(&mut *self.chores.lock());
+        let unsynced = std::mem::take(&mut self.chores.lock().unsynced);
         for file in unsynced {
             let _ = file.sync_data();
             let _ = fadvise(&file, 0, None, Advice::DontNeed);
         }
+        let mut unused = self.chores.lock().take_surplus();
         unused.sort_by_key(|(file, blocks)| (Arc::as_ptr(file), blocks.start));
         let holes = unused.into_iter().coalesce(|this, next| {
             let adjoins = Arc::ptr_eq(&this.0, &next.0) && this.1.end == next.1.start;
@@ -81,7 +87,10 @@ impl Disk {
         }
     }
 
-    fn reserve(&self, bytes: usize) -> Option<(Arc<File>, u64)> {
+    fn reserve(&self, bytes: u64) -> Option<(Arc<File>, u64)> {
+        if let Some(place) = self.chores.lock().unused.get_mut(&bytes).and_then(Vec::pop) {
+            return Some(place);
+        }
         let mut open = self.open.lock();
         if open.as_ref().is_none_or(|&(_, end)| end >= FILE_BYTES) {
             let file = tempfile::tempfile_in(&self.folder).ok()?;
@@ -89,7 +98,23 @@ impl Disk {
             *open = Some((Arc::new(file), 0));
         }
         let (file, end) = open.as_mut()?;
-        Some((Arc::clone(file), std::mem::replace(end, *end + in_whole_blocks(bytes))))
+        Some((Arc::clone(file), std::mem::replace(end, *end + bytes)))
+    }
+}
+
+impl Chores {
+    /// Some of the unused blocks, if there are too many: so few that punching them takes but a moment.
+    fn take_surplus(&mut self) -> Vec<(Arc<File>, Range<u64>)> {
+        const MOST_HOLES: usize = 1024;
+        let bytes = |size: u64, places: &Vec<_>| size * places.len() as u64;
+        let is_too_much =
+            self.unused.iter().map(|(&size, places)| bytes(size, places)).sum::<u64>() > MOST_UNUSED_BYTES;
+        let largest = self.unused.iter_mut().filter(|_| is_too_much).max_by_key(|(size, places)| bytes(**size, places));
+        let Some((&size, places)) = largest else { return Vec::new() };
+        places
+            .drain(places.len().saturating_sub(MOST_HOLES)..)
+            .map(|(file, start)| (file, start..start + size))
+            .collect()
     }
 }
 
@@ -108,17 +133,12 @@ impl Spilled {
     }
 
     fn advise(&self, advice: Advice) {
-        let _ = fadvise(&self.file, self.offset, NonZero::new(in_whole_blocks(self.bytes)), advice);
+        let _ = fadvise(&self.file, self.offset, NonZero::new(self.bytes as u64), advice);
     }
 }
 
 impl Drop for Spilled {
     fn drop(&mut self) {
-        let blocks = self.offset..self.offset + in_whole_blocks(self.bytes);
-        self.chores.lock().unused.push((Arc::clone(&self.file), blocks));
+        self.chores.lock().unused.entry(self.bytes as u64).or_default().push((Arc::clone(&self.file), self.offset));
     }
-}
-
-fn in_whole_blocks(bytes: usize) -> u64 {
-    (bytes as u64).next_multiple_of(BLOCK_BYTES)
 }

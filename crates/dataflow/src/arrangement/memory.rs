@@ -181,6 +181,8 @@ fn resident_bytes() -> Option<usize> {
 
 /// If no thread can be had, the budget is still kept, by those who need the room.
 fn start_keeper(memory: Weak<Memory>) {
+    // The program's allocator would give back only whole huge pages, which is faster, but pages die one here, one there.
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     let keep = move || {
         while let Some(is_behind) = memory.upgrade().map(|memory| memory.keep()) {
             if !is_behind {

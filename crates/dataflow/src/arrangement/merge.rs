@@ -6,7 +6,6 @@
 //! The spine merges by twos, which would copy each row a dozen times. So where little would cancel, a merge just lists
 //! the runs of both batches in one, and a later one merges several at once.
 
-use std::cmp::Ordering;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -17,15 +16,15 @@ use timely::progress::frontier::AntichainRef;
 use super::Size;
 use super::cursor::Cursor;
 use super::format::Format;
-use super::mark::Mark;
 use super::page::PAGE_ROWS;
 use super::run::Run;
 use super::trace::Moment;
+use super::waste::{forgotten_rows, is_worth_merging};
 
 /// The spine counts sizes and fuel in so many rows, since it visits a level for each power of two at every insertion.
 pub(super) const ROWS_IN_UNIT: usize = 32;
-/// Fewer rows than this are not worth a merge to be rid of.
-const FEWEST_DEAD_ROWS: usize = 256;
+/// Runs are merged early if that is rid of one row for so many that it rewrites.
+const PRICE: usize = 4;
 
 /// Some runs, oldest first, as the spine holds them.
 #[derive(Clone)]
@@ -65,19 +64,11 @@ impl Merger<Batch> for Merge {
     fn new(older: &Batch, newer: &Batch, since: AntichainRef<Moment>) -> Self {
         let runs: Rc<[_]> = older.runs.iter().chain(&*newer.runs).cloned().collect();
         let (format, size) = (Rc::clone(&older.format), older.size + newer.size);
-        let since = Mark::of_time(CommitTime(since.first().map_or(0, |&(time, _)| time)));
-        let forgotten =
-            |run: &Run| if format.is_schedule { run.seek(&format, 0..run.len(), &since, Ordering::is_lt) } else { 0 };
-
-        // What later runs take back may be in older batches. Only an oldest run that takes little back is sure to have it.
-        let oldest = runs[0].size();
-        let at_risk = oldest.rows.saturating_sub(oldest.undone_rows());
-        let dead_rows = (size.undone_rows() - oldest.undone_rows()).min(at_risk)
-            + runs.iter().map(|run| forgotten(run)).sum::<usize>();
-        if runs.len() < format.fan_in && dead_rows < FEWEST_DEAD_ROWS.max(size.rows / 4) {
+        let since = CommitTime(since.first().map_or(0, |&(time, _)| time));
+        if runs.len() < format.fan_in && !is_worth_merging(&format, &runs, since, PRICE) {
             return Self::PutOff(Batch { runs, size, format });
         }
-        let unmerged = Cursor::new(&format, &runs, |run| forgotten(run)..run.len());
+        let unmerged = Cursor::new(&format, &runs, |run| forgotten_rows(&format, run, since)..run.len());
         Self::UnderWay(Box::new(Progress { merged: Run::new(runs[0].memory()), unmerged, format }))
     }
 

@@ -18,6 +18,7 @@ mod run;
 mod snapshot;
 mod sort;
 mod trace;
+mod waste;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -56,6 +57,8 @@ struct Head {
     /// The time of the last change that was cached or deferred.
     changed_at: CommitTime,
     cache_charge: Charge,
+    /// A schedule's changes that were due before this are of no more use.
+    released_before: CommitTime,
 }
 
 /// How much an arrangement holds, counting updates that will cancel when they are merged.
@@ -81,8 +84,8 @@ impl Arrangement {
         let (format, cache_charge) = (Rc::new(format), Charge::new(memory));
         let (mut trace, cache) = (Trace::new(&format), Cache::new(&format, runs.is_empty()));
         runs.into_iter().for_each(|run| trace.append(time, run));
-        let (deferred, deferred_size) = Default::default();
-        let head = Head { trace, cache, deferred, deferred_size, changed_at: time, cache_charge };
+        let (deferred, deferred_size, released_before) = Default::default();
+        let head = Head { trace, cache, deferred, deferred_size, changed_at: time, cache_charge, released_before };
         Self { format, memory: Arc::clone(memory), head: Rc::new(RefCell::new(head)) }
     }
 
@@ -172,15 +175,21 @@ impl Arrangement {
         if self.memory.may_have_spilled() { self.written().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
     }
 
-    /// Merges a little if over half of a large arrangement would cancel, and says whether it did. Left to itself the
-    /// spine merges only as input comes, and so would keep for ever the rows of a table that has gone quiet and expired.
+    /// Lets a schedule be rid of the changes that were due before `time`.
+    pub(crate) fn forget_before(&self, time: CommitTime) {
+        self.head.borrow_mut().released_before = time;
+    }
+
+    /// Merges a little if much of a large arrangement is dead, and says whether it did. Left to itself the spine merges
+    /// its largest batch only when the rest is as large, and never once a table has gone quiet.
     pub(crate) fn tidy(&self) -> bool {
-        let size = self.size();
-        // A schedule's retractions are changes to come, and need have nothing to cancel.
-        if self.format.is_schedule || size.rows < 8 * PIECE_ROWS || size.undone_rows() < size.rows / 2 {
+        const PRICE: usize = 2;
+        let Head { trace, released_before, .. } = &mut *self.head.borrow_mut();
+        if trace.size().rows < 8 * PIECE_ROWS {
             return false;
         }
-        self.head.borrow_mut().trace.exert()
+        trace.forget_before(*released_before);
+        waste::is_worth_merging(&self.format, &trace.latest().runs, *released_before, PRICE) && trace.exert()
     }
 
     fn write_back(&self) {

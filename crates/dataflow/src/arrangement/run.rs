@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::hint::black_box;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use super::Size;
@@ -163,6 +163,18 @@ impl Run {
         let mut rank = Vec::new();
         page.index.unpack(row..row + 1, &mut rank);
         Cow::Owned(Mark::of_packed_row(format, rank[0], &page.rows(), row))
+    }
+
+    /// The span of the page that holds `position`.
+    pub(super) fn ranks_around(&self, position: usize) -> RangeInclusive<Rank> {
+        let (sieve, _) = &self.outlines[self.page_of(position)];
+        sieve.first..=sieve.last
+    }
+
+    /// Whether the span of some page overlaps `ranks`.
+    pub(super) fn reaches_into(&self, ranks: &RangeInclusive<Rank>) -> bool {
+        let page = self.outlines.partition_point(|(sieve, _)| sieve.last < *ranks.start());
+        self.outlines.get(page).is_some_and(|(sieve, _)| sieve.first <= *ranks.end())
     }
 
     /// The position after the last row of the page that holds `position`.

@@ -50,9 +50,9 @@ impl Trace {
         let (mut spine, exerted) = (Spine::new(operator.clone(), None, None), Arc::new(AtomicBool::new(false)));
         let note = Arc::clone(&exerted);
         spine.set_exert_logic(Arc::new(move |levels| {
-            let batches: usize = levels.iter().filter(|(_, _, rows)| *rows > 0).map(|(_, batches, _)| batches).sum();
-            note.store(batches > 1, Ordering::Relaxed);
-            (batches > 1).then_some(PIECE_ROWS / ROWS_IN_UNIT)
+            let effort = effort(levels);
+            note.store(effort.is_some(), Ordering::Relaxed);
+            effort
         }));
         let (agent, writer) = TraceAgent::new(spine, operator, None);
         Self { writer, own: Reader { format: Rc::clone(format), agent, holds: (0, 0), upper: Rc::default() }, exerted }
@@ -89,6 +89,11 @@ impl Trace {
         let mut size = Size::default();
         self.own.agent.map_spans(|span| size += span.inner.as_ref().map(|batch| batch.size).unwrap_or_default());
         size
+    }
+
+    /// No reader that comes later will ask for the changes of a schedule that were due before `time`.
+    pub(super) fn forget_before(&mut self, time: CommitTime) {
+        self.own.agent.set_logical_compaction(Antichain::from_elem(start_of(time)).borrow());
     }
 
     /// Merges a little with no new input, and says whether there was anything to merge.
@@ -133,6 +138,16 @@ impl Reader {
         }
         self.agent.set_physical_compaction(frontier.borrow());
     }
+}
+
+/// What the spine is to do when it has no input, given each level's number, batches and size, from the top. If it is
+/// merging, this is fuel. If not, it is the size of an empty batch, which sends the lowest one a level up.
+fn effort(levels: &[(usize, usize, usize)]) -> Option<usize> {
+    let held = || levels.iter().filter(|(_, _, size)| *size > 0);
+    let (lowest, ..) = held().next_back()?;
+    let is_merging = levels.iter().any(|&(_, batches, _)| batches > 1);
+    let batches: usize = held().map(|(_, batches, _)| batches).sum();
+    (batches > 1).then(|| if is_merging { PIECE_ROWS / ROWS_IN_UNIT } else { 1 << lowest })
 }
 
 fn start_of(time: CommitTime) -> Moment {

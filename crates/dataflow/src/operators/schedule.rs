@@ -24,6 +24,7 @@ impl Schedule {
     /// Gives up the changes that are due by `now`. This comes before any are added at that time.
     pub(super) fn release(&mut self, now: CommitTime) -> Pieces {
         let first = std::mem::replace(&mut self.released, now).next();
+        self.changes.forget_before(first);
         if now < self.soonest_deferred {
             return due(&self.changes.written(), first, now);
         }

@@ -79,8 +79,8 @@ pub(super) struct Load {
     #[arg(long, value_name = "SCANS", default_value_t = 0)]
     pub hold: u64,
     /// Makes those scans the whole retention, up to --start-at. So they expire as fast as new ones come, and backlogs
-    /// are for parcels from their oldest tenth.
-    #[arg(long, requires_all = ["hold", "start_at"], conflicts_with_all = ["lateness", "retention", "processes"])]
+    /// are for parcels from their oldest tenth. If loading takes longer, that much has expired before the stream begins.
+    #[arg(long, requires_all = ["hold", "start_at"], conflicts_with_all = ["lateness", "retention", "processes", "lane"])]
     pub steady: bool,
     /// Creates three more views halfway through.
     #[arg(long, conflicts_with = "kill_after")]

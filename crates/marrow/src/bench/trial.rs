@@ -66,6 +66,8 @@ impl Trial<'_> {
 
         let start_at = load.start_at.or((load.processes > 1).then(|| now_ms() / 1000 + LANES_HEAD_START_S));
         let begin_ms = start_at.map_or(now_ms() + HEAD_START_MS, |seconds| seconds * 1000);
+        // A history that lasts until --start-at can't have been loaded before then.
+        let begin_ms = if load.steady { now_ms() + HEAD_START_MS } else { begin_ms };
         ensure!(begin_ms > now_ms(), "setting up took until after --start-at: choose a later time");
         let measured_ms = load.measured_ms(begin_ms);
         eprintln!("sending {} scans a second for {} + {} s", grouped(load.rate), load.warmup, load.seconds);
