@@ -118,13 +118,37 @@ fn a_unique_key_has_its_last_row_whatever_came_before() {
 fn rows_that_cancel_are_merged_away_without_further_input() {
     let arrangement =
         Arrangement::new(Format::new(&[Layout::Word], &[0], &[]), &Memory::unbounded(), CommitTime(0), vec![]);
-    let rows = |keys: std::ops::Range<i64>| {
-        Chunk::new(vec![keys.clone().collect::<Vec<_>>().into()], keys.map(|_| 1).collect())
-    };
-    arrangement.apply(CommitTime(1), &rows(0..300_000));
-    arrangement.apply(CommitTime(2), &rows(0..200_000).negate());
+    arrangement.apply(CommitTime(1), &serial_numbers(0..300_000));
+    arrangement.apply(CommitTime(2), &serial_numbers(0..200_000).negate());
     while arrangement.tidy() {}
     assert_eq!(arrangement.size().rows, 100_000);
+}
+
+fn serial_numbers(keys: std::ops::Range<i64>) -> Chunk {
+    Chunk::new(vec![keys.clone().collect::<Vec<_>>().into()], keys.map(|_| 1).collect())
+}
+
+#[test]
+fn old_keys_leave_early_and_the_pages_between_are_not_written_again() {
+    let arrangement =
+        Arrangement::new(Format::new(&[Layout::Word], &[0], &[]), &Memory::unbounded(), CommitTime(0), vec![]);
+    arrangement.apply(CommitTime(1), &serial_numbers(0..1_000_000));
+    let middle = Arc::clone(&arrangement.latest().runs[0].pages()[250]);
+    let turnover = [serial_numbers(0..100_000).negate(), serial_numbers(1_000_000..1_100_000)];
+    arrangement.apply(CommitTime(2), &Chunk::concat(&turnover));
+    while arrangement.tidy() {}
+    assert_eq!(arrangement.size().rows, 1_000_000);
+    assert!(arrangement.latest().runs[0].pages().iter().any(|page| Arc::ptr_eq(page, &middle)));
+}
+
+#[test]
+fn a_schedule_is_rid_of_what_it_has_released() {
+    let schedule = Arrangement::new(Format::schedule(&[]), &Memory::unbounded(), CommitTime(0), vec![]);
+    schedule.apply(CommitTime(1), &serial_numbers(10..200_010));
+    schedule.apply(CommitTime(2), &serial_numbers(200_010..201_010));
+    schedule.forget_before(CommitTime(50_010));
+    while schedule.tidy() {}
+    assert_eq!(schedule.size().rows, 151_000);
 }
 
 #[test]

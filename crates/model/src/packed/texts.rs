@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::bits::{BitRows, Field, Loom};
 use crate::Strings;
@@ -22,12 +23,11 @@ impl Texts {
     pub(super) fn new(strings: &[&[u8]]) -> Self {
         let mut bytes = Vec::with_capacity(strings.iter().map(|string| string.len()).sum());
         let mut places = [(); 4].map(|()| vec![0; strings.len()]);
-        // Strings that are held whole, and where. Those that share their first half are likely to have the same slot.
+        // Strings that are held whole, and where. Each is found by a hash of about its first half.
         let mut lenders: [(&[u8], usize); 64] = [(&[], 0); 64];
         for (index, &string) in strings.iter().enumerate() {
             let half = string.len() / 8 * 4;
-            let sample = string[..half].last_chunk().map_or(0, |&sample| u64::from_le_bytes(sample));
-            let lender = &mut lenders[(sample.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58) as usize];
+            let lender = &mut lenders[xxh3_64(&string[..half]) as usize % 64];
             let shared = Some(common_prefix(lender.0, string)).filter(|&shared| shared >= half).unwrap_or(0);
             let place = [if shared > 0 { lender.1 } else { 0 }, shared, bytes.len(), string.len() - shared];
             places.iter_mut().zip(place).for_each(|(places, place)| places[index] = place as i64);
