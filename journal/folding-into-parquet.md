@@ -43,5 +43,8 @@ read at 19 million rows a second.
 is unfolded, checkpoints stay out of it, a failed fold deletes its files, and a fold that starts late leaves out whatever
 has been dropped or has expired by the head.
 
+A span was at first of a key's first eight bytes, which are the same for all of `shipment-eu-000000001` and its like. Every
+file of such a table was then hit by every change. It is now of the first 32 bytes of all the key's columns.
+
 **Still open.** A large table whose keys are updated at random is rewritten whole every two million changes. Partition
 its files by key if that comes to matter.
