@@ -23,7 +23,7 @@ The async threads, which also write the log and its Parquet, took 0.42 and 0.48 
 
 **Small batches.** `experiments/crowd.py producers 19500` sends the same 400,000 rows as 10,000 batches of 40 a second. That
 took 0.95 cores, with acknowledgements at p50 33 ms and p99 55 ms. The profile is flat: the largest entry is the allocator,
-at 5%. We wanted 39,000 connections, but that machine allowed a process only 20,000 open files, so that is untested.
+at 5%. [The whole crowd](a-crowd-of-clients.md) came later.
 
 **Wrong guesses.** We expected decoding to be the gateway's main cost; it was an eighth of those threads' time before we halved
 it, and the total did not measurably move. We then blamed buffers that grow, and sized them ahead: 0.97 cores before and 0.95

@@ -19,7 +19,7 @@ use deltaflow_model::{Code, Error, Result};
 use futures::future::{BoxFuture, Fuse, FusedFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{SetOnce, mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 pub(crate) use self::ledger::Ledger;
 use self::proposer::Proposer;
@@ -33,6 +33,7 @@ use crate::{Appended, Clock, Link, Log, TickIndex};
 
 /// How many ticks' headers are fetched at once while catching up.
 const PREFETCH_TICKS: usize = 16;
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Gives stamps, or stands by to. While it leads, it also folds and trims the log. Stops when dropped.
 pub struct Sequencer {
@@ -73,11 +74,13 @@ impl Sequencer {
         self.link.clone()
     }
 
-    /// Waits until it has followed a tick that came after this call began, and so could write the next.
+    /// Succeeds once it has followed a tick that came after this call began, and so could write the next.
     pub async fn catch_up(&self) -> Result<()> {
         let head = self.log.ticks.head().await?;
-        self.followed.clone().wait_for(|&followed| followed >= Some(head)).await.ok();
-        Ok(())
+        let mut followed = self.followed.clone();
+        let outcome = timeout(CATCH_UP_PATIENCE, followed.wait_for(|&followed| followed >= Some(head))).await;
+        let behind = |_| Error::new(Code::Unavailable, format!("the sequencer has yet to follow tick {head}"));
+        outcome.map(drop).map_err(behind)
     }
 
     /// Resolves if the log is damaged or unwritable for good. The process should then exit.
@@ -100,7 +103,7 @@ struct Shell {
 impl Shell {
     async fn run(&mut self) -> Result<Infallible> {
         let ledger = recover(&self.log).await?;
-        let mut entries = self.log.entries(ledger.position.next);
+        let mut entries = self.log.entries(ledger.position.next).ready_chunks(PREFETCH_TICKS);
         let mut proposer = Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now());
         let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();
         let mut archivist = None;
@@ -108,8 +111,8 @@ impl Shell {
             tokio::select! {
                 biased;
                 outcome = &mut appending => check(outcome)?,
-                Some(entry) = entries.next() => {
-                    self.follow(&mut proposer, &entry?).await?;
+                Some(entries) = entries.next() => {
+                    self.follow(&mut proposer, &entries.into_iter().collect::<Result<Vec<_>>>()?).await?;
                     appending = Fuse::terminated();
                     self.appoint(&mut archivist, &proposer);
                 }
@@ -125,23 +128,24 @@ impl Shell {
         }
     }
 
-    async fn follow(&mut self, proposer: &mut Proposer, entry: &Entry) -> Result<()> {
-        // Notices that lie unread may be for this very tick, and would save fetching its segments.
+    /// Takes several ticks at once, or a standby would never catch up on stores that take a tick to answer.
+    async fn follow(&mut self, proposer: &mut Proposer, entries: &[Entry]) -> Result<()> {
+        // Notices that lie unread may be for these very ticks, and would save fetching their segments.
         for _ in 0..self.messages.len() {
             if let Ok(message) = self.messages.try_recv() {
                 proposer.hear(message, Instant::now());
             }
         }
         let (log, known) = (&self.log, &*proposer);
-        let headers = try_join_all(entry.segments().map(|segment| async move {
-            match known.header(segment) {
-                Some(header) => Ok(header.clone()),
-                None => log.header(segment, entry.index).await,
-            }
-        }));
-        let headers = headers.await?;
-        proposer.apply(entry, &headers, Instant::now());
-        self.progress.send_replace(Some(entry.index));
+        let header = async |segment, index| match known.header(segment) {
+            Some(header) => Ok(header.clone()),
+            None => log.header(segment, index).await,
+        };
+        let headers = entries.iter().map(|entry| try_join_all(entry.segments().map(|blob| header(blob, entry.index))));
+        for (entry, headers) in entries.iter().zip(try_join_all(headers.collect::<Vec<_>>()).await?) {
+            proposer.apply(entry, &headers, Instant::now());
+            self.progress.send_replace(Some(entry.index));
+        }
         Ok(())
     }
 

@@ -148,6 +148,20 @@ async fn a_standby_steps_in_at_once_and_not_before() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standby_that_missed_the_notices_keeps_up_though_a_read_outlasts_a_tick() {
+    let (stores, clock) = (Memory::default(), RuntimeClock::from(START));
+    let server = Server::start(stores.log(), clock.clone());
+    server.create(scans()).await;
+    let standby = Sequencer::start(stores.distant(Duration::from_millis(100)), clock, 1);
+    for _ in 0..200 {
+        server.stamp(1, Duration::ZERO).await.unwrap();
+    }
+    let asked = Instant::now();
+    standby.catch_up().await.unwrap();
+    assert!(asked.elapsed() < Duration::from_millis(300), "it was {:?} behind", asked.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tick_stays_small_however_many_batches_it_admits() {
     let server = Server::with(scans()).await;
     let submit = |id: i64| {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,6 +17,7 @@ pub(super) struct Memory {
     contents: Arc<Mutex<Contents>>,
     appended: Arc<Notify>,
     sees_everything: bool,
+    reads_take: Duration,
 }
 
 #[derive(Default)]
@@ -34,6 +36,11 @@ impl Memory {
     /// The log as if nothing had ever been removed.
     pub(super) fn history(&self) -> Log {
         Self { sees_everything: true, ..self.clone() }.log()
+    }
+
+    /// The log as seen from where each blob takes this long to read.
+    pub(super) fn distant(&self, reads_take: Duration) -> Log {
+        Self { reads_take, ..self.clone() }.log()
     }
 
     pub(super) fn names(&self, folder: &str) -> Vec<BlobName> {
@@ -60,6 +67,9 @@ impl BlobStore for Memory {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        if !self.reads_take.is_zero() {
+            tokio::time::sleep(self.reads_take).await;
+        }
         Ok(self.with(|contents| {
             contents.blobs.get(name).or_else(|| contents.deleted.get(name).filter(|_| self.sees_everything)).cloned()
         }))
