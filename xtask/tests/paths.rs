@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 
 const PROSE: [&str; 3] = ["README.md", "ARCHITECTURE.md", "docs"];
-const FOLDERS: [&str; 9] =
-    ["crates/", "docs/", "fuzz/", "journal/", "scripts/", "simulation/", "src/", "tests/", "xtask/"];
+const FOLDERS: [&str; 10] =
+    ["console/", "crates/", "docs/", "fuzz/", "journal/", "scripts/", "simulation/", "src/", "tests/", "xtask/"];
 
 #[test]
 fn the_documents_name_only_paths_that_exist() {
@@ -46,7 +46,7 @@ fn missing(is_read: impl Fn(&Path) -> bool, is_path: impl Fn(&str) -> bool) -> V
 
 fn tree() -> Vec<PathBuf> {
     let entries = WalkDir::new(root()).min_depth(1).into_iter();
-    let ours = entries.filter_entry(|entry| !matches!(entry.file_name().to_str(), Some("target" | ".git")));
+    let ours = entries.filter_entry(|entry| !matches!(entry.file_name().to_str(), Some("target" | ".git" | "node_modules")));
     ours.map(|entry| entry.unwrap().into_path()).collect()
 }
 

@@ -6,6 +6,9 @@ import type { Input } from "./types";
 
 /** In a large cluster some answers take a while. The console then asks less often, so as never to be the load. */
 const MOST_BUSY = 0.1;
+const LONGEST_REST_MS = 20_000;
+/** There are no rates until the second answer, so that is asked for soon. */
+const FIRST_REST_MS = 1000;
 const RETRY_MS = 500;
 
 export type Polled<T> = {
@@ -30,7 +33,8 @@ export function usePoll<T>(ask: () => Promise<T>, everyMs: number, key?: unknown
         const earlier = recent[0] && { value: recent[0].value, seconds: (at - recent[0].at) / 1000 };
         if (recent.push({ value: latest, at }) > 5) recent.shift();
         setPolled({ latest, earlier });
-        if (everyMs < Infinity) timer = setTimeout(poll, Math.max(everyMs, Math.min((at - asked) / MOST_BUSY, 20_000)));
+        const restMs = earlier ? Math.max(everyMs, Math.min((at - asked) / MOST_BUSY, LONGEST_REST_MS)) : FIRST_REST_MS;
+        if (everyMs < Infinity) timer = setTimeout(poll, restMs);
       } catch (error) {
         if (isStopped) return;
         setPolled((old) => ({ ...old, failure: asFailure(error) }));

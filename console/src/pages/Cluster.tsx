@@ -18,7 +18,7 @@ export function Cluster() {
   const status = usePoll(() => client.get<Status>("/v1/status"), 1500);
   const others = usePoll(() => client.get<OtherNode[]>("/v1/nodes"), 4000).latest ?? [];
   const inputs = useInputs();
-  if (!status.latest) return <Waiting what="Asking the nodes" failure={status.failure} />;
+  if (!status.latest || !status.earlier) return <Waiting what="Asking the nodes" failure={status.failure} />;
 
   const squads = withLoads(status);
   const [nodes, loads] = [squads.flat(), squads.flat().flatMap((node) => node.loads)];

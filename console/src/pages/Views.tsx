@@ -27,7 +27,7 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
   const status = usePoll(() => client.get<Status>("/v1/status"), 1500);
   const plans = usePoll(() => client.get<Plans>("/v1/plans"), Infinity, catalog.version);
   const sharing = useMemo(() => plans.latest && new Sharing(plans.latest), [plans.latest]);
-  if (!status.latest || !sharing)
+  if (!status.latest || !status.earlier || !sharing)
     return <Waiting what="Asking the workers" failure={status.failure ?? plans.failure} />;
 
   const { time, views } = status.latest;

@@ -2,6 +2,7 @@
 
 mod client;
 mod crowd;
+mod documents;
 mod ingest;
 mod postgres;
 mod restart;

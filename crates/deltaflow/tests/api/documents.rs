@@ -1,0 +1,57 @@
+//! Types the documents' examples into a shell, and expects what they show.
+//!
+//! In a `console` block, `$` begins a command and `>` continues it. The other lines are its output, where `...` stands
+//! for anything. The usual ports and `/tmp` are replaced by the test's own.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use deltaflow::serve::{Options, Server};
+use deltaflow_log::SystemClock;
+use itertools::Itertools;
+use tempfile::TempDir;
+
+#[tokio::test]
+async fn the_readme_is_true() {
+    follow("README.md").await;
+}
+
+#[tokio::test]
+async fn the_tutorial_is_true() {
+    follow("docs/tutorial.md").await;
+}
+
+async fn follow(document: &str) {
+    let (scratch, any_port) = (TempDir::new().unwrap(), "127.0.0.1:0".parse().unwrap());
+    let data = scratch.path().join("data");
+    let options = Options { data, http: any_port, pg: any_port, token: None, workers: 2, memory: None };
+    let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
+    server.ready().await.unwrap();
+
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let text = std::fs::read_to_string(root.join(document))
+        .unwrap()
+        .replace("/tmp/", &format!("{}/", scratch.path().display()))
+        .replace("127.0.0.1:7070", &server.http.to_string())
+        .replace("127.0.0.1:7432", &server.pg.to_string());
+    let blocks = text.split("```console\n").skip(1).filter_map(|rest| rest.split("```").next());
+    let (typed, shown): (Vec<_>, Vec<_>) = blocks.flat_map(str::lines).partition(|line| line.starts_with(['$', '>']));
+    assert!(!shown.is_empty(), "{document} has no examples");
+
+    let script = format!("exec 2>&1\n{}", typed.iter().map(|line| &line[2..]).join("\n"));
+    let output = Command::new("bash").args(["-c", &script]).env_remove("DELTAFLOW_TOKEN").current_dir(root).output();
+    let output = String::from_utf8(output.unwrap().stdout).unwrap();
+    let printed = Vec::from_iter(output.lines().map(str::trim_end).filter(|line| !line.is_empty()));
+    let agree = printed.len() == shown.len() && printed.iter().zip(&shown).all(|(line, shown)| fits(line, shown));
+    assert!(agree, "{document} shows:\n{}\n\nbut the shell printed:\n{output}", shown.join("\n"));
+}
+
+fn fits(line: &str, pattern: &str) -> bool {
+    match pattern.split_once("...") {
+        None => line == pattern,
+        Some((start, rest)) => line.strip_prefix(start).is_some_and(|line| {
+            (0..=line.len()).filter_map(|skipped| line.get(skipped..)).any(|line| fits(line, rest))
+        }),
+    }
+}
