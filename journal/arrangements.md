@@ -49,3 +49,7 @@ VM, single runs. Every version gives the same checksum of all output.
 
 **Not tried.** Packing rows side by side, not column after column, would make a match cost one or two cache misses in place
 of one a column. From the profile that is worth about 5%.
+
+**Compiler flags, again.** Thin LTO, one unit of code generation and x86-64-v3 together took the dataflow in steady state from 4.69, 4.72 and 4.48 cores to
+4.38, 4.37 and 4.37 (alternating, 8 workers on an 8-core VM, commit `0184162`). We left them off: 5% doesn't pay for much slower
+builds and a program that dies on an older processor. Whoever builds for known machines can have it with `RUSTFLAGS`.

@@ -46,7 +46,8 @@ fn missing(is_read: impl Fn(&Path) -> bool, is_path: impl Fn(&str) -> bool) -> V
 
 fn tree() -> Vec<PathBuf> {
     let entries = WalkDir::new(root()).min_depth(1).into_iter();
-    let ours = entries.filter_entry(|entry| !matches!(entry.file_name().to_str(), Some("target" | ".git" | "node_modules")));
+    let ours =
+        entries.filter_entry(|entry| !matches!(entry.file_name().to_str(), Some("target" | ".git" | "node_modules")));
     ours.map(|entry| entry.unwrap().into_path()).collect()
 }
 

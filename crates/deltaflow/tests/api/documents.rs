@@ -4,13 +4,13 @@
 //! for anything. The usual ports and `/tmp` are replaced by the test's own.
 
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 
 use deltaflow::serve::{Options, Server};
 use deltaflow_log::SystemClock;
 use itertools::Itertools;
 use tempfile::TempDir;
+use tokio::process::Command;
 
 #[tokio::test]
 async fn the_readme_is_true() {
@@ -41,7 +41,7 @@ async fn follow(document: &str) {
 
     let script = format!("exec 2>&1\n{}", typed.iter().map(|line| &line[2..]).join("\n"));
     let output = Command::new("bash").args(["-c", &script]).env_remove("DELTAFLOW_TOKEN").current_dir(root).output();
-    let output = String::from_utf8(output.unwrap().stdout).unwrap();
+    let output = String::from_utf8(output.await.unwrap().stdout).unwrap();
     let printed = Vec::from_iter(output.lines().map(str::trim_end).filter(|line| !line.is_empty()));
     let agree = printed.len() == shown.len() && printed.iter().zip(&shown).all(|(line, shown)| fits(line, shown));
     assert!(agree, "{document} shows:\n{}\n\nbut the shell printed:\n{output}", shown.join("\n"));
