@@ -21,7 +21,7 @@ pub(super) struct Question {
     pub answer: Box<Recompute>,
 }
 
-type Recompute = dyn Fn(&Tables) -> Vec<Row> + Send;
+type Recompute = dyn Fn(&Tables) -> Vec<Row> + Send + Sync;
 
 /// Of the views in [`Schema::sql`].
 pub(super) fn from_the_start() -> Vec<Question> {
@@ -66,7 +66,7 @@ pub(super) fn asked_late(schema: &Schema) -> Vec<Question> {
     ]
 }
 
-fn question(view: &str, answer: impl Fn(&Tables) -> Vec<Row> + Send + 'static) -> Question {
+fn question(view: &str, answer: impl Fn(&Tables) -> Vec<Row> + Send + Sync + 'static) -> Question {
     Question { view: view.into(), answer: Box::new(answer) }
 }
 

@@ -129,8 +129,12 @@ pub(crate) async fn await_late_views(client: &Client, schema: &Schema) -> Result
 
 fn compare(tables: &Tables, questions: &[Question], reads: Vec<Vec<(Row, i64)>>, sums: &Sums) -> Verdict {
     let mut verdict = Verdict { views: questions.len(), rows: 0, held_scans: tables.scans.len(), wrong: Vec::new() };
-    for (Question { view, answer }, read) in questions.iter().zip(reads) {
-        let right = answer(tables);
+    // With hundreds of millions of scans, some take a minute each.
+    let answers = std::thread::scope(|scope| {
+        let threads = questions.iter().map(|question| scope.spawn(|| (question.answer)(tables))).collect_vec();
+        threads.into_iter().map(|thread| thread.join().expect("a recomputation does not panic")).collect_vec()
+    });
+    for (Question { view, .. }, right, read) in itertools::izip!(questions, answers, reads) {
         verdict.rows += right.len();
         for (source, rows) in [("a read", Some(read)), ("the subscription", sums.rows(view))] {
             if let Some(difference) = rows.and_then(|rows| difference(rows, &right)) {
