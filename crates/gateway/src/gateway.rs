@@ -73,6 +73,14 @@ impl Gateway {
         tokio::join!(http::serve(self.clone(), http), postgres::serve(self, postgres)).0
     }
 
+    /// See [`Neighbours::call_the_roll`].
+    pub(crate) async fn call_the_roll(&self) -> Vec<(String, Result<(), String>)> {
+        match &self.neighbours {
+            Some(neighbours) => neighbours.call_the_roll().await,
+            None => Vec::new(),
+        }
+    }
+
     /// Whether it could take input and answer now, and if not, why.
     pub async fn ready(&self) -> Result<()> {
         if !self.cells.is_ready() {

@@ -12,6 +12,10 @@ use itertools::Itertools;
 use tempfile::TempDir;
 use tokio::process::Command;
 
+use crate::client::Engine;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
 #[tokio::test]
 async fn the_readme_is_true() {
     follow("README.md").await;
@@ -22,6 +26,27 @@ async fn the_tutorial_is_true() {
     follow("docs/tutorial.md").await;
 }
 
+#[tokio::test]
+async fn the_alerts_are_valid_and_explained_and_read_metrics_that_exist() {
+    let [rules, advice] = ["examples/alerts.yml", "docs/operations.md"].map(read);
+    let mut check = Command::new("promtool");
+    let verdict = check.args(["check", "rules", "examples/alerts.yml"]).current_dir(ROOT).output().await;
+    assert!(verdict.as_ref().expect("./test installs promtool").status.success(), "{verdict:?}");
+
+    for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        assert!(advice.contains(&format!("| `{alert}` |")), "nothing says what to do about {alert}");
+    }
+    let page = Engine::with_token(None).await.get("/metrics").await.text;
+    let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    for metric in words.filter(|word| word.starts_with("deltaflow_")) {
+        assert!(page.contains(&format!("# TYPE {metric} ")), "there is no {metric}");
+    }
+}
+
+fn read(path: &str) -> String {
+    std::fs::read_to_string(Path::new(ROOT).join(path)).unwrap()
+}
+
 async fn follow(document: &str) {
     let (scratch, any_port) = (TempDir::new().unwrap(), "127.0.0.1:0".parse().unwrap());
     let data = scratch.path().join("data");
@@ -29,9 +54,7 @@ async fn follow(document: &str) {
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
     server.ready().await.unwrap();
 
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let text = std::fs::read_to_string(root.join(document))
-        .unwrap()
+    let text = read(document)
         .replace("/tmp/", &format!("{}/", scratch.path().display()))
         .replace("127.0.0.1:7070", &server.http.to_string())
         .replace("127.0.0.1:7432", &server.pg.to_string());
@@ -40,7 +63,7 @@ async fn follow(document: &str) {
     assert!(!shown.is_empty(), "{document} has no examples");
 
     let script = format!("exec 2>&1\n{}", typed.iter().map(|line| &line[2..]).join("\n"));
-    let output = Command::new("bash").args(["-c", &script]).env_remove("DELTAFLOW_TOKEN").current_dir(root).output();
+    let output = Command::new("bash").args(["-c", &script]).env_remove("DELTAFLOW_TOKEN").current_dir(ROOT).output();
     let output = String::from_utf8(output.await.unwrap().stdout).unwrap();
     let printed = Vec::from_iter(output.lines().map(str::trim_end).filter(|line| !line.is_empty()));
     let agree = printed.len() == shown.len() && printed.iter().zip(&shown).all(|(line, shown)| fits(line, shown));

@@ -9,6 +9,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
+use deltaflow_log::Position;
 use deltaflow_plan::Catalog;
 
 use crate::Gateway;
@@ -20,6 +21,8 @@ pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse 
     workers(&mut page, &processes);
     operators(&mut page, &processes);
     cells(&mut page, &processes, &gateway.writer.latest().catalog);
+    views(&mut page, &gateway);
+    nodes(&mut page, &gateway, &processes).await;
     clients(&mut page, &gateway);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0)
 }
@@ -76,6 +79,29 @@ fn cells(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
         })
     });
     page.family("view_catching_up_rows", "Rows that a new view has absorbed, until it has caught up.", catching_up);
+}
+
+fn views(page: &mut Page, gateway: &Gateway) {
+    let Position { time, catalog, .. } = gateway.writer.latest();
+    let feeds = catalog.materialized_views().map(|view| (view, gateway.cells.view_if_heard(view.id)));
+    let (stopped, running): (Vec<_>, Vec<_>) = feeds.partition(|(view, feed)| {
+        catalog.suspension(view.id).is_some() || feed.as_ref().is_some_and(|feed| feed.ending().is_some())
+    });
+    let slowest = running.into_iter().filter_map(|(_, feed)| feed?.complete()).min();
+    let lag = slowest.map_or(0.0, |complete| time.since(complete).as_secs_f64());
+    page.family("slowest_view_lag_seconds", "The most that a running view trails the log.", [(String::new(), lag)]);
+    let stopped = stopped.iter().map(|(view, _)| (labels([("view", &view.name)]), 1.0));
+    page.family("view_stopped", "A view that is suspended, or whose twins disagreed.", stopped);
+}
+
+async fn nodes(page: &mut Page, gateway: &Gateway, processes: &[ProcessStats]) {
+    let others = gateway.call_the_roll().await.into_iter().map(|(name, health)| (name, health.is_ok()));
+    let workers = gateway.cells.squads().into_iter().flatten().map(|name| {
+        let is_up = processes.iter().any(|process| process.node == name);
+        (name, is_up)
+    });
+    let samples = others.chain(workers).map(|(name, is_well)| (labels([("node", &name)]), f64::from(is_well)));
+    page.family("node_in_order", "Whether a worker answers, or another node has caught up.", samples);
 }
 
 fn clients(page: &mut Page, gateway: &Gateway) {

@@ -39,9 +39,8 @@ pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
 }
 
 pub(super) async fn other_nodes(State(gateway): State<Gateway>) -> Json<Value> {
-    let Some(neighbours) = &gateway.neighbours else { return Json(json!([])) };
     let node = |(name, health): (String, Result<(), String>)| json!({ "name": name, "trouble": health.err() });
-    Json(neighbours.call_the_roll().await.into_iter().map(node).collect())
+    Json(gateway.call_the_roll().await.into_iter().map(node).collect())
 }
 
 pub(super) async fn input(State(gateway): State<Gateway>) -> Json<Value> {

@@ -1,0 +1,46 @@
+# Prometheus alert rules. Scrape /metrics on every gateway, as the job "deltaflow". docs/operations.md says what to do.
+groups:
+  - name: deltaflow
+    rules:
+      - alert: GatewayDown
+        expr: up{job="deltaflow"} == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} doesn't answer" }
+      - alert: LogStalled
+        expr: max(delta(deltaflow_commit_time_milliseconds[1m])) < 30000
+        labels: { severity: critical }
+        annotations: { summary: "The log has stood still for half of the last minute" }
+      - alert: AnswersLate
+        expr: deltaflow_slowest_view_lag_seconds > 1
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "A view is {{ $value }} s behind on {{ $labels.instance }}" }
+      - alert: ViewStopped
+        expr: max by (view) (deltaflow_view_stopped) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.view }} has stopped" }
+      - alert: NodeBehind
+        expr: max by (node) (deltaflow_node_in_order) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} is down or catching up, so the cluster may not survive losing another" }
+      - alert: InputDeferred
+        expr: sum(rate(deltaflow_batches_deferred_total[1m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Input has been turned away with 429 for five minutes" }
+      - alert: RowsRefused
+        expr: sum(rate(deltaflow_rows_refused_total[5m])) > 0.01 * sum(rate(deltaflow_rows_accepted_total[5m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Over 1% of rows are refused" }
+      - alert: WorkerSaturated
+        expr: max by (node) (rate(deltaflow_worker_busy_seconds_total[2m])) > 0.85
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} has no time to spare" }
+      - alert: CheckpointOld
+        expr: max by (node) (deltaflow_checkpoint_age_seconds) > 600
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} would replay over ten minutes if it restarted" }
