@@ -69,6 +69,12 @@ fn functions_of_many_or_special_arguments_agree() {
                 &[text.clone(), Term::quoted(pattern), Term::quoted(r"<\2\&\\\x>"), Term::quoted(flags)],
             );
         }
+        let patterns =
+            r"\ya.|a\Y.|\m.|.\M|a\b|\B|.\Z|\<a\>|{a}|a{2}|a{,2}|[[a]+|[]a]+|[^]a]+|[a&&b]+|[~~]|[[:upper:]{]+";
+        for pattern in patterns.split('|') {
+            let text = Term::quoted(r"baa ab A{a} [a]&~~ <a> a{,2} \ a");
+            compare("regexp_replace", &[text, Term::quoted(pattern), Term::quoted(r"(\&)"), Term::quoted("g")]);
+        }
         compare("format", &[Term::quoted("%s%% of %s."), column(Type::Bool, 0), text]);
         let small = |copy| Term::call("%", &[column(Type::Int4, copy), Term::number("30")]);
         compare("make_timestamp", &[Term::number("2024"), Term::number("2"), small(0), small(1), small(2), money(0)]);

@@ -129,19 +129,58 @@ fn with_regex<T>(pattern: &str, any_case: bool, apply: impl FnOnce(&Regex) -> T)
         if let Some(regex) = compiled.get(pattern) {
             return Ok(apply(regex));
         }
-        let regex = RegexBuilder::new(pattern)
+        let regex = RegexBuilder::new(&translate(pattern))
             .case_insensitive(any_case)
             .dot_matches_new_line(true)
             .size_limit(4 * MAX_BYTES)
             .dfa_size_limit(MAX_BYTES)
             .build();
-        let regex = regex.map_err(|error| {
-            errors::invalid_argument(format!("invalid regular expression: {}", errors::quoted(pattern)))
-                .with_detail(error.to_string())
+        let regex = regex.map_err(|error| match error {
+            regex::Error::CompiledTooBig(_) => Error::new(Code::TooLarge, "regular expression is too complex"),
+            _ => errors::invalid_argument(format!("invalid regular expression: {}", errors::quoted(pattern)))
+                .with_detail(error.to_string()),
         })?;
         if compiled.len() == KEPT {
             compiled.clear();
         }
         Ok(apply(compiled.entry(pattern.to_owned()).or_insert(regex)))
     })
+}
+
+/// Respells what PostgreSQL and the library read differently. To the library `\b` is the edge of a word and not a
+/// backspace, a brace always begins a count, and brackets can nest and intersect.
+fn translate(pattern: &str) -> String {
+    let (mut spelled, mut rest, mut in_brackets) = (String::new(), pattern, false);
+    while let Some(first) = rest.chars().next() {
+        let next = rest[first.len_utf8()..].chars().next();
+        let same = |length: usize| (length, &rest[..length]);
+        let (length, spelling) = match (first, next) {
+            ('\\', Some('b')) => (2, r"\x08"),
+            ('\\', Some('B')) => (2, r"\\"),
+            ('\\', Some('y')) => (2, r"\b"),
+            ('\\', Some('Y')) => (2, r"\B"),
+            ('\\', Some('m')) => (2, r"\<"),
+            ('\\', Some('M')) => (2, r"\>"),
+            ('\\', Some('Z')) => (2, r"\z"),
+            ('\\', Some('<' | '>')) => (2, &rest[1..2]),
+            ('\\', Some(escaped)) => same(1 + escaped.len_utf8()),
+            ('[', Some(':')) if in_brackets => same(rest.find(":]").map_or(1, |end| end + 2)),
+            ('[', _) if in_brackets => (1, r"\["),
+            ('&', _) if in_brackets => (1, r"\&"),
+            ('~', _) if in_brackets => (1, r"\~"),
+            ('[', _) => {
+                in_brackets = true;
+                same(["[^]", "[]"].into_iter().find(|start| rest.starts_with(start)).map_or(1, str::len))
+            }
+            (']', _) => {
+                in_brackets = false;
+                same(1)
+            }
+            ('{', _) if !next.is_some_and(|next| next.is_ascii_digit()) => (1, r"\{"),
+            _ => same(first.len_utf8()),
+        };
+        spelled.push_str(spelling);
+        rest = &rest[length..];
+    }
+    spelled
 }
