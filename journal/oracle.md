@@ -39,8 +39,8 @@ So the usual seeds catch blunders, and a change to the planner's facts or to an 
 `DELTAFLOW_SEEDS=0..1000 cargo test -p deltaflow-tests --test oracle`. Giant steps are thinly covered.
 
 **What it found.** `sum(DISTINCT x)` lost the scale of a bare `numeric`. Views with `EXCEPT ALL` or `INTERSECT ALL` over numerics
-were refused. `= ANY ((a) UNION (b))` didn't parse. A comparison with `now()` on both sides, one of them inside a `CASE`, is still
-refused, and the generator avoids it. It also found that PostgreSQL 15 fails on `SELECT min(x) ... FETCH FIRST 1 ROWS WITH TIES` when it
+were refused. `= ANY ((a) UNION (b))` didn't parse. A comparison with `now()` on both sides, one of them inside a `CASE`, was
+refused, which led to [the clock as a relation](planning-now.md). It also found that PostgreSQL 15 fails on `SELECT min(x) ... FETCH FIRST 1 ROWS WITH TIES` when it
 reads the minimum from an index. One early run on several workers hung; about 40 replays of its seed and some thousands of other seeds have not.
 
 **Choice.** PostgreSQL. Look again at the generator whenever the planner gains a shortcut: plant a bug in it, and see whether a seed fails.

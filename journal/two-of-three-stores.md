@@ -22,7 +22,8 @@ These were weighed, not measured. The choices are in bold.
 
 **"I don't have it" is the dangerous answer.** A blob on stores A and B is denied by two if A is emptied and C never had it, and the
 log would call that damage and stop. So after a start, or after finding one of its files gone, a store answers "still catching up" until
-it has copied its share from *every* other store. It takes new writes at once, since those are as durable as any.
+it has copied its share from *every* other store. It takes new writes at once, since those are as durable as any. A store can still lose
+its disk and catch up between the two confirmations of one write, so the writer asks both again: [the simulation found that](simulating-the-log.md).
 
 **Measured.** Twelve isolated nodes, 2,000 scans a second into two of Marrow's views, on a 32-core machine with a load average of 110 to 145.
 
