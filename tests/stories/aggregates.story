@@ -102,3 +102,14 @@ INSERT INTO stops VALUES (1, -1, 'Leeds')
 ---
 09:00 routes -1 (1, York > Hull > York, Hull/York, [9,10,11])
 09:00 routes +1 (1, York > Hull > York > Leeds, Hull/Leeds/York, [-1,9,10,11])
+
+# Unlike a sum, a list cannot be made in part before a join.
+CREATE TABLE routes_run (route int PRIMARY KEY) WITH (replicated = true);
+INSERT INTO routes_run VALUES (1)
+---
+ok
+
+SELECT string_agg(town, '/') FROM stops JOIN routes_run USING (route)
+---
+string_agg text
+(Hull/Leeds/York/York)

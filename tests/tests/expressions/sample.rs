@@ -192,7 +192,7 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
 }
 
 fn year_refused(error: &Error) -> Option<u32> {
-    error.message.split_once("field value out of range: ")?.1.trim_start_matches('"').split('-').next()?.parse().ok()
+    error.message.split_once("out of range: ")?.1.trim_start_matches('"').split('-').next()?.parse().ok()
 }
 
 /// What PostgreSQL can do and we have chosen not to.

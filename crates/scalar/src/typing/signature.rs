@@ -182,7 +182,12 @@ fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
     let mut terms = Vec::new();
     if listed.len() > 1 {
         listed.insert(0, value.clone());
-        let ty = common_type("IN", &types_of(&listed))?;
+        let mut ty = common_type("IN", &types_of(&listed))?;
+        // Any other number meets a `real` as a `double precision`.
+        if ty == Type::Float4 && value.ty() != ty {
+            listed[1..].iter_mut().for_each(|item| *item = adapt(item.clone(), ty));
+            ty = Type::Float8;
+        }
         let adapt = |argument| if Family::of(ty) == Family::Integer { argument } else { adapt(argument, ty) };
         terms.push(equality(Function::In, listed.into_iter().map(adapt).collect()));
     } else {

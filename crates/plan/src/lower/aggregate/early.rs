@@ -6,7 +6,7 @@
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
-use super::Measure;
+use super::{Kind, Measure};
 use crate::exprs::{conjuncts, inline_map, intern};
 use crate::lower::join::{Block, Part, Step, tighten};
 use crate::lower::{Lowering, Needed, Stream};
@@ -15,7 +15,8 @@ use crate::{JoinType, Operator, Relation};
 impl Lowering<'_> {
     /// Lowers `wanted`, which ends with the argument of each measure. Its rows may each stand for many.
     pub(super) fn lower_for_grouping(&mut self, input: &Relation, wanted: Map, measures: &[Measure]) -> Stream {
-        if self.barriers.contains(input) || measures.iter().any(|measure| measure.distinct.is_some()) {
+        let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.kind == Kind::List;
+        if self.barriers.contains(input) || measures.iter().any(needs_every_row) {
             return self.lower(input, wanted);
         }
         if let Some(tighter) = tighten(input, &wanted.filter) {
