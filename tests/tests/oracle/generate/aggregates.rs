@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use super::queries::{Query, Term, Writer, clause};
+use super::queries::{Query, Term, Writer, clause, with_fixed_literals};
 use super::values::Kind;
 
 impl Writer<'_> {
@@ -81,7 +81,12 @@ impl Writer<'_> {
     fn list(&self) -> String {
         let (function, kind, rest) =
             self.dice.pick(&[("string_agg", Kind::Text, ", ', '"), ("jsonb_agg", Kind::Int, "")]);
-        let value = format!("({})::{}", self.term(kind).sql, if kind == Kind::Int { "bigint" } else { "text" });
+        // The value also breaks ties, so its two copies must stay alike in the view's siblings.
+        let value = format!(
+            "({})::{}",
+            with_fixed_literals(&self.term(kind).sql),
+            if kind == Kind::Int { "bigint" } else { "text" }
+        );
         let order =
             self.total_order(self.dice.percent(70).then(|| self.any_term().sql).into_iter().chain([value.clone()]));
         let call = self.aggregate_call(function, &format!("{value}{rest} ORDER BY {order}"));

@@ -267,11 +267,7 @@ impl Query {
     }
 
     pub(super) fn question(&self, name: String, comparison: Comparison) -> Question {
-        let sql = self.sql.split(['«', '»']).enumerate().map(|(index, piece)| match piece.split_once('|') {
-            Some((_, literal)) if index % 2 == 1 => literal,
-            _ => piece,
-        });
-        let sql: String = sql.collect();
+        let sql = with_fixed_literals(&self.sql);
         let spelled = |skipped| {
             sql.split(['⟦', '¦', '⟧'])
                 .enumerate()
@@ -293,6 +289,14 @@ impl Query {
         };
         dice.several(1..=3, || Self { sql: pieces.iter().enumerate().map(rewrite).collect(), ..self.clone() })
     }
+}
+
+pub(super) fn with_fixed_literals(sql: &str) -> String {
+    let pieces = sql.split(['«', '»']).enumerate().map(|(index, piece)| match piece.split_once('|') {
+        Some((_, literal)) if index % 2 == 1 => literal,
+        _ => piece,
+    });
+    pieces.collect()
 }
 
 /// Nothing, if the clause has no body.
