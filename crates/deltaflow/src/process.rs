@@ -16,6 +16,7 @@ use tracing_subscriber::EnvFilter;
 
 /// These threads only move bytes and wait. More of them would take turns on the cores that the workers need.
 const MOST_ASYNC_THREADS: usize = 4;
+const SMALL_NICENESS: i32 = 15;
 const SMALL_BLOCKING_THREADS: usize = 4;
 /// Threads for blocking work take jobs in turn, so with a long wait all those that one burst started would stay for good.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(250);
@@ -38,6 +39,8 @@ pub fn run(logging: &str, size: Size, command: impl Future<Output = anyhow::Resu
         Size::Usual => runtime.worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS)),
         Size::Small => {
             shun_huge_pages();
+            // A tick wakes them all at once, and the few processes that they all depend on must not queue behind them.
+            rustix::process::nice(SMALL_NICENESS).ok();
             runtime.worker_threads(1).max_blocking_threads(SMALL_BLOCKING_THREADS)
         }
     };
