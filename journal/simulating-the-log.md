@@ -28,6 +28,23 @@ of a fold's end, so the network now lies in wait there. And a write used to vani
 The new faults broke exact replay. Tokio's `watch` wakes several waiters in a random order, and two clients could now be
 waiting for the head at once. One task now waits on behalf of all, which is also less work.
 
+## Proof that both tests can fail
+
+The simulation has since grown to run the stores, the witnesses, repair and placement too. The planted bugs are now patches in
+[`tests/mutants`](../tests/mutants), each with the commands that must catch it, and `cargo xtask mutants` runs them. These are the five that matter most.
+
+| kind | patch | the simulation | the fault suite |
+| --- | --- | --- | --- |
+| acknowledge before the sync | `blob-is-not-synced`, `store-confirms-before-writing` | catches both | catches both, the second only since it learned to stall syncs |
+| forget receipts | `receipts-are-forgotten` | catches it | catches it |
+| declare complete early | `time-is-complete-on-one-witness` | catches it | not tried |
+| | `views-are-complete-early` | runs no views; a unit test catches it | catches it |
+| delete a segment too soon | `unfolded-segment-is-deleted` | catches it | catches it in 150 s; in 60 s nothing is deleted |
+| | `segment-is-deleted-too-soon`, by 6 s | catches it, at seed 365 | **misses it** |
+| trust an old disk | `store-trusts-its-disk`, `store-is-not-repaired` | catches both | catches both |
+| | `witness-trusts-its-disk` | catches it, at seed 1172 | not tried |
+| | `etcd-is-trusted` | catches it | **misses it** |
+
 ## What it found once it ran the whole cluster
 
 Each was rare enough to pass the 2,000 schedules of CI. Seeds are those of commit a78f516, and for the first, of f6318dc.

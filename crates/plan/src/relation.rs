@@ -283,7 +283,10 @@ impl Operator {
 
     fn has_types(&self) -> bool {
         match self {
-            Self::Aggregate { input, keys, .. } => keys.iter().all(|&key| key < input.types().len()),
+            Self::Aggregate { input, keys, aggregates } => {
+                keys.iter().all(|&key| key < input.width())
+                    && aggregates.iter().all(|call| call.function.result_type(call.argument.ty()).is_some())
+            }
             Self::Frames { input, framing } => framing.columns().into_iter().all(|column| column < input.width()),
             Self::Union { inputs } => !inputs.is_empty(),
             _ => true,
@@ -352,7 +355,7 @@ impl<'de> Deserialize<'de> for Relation {
             }
             let operator = operator.map_inputs(|&input| parts[input].clone());
             if !operator.has_types() {
-                return Err(D::Error::custom("a relation has columns that its input lacks"));
+                return Err(D::Error::custom("a relation does not fit its input"));
             }
             parts.push(operator.into());
         }
