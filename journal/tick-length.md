@@ -19,3 +19,13 @@ halves the overhead at light load. It costs a lone client 12 ms an acknowledgeme
 
 **Workers.** With rows expiring, the dataflow alone takes 6.9 cores (`cargo bench --bench operators -- --workers 12 --retention
 30 --warmup 45`). Eight workers would be 86% busy, and queue behind every large merge, so the default is up to twelve.
+
+## When a cell can't manage twenty ticks a second
+
+**Problem.** 600 unlike views at 100,000 rows a second kept up, but 1.1 s behind at the median (referee, quiet 32-core machine, commit `2e0a1c9`).
+
+**Cause.** Ticks were spaced out in proportion to the lag beyond six ticks. So a cell that needs ticks of 130 ms could only get them
+by *staying* seven or eight behind. The lag was the price of the controller, not of the work.
+
+**Choice.** The spacing now has a memory: it grows while the cell is over two ticks behind, and shrinks while it is under. It settles wherever the
+cell just keeps up. On a busy machine the median fell to 583 ms; `docs/performance.md` has the figure from a quiet one. A cell that keeps up never notices.

@@ -22,9 +22,10 @@ use crate::segment::Header;
 const MAX_LAG: Duration = Duration::from_secs(2);
 const MAX_LAG_TICKS: u64 = 40;
 const MAX_LAG_ROWS: usize = 1_000_000;
-/// For each tick that it is behind beyond the first few, ticks are spaced out by this much more, up to a limit.
-const RESPITE_AFTER_TICKS: u64 = 6;
-const RESPITE_A_TICK: Duration = Duration::from_millis(50);
+/// While it is further behind than this, ticks are spaced out by a step more for each tick beyond, up to a limit. While
+/// it is less far behind, they close up by half a step. See `journal/tick-length.md`.
+const EASY_LAG_TICKS: u64 = 2;
+const RESPITE_STEP: Duration = Duration::from_millis(10);
 const MAX_RESPITE: Duration = Duration::from_millis(150);
 /// What one tick may admit. The segment that crosses a limit still gets in.
 const LIVE_ROWS_A_TICK: usize = 250_000;
@@ -46,6 +47,7 @@ pub(super) struct Pace {
     /// The latest ticks, oldest first.
     loads: VecDeque<Load>,
     helping_rows: usize,
+    respite: Duration,
     squads: usize,
 }
 
@@ -70,6 +72,7 @@ impl Pace {
             cells: BTreeMap::new(),
             loads: VecDeque::new(),
             helping_rows: LEAST_HELPING_ROWS,
+            respite: Duration::ZERO,
             squads: 1,
         }
     }
@@ -85,6 +88,7 @@ impl Pace {
             self.cells.values().map(|(report, _)| report.squad + 1).max().unwrap_or(1).min(MOST_SQUADS_COUNTED);
         self.helping_rows =
             self.next_helping_rows(index, now).clamp(LEAST_HELPING_ROWS * self.squads, MOST_HELPING_ROWS * self.squads);
+        self.respite = self.next_respite(index, now);
         let mut load = Load { index, at: now, rows: 0, backlog_rows: 0 };
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let rows = header.applied_rows(admission);
@@ -110,14 +114,18 @@ impl Pace {
 
     /// How much later than usual the next tick should come. Even an empty tick costs a cell something, so holding back
     /// rows is not enough. And twins must see the same ticks, so this is the only place where two can become one.
-    pub(super) fn respite(&self, next: TickIndex, now: Instant) -> Duration {
+    pub(super) fn respite(&self) -> Duration {
+        self.respite
+    }
+
+    fn next_respite(&self, next: TickIndex, now: Instant) -> Duration {
         let lag = self.lag(next, now);
-        // A backlog stalls a cell by design, and for a moment only.
-        if self.undigested(next, lag).any(Load::has_backlog) {
-            return Duration::ZERO;
+        match lag.checked_sub(EASY_LAG_TICKS) {
+            None => self.respite.saturating_sub(RESPITE_STEP / 2),
+            // A backlog stalls a cell by design, and for a moment only.
+            Some(_) if self.undigested(next, lag).any(Load::has_backlog) => self.respite,
+            Some(beyond) => (self.respite + RESPITE_STEP * beyond.min(MAX_LAG_TICKS) as u32).min(MAX_RESPITE),
         }
-        let beyond = lag.saturating_sub(RESPITE_AFTER_TICKS);
-        RESPITE_A_TICK.saturating_mul(beyond.try_into().unwrap_or(u32::MAX)).min(MAX_RESPITE)
     }
 
     pub(super) fn budget(&self, next: TickIndex, now: Instant) -> Budget {

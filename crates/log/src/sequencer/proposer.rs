@@ -102,7 +102,7 @@ impl Proposer {
         } else {
             self.tick
         };
-        self.quiet_since + wait + self.pace.respite(position.next, now)
+        self.quiet_since + wait + self.pace.respite()
     }
 
     /// The next tick, unless nobody can say what time it is.
