@@ -16,6 +16,8 @@ use super::rank::Rank;
 use super::run::Run;
 use crate::PIECE_ROWS;
 
+const PIECES_AHEAD: usize = 3;
+
 /// Yields pieces that follow each other in the runs' order, though the rows within one are in no order.
 ///
 /// All the updates to a row fall in one piece, where retractions have been applied.
@@ -80,6 +82,9 @@ impl Cursor {
 
     /// The rows that have been passed and their ranks, just as they lie in the runs.
     pub(super) fn take_passed(&mut self) -> (Vec<Rank>, Chunk) {
+        if self.passed_rows() >= PAGE_ROWS {
+            self.read_ahead();
+        }
         let mut ranks = Vec::with_capacity(self.passed_rows());
         let mut unpacker = Unpacker::new(self.format.layouts.iter().copied().enumerate(), self.passed_rows());
         for lane in &mut self.lanes {
@@ -93,6 +98,14 @@ impl Cursor {
             (rows, None) => rows,
         };
         (ranks, rows)
+    }
+
+    /// Has the disk start on what each run is likely to give to the next few pieces.
+    fn read_ahead(&self) {
+        for lane in &self.lanes {
+            let end = lane.end.min(lane.passed + PIECES_AHEAD * (lane.passed - lane.start));
+            lane.run.extents(lane.start..end).for_each(|(page, _)| page.prefetch());
+        }
     }
 
     pub(super) fn is_done(&self) -> bool {

@@ -34,6 +34,8 @@ pub(super) struct Disk {
 #[derive(Debug, Default)]
 struct Chores {
     unsynced: Vec<Arc<File>>,
+    /// What has been read, and so is in the system's cache.
+    cached: Vec<(Arc<File>, u64, usize)>,
     /// Offsets, by the size of what is unused there.
     unused: BTreeMap<u64, Vec<(Arc<File>, u64)>>,
 }
@@ -75,6 +77,10 @@ impl Disk {
         for file in unsynced {
             let _ = file.sync_data();
             let _ = fadvise(&file, 0, None, Advice::DontNeed);
+        }
+        let cached = std::mem::take(&mut self.chores.lock().cached);
+        for (file, offset, bytes) in cached {
+            let _ = fadvise(&file, offset, NonZero::new(bytes as u64), Advice::DontNeed);
         }
         let mut unused = self.chores.lock().take_surplus();
         unused.sort_by_key(|(file, blocks)| (Arc::as_ptr(file), blocks.start));
@@ -123,17 +129,13 @@ impl Spilled {
     pub(super) fn read(&self) -> Packed {
         let mut bytes = vec![0; self.bytes];
         self.file.read_exact_at(&mut bytes, self.offset).expect("spilled state can be read back");
-        self.advise(Advice::DontNeed);
+        self.chores.lock().cached.push((Arc::clone(&self.file), self.offset, self.bytes));
         assert!(xxh3_64(&bytes) == self.checksum, "spilled state was damaged on disk");
         postcard::from_bytes(&bytes).expect("spilled rows are as they were written")
     }
 
     pub(super) fn prefetch(&self) {
-        self.advise(Advice::WillNeed);
-    }
-
-    fn advise(&self, advice: Advice) {
-        let _ = fadvise(&self.file, self.offset, NonZero::new(self.bytes as u64), advice);
+        let _ = fadvise(&self.file, self.offset, NonZero::new(self.bytes as u64), Advice::WillNeed);
     }
 }
 
