@@ -60,7 +60,16 @@ checkpoint left, so every cell built its views again, and their history began th
 got 410, 305 times, where promise 3 says a minute. Two one-off queries got 400 `cancelled`, where resending would have helped. No
 answer was wrong.
 
-**Cause.** Not yet known.
+**Cause.** The rebuild began from the tables as they then were. It now begins from the log's oldest fold, as a lone squad's does
+(66c6343). No disk had to be lost: in seed 260 it was enough to kill the workers before a squad's first checkpoint.
+
+## With a bucket, `cluster up` hung in silence
+
+**Seen.** `faults run --bin B --drives --bucket s3://faults --seed 9 --seconds 600`, once in three runs. After `long-absence`, in which
+a standby sequencer was paused for 108 s, `up` neither returned nor said what it was waiting for. The cluster served throughout.
+
+**Cause.** Inferred from the logs: a standby that was behind fetched one tick's headers at a time, so with a bucket slower than a tick it
+never caught up, and `up` waited on its health check without a word. It now fetches several at once (f60c5a3).
 
 ## The suite's own mistakes
 
