@@ -122,8 +122,8 @@ impl Pace {
         let lag = self.lag(next, now);
         match lag.checked_sub(EASY_LAG_TICKS) {
             None => self.respite.saturating_sub(RESPITE_STEP / 2),
-            // A backlog stalls a cell by design, and for a moment only.
-            Some(_) if self.undigested(next, lag).any(Load::has_backlog) => self.respite,
+            // A backlog stalls a cell by design, and then the ticks that queued behind it, but for a moment only.
+            Some(_) if self.undigested(next, 2 * lag).any(Load::has_backlog) => self.respite,
             Some(beyond) => (self.respite + RESPITE_STEP * beyond.min(MAX_LAG_TICKS) as u32).min(MAX_RESPITE),
         }
     }

@@ -171,3 +171,17 @@ async fn a_tick_stays_small_however_many_batches_it_admits() {
     assert!(join_all((0..5000).map(submit)).await.iter().all(Result::is_ok));
     assert!(server.log.ticks.read(0).await.unwrap().iter().all(|tick| tick.len() < 1000));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_that_needs_longer_ticks_gets_them_without_staying_far_behind() {
+    let server = Server::with(scans()).await;
+    let (mut reader, progress) =
+        (server.log.read_after(server.writer.latest()), Progress::start(server.sequencer.link(), 0));
+    for tick in 0..200 {
+        let position = reader.next().await.unwrap().position;
+        sleep(Duration::from_millis(130)).await;
+        progress.applied(position.next);
+        let behind = server.writer.latest().time.since(position.time);
+        assert!(tick < 100 || behind < Duration::from_millis(600), "at tick {tick} it is {behind:?} behind");
+    }
+}

@@ -1,4 +1,4 @@
-//! The steps into and out of a [list](crate::list).
+//! The steps into and out of a [list](mod@crate::list).
 
 use deltaflow_model::{Code, Error, ValueRef};
 use itertools::Itertools;
