@@ -30,5 +30,10 @@ of 65 to 80. The cores are those of the async threads, so they include taking th
 Eleven times the bytes cost about twice the CPU. In profiles of the two, writing rows as JSON took much the same time (126 and
 149 samples in 5 s), which is the sharing at work. What grows is a write to each socket at each tick.
 
+**Catching up.** A subscriber that resumes is given up to a second's changes in one step, and used to get one `complete` at the
+end of them. It now gets one after each time. With the referee at 300,000 scans a second and a gateway paused nine times, the
+worst freshness around a pause was 719 ms at the median before, and 676 after; the worst of all was 801 and 828 (one run each, on a
+busy machine). About 640 is the floor, since that client waits 500 ms before it resends.
+
 **What is left.** All 2,000 wake at once, on the threads that also acknowledge batches. That is probably why the p99 triples,
 though the script's one thread shares the blame. If it matters, give producers and dashboards different gateways; no code needs to change for that.

@@ -66,7 +66,7 @@ pub(crate) struct Follower {
 enum Line {
     Content(usize),
     Update(usize, Arc<Update>),
-    Complete,
+    Complete(CommitTime),
 }
 
 impl Follower {
@@ -91,14 +91,15 @@ impl Follower {
             }
         });
         let subscription = subscription.await?;
-        let opening = (0..views.len()).map(Line::Content).chain([Line::Complete]);
+        let position = subscription.as_ref().map_or(head.time, Subscription::position);
+        let opening = (0..views.len()).map(Line::Content).chain([Line::Complete(position)]);
         gateway.counters.subscribers.fetch_add(1, Relaxed);
         Ok(Self {
             gateway: gateway.clone(),
             encoding,
             lateness: views.iter().filter_map(|view| head.catalog.lateness(view)).max(),
             due: if after.is_none() { opening.collect() } else { VecDeque::new() },
-            position: subscription.as_ref().map_or(head.time, Subscription::position),
+            position,
             views,
             feeds,
             subscription,
@@ -118,7 +119,7 @@ impl Follower {
             let line = match line {
                 Line::Content(view) => self.content(view).await?,
                 Line::Update(view, update) => self.update(view, update).await,
-                Line::Complete => self.complete(),
+                Line::Complete(time) => self.complete(time),
             };
             bytes += line.len();
             lines.push(line);
@@ -135,13 +136,21 @@ impl Follower {
         }
         if let Some(subscription) = &mut self.subscription {
             let advance = subscription.next().await?;
-            self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));
+            for (view, update) in advance.updates {
+                // One who is catching up can then use each time as it comes, and needn't wait for the whole step.
+                if let Some(Line::Update(_, last)) = self.due.back()
+                    && last.time() < update.time()
+                {
+                    self.due.push_back(Line::Complete(last.time()));
+                }
+                self.due.push_back(Line::Update(view, update));
+            }
             self.position = advance.complete;
         } else {
             tokio::time::sleep(IDLE_PACE).await;
             self.position = self.position.max(self.gateway.writer.latest().time);
         }
-        self.due.push_back(Line::Complete);
+        self.due.push_back(Line::Complete(self.position));
         Ok(())
     }
 
@@ -177,10 +186,10 @@ impl Follower {
         .await
     }
 
-    fn complete(&self) -> Bytes {
-        let sealed = self.lateness.map(|lateness| deltaflow_log::sealed(self.position, lateness).0.div_euclid(1000));
+    fn complete(&self, time: CommitTime) -> Bytes {
+        let sealed = self.lateness.map(|lateness| deltaflow_log::sealed(time, lateness).0.div_euclid(1000));
         let mut out = Vec::with_capacity(LINE_BYTES);
-        self.encoding.complete(self.position, sealed, &mut out);
+        self.encoding.complete(time, sealed, &mut out);
         out.into()
     }
 }

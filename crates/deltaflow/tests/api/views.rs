@@ -53,6 +53,19 @@ async fn a_subscription_opens_with_the_content_and_then_sends_only_what_changed(
 }
 
 #[tokio::test]
+async fn a_subscriber_that_resumes_is_told_of_each_time_as_soon_as_it_has_its_changes() {
+    let engine = Engine::with(SCHEMA).await;
+    let before = engine.get("/v1/views/total").await.time();
+    let first = engine.csv("t", "id,n\n1,1").await.time();
+    engine.csv("t", "id,n\n2,2").await.expect(200);
+    engine.get("/v1/views/total").await.expect(200);
+
+    let mut resumed = engine.subscribe(&format!("views=total&after={before}")).await;
+    assert_eq!(resumed.next().await["time"], json!(first));
+    assert_eq!(resumed.next().await["complete"], json!(first));
+}
+
+#[tokio::test]
 async fn a_subscription_is_refused_rather_than_left_with_a_gap() {
     let engine = Engine::with(SCHEMA).await;
     let before = engine.get("/v1/views/total").await.time();
