@@ -2,8 +2,9 @@
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use deltaflow::{cluster, demo, node, process, serve};
+use deltaflow_client::{load, watch};
 use deltaflow_marrow::bench;
 
 #[global_allocator]
@@ -17,6 +18,10 @@ enum Command {
     Serve(serve::Options),
     /// Shows the engine at work on a parcel carrier's 600 views.
     Demo(demo::Options),
+    /// Sends a CSV, NDJSON or Parquet file to a table. If it is stopped, run it again: no row is loaded twice.
+    Load(load::Options),
+    /// Shows a view as a live table.
+    Watch(watch::Options),
     /// Runs one node of a cluster.
     Node(Box<node::Options>),
     /// Runs a cluster on this machine, or this machine's share of one.
@@ -24,6 +29,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Measures freshness and cost under Marrow's load, and checks the answers.
     Bench(Box<bench::Options>),
+    /// Prints a script that teaches a shell to complete these commands.
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
@@ -36,6 +43,12 @@ fn main() -> ExitCode {
         match command {
             Command::Serve(options) => serve::run(options).await,
             Command::Demo(options) => demo::run(options).await,
+            Command::Load(options) => load::run(options).await,
+            Command::Watch(options) => watch::run(options).await,
+            Command::Completions { shell } => {
+                clap_complete::generate(shell, &mut Command::command(), "deltaflow", &mut std::io::stdout());
+                Ok(())
+            }
             Command::Node(options) => node::run(*options).await,
             Command::Cluster(command) => cluster::run(command).await,
             Command::Bench(options) => tokio::select! {
@@ -48,5 +61,5 @@ fn main() -> ExitCode {
 
 #[test]
 fn the_command_line_is_well_formed() {
-    <Command as clap::CommandFactory>::command().debug_assert();
+    Command::command().debug_assert();
 }

@@ -85,8 +85,12 @@ pub fn shun_huge_pages() {
 
 fn start_logging(default: &str) {
     let filter = EnvFilter::try_from_env("DELTAFLOW_LOG").unwrap_or_else(|_| EnvFilter::new(default));
-    let colours = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colours).init();
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if std::env::var("DELTAFLOW_LOG_FORMAT").is_ok_and(|format| format == "json") {
+        logger.json().init();
+    } else {
+        logger.with_ansi(std::io::stderr().is_terminal()).init();
+    }
 }
 
 /// Every producer holds a connection, and the usual limit on open files is about a thousand.

@@ -3,7 +3,9 @@
 //! Commit times and due times are Unix milliseconds, in names that end in `_ms` or are called a stamp. Event times are
 //! Unix microseconds.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
+
+pub(crate) use deltaflow_client::now_ms;
 
 /// An event time, or a span of it.
 pub(crate) type Micros = i64;
@@ -11,10 +13,6 @@ pub(crate) type Micros = i64;
 pub(crate) const SECOND: Micros = 1_000_000;
 pub(crate) const MINUTE: Micros = 60 * SECOND;
 pub(crate) const HOUR: Micros = 60 * MINUTE;
-
-pub(crate) fn now_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
-}
 
 pub(crate) async fn sleep_until(at_ms: u64) {
     let early_ms = at_ms.saturating_sub(now_ms());

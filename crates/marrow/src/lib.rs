@@ -8,7 +8,6 @@
 
 pub mod bench;
 mod check;
-mod client;
 mod clock;
 pub mod demo;
 mod figures;

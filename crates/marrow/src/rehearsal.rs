@@ -1,9 +1,9 @@
 //! Marrow's traffic without a clock or a network, for measuring one part of the engine alone.
 
 use bytes::Bytes;
+use deltaflow_client::arrow_stream;
 
 use crate::Schema;
-use crate::client::arrow_stream;
 use crate::rows::Rows;
 use crate::traffic::{Dispatch, Lane, Traffic};
 

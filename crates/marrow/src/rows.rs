@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use deltaflow_client::Upload;
 
-use crate::client::Upload;
 use crate::clock::Micros;
 use crate::network::Kind;
 

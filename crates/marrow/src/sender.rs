@@ -7,12 +7,12 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
+use deltaflow_client::{Client, Producer, Upload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::check::Applied;
-use crate::client::{Client, Producer, Upload};
 use crate::clock::{now_ms, sleep_until};
 use crate::traffic::{Dispatch, Traffic};
 

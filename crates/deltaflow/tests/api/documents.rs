@@ -1,7 +1,7 @@
 //! Types the documents' examples into a shell, and expects what they show.
 //!
 //! In a `console` block, `$` begins a command and `>` continues it. The other lines are its output, where `...` stands
-//! for anything. The usual ports and `/tmp` are replaced by the test's own.
+//! for anything. The program, the usual ports and `/tmp` are replaced by the test's own.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -56,6 +56,7 @@ async fn follow(document: &str) {
 
     let text = read(document)
         .replace("/tmp/", &format!("{}/", scratch.path().display()))
+        .replace("target/release/deltaflow", env!("CARGO_BIN_EXE_deltaflow"))
         .replace("127.0.0.1:7070", &server.http.to_string())
         .replace("127.0.0.1:7432", &server.pg.to_string());
     let blocks = text.split("```console\n").skip(1).filter_map(|rest| rest.split("```").next());

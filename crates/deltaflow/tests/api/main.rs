@@ -1,6 +1,7 @@
 //! What clients see of `deltaflow serve`: real requests, from real clients, to the real engine.
 
 mod client;
+mod commands;
 mod crowd;
 mod documents;
 mod ingest;

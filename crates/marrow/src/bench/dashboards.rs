@@ -6,13 +6,13 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use deltaflow_client::{Client, Subscription};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use super::options::Load;
 use crate::check::{self, Sums};
-use crate::client::{Client, Subscription};
 use crate::clock::{now_ms, sleep_until};
 
 const VIEWS_EACH: usize = 10;

@@ -9,6 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use deltaflow_client::Client;
 use itertools::Itertools;
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -17,7 +18,6 @@ use tokio::time::sleep;
 
 use super::options::Target;
 use super::usage::Meter;
-use crate::client::Client;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const START_WITHIN: Duration = Duration::from_secs(120);

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use deltaflow_client::Client;
 use serde_json::Value;
 use tokio::process::Command;
 use tokio::task::JoinSet;
 
 use super::options::{Load, Target};
 use super::share::{self, Share};
-use crate::client::Client;
 use crate::traffic::Lane;
 
 const POLL_EVERY: Duration = Duration::from_millis(500);

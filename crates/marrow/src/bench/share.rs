@@ -1,11 +1,11 @@
 //! One lane's share of the load: the batches that it sends, and the dashboards that it keeps open.
 
 use anyhow::Result;
+use deltaflow_client::{Client, Producer};
 use serde::{Deserialize, Serialize};
 
 use super::dashboards::{self, Watched};
 use super::options::Load;
-use crate::client::{Client, Producer};
 use crate::sender::{self, STREAMING, Sent};
 use crate::traffic::{Cargo, Dispatch};
 

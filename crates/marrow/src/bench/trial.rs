@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use deltaflow_client::Client;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -16,7 +17,6 @@ use super::share::{self, Share};
 use super::usage::Meter;
 use super::watcher::Watcher;
 use crate::check;
-use crate::client::Client;
 use crate::clock::{now_ms, sleep_until};
 use crate::figures::{Delays, grouped};
 use crate::sender::{self, LOADING, Sent};

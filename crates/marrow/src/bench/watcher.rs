@@ -1,11 +1,11 @@
 //! The subscriber to all views, which notes when it first saw each time complete.
 
 use anyhow::{Result, bail};
+use deltaflow_client::{Client, Subscription};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::check::Sums;
-use crate::client::{Client, Subscription};
 use crate::clock::now_ms;
 
 /// An engine whose completed time is this close to the clock has nothing left to catch up on.

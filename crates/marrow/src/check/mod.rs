@@ -10,6 +10,7 @@ mod tables;
 use std::fmt;
 
 use anyhow::Result;
+use deltaflow_client::{Client, Progress, Receipt};
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,6 @@ use serde_json::value::RawValue;
 
 use self::answers::Question;
 use self::tables::Tables;
-use crate::client::{Client, Progress, Receipt};
 use crate::traffic::{Dispatch, Traffic};
 use crate::{Schema, clock};
 

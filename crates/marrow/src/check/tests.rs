@@ -10,7 +10,7 @@ fn tables_at(time: u64) -> Tables {
     let traffic = Traffic { seed: 1, rate: 20_000, schema: Schema::default(), trucks: 1, steady: false };
     let dispatches = traffic.opening(START_MS).chain(traffic.stream(START_MS, 0..12_000, Lane::ONLY));
     let apply = |(dispatch, order): (Dispatch, u64)| Applied {
-        receipt: Receipt { stamp: dispatch.due_ms(), order, accepted: 0, refused: Vec::new() },
+        receipt: Receipt { stamp: dispatch.due_ms(), order, accepted: 0, refused: Vec::new(), duplicate: false },
         dispatch,
     };
     Tables::replay(&traffic, &dispatches.zip(0..).map(apply).collect_vec(), time)

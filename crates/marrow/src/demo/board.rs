@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result};
+use deltaflow_client::Progress;
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::de::IgnoredAny;
 
 use super::buttons::{REQUESTS, Request};
 use super::story::{ROUTES_IN_THE_STORY, Truck};
-use crate::client::Progress;
 use crate::clock::{self, Micros};
 use crate::figures::Delays;
 use crate::sender::Sent;

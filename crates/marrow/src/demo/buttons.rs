@@ -5,10 +5,10 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
+use deltaflow_client::Client;
 use tokio::time::sleep;
 
 use super::board::Board;
-use crate::client::Client;
 
 pub(super) const BOARD_SQL: &str = include_str!("../../sql/board.sql");
 pub(super) const REQUESTS: &str = "board_requests";

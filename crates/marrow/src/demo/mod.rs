@@ -12,6 +12,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
+use deltaflow_client::{Client, Subscription};
 use futures::future::OptionFuture;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
@@ -19,7 +20,6 @@ use self::board::Board;
 pub use self::buttons::Nodes;
 use self::screen::Screen;
 use crate::Schema;
-use crate::client::{Client, Subscription};
 use crate::clock::now_ms;
 use crate::figures::grouped;
 use crate::sender::{self, LOADING, STREAMING};

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use deltaflow_client::{Client, Producer};
 use tokio::time::sleep;
 
 use super::board::Board;
 use super::buttons::{News, asked};
-use crate::client::{Client, Producer};
 use crate::clock::{HOUR, Micros, SECOND, micros, now_ms, sleep_until, truncate};
 use crate::figures::grouped;
 use crate::network::{Kind, SCANNERS};

@@ -24,10 +24,13 @@ pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>,
 fn definition(item: &Item) -> Value {
     let column = |field: &Field| json!({ "name": field.name, "type": outward(field.ty).to_string() });
     let (name, columns) = (item.name(), Vec::from_iter(item.fields().iter().map(column)));
-    let Item::View(view) = item else { return json!({ "name": name, "kind": "table", "columns": columns }) };
+    let view = match item {
+        Item::Table(table) => return json!({ "id": table.id, "name": name, "kind": "table", "columns": columns }),
+        Item::View(view) => view,
+    };
     let order = Vec::from_iter(view.order.iter().take_while(|key| key.column < columns.len()));
     let kind = if view.materialized { "materialized view" } else { "view" };
-    json!({ "name": name, "kind": kind, "columns": columns, "sql": view.sql, "order": order })
+    json!({ "id": view.id, "name": name, "kind": kind, "columns": columns, "sql": view.sql, "order": order })
 }
 
 fn plan(catalog: &Catalog, cut: Cut) -> Value {

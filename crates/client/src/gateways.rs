@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use crate::clock::now_ms;
+use crate::now_ms;
 
 const SHUN_MS: u64 = 1000;
 

@@ -1,77 +1,139 @@
 //! A client of the HTTP API that outlives the failure of any gateway.
 //!
-//! It knows nothing of Marrow, and uses nothing but what the API promises to anyone.
+//! It uses nothing but what the API promises to anyone.
 
 mod gateways;
+pub mod load;
 mod producer;
 mod subscription;
+pub mod watch;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use self::gateways::Gateways;
-pub(crate) use self::producer::{Producer, Receipt, Upload, arrow_stream};
-pub(crate) use self::subscription::{Progress, Subscription};
+pub use self::producer::{Producer, Receipt, Refused, Upload, arrow_stream};
+pub use self::subscription::{Changes, Progress, Subscription};
 
 /// How long a request is tried for.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+const GREETING_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Cheap to clone. Clones share their connections, and what they learn about the gateways.
 #[derive(Clone)]
-pub(crate) struct Client {
+pub struct Client {
     http: reqwest::Client,
     gateways: Arc<Gateways>,
     token: Option<String>,
 }
 
 #[derive(Deserialize)]
-pub(crate) struct Answer {
+pub struct Answer {
     pub time: u64,
+    pub columns: Vec<Column>,
     pub rows: Vec<Vec<serde_json::Value>>,
 }
 
+#[derive(Deserialize)]
+pub struct Column {
+    pub name: String,
+}
+
+/// A table or a view.
+#[derive(Deserialize)]
+struct Definition {
+    id: u64,
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct Problem {
+    code: String,
+    message: String,
+    hint: Option<String>,
+    #[serde(default)]
+    rows: Vec<Refused>,
+}
+
+/// The engine that a command talks to.
+#[derive(Clone, Debug, clap::Args)]
+struct Target {
+    /// The engine's address. Given several gateways, it carries on when one fails.
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',', default_value = "127.0.0.1:7070")]
+    http: Vec<String>,
+    #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+impl Target {
+    /// Later failures are waited out in silence, so a wrong address had better be reported now.
+    async fn connect(self) -> Result<Client> {
+        let (client, mut is_there) = (Client::new(self.http.clone(), self.token)?, false);
+        for address in &self.http {
+            let greeting = client.request(Method::GET, address, "/healthz").timeout(GREETING_PATIENCE);
+            is_there = is_there || greeting.send().await.is_ok();
+        }
+        ensure!(
+            is_there,
+            "nothing answers at {}. Start an engine, or give its address with --http",
+            self.http.join(" or ")
+        );
+        Ok(client)
+    }
+}
+
 impl Client {
-    pub(crate) fn new(addresses: Vec<String>, token: Option<String>) -> Result<Self> {
+    pub fn new(addresses: Vec<String>, token: Option<String>) -> Result<Self> {
         Ok(Self { http: connection_pool()?, gateways: Arc::new(Gateways::new(addresses)), token })
     }
 
     /// A client as if on a device of its own, with its own connection. Such clients spread evenly over the gateways.
-    pub(crate) fn apart(&self) -> Result<Self> {
+    pub fn apart(&self) -> Result<Self> {
         Ok(Self { http: connection_pool()?, gateways: Arc::new(self.gateways.settle()), token: self.token.clone() })
     }
 
-    pub(crate) fn addresses(&self) -> Vec<String> {
+    pub fn addresses(&self) -> Vec<String> {
         self.gateways.addresses()
     }
 
-    pub(crate) fn token(&self) -> Option<&str> {
+    pub fn token(&self) -> Option<&str> {
         self.token.as_deref()
     }
 
     /// Runs a script. If its answer is lost it runs again, so a `CREATE` may then be refused as a repeat.
-    pub(crate) async fn sql(&self, script: &str) -> Result<Answer> {
+    pub async fn sql(&self, script: &str) -> Result<Answer> {
         let body = Bytes::copy_from_slice(script.as_bytes());
         self.ask(|address| self.request(Method::POST, address, "/v1/sql").body(body.clone())).await
     }
 
-    pub(crate) async fn read(&self, view: &str, as_of: Option<u64>) -> Result<Answer> {
+    pub async fn read(&self, view: &str, as_of: Option<u64>) -> Result<Answer> {
         let path = format!("/v1/views/{view}{}", as_of.map(|time| format!("?as_of={time}")).unwrap_or_default());
         self.ask(|address| self.request(Method::GET, address, &path)).await.with_context(|| format!("reading {view}"))
     }
 
-    pub(crate) async fn is_ready(&self) -> bool {
+    pub async fn is_ready(&self) -> bool {
         let request = self.request(Method::GET, self.gateways.pick(), "/readyz").timeout(Duration::from_secs(1));
         request.send().await.is_ok_and(|response| response.status().is_success())
     }
 
-    async fn ask(&self, request: impl Fn(&str) -> RequestBuilder) -> Result<Answer> {
+    async fn definition(&self, name: &str) -> Result<Definition> {
+        #[derive(Deserialize)]
+        struct Catalog {
+            items: Vec<Definition>,
+        }
+        let catalog: Catalog = self.ask(|address| self.request(Method::GET, address, "/v1/catalog")).await?;
+        catalog.items.into_iter().find(|item| item.name == name).with_context(|| format!("\"{name}\" does not exist"))
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, request: impl Fn(&str) -> RequestBuilder) -> Result<T> {
         match self.insist(GIVE_UP_AFTER, request).await? {
             (StatusCode::OK, body) => Ok(serde_json::from_slice(&body)?),
             (status, body) => Err(refusal(status, &body)),
@@ -129,5 +191,23 @@ fn is_passing(status: StatusCode) -> bool {
 }
 
 fn refusal(status: StatusCode, body: &[u8]) -> anyhow::Error {
-    anyhow::anyhow!("the engine answered {status}: {}", String::from_utf8_lossy(body))
+    let words = match problem(body) {
+        Some(Problem { message, hint: Some(hint), .. }) => format!("{message}. {hint}"),
+        Some(Problem { message, .. }) => message,
+        None => String::from_utf8_lossy(body).into_owned(),
+    };
+    anyhow::anyhow!("the engine answered {status}: {words}")
+}
+
+fn problem(body: &[u8]) -> Option<Problem> {
+    #[derive(Deserialize)]
+    struct Envelope {
+        error: Problem,
+    }
+    serde_json::from_slice(body).ok().map(|Envelope { error }| error)
+}
+
+/// Since the Unix epoch.
+pub fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

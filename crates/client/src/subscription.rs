@@ -17,7 +17,7 @@ use super::{Client, RETRY_PAUSE, is_passing, refusal};
 /// The opening content may be long in coming.
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 
-pub(crate) struct Subscription {
+pub struct Subscription {
     client: Client,
     views: String,
     connection: Option<Connection>,
@@ -27,14 +27,14 @@ pub(crate) struct Subscription {
 }
 
 /// A newly completed time, and the changes since the one before.
-pub(crate) struct Progress {
+pub struct Progress {
     pub complete: u64,
     pub sealed: Option<u64>,
     pub changes: Vec<Changes>,
 }
 
 /// One view's changes at one time. They stay text until asked for, since most readers want few of them.
-pub(crate) struct Changes {
+pub struct Changes {
     pub view: String,
     line: Bytes,
 }
@@ -58,12 +58,12 @@ struct Line {
 
 impl Subscription {
     /// `views` is a list with commas, or `*`. Nothing is sent until the first call of [`Self::next`].
-    pub(crate) fn new(client: Client, views: &str) -> Self {
+    pub fn new(client: Client, views: &str) -> Self {
         Self { client, views: views.into(), connection: None, complete: None, patience: LONGEST_SILENCE }
     }
 
     /// Waits, through any outage, for a later time to be complete. Loses nothing if it is cancelled.
-    pub(crate) async fn next(&mut self) -> Result<Progress> {
+    pub async fn next(&mut self) -> Result<Progress> {
         loop {
             let Some(connection) = &mut self.connection else {
                 self.connection = self.connect().await?;
@@ -99,7 +99,7 @@ impl Subscription {
 
 impl Changes {
     /// Each row, with how many copies of it came, or went if negative.
-    pub(crate) fn rows<'a, Row: Deserialize<'a>>(&'a self) -> Result<Vec<(i64, Row)>> {
+    pub fn rows<'a, Row: Deserialize<'a>>(&'a self) -> Result<Vec<(i64, Row)>> {
         #[derive(Deserialize)]
         struct Rows<Row> {
             changes: Vec<(i64, Row)>,

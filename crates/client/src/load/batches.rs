@@ -1,0 +1,104 @@
+//! Cuts a file into batches.
+//!
+//! Invariant: where a batch ends depends only on what comes before that, so mending a later row changes no earlier batch.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use clap::ValueEnum;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+use crate::arrow_stream;
+use crate::producer::ARROW;
+
+/// Well within what a gateway takes, unless rows of Parquet are over 3 kB each.
+const MOST_ROWS: usize = 20_000;
+const ENOUGH_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub(super) enum Format {
+    Csv,
+    #[value(alias = "jsonl")]
+    Ndjson,
+    Parquet,
+}
+
+pub(super) struct Batch {
+    pub body: Bytes,
+    pub content_type: &'static str,
+    pub rows: usize,
+    /// How much of the file is done with this, from 0 to 1.
+    pub progress: f64,
+}
+
+type Batches = Box<dyn Iterator<Item = Result<Batch>>>;
+
+/// Text is sent just as it is, so that the engine alone says what it means.
+struct Text {
+    file: BufReader<File>,
+    format: Format,
+    header: Vec<u8>,
+    bytes_read: usize,
+    length_bytes: u64,
+}
+
+pub(super) fn read(path: &Path, format: Option<Format>) -> Result<Batches> {
+    let by_extension = || Format::from_str(path.extension()?.to_str()?, true).ok();
+    let format = format.or_else(by_extension).context("its extension doesn't say what it is, so give --format")?;
+    let file = File::open(path)?;
+    if format == Format::Parquet {
+        return parquet(file);
+    }
+    let length_bytes = file.metadata()?.len();
+    let mut text = Text { file: BufReader::new(file), format, header: Vec::new(), bytes_read: 0, length_bytes };
+    if format == Format::Csv {
+        let mut header = Vec::new();
+        text.read_row(&mut header)?;
+        text.header = header;
+    }
+    Ok(Box::new(std::iter::from_fn(move || text.read_batch().transpose())))
+}
+
+fn parquet(file: File) -> Result<Batches> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(MOST_ROWS);
+    let (length_rows, mut rows_read) = (reader.metadata().file_metadata().num_rows(), 0);
+    Ok(Box::new(reader.build()?.map(move |rows| {
+        let rows = rows?;
+        rows_read += rows.num_rows();
+        let progress = rows_read as f64 / length_rows as f64;
+        Ok(Batch { body: arrow_stream(&rows), content_type: ARROW, rows: rows.num_rows(), progress })
+    })))
+}
+
+impl Text {
+    fn read_batch(&mut self) -> Result<Option<Batch>> {
+        let (mut body, mut rows) = (self.header.clone(), 0);
+        while rows < MOST_ROWS && body.len() < ENOUGH_BYTES && self.read_row(&mut body)? {
+            rows += 1;
+        }
+        let content_type = if self.format == Format::Csv { "text/csv" } else { "application/x-ndjson" };
+        let progress = self.bytes_read as f64 / self.length_bytes as f64;
+        Ok((rows > 0).then(|| Batch { body: body.into(), content_type, rows, progress }))
+    }
+
+    /// Appends the next row, if there is one. Blank lines are not rows, and in CSV a line may end inside quotes.
+    fn read_row(&mut self, body: &mut Vec<u8>) -> Result<bool> {
+        let (start, mut is_quoted) = (body.len(), false);
+        loop {
+            let from = body.len();
+            self.bytes_read += self.file.read_until(b'\n', body)?;
+            let line = &body[from..];
+            is_quoted ^= self.format == Format::Csv && memchr::memchr_iter(b'"', line).count() % 2 == 1;
+            let row = if self.format == Format::Csv { &body[start..] } else { body[start..].trim_ascii() };
+            let is_blank = matches!(row, b"" | b"\n" | b"\r\n");
+            if line.is_empty() || !is_quoted && !is_blank {
+                return Ok(!is_blank);
+            } else if is_blank {
+                body.truncate(start);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! `deltaflow load`: sends a file to a table, so that running it again carries on where it stopped.
+//!
+//! It keeps no state. The producer's name comes from the table and from how the file begins, and a batch's sequence
+//! from its place in the file, so the engine knows a repeat for what it is.
+
+mod batches;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::batches::{Batch, Format};
+use crate::producer::{Outcome, Refused};
+use crate::{Producer, Target, Upload};
+
+const MOST_REFUSALS_SHOWN: u64 = 10;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    table: String,
+    /// Its columns are matched with the table's by name.
+    file: PathBuf,
+    /// By default, the file's extension says.
+    #[arg(long)]
+    format: Option<Format>,
+    /// Leaves out malformed rows, in place of stopping at the first batch that has one.
+    #[arg(long)]
+    skip_bad_rows: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// In rows of the file.
+#[derive(Default)]
+struct Tally {
+    passed: u64,
+    loaded: u64,
+    refused: u64,
+}
+
+pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options) -> Result<()> {
+    let client = target.connect().await?;
+    let id = client.definition(&table).await?.id;
+    let mut batches =
+        batches::read(&file, format).with_context(|| format!("cannot read {}", file.display()))?.peekable();
+    let beginning = batches.peek().and_then(|first| first.as_ref().ok()).map_or(&[][..], |first| &first.body);
+    let mut producer = Producer::new(client, format!("load-{:016x}", xxh3_64_with_seed(beginning, id)));
+
+    let (path, mut tally) = (format!("/v1/tables/{table}/rows"), Tally::default());
+    let path = if skip_bad_rows { path + "?on_error=skip" } else { path };
+    let bar =
+        ProgressBar::new(1000).with_style(ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?);
+    for batch in batches {
+        let Batch { body, content_type, rows, progress } = batch?;
+        let outcome = producer.offer(&Upload { path: path.clone(), content_type, body }).await;
+        let refused = match outcome.with_context(|| format!("stopped after row {}", tally.passed))? {
+            Outcome::Applied(receipt) => {
+                tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
+                receipt.refused
+            }
+            Outcome::AppliedLongAgo => Vec::new(),
+            Outcome::Refused(problem) if problem.code == "bad_row" && !skip_bad_rows => {
+                bar.suspend(|| tally.note(&problem.rows));
+                let loaded = HumanCount(tally.passed);
+                bail!("the first {loaded} rows are loaded. Mend the file or add --skip-bad-rows, and run this again");
+            }
+            Outcome::Refused(problem) => problem.rows,
+        };
+        bar.suspend(|| tally.note(&refused));
+        tally.passed += rows as u64;
+        bar.set_message(format!("{} rows", HumanCount(tally.passed)));
+        bar.set_position((1000.0 * progress) as u64);
+    }
+    bar.finish_and_clear();
+    let [loaded, before, refused] =
+        [tally.loaded, tally.passed - tally.loaded - tally.refused, tally.refused].map(HumanCount);
+    println!("{loaded} rows loaded, {before} loaded before, {refused} refused");
+    Ok(())
+}
+
+impl Tally {
+    /// Takes the refusals of the batch that comes next.
+    fn note(&mut self, refusals: &[Refused]) {
+        for Refused { row, message } in refusals {
+            self.refused += 1;
+            if self.refused <= MOST_REFUSALS_SHOWN {
+                eprintln!("row {}: {message}", self.passed + *row as u64 + 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! `deltaflow watch`: a view as a live table in the terminal.
+//!
+//! The subscription only says when to draw. What is drawn is read afresh, since only the engine knows the view's order.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use console::{Alignment, Term, measure_text_width, pad_str, style, truncate_str};
+use itertools::Itertools;
+use serde_json::Value;
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Client, Subscription, Target, now_ms};
+
+const FRAME: Duration = Duration::from_millis(250);
+const STALE_MS: u64 = 1000;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// A materialized view.
+    view: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// A terminal is redrawn in place. A pipe gets the table again each time that it has changed.
+pub async fn run(Options { view, target }: Options) -> Result<()> {
+    let (client, terminal) = (target.connect().await?, Term::buffered_stdout());
+    let mut subscription = Subscription::new(client.clone(), &view);
+    let (mut complete, mut has_changed) = (subscription.next().await?.complete, true);
+    let (mut table, mut drawn) = (Vec::new(), 0);
+    loop {
+        if has_changed {
+            table = read(&client, &view, complete).await;
+        }
+        if terminal.is_term() {
+            let (height, width) = terminal.size();
+            let lines =
+                [heading(&view, complete)].into_iter().chain(table.clone()).take(usize::from(height).max(2) - 1);
+            let lines = lines.map(|line| truncate_str(&line, width.into(), "…").into_owned()).collect_vec();
+            terminal.clear_last_lines(std::mem::replace(&mut drawn, lines.len()))?;
+            terminal.write_line(&lines.join("\n"))?;
+        } else if has_changed {
+            terminal.write_line(&format!("{}\n", table.join("\n")))?;
+        }
+        terminal.flush()?;
+
+        has_changed = false;
+        let next_frame = Instant::now() + FRAME;
+        while let Ok(progress) = timeout_at(next_frame, subscription.next()).await {
+            let progress = progress?;
+            (complete, has_changed) = (progress.complete, has_changed || !progress.changes.is_empty());
+        }
+    }
+}
+
+fn heading(view: &str, complete: u64) -> String {
+    let age_ms = now_ms().saturating_sub(complete);
+    let state = if age_ms > STALE_MS { style("STALE").red().bold() } else { style("live").green() };
+    format!("{}  {state}, {age_ms} ms old", style(view).bold())
+}
+
+/// If a row breaks the view, that is shown in its place, since it may yet recover.
+async fn read(client: &Client, view: &str, time: u64) -> Vec<String> {
+    let answer = match client.read(view, Some(time)).await {
+        Ok(answer) => answer,
+        Err(error) => return vec![format!("{error:#}")],
+    };
+    let names = answer.columns.into_iter().map(|column| Value::from(column.name)).collect();
+    let rows = [names].into_iter().chain(answer.rows).map(|row| row.into_iter().map(cell).collect_vec()).collect_vec();
+    let widest = |column: usize| rows.iter().map(|row| measure_text_width(&row[column].0)).max().unwrap_or(0);
+    let widths = (0..rows[0].len()).map(widest).collect_vec();
+    let line = |row: &Vec<(String, Alignment)>| {
+        let cells = row.iter().zip(&widths).map(|((text, side), &width)| pad_str(text, width, *side, None));
+        cells.format("  ").to_string().trim_end().to_owned()
+    };
+    rows.iter().map(line).collect()
+}
+
+/// A row's text must not be able to steer the terminal.
+fn cell(value: Value) -> (String, Alignment) {
+    match value {
+        Value::String(text) => (text.replace(char::is_control, " "), Alignment::Left),
+        other => (other.to_string(), Alignment::Right),
+    }
+}

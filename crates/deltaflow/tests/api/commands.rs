@@ -1,0 +1,73 @@
+//! `deltaflow load` and `deltaflow watch`, run as a user runs them.
+
+use std::fs;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use arrow_array::{Int64Array, RecordBatch};
+use itertools::Itertools;
+use parquet::arrow::ArrowWriter;
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+
+use crate::client::Engine;
+
+const SCHEMA: &str = "CREATE TABLE t (n bigint, note text);
+    CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS rows, count(DISTINCT n) AS kinds FROM t";
+
+fn deltaflow(engine: &Engine, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    command.args(arguments).args(["--http", &engine.server.http.to_string()]).env_remove("DELTAFLOW_TOKEN");
+    command.kill_on_drop(true);
+    command
+}
+
+/// All that it prints.
+async fn load(engine: &Engine, name: &str, content: impl AsRef<[u8]>, flags: &[&str]) -> String {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join(name), content).unwrap();
+    let output = deltaflow(engine, &["load", "t", name]).args(flags).current_dir(&folder).output().await.unwrap();
+    String::from_utf8([output.stderr, output.stdout].concat()).unwrap()
+}
+
+#[tokio::test]
+async fn a_load_that_stops_at_a_bad_row_carries_on_once_it_is_mended() {
+    let engine = Engine::with(SCHEMA).await;
+    let file = format!("n,note\n{}", (1..=50_000).map(|n| format!("{n},\"two\n\nlines\"\n\n")).join(""));
+    let stopped = load(&engine, "t.csv", file.replace("\n45000,", "\nmany,"), &[]).await;
+    assert!(stopped.starts_with("row 45000: ") && stopped.contains("the first 40,000 rows are loaded"), "{stopped}");
+
+    assert_eq!(load(&engine, "t.csv", &file, &[]).await, "10,000 rows loaded, 40,000 loaded before, 0 refused\n");
+    assert!(engine.get("/v1/views/totals").await.text.contains("[[50000,50000]]"));
+}
+
+#[tokio::test]
+async fn a_table_that_is_made_again_is_loaded_again() {
+    let engine = Engine::with("CREATE TABLE t (n int)").await;
+    for _ in 0..2 {
+        let report = load(&engine, "t.jsonl", "{\"n\": 1}\n \n{\"n\": \"x\"}", &["--skip-bad-rows"]).await;
+        assert!(
+            report.starts_with("row 2: ") && report.ends_with("1 rows loaded, 0 loaded before, 1 refused\n"),
+            "{report}"
+        );
+        engine.sql("DROP TABLE t; CREATE TABLE t (n int)").await.expect(200);
+    }
+}
+
+#[tokio::test]
+async fn a_watched_view_is_drawn_again_when_a_parquet_file_is_loaded() {
+    let engine = Engine::with(SCHEMA).await;
+    let mut watch = deltaflow(&engine, &["watch", "totals"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    let mut table = async || {
+        [lines.next_line().await, lines.next_line().await, lines.next_line().await].map(|line| line.unwrap().unwrap())
+    };
+    assert_eq!(table().await, ["rows  kinds", "   0      0", ""]);
+
+    let rows = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![7, 7, 8])) as _)]).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
+    writer.write(&rows).unwrap();
+    load(&engine, "t.parquet", writer.into_inner().unwrap(), &[]).await;
+    assert_eq!(table().await, ["rows  kinds", "   3      2", ""]);
+}
