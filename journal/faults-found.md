@@ -38,8 +38,9 @@ Since then seed 150 has passed, and so have 66 rounds of `damage-each-in-turn` a
 restarted, and exited each time with the bucket's 403 `RequestTimeTooSkewed`. The others went on, and no answer was wrong. But
 `docs/cluster.md` said that one wrong clock costs nothing.
 
-**Cause.** Every request to S3 is signed with the time, and is refused if that is over 15 minutes out. We state it as a limit, and
-the suite now asks only that the cluster carry on without that node.
+**Cause.** Every request to S3 is signed with the time, and is refused if that is over 15 minutes out. We state it as a limit. For
+a while the suite then skipped the restart, which was a weaker test than before. It is back: the node must say why it can't start, the
+cluster must carry on, and the node must rejoin once its clock is right.
 
 ## `cluster resize` panics in a debug build
 
@@ -85,3 +86,7 @@ engine's syncs off, and a single cut then gave 346 violations. With syncs on, no
 held back the answer. The syncs of ticks, of rows and of folders now hang one kind at a time.
 
 **No batch was ever a backlog.** Bulk came in fresh batches of 5,000, so the rules that admit late rows had never met a fault.
+
+**A lost commit would have passed.** Transactions were checked only for being whole, and one that vanishes from both its tables is
+whole. A second reading of the promises found this, and three more gaps: nothing went by the PostgreSQL protocol, status 500 passed
+for 503, and no shape had a squad that only merges, as every cluster of over 16 squads does.

@@ -74,7 +74,7 @@ pub struct Options {
     /// Each worker's budget. By default an engine takes half the machine, which leaves no room for three at once
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub memory: String,
-    /// The first of the 60 ports that a run uses
+    /// The first of the 70 ports that a run uses
     #[arg(long, default_value_t = 9_000)]
     pub base_port: u16,
     /// Where to make the run's folder, which is kept if the run fails

@@ -72,6 +72,13 @@ pub(crate) enum Event {
         exchange: Exchange,
     },
     Listed(Exchange),
+    Transferred {
+        number: u64,
+        is_by_postgres: bool,
+        outcome: Outcome,
+    },
+    /// The numbers of all the transfers that took effect.
+    Audited(Exchange),
     Fault {
         kind: String,
         nodes: Vec<String>,
@@ -90,6 +97,15 @@ pub(crate) enum Reading {
     Select,
     /// The view's own SQL, as a one-off query.
     Query,
+}
+
+/// What a client was told of its transaction.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    Committed,
+    Refused(String),
+    InDoubt,
 }
 
 /// One request and its answer.

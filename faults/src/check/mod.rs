@@ -10,6 +10,7 @@ mod oracle;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
+mod transactions;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use self::answers::Answers;
 use self::catalog::Catalog;
 use self::forward::Forward;
 use self::subscriptions::Subscriptions;
+use self::transactions::Transactions;
 use self::writes::Writes;
 use crate::record::{self, Entry, Event, Line, Millis, Promise, Violation};
 
@@ -50,9 +52,11 @@ pub fn expected_rows(path: &Path, view: &str, time: Millis) -> Result<Vec<String
 
 #[derive(Default)]
 struct Checker {
+    is_cluster: bool,
     verdict: Verdict,
     forward: Forward,
     writes: Writes,
+    transactions: Transactions,
     catalog: Catalog,
     subscriptions: Subscriptions,
     answers: Answers,
@@ -71,13 +75,21 @@ impl Checker {
     fn see(&mut self, line: Line, entry: &Entry) {
         let mut here = Place { line, clock: entry.clock, verdict: &mut self.verdict };
         self.forward.see(&entry.event, &mut here);
-        self.writes.see(&entry.event, &self.forward, &mut here);
+        self.writes.see(&entry.event, &self.forward, self.is_cluster, &mut here);
+        self.transactions.see(&entry.event, &mut here);
         self.catalog.see(&entry.event, &mut here);
         self.answers.see(&entry.event, &mut here);
         self.subscriptions.see(&entry.event, &mut self.forward, &mut self.answers, &mut here);
         match &entry.event {
             Event::Fault { kind, nodes } => {
                 *self.verdict.faults.entry(kind.clone()).or_default().entry(roles(nodes)).or_default() += 1
+            }
+            Event::Began { is_cluster } => self.is_cluster = *is_cluster,
+            // It means "call an operator", and a cluster is to get over all these faults without one.
+            Event::Wrote { exchange, .. } | Event::Read { exchange, .. } | Event::Subscribed { exchange, .. }
+                if self.is_cluster && exchange.status == Some(500) =>
+            {
+                here.violated(Promise::Progress, format!("status 500, where 503 is promised: {}", exchange.body));
             }
             Event::Breach(violation) => here.violated(violation.promise, &violation.what),
             _ => {}

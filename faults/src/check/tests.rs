@@ -7,7 +7,8 @@ use crate::record::{Entry, Promise};
 
 const NOW: i64 = 1_800_000_000_000;
 
-/// A batch with one late row is acknowledged, resent, seen by a subscriber and read. Another follows.
+/// A batch with one late row is acknowledged, resent, seen by a subscriber and read. Another follows. So do a
+/// read that fails for now, and a transaction.
 fn honest() -> Vec<Value> {
     let name = |sequence| json!({"producer": "till", "sequence": sequence});
     let exchange =
@@ -32,6 +33,10 @@ fn honest() -> Vec<Value> {
         json!({"read": {"view": "spenders", "how": "latest", "exchange": read}}),
         sending(2, json!([["Bo", "jam", 1, NOW - 12_000]])),
         wrote(2, exchange(10, 200, json!({"time": NOW + 100, "order": 0, "refused": [], "duplicate": false}))),
+        json!({"began": {"is_cluster": true}}),
+        json!({"read": {"view": "spenders", "how": "latest", "exchange": exchange(12, 503, json!({}))}}),
+        json!({"transferred": {"number": 7, "is_by_postgres": true, "outcome": "committed"}}),
+        json!({"audited": exchange(14, 200, json!({"rows": [[7]]}))}),
     ]
 }
 
@@ -64,6 +69,10 @@ fn each_lie_is_caught() {
         ("an ancient row is accepted", 10, "/sending/rows/0/3", json!(NOW - 60_000), Promise::Lateness),
         ("a seal is broken", 7, "/heard/lines/1/sealed", json!(NOW - 11_000), Promise::Lateness),
         ("a view is forgotten", 8, "/listed/body/rows", json!([]), Promise::Catalog),
+        ("an outage is called the end", 13, "/read/exchange/status", json!(500), Promise::Progress),
+        ("a commit is lost", 15, "/audited/body/rows", json!([]), Promise::KeptOnce),
+        ("a commit counts twice", 15, "/audited/body/rows", json!([[7], [7]]), Promise::KeptOnce),
+        ("a refused commit counts", 14, "/transferred/outcome", json!({"refused": ""}), Promise::KeptOnce),
     ];
     for (lie, line, field, value, promise) in lies {
         let mut events = honest();

@@ -13,7 +13,6 @@ use crate::schema::LATENESS;
 
 #[derive(Default)]
 pub(super) struct Writes {
-    is_cluster: bool,
     batches: HashMap<BatchName, Sent>,
     /// The line that first gave out each stamp and order.
     places: HashMap<(Millis, u64), Line>,
@@ -54,9 +53,8 @@ impl Applied<'_> {
 }
 
 impl Writes {
-    pub(super) fn see(&mut self, event: &Event, forward: &Forward, here: &mut Place) {
+    pub(super) fn see(&mut self, event: &Event, forward: &Forward, is_cluster: bool, here: &mut Place) {
         match event {
-            Event::Began { is_cluster } => self.is_cluster = *is_cluster,
             Event::Sending(batch) => {
                 let closed = forward.complete.at(here.line).map_or(0, |(_, time)| time);
                 let sent = Sent { batch: batch.clone(), clock: here.clock, closed, fate: Fate::InDoubt };
@@ -68,7 +66,7 @@ impl Writes {
             Event::Wrote { batch, is_impostor, exchange } => match (exchange.status, exchange.code()) {
                 (Some(409), "already_applied") => self.check_forgotten(batch, here),
                 (Some(409), "sequence_conflict") if *is_impostor => here.count("impostors refused"),
-                (Some(200 | 207), _) if !is_impostor => self.see_receipt(batch, exchange, here),
+                (Some(200 | 207), _) if !is_impostor => self.see_receipt(batch, exchange, is_cluster, here),
                 (Some(422), "too_late") if !is_impostor => self.see_refusal(batch, here),
                 // All its rows may be too late by now, and it applied nothing, which is all that matters.
                 (Some(422), "too_late") => {}
@@ -93,7 +91,7 @@ impl Writes {
         in_doubt.map(|sent| sent.closed).min().unwrap_or(Millis::MAX)
     }
 
-    fn see_receipt(&mut self, name: &BatchName, exchange: &Exchange, here: &mut Place) {
+    fn see_receipt(&mut self, name: &BatchName, exchange: &Exchange, is_cluster: bool, here: &mut Place) {
         let sent = self.batches.get_mut(name).expect("a batch is recorded before it is sent");
         let Some(receipt) = Receipt::parse(exchange) else {
             return here.violated(Promise::KeptOnce, format!("{name} got a malformed receipt: {}", exchange.body));
@@ -116,7 +114,7 @@ impl Writes {
         if let Some(line) = self.places.insert((receipt.stamp, receipt.order), here.line) {
             here.violated(Promise::KeptOnce, format!("{name} got the same stamp and order as line {line}"));
         }
-        sent.check_stamp(receipt.stamp, self.is_cluster, here);
+        sent.check_stamp(receipt.stamp, is_cluster, here);
         sent.check_lateness(&receipt, here);
         let count = self.applied_by_producer.entry(name.producer.clone()).or_default();
         *count += 1;

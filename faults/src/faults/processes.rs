@@ -4,14 +4,14 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use itertools::Itertools;
 use rustix::process::Signal;
 
 use super::{ANY_ROLE, Nemesis, OUR_ROLES};
 use crate::system::disk;
 use crate::system::shim::Switch;
-use crate::{PATIENCE, wait_until};
+use crate::{PATIENCE, stalled, wait_until};
 
 pub(super) fn kill(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(ANY_ROLE);
@@ -171,17 +171,28 @@ pub(super) fn wrong_clock(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.note(format!("its clock is out by {hours} hours"));
     nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, hours * 3_600)?;
     nemesis.endure()?;
-    // A bucket refuses what is signed with such a clock, so there the node has already failed, and can't start.
-    if nemesis.system.bucket.is_some() {
-        return nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, 0);
-    }
     // Then it starts with that clock, or another node fails and leaves it more say.
     let second = if nemesis.rng.bool() { node } else { nemesis.pick(&["store", "sequencer"]) };
     nemesis.note(format!("{} is killed", nemesis.node(second).name));
     nemesis.kill(&[second]);
     nemesis.sleep(0..1_500);
-    nemesis.recover()?;
+    if nemesis.system.bucket.is_some() { restart_unheard_by_bucket(nemesis, node, second) } else { nemesis.recover() }?;
     nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, 0)
+}
+
+/// A bucket refuses a node whose clock is wrong, so that one counts as dead. It must say why, and the rest must carry
+/// on. That it rejoins once its clock is right is checked as after any fault.
+fn restart_unheard_by_bucket(nemesis: &mut Nemesis, skewed: usize, killed: usize) -> Result<()> {
+    let reasons = |nemesis: &Nemesis| nemesis.node(skewed).mentions("RequestTimeTooSkewed");
+    let earlier = reasons(nemesis);
+    nemesis.system.launch(killed)?;
+    if killed == skewed {
+        let what = format!("{} to say that the bucket refuses its clock", nemesis.node(skewed).name);
+        ensure!(wait_until(PATIENCE, || reasons(nemesis) > earlier), stalled(&what));
+    } else {
+        nemesis.may_be_dead.remove(&killed);
+    }
+    nemesis.endure()
 }
 
 fn crash(nemesis: &mut Nemesis, nodes: &[usize]) -> Result<()> {

@@ -5,6 +5,7 @@ mod client;
 mod producer;
 mod reader;
 mod subscriber;
+mod teller;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -77,7 +78,7 @@ impl Load {
             load.finishing.spawn_on(producer::produce(load.client()), load.runtime.handle());
         }
         load.finishing.spawn_on(producer::pour(load.client(), rows_per_second), load.runtime.handle());
-        load.runtime.spawn(producer::transfer(load.client()));
+        load.runtime.spawn(teller::transfer_by_http(load.client()));
         load.runtime.spawn(catalog::churn(load.client()));
         load.runtime.spawn(catalog::list(load.client()));
         for _ in 0..3 {
@@ -86,6 +87,7 @@ impl Load {
         for habit in [Habit::Faithful, Habit::Faithful, Habit::Fresh, Habit::Rewinding, Habit::Sleepy] {
             load.runtime.spawn(subscriber::subscribe(load.client(), habit));
         }
+        load.runtime.spawn(teller::transfer_by_postgres(load.client()));
         Ok(load)
     }
 
@@ -133,6 +135,7 @@ impl Load {
         self.finishing.close();
         self.within_patience("settling the last batches", async |_| self.finishing.wait().await)?;
         self.await_complete("at the end")?;
+        self.within_patience("listing the transactions", teller::audit)?;
         self.within_patience("reading every view from every gateway", reader::read_everything)
     }
 

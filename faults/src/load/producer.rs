@@ -80,15 +80,6 @@ pub(super) async fn overload(mut client: Client) {
     senders.join_all().await;
 }
 
-/// Inserts into two tables in one transaction. Its fate doesn't matter, so long as both share it.
-pub(super) async fn transfer(mut client: Client) {
-    loop {
-        let number = client.shared.fresh_number();
-        client.sql(&format!("INSERT INTO debits VALUES ({number}); INSERT INTO refunds VALUES ({number})")).await;
-        nap(50).await;
-    }
-}
-
 pub(super) async fn send_wave(client: &mut Client, table: Table) {
     let wave = client.shared.fresh_number();
     let batch = Batch::wave(table, BatchName { producer: format!("wave-{wave}"), sequence: 1 }, wave);

@@ -146,7 +146,8 @@ impl System {
     fn founding_arguments(&self) -> Vec<String> {
         let layout = self.shape.layout();
         let mut arguments = self.size_arguments(layout);
-        arguments.extend([format!("--squads={}", layout.squads), "--threads=2".to_owned()]);
+        arguments.extend([format!("--squads={}", layout.squads), format!("--mergers={}", layout.mergers)]);
+        arguments.push("--threads=2".to_owned());
         arguments.extend([format!("--memory={}", self.memory), format!("--base-port={}", self.base_port)]);
         arguments.extend(self.bucket.iter().map(|bucket| format!("--bucket={bucket}")));
         arguments.extend(self.is_isolated.then(|| "--isolate".to_owned()));
@@ -160,7 +161,8 @@ impl System {
         self.server.take().map(|mut dead| dead.wait()).transpose()?;
         let (data, http) = (self.folder.join("serve"), format!("127.0.0.1:{}", self.base_port));
         let mut serve = self.command("serve.log")?;
-        serve.args(["serve", "--workers", "3", "--http", &http, "--pg", "127.0.0.1:0", "--data"]).arg(&data);
+        let pg = format!("127.0.0.1:{}", self.base_port + 1);
+        serve.args(["serve", "--workers", "3", "--http", &http, "--pg", &pg, "--data"]).arg(&data);
         serve.args(["--memory", &self.memory]);
         let pid = self.server.insert(serve.spawn()?).id();
         (self.nodes, self.gateways) = (vec![Node::server(pid, data)], vec![http]);

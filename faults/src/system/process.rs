@@ -62,7 +62,12 @@ impl Node {
 
     /// How often it has panicked, in all its lives.
     pub(crate) fn panics(&self) -> usize {
-        String::from_utf8_lossy(&self.log()).matches(" panicked at ").count()
+        self.mentions(" panicked at ")
+    }
+
+    /// How often its log has these words.
+    pub(crate) fn mentions(&self, words: &str) -> usize {
+        String::from_utf8_lossy(&self.log()).matches(words).count()
     }
 
     fn log(&self) -> Vec<u8> {

@@ -11,6 +11,8 @@ pub enum Shape {
     WideCluster,
     /// Fifteen nodes: two squads that share the work, and a spare.
     Squads,
+    /// Seventeen nodes: two such squads, and a third that only merges what they find, as in the largest clusters.
+    Mergers,
 }
 
 /// How a cluster's workers are arranged.
@@ -18,15 +20,17 @@ pub enum Shape {
 pub(crate) struct Layout {
     pub workers: usize,
     pub squads: usize,
+    pub mergers: usize,
     pub processes_per_cell: usize,
 }
 
 impl Shape {
     pub(crate) fn layout(self) -> Layout {
         match self {
-            Self::Serve | Self::Cluster => Layout { workers: 2, squads: 1, processes_per_cell: 1 },
-            Self::WideCluster => Layout { workers: 5, squads: 1, processes_per_cell: 2 },
-            Self::Squads => Layout { workers: 5, squads: 2, processes_per_cell: 1 },
+            Self::Serve | Self::Cluster => Layout { workers: 2, squads: 1, mergers: 0, processes_per_cell: 1 },
+            Self::WideCluster => Layout { workers: 5, squads: 1, mergers: 0, processes_per_cell: 2 },
+            Self::Squads => Layout { workers: 5, squads: 2, mergers: 0, processes_per_cell: 1 },
+            Self::Mergers => Layout { workers: 7, squads: 3, mergers: 1, processes_per_cell: 1 },
         }
     }
 }
