@@ -22,6 +22,15 @@ fn the_code_names_only_journal_entries_that_exist() {
 }
 
 #[test]
+fn the_journals_index_lists_every_entry() {
+    let index = fs::read_to_string(root().join("journal/README.md")).unwrap();
+    let names =
+        fs::read_dir(root().join("journal")).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let unlisted = Vec::from_iter(names.filter(|name| name != "README.md" && !index.contains(&format!("({name})"))));
+    assert_eq!(unlisted, [""; 0]);
+}
+
+#[test]
 fn links_between_documents_lead_somewhere() {
     for document in tree().iter().filter(|path| has(path, "md")) {
         let text = fs::read_to_string(document).unwrap();

@@ -13,7 +13,7 @@ use deltaflow_plan::{Among, Route};
 use serde::{Deserialize, Serialize};
 
 use super::Outlet;
-use super::post::{ExchangeId, Outbox};
+use super::switchboard::{ExchangeId, Outbox};
 use crate::PIECE_ROWS;
 use crate::operators::{Operator, Pace, Pieces, Preparation};
 

@@ -1,7 +1,7 @@
 //! Connects operators: directly on one worker, and through timely where rows change workers.
 //!
 //! ```text
-//! operator ─▶ outlet ─▶ operator ─▶ outlet ─▶ sender ══ post ══▶ receiver ─▶ operator
+//! operator ─▶ outlet ─▶ operator ─▶ outlet ─▶ sender ══ switchboard ══▶ receiver ─▶ operator
 //! ```
 //!
 //! A worker's share of a time is complete as soon as its own inputs' shares are, unless rows come from the others. So
@@ -13,7 +13,7 @@ mod channel;
 mod exchange;
 mod harness;
 mod outlet;
-mod post;
+mod switchboard;
 mod waiting;
 
 use std::cell::Cell;
@@ -23,7 +23,7 @@ pub(crate) use self::agenda::{Agenda, Running};
 pub(crate) use self::channel::{Channel, Network};
 pub(crate) use self::harness::{Harness, Inlet};
 pub(crate) use self::outlet::{Outlet, Subscription};
-pub(crate) use self::post::Post;
+pub(crate) use self::switchboard::Switchboard;
 
 /// The work done for one operator on one worker.
 #[derive(Default)]

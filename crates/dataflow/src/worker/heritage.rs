@@ -53,6 +53,12 @@ impl Worker {
         let outlet = Outlet::default();
         let rows = outlet.subscribe(self.now);
         self.background.deliver(Box::new(former.into_iter().flatten()), self.now, outlet, Rc::downgrade(&rows));
-        Some(self.post.open(&mut self.agenda, [rows].into_iter(), (route, Box::new(|rows| rows)), meter, self.now))
+        Some(self.switchboard.open(
+            &mut self.agenda,
+            [rows].into_iter(),
+            (route, Box::new(|rows| rows)),
+            meter,
+            self.now,
+        ))
     }
 }

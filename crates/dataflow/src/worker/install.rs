@@ -106,9 +106,15 @@ impl Worker {
                 _ => prepare,
             }
         };
-        if let Some(route) = route.filter(|&route| *route != Route::Stay && self.post.has_peers()) {
+        if let Some(route) = route.filter(|&route| *route != Route::Stay && self.switchboard.has_peers()) {
             let inputs = inputs.into_iter().map(|(_, subscription)| subscription);
-            return vec![self.post.open(&mut self.agenda, inputs, (route.clone(), preparation()), meter, self.now)];
+            return vec![self.switchboard.open(
+                &mut self.agenda,
+                inputs,
+                (route.clone(), preparation()),
+                meter,
+                self.now,
+            )];
         }
         let inlet = |(port, subscription)| Inlet::new(port, subscription, route.map(|_| preparation()));
         inputs.into_iter().map(inlet).collect()

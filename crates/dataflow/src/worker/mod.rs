@@ -30,7 +30,7 @@ use self::sink::Sink;
 use crate::arrangement::Arrangement;
 use crate::collector::{Event, Purpose, SinkId};
 use crate::engine::Shared;
-use crate::wiring::{Agenda, Network, Outlet, Post, Running};
+use crate::wiring::{Agenda, Network, Outlet, Running, Switchboard};
 use crate::{Memory, Opening, Report, Run, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy.
@@ -68,7 +68,7 @@ pub(crate) struct Leader {
 struct Worker {
     /// Among the workers of its cell.
     index: usize,
-    post: Post,
+    switchboard: Switchboard,
     /// The time of the last tick.
     now: CommitTime,
     /// Sends an empty chunk at every tick.
@@ -108,7 +108,7 @@ struct Installed {
 pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &Shared) {
     let (index, mut network) = (allocator.index(), Network::new(allocator));
     let mut mailbox = Mailbox::new(&mut network, leader);
-    let mut worker = Worker::new(index, Post::new(index, network.channel()), shared, state);
+    let mut worker = Worker::new(index, Switchboard::new(index, network.channel()), shared, state);
     let mut next_rounds = Instant::now();
 
     while !shared.stopping.load(Ordering::Relaxed) {
@@ -127,10 +127,10 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
 }
 
 impl Worker {
-    fn new(index: usize, post: Post, shared: &Shared, state: WorkerState) -> Self {
+    fn new(index: usize, switchboard: Switchboard, shared: &Shared, state: WorkerState) -> Self {
         Self {
             index,
-            post,
+            switchboard,
             now: CommitTime::default(),
             clock: Outlet::default(),
             memory: Arc::clone(&shared.memory),
@@ -153,9 +153,9 @@ impl Worker {
 
     /// Says whether there is more to do at once.
     fn work(&mut self, report: &dyn Fn(Report)) -> bool {
-        self.post.receive();
+        self.switchboard.receive();
         self.agenda.sweep(self.now);
-        self.post.send();
+        self.switchboard.send();
         let has_more = self.background.work(&self.graph, self.index, report);
         has_more || self.agenda.has_work()
     }
@@ -209,7 +209,7 @@ impl Worker {
         for (_, node) in self.nodes.extract_if(.., |&id, _| !self.graph.contains(id)) {
             self.retired_updates += node.running.meter.updates.get();
         }
-        self.post.forget_closed();
+        self.switchboard.forget_closed();
     }
 
     /// The nodes of the tables and of `views`.

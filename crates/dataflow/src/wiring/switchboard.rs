@@ -21,7 +21,7 @@ use crate::operators::Preparation;
 /// Exchanges are numbered as they are opened, which every worker does in the same order.
 pub(super) type ExchangeId = u64;
 
-pub(crate) struct Post {
+pub(crate) struct Switchboard {
     worker: usize,
     channel: Channel<Bundle>,
     outbox: Rc<RefCell<Outbox>>,
@@ -46,7 +46,7 @@ pub(crate) struct Bundle {
     frontiers: Arc<[(ExchangeId, CommitTime)]>,
 }
 
-impl Post {
+impl Switchboard {
     pub(crate) fn new(worker: usize, channel: Channel<Bundle>) -> Self {
         let outbox = Outbox { shares: vec![Vec::new(); channel.workers()], frontiers: Vec::new() };
         let outbox = Rc::new(RefCell::new(outbox));
