@@ -11,6 +11,7 @@ use deltaflow::serve::{Options, Server};
 use deltaflow_log::SystemClock;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::sql::SCHEMA;
 
@@ -31,6 +32,8 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
         Options { data: folder.path().into(), http: any_port, pg: any_port, token: None, workers: 1, memory: None };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let server = runtime.block_on(async {
+        // Rust's `main` would ignore it. Under libFuzzer's, a write to a closed socket would end the search.
+        drop(signal(SignalKind::pipe()).unwrap());
         let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
         server.ready().await.map(|()| server).unwrap()
     });

@@ -169,8 +169,8 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
         }
         // PostgreSQL makes a date of much that is not in ISO 8601, such as two texts that chance has run together.
         (Err(error), None) if agreement == Agreement::Nested && error.code == Code::InvalidDatetime => true,
-        // Its dates go on for longer than ours.
-        (Err(error), None) if year_refused(error).is_some_and(|year| year >= 200_000) => true,
+        // Its dates go on for longer than ours, and chance gets there. Each function alone is held to its exact range.
+        (Err(error), None) if agreement == Agreement::Nested && error.code == Code::DatetimeOverflow => true,
         // It notices a stray escape at the end of a pattern only if the text matches that far.
         (Err(error), None) => is_our_limit(error) || error.message.starts_with("LIKE pattern must not end"),
         (Ok(_), Some(_)) => false,
@@ -189,10 +189,6 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
         }
         (Ok(_), None) => false,
     }
-}
-
-fn year_refused(error: &Error) -> Option<u32> {
-    error.message.split_once("out of range: ")?.1.trim_start_matches('"').split('-').next()?.parse().ok()
 }
 
 /// What PostgreSQL can do and we have chosen not to.

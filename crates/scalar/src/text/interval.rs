@@ -100,7 +100,8 @@ impl Total {
             [hours, minutes, seconds] => [hours, minutes, seconds],
             _ => return None,
         };
-        (minutes.parse::<u8>().ok()? < 60 && seconds.parse::<f64>().ok()? < 61.0).then_some(())?;
+        (!hours.contains('.') && minutes.parse::<u8>().ok()? < 60 && seconds.parse::<f64>().ok()? < 61.0)
+            .then_some(())?;
         self.add(negative, hours, Unit::Hour)?;
         self.add(negative, minutes, Unit::Minute)?;
         self.add(negative, seconds, Unit::Second)
