@@ -41,6 +41,10 @@ So the usual seeds catch blunders, and a change to the planner's facts or to an 
 **What it found.** `sum(DISTINCT x)` lost the scale of a bare `numeric`. Views with `EXCEPT ALL` or `INTERSECT ALL` over numerics
 were refused. `= ANY ((a) UNION (b))` didn't parse. A comparison with `now()` on both sides, one of them inside a `CASE`, was
 refused, which led to [the clock as a relation](planning-now.md). It also found that PostgreSQL 15 fails on `SELECT min(x) ... FETCH FIRST 1 ROWS WITH TIES` when it
-reads the minimum from an index. One early run on several workers hung; about 40 replays of its seed and some thousands of other seeds have not.
+reads the minimum from an index.
+
+Later features brought two wrong answers: a correlated subquery over a `LIMIT` with ties, and a `string_agg` that was made in part before a join,
+as a sum may be. The second passed the usual seeds, and first failed at seed 966. On c541d27, seeds 2000..4000, 10000..11400 and 20000..21600 all pass,
+but for 8 of those 5,000 that were too slow for PostgreSQL. One early run on several workers hung. It has never done so again, and we don't know why it did.
 
 **Choice.** PostgreSQL. Look again at the generator whenever the planner gains a shortcut: plant a bug in it, and see whether a seed fails.

@@ -79,6 +79,9 @@ fn functions_of_many_or_special_arguments_agree() {
             let real = |text| Term::quoted(text).cast(Type::Float4);
             compare("in", &[column(ty, 0), real("0.1"), real("9007199254740993"), Term::number("1.5")]);
         }
+        for template in ["Hh12 Mi Am fmdd Day dAY Mon mOn tz", r#"\"DD\" "a\"DD\\" \DD "\"#] {
+            compare("to_char", &[column(Type::TimestampTz, 0), Term::quoted(template)]);
+        }
         compare("format", &[Term::quoted("%s%% of %s."), column(Type::Bool, 0), text]);
         let small = |copy| Term::call("%", &[column(Type::Int4, copy), Term::number("30")]);
         compare("make_timestamp", &[Term::number("2024"), Term::number("2"), small(0), small(1), small(2), money(0)]);

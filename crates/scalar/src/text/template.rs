@@ -30,9 +30,6 @@ enum Piece {
 
 pub(crate) fn format_timestamp(timestamp: i64, template: &str, out: &mut Vec<u8>) {
     let (pieces, mut rest) = (pieces(timestamp), template.as_bytes());
-    let starts_with = |text: &[u8], pattern: &str| {
-        text.get(..pattern.len()).is_some_and(|start| start.eq_ignore_ascii_case(pattern.as_bytes()))
-    };
     while !rest.is_empty() {
         let padded = !starts_with(rest, "FM");
         rest = if padded { rest } else { &rest[2..] };
@@ -41,10 +38,10 @@ pub(crate) fn format_timestamp(timestamp: i64, template: &str, out: &mut Vec<u8>
                 piece.print(&rest[..pattern.len()], padded, out);
                 pattern.len()
             }
-            (None, [b'"', quoted @ ..]) => {
-                let length = quoted.iter().take_while(|&&byte| byte != b'"').count();
-                out.extend_from_slice(&quoted[..length]);
-                length + 2
+            (None, [b'"', quoted @ ..]) => copy_quoted(quoted, out) + 2,
+            (None, [b'\\', b'"', ..]) => {
+                out.push(b'"');
+                2
             }
             (None, _) => {
                 out.extend(rest.first());
@@ -53,6 +50,24 @@ pub(crate) fn format_timestamp(timestamp: i64, template: &str, out: &mut Vec<u8>
         };
         rest = rest.get(consumed..).unwrap_or_default();
     }
+}
+
+/// A pattern is written in one case, but that the name of a month or a day may begin with a capital.
+fn starts_with(text: &[u8], pattern: &str) -> bool {
+    let start = text.get(..pattern.len()).filter(|start| start.eq_ignore_ascii_case(pattern.as_bytes()));
+    let free = usize::from(["MONTH", "MON", "DAY", "DY"].contains(&pattern));
+    start.is_some_and(|start| start == pattern.as_bytes() || !start[free..].iter().any(u8::is_ascii_uppercase))
+}
+
+/// Copies up to the closing quote, and says how far on that is.
+fn copy_quoted(quoted: &[u8], out: &mut Vec<u8>) -> usize {
+    let mut length = 0;
+    while quoted.get(length).is_some_and(|&byte| byte != b'"') {
+        length += usize::from(matches!(quoted[length..], [b'\\', _, ..]));
+        out.push(quoted[length]);
+        length += 1;
+    }
+    length
 }
 
 impl Piece {
