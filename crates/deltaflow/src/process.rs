@@ -16,7 +16,7 @@ use tracing_subscriber::EnvFilter;
 
 /// These threads only move bytes and wait. More of them would take turns on the cores that the workers need.
 const MOST_ASYNC_THREADS: usize = 4;
-const SMALL_NICENESS: i32 = 15;
+const SMALL_NICENESS: i32 = 5;
 const SMALL_BLOCKING_THREADS: usize = 4;
 /// Threads for blocking work take jobs in turn, so with a long wait all those that one burst started would stay for good.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(250);
