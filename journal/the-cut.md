@@ -68,8 +68,21 @@ their plan, and cost two ticks more than in a lone cell.
 | more cells than nodes, moved whole | Each tick's fixed cost, several times over, for good. |
 | the number of cells is fixed, and each changes its number of workers (chosen) | Growth ends at 16 processes a cell. Changing the cut is a rebuilding. |
 
-A new twin starts from the other's checkpoint, whatever its size. Rows of tables and of crossings are routed to their new
-workers, the other nodes catch up with those, and no other cell knows.
+A new twin starts from the other's checkpoint, whatever its size, and no other cell knows. Rows are routed to their new workers
+wherever the plan knows how they were placed, and the other nodes catch up with those. With 19 million scans under Marrow's
+views, `deltaflow serve` took this much processor time to be ready again, one run each:
+
+| from a checkpoint of 4 workers, or for the last column 8 | the same size | doubled | halved |
+| --- | --- | --- | --- |
+| none: from the log's tables | 114 s | | |
+| moving only tables, and what other cells feed | 1.5 s | 77 s | 63 s |
+| moving all that has a known place (chosen) | 1.5 s | 25 s | 22 s |
+
+## Telling a slow view from an outage
+
+A lone cell suspends a view that falls behind its tables, and lets input wait only for a majority of its views. Neither can be
+judged by one front: all its views stop when any squad does, and it may hold just one. So each cell greets the fronts once a
+second, with how far its tables have got and how many of its views keep up.
 
 ## Measured
 
@@ -95,6 +108,6 @@ The busiest is the first worker of the first cell, where the overall top-k lists
 - Dividing a load among workers, we assumed that each gets one share. A key's copies wrap around, so a worker can get two. The
   oracle failed on 45 seeds of 80, before the change was committed.
 
-**Limits.** Spreading a join's possibly hot keys happens twice, among cells and among workers, so its other side is held up to
-18 times with 16 cells of 8 workers. Whatever has no key at all (a grand total, one overall top-k, a recursion) ends on one worker
-of the first merger.
+**Limits.** While a new view catches up, no cell completes a checkpoint, so letters and the log pile up. Spreading a join's
+possibly hot keys happens twice, among cells and among workers, so its other side is held up to 18 times with 16 cells of 8
+workers. Whatever has no key at all (a grand total, one overall top-k, a recursion) ends on one worker of the first merger.

@@ -1,6 +1,6 @@
 //! Starts and stops this process's workers, and hands each its part of a command.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Shutdown, TcpStream};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle, Thread};
 
 use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId};
-use deltaflow_plan::{Among, Node, Place, Route};
+use deltaflow_plan::{Among, Node, NodeId, Place, Route};
 use itertools::Itertools;
 use timely::communication::allocator::zero_copy::initialize::{CommsGuard, initialize_networking_from_sockets};
 use timely::communication::allocator::{AllocatorBuilder, ProcessBuilder};
@@ -16,7 +16,7 @@ use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 
 use crate::collector::Event;
 use crate::worker::{self, Leader, Order};
-use crate::{Command, Inbox, Memory, Report, WorkerState, WorkerStats, collector};
+use crate::{Command, Heritage, Inbox, Memory, Report, WorkerState, WorkerStats, collector};
 
 /// This process's part of a cell. Dropping it stops the workers, and the other processes see it fail.
 ///
@@ -29,6 +29,8 @@ pub struct Engine {
     events: Option<Arc<mpsc::Sender<Vec<Event>>>>,
     workers: usize,
     tables: BTreeMap<TableId, Table>,
+    /// The nodes in a checkpoint of another size, until the first install.
+    inherited: Option<BTreeSet<NodeId>>,
     threads: Option<WorkerGuards<()>>,
     collector: Option<JoinHandle<()>>,
     sockets: Vec<TcpStream>,
@@ -88,6 +90,7 @@ impl Engine {
             workers,
             events: None,
             tables: BTreeMap::new(),
+            inherited: restored.first().and_then(|state| state.heritage.as_ref()).map(Heritage::nodes),
             threads: None,
             collector: None,
             sockets: Vec::new(),
@@ -124,7 +127,10 @@ impl Engine {
                     self.tables.insert(table.id, table.clone());
                 }
                 let graph = self.shared.place.cut.apply(graph, views.iter_mut().map(|(_, plan, _)| plan));
-                vec![Order::Install { graph: Arc::new(graph), tables, views }; self.workers]
+                let homes =
+                    |saved: BTreeSet<_>| graph.homes().into_iter().filter(move |(node, _)| saved.contains(node));
+                let heirs = self.inherited.take().into_iter().flat_map(homes).collect();
+                vec![Order::Install { graph: Arc::new(graph), tables, views, heirs }; self.workers]
             }
             Command::Drop { tables, views } => {
                 self.tables.retain(|table, _| !tables.contains(table));

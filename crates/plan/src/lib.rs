@@ -20,6 +20,7 @@ mod facts;
 mod failures;
 mod family;
 mod frames;
+mod homes;
 mod lower;
 mod node;
 mod planner;

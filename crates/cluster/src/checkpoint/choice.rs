@@ -18,7 +18,7 @@ pub(crate) struct Choice {
 }
 
 /// `members` are the cell's nodes, by process, and `held` says which nodes hold which parts. A checkpoint of another
-/// shape will do, but less well, since most of its state has to be worked out again.
+/// shape will do, but less well, since all its state has to be dealt out again.
 pub(crate) fn choose(
     cell: Incarnation,
     members: &[usize],

@@ -1,15 +1,16 @@
 //! Takes up the state of a cell that had another number of workers.
 //!
-//! Only tables, and nodes that other cells feed, hold what this cell can't work out again. Their old rows are routed
-//! to their new workers as if they were opening content. All other nodes then catch up with those, as a new view does.
+//! Where the plan knows how a node's rows are placed, its old rows are routed to their new workers, as if they were
+//! opening content. That covers tables and all that other cells feed. The rest catch up with those, as a new view does.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use deltaflow_plan::{Among, Node, NodeId, Route};
+use deltaflow_plan::{Among, NodeId, Route};
 
 use super::Worker;
 use crate::arrangement::Snapshot;
-use crate::operators::{self, Pieces};
+use crate::operators::{self, Pieces, Preparation};
 use crate::wiring::{Inlet, Meter, Outlet};
 use crate::{TraceId, WorkerState};
 
@@ -22,7 +23,7 @@ pub struct Heritage {
 
 impl WorkerState {
     /// A state for each of a process's `threads`, given some of the `states` of a cell of so many `workers`, each with
-    /// its worker's index. Between them, the new cell's processes must be given each state once.
+    /// its worker's index. Between them, the new cell's processes must be given each state once, and the first some.
     pub fn inherit(states: Vec<(usize, Self)>, workers: usize, threads: usize) -> Vec<Self> {
         let mut heritages = vec![Heritage { workers, states: Vec::new() }; threads];
         states.into_iter().enumerate().for_each(|(index, state)| heritages[index % threads].states.push(state));
@@ -30,20 +31,23 @@ impl WorkerState {
     }
 }
 
+impl Heritage {
+    /// The nodes that have state, which are the same for every former worker.
+    pub(crate) fn nodes(&self) -> BTreeSet<NodeId> {
+        self.states.iter().flat_map(|(_, state)| &state.traces).map(|(trace, _)| trace.node).collect()
+    }
+}
+
 impl Worker {
-    /// The way in for the node's former rows, if it is to be given any.
-    pub(super) fn inherit(&mut self, id: NodeId, meter: &Rc<Meter>) -> Option<Inlet> {
-        let route = match self.graph.node(id) {
-            Node::Table(table) => Route::Hash(table.placement()),
-            _ => self.graph.crossing(id)?.1.clone(),
-        };
-        let Heritage { workers, states } = self.heritage.as_ref()?;
+    /// The way in for the node's former rows, which go where `route` says.
+    pub(super) fn inherit(&mut self, id: NodeId, route: Route, meter: &Rc<Meter>) -> Inlet {
+        let Heritage { workers, states } = self.heritage.as_ref().expect("every worker inherits, or none does");
         let mut former: Vec<Pieces> = Vec::new();
         for (worker, state) in states {
             let formats = operators::formats(&self.graph, id).into_iter().enumerate();
             let snapshot = |(index, format)| {
                 let trace = state.traces.iter().find(|(trace, _)| *trace == TraceId { node: id, index });
-                Snapshot::new(format, trace.expect("a checkpoint holds every table and crossing").1.clone())
+                Snapshot::new(format, trace.expect("every worker saved the same nodes").1.clone())
             };
             let rows = operators::input(&self.graph, id, self.now, formats.map(snapshot).collect());
             let (route, among, worker) = (route.clone(), Among::Workers(*workers), *worker);
@@ -53,12 +57,7 @@ impl Worker {
         let outlet = Outlet::default();
         let rows = outlet.subscribe(self.now);
         self.background.deliver(Box::new(former.into_iter().flatten()), self.now, outlet, Rc::downgrade(&rows));
-        Some(self.switchboard.open(
-            &mut self.agenda,
-            [rows].into_iter(),
-            (route, Box::new(|rows| rows)),
-            meter,
-            self.now,
-        ))
+        let unprepared: Preparation = Box::new(|rows| rows);
+        self.switchboard.open(&mut self.agenda, [rows].into_iter(), (route, unprepared), meter, self.now)
     }
 }

@@ -11,7 +11,7 @@ use deltaflow_model::ViewId;
 use deltaflow_plan::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
 
 use super::sink::Sink;
-use super::{Installed, Worker};
+use super::{Heirs, Installed, Worker};
 use crate::arrangement::Arrangement;
 use crate::collector::{Event, NewView, Purpose, SinkId, Watch};
 use crate::operators::{self, Operator, Preparation};
@@ -19,27 +19,34 @@ use crate::wiring::{Harness, Inlet, Meter, Outlet, Subscription};
 use crate::{Opening, TraceId};
 
 impl Worker {
-    pub(super) fn install(&mut self, graph: &Graph, tables: &[NodeId], views: Vec<(ViewId, ViewPlan, Opening)>) {
+    pub(super) fn install(
+        &mut self,
+        graph: &Graph,
+        tables: &[NodeId],
+        views: Vec<(ViewId, ViewPlan, Opening)>,
+        heirs: &Heirs,
+    ) {
         let selected = views.iter().flat_map(|(_, plan, _)| plan.selections()).map(|selection| selection.node);
         let mut new = graph.reachable(tables.iter().copied().chain(selected));
         new.retain(|&id| !self.graph.contains(id));
         let opening = views.first().map_or(Opening::Content, |&(.., opening)| opening);
-        new.into_iter().for_each(|id| self.add_node(graph.node(id), opening));
+        new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, heirs.get(&id).cloned()));
         self.installs += 1;
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));
         self.restored.clear();
         self.heritage = None;
     }
 
-    /// `opening` says what is first sent between cells.
-    fn add_node(&mut self, node: &Node, opening: Opening) {
+    /// `opening` says what is first sent between cells. A node with a `home` inherits its state.
+    fn add_node(&mut self, node: &Node, opening: Opening, home: Option<Route>) {
         let (id, now) = (self.graph.add(node.clone()), self.now);
         let runs_here = self.place.is_in(self.graph.tier(id));
         if !runs_here && self.graph.crossing(id).is_none() {
             return;
         }
         let formats = operators::formats(&self.graph, id);
-        let is_empty = !formats.is_empty() && !self.restored.contains_key(&TraceId { node: id, index: 0 });
+        let is_empty =
+            !formats.is_empty() && home.is_none() && !self.restored.contains_key(&TraceId { node: id, index: 0 });
         let restore = |(index, format)| {
             let runs = self.restored.remove(&TraceId { node: id, index }).unwrap_or_default();
             Arrangement::new(format, &self.memory, now, runs)
@@ -53,8 +60,7 @@ impl Worker {
         let mut inlets = match self.graph.crossing(id) {
             _ if !runs_here => return,
             Some((input, route)) => {
-                let is_new = is_empty && self.heritage.is_none();
-                assert_eq!(is_new, opening == Opening::Content, "{id} would miss what other cells sent it before");
+                assert_eq!(is_empty, opening == Opening::Content, "{id} would miss what other cells sent it before");
                 vec![self.import(id, self.graph.tier(input), route.clone(), opening)]
             }
             None => {
@@ -62,7 +68,7 @@ impl Worker {
                 self.connect(inputs, node.route(), &*operator, &meter)
             }
         };
-        inlets.extend(self.inherit(id, &meter));
+        inlets.extend(home.map(|route| self.inherit(id, route, &meter)));
         let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
         self.nodes.insert(id, Installed { running, arrangements, opening: now });
         if let Node::Table(_) = node {

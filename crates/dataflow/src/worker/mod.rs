@@ -18,7 +18,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
-use deltaflow_plan::{Graph, NodeId, Place, ViewPlan};
+use deltaflow_plan::{Graph, NodeId, Place, Route, ViewPlan};
 use serde::{Deserialize, Serialize};
 use timely::communication::Allocator;
 
@@ -47,6 +47,7 @@ pub(crate) enum Order {
         graph: Arc<Graph>,
         tables: Vec<NodeId>,
         views: Vec<(ViewId, ViewPlan, Opening)>,
+        heirs: Heirs,
     },
     Drop {
         tables: Vec<TableId>,
@@ -58,6 +59,9 @@ pub(crate) enum Order {
     /// From other cells, by way of the collector.
     Arrived(Vec<Arrival>),
 }
+
+/// The nodes that take over state from a cell of another size, each with the route to its workers.
+pub(crate) type Heirs = BTreeMap<NodeId, Route>;
 
 /// The first worker's ties to the outside.
 pub(crate) struct Leader {
@@ -163,7 +167,7 @@ impl Worker {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Tick { time, rows } => self.tick(time, rows),
-            Order::Install { graph, tables, views } => self.install(&graph, &tables, views),
+            Order::Install { graph, tables, views, heirs } => self.install(&graph, &tables, views, &heirs),
             Order::Drop { tables, views } => self.remove(&tables, views),
             Order::Checkpoint { views } => {
                 let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
