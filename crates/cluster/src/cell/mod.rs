@@ -16,6 +16,7 @@ mod currency;
 mod driver;
 mod footprint;
 mod memory;
+mod newcomers;
 mod opening;
 mod pace;
 mod process;

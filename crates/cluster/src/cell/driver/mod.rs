@@ -16,6 +16,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::footprint::Footprint;
 use super::opening::Opened;
+use super::newcomers::Newcomers;
 use super::pace::{Pace, Pacer};
 use super::process::{Process, STATS_EVERY};
 use super::publisher::{GREET_EVERY, Publisher};
@@ -43,6 +44,7 @@ pub(super) struct Driver {
     /// Of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
     pacer: Pacer,
+    newcomers: Newcomers,
     /// For how long the driver had been running when it last woke, and when that was.
     running: Duration,
     woke: Instant,
@@ -73,6 +75,7 @@ impl Driver {
             planner,
             build,
             footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
+            newcomers: Newcomers::default(),
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::new(host.place, writer.clone()),
@@ -122,10 +125,9 @@ impl Driver {
 
     fn pace(&mut self) -> Pace {
         self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(LONGEST_GAP);
-        let mut views: Vec<_> =
-            self.publisher.feed.listing().views.values().filter_map(|view| view.complete()).collect();
+        let (applied, views) = (*self.publisher.applied.borrow(), self.publisher.feed.listing().views);
+        let mut views = self.newcomers.pace_setters(applied, views.iter().map(|(&id, view)| (id, view.complete())));
         // Whether a slow view is alone, or in the majority, is a question about the views of all fronts.
-        let applied = *self.publisher.applied.borrow();
         let elsewhere = self.publisher.post.punctual_views_elsewhere(applied.saturating_sub(3 * GREET_EVERY));
         views.extend(std::iter::repeat_n(applied, elsewhere));
         self.pacer.review(self.running, applied, &mut views)
