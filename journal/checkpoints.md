@@ -18,6 +18,16 @@ The two rows differ in their machine, and in the engine's version, far more than
 that replay costs about what the ticks cost when they were live. So a cell with few cores to spare needs a recent checkpoint
 more than a fast load. The last row was killed 2 s after a checkpoint; 5 s is the worst case.
 
+**Where it stands.** The same command with `--kill-after 30`, one run each. The files were in the page cache.
+
+| machine | commit | kill to fresh | memory: steady, peak | a scan in the tables |
+| --- | --- | --- | --- | --- |
+| 8-core VM | 71f05ff | 0.9 s | 3,095 MB, 3,231 (1.04 times) | 8.9 bytes |
+| 32 cores under a load of 200, of which it got 1.8 | just before 24583e6 | 8.0 s | 3,216 MB, 3,579 (1.11 times) | 8.9 bytes |
+
+Under `perf record` at 200,000 scans a second, checkpoints had 2.5% of the process's samples, spread thinly over serializing and
+the kernel's writes. Splitting families and keeping the feed had 1.8%. We left both alone.
+
 **What is written.** State is immutable runs, and a feed is immutable updates, so a checkpoint remembers by address what it
 has written, and writes the rest. Things that die together share a file, and a file that is half dead has its survivors
 written again. The last two checkpoints are kept. Plans are not saved, since they follow from the catalog, and a node

@@ -21,7 +21,28 @@ Agreement is not needed because a cell is a function of the log: a wrong count o
 two cells of six processes and two spares, 12 faults. It passed, with freshness p50 76 ms, p99 146 and at worst 223, on one
 connection throughout.
 
+**At peak.** `referee/run --rate 400000 --nodes 12 --isolate --seconds 120 --faults kill,pause,cut --fault-roles worker`, on a quiet
+32-core machine, one run each:
+
+| commit | threads in each twin | p50, p99, worst, in ms | a killed worker is back in |
+| --- | --- | --- | --- |
+| 8623c5f | 8, all of them busy | 602, 1,346, 1,595 | 17 and 36 s |
+| 13ed5d4 | 12, with a faster dataflow | 99, 165, 295, on 13.8 cores in all | 5 to 8 s |
+
+A twin catches up only by the cores that it has to spare, so a lone pair gets more threads than it needs to keep up. That
+isn't free at low rates: at 50,000 a second, twins of 12 threads took 3.7 cores, and twins of 3 took 2.1 on another machine.
+The first row's survivor was not starved by the other's recovery: it was saturated to begin with.
+
+**Under every fault.** `referee/run --rate 50000 --nodes 12 --isolate --seconds 300 --lateness 60 --retention 75 --faults
+kill,pause,cut,wipe,rollback,kill-all --max-failover 2` passed for seeds 1 to 5 at 71f05ff, on 8-core VMs: 152 faults. With one node
+out the worst freshness was 973 ms. Killing all twelve, for 1 to 3 s, cost 4 to 7 s. Seed 1 failed at b6f4742, on a machine under
+a load of 160, where the cluster could not keep up even between faults: no answer was wrong, but five faults outlasted the 2 s, and one
+restart of everything took 80 s.
+
 **Wrong guesses.**
+- "Caught up" meant within 3 s of the log, so that overload alone would not make a cell unready. But then a twin that had been
+  paused for 2 s counted at once, and losing the other would have shown. A squad is now whole only when its twins are level with
+  each other. Likewise a gateway that returns was ready at its first bulletin, before most of its views had come.
 - We first gave up on a member after the wire's usual 750 ms of silence. But haste buys nothing while the twin is at work,
   and ending a cell is dear, so it is now 3 s. One-off queries don't wait for that: they go to the twin after 400 ms.
 - Timely reports a lost peer by panicking, in several threads of every process. With `RUST_BACKTRACE` set they all loaded

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use deltaflow_model::{CommitTime, ViewId};
 
-/// A view this close to the tables has drawn level, and one that falls this much further back is losing ground.
-const MARGIN: Duration = Duration::from_millis(250);
+/// A view this close to the tables has drawn level,
+const LEVEL: Duration = Duration::from_millis(250);
+/// and one that is this much further back than it began is losing ground.
+const SLIP: Duration = Duration::from_secs(1);
 
 /// Each has the lag that it began with, once it has begun.
 #[derive(Default)]
@@ -30,7 +32,7 @@ impl Newcomers {
             };
             let lag = applied.since(complete);
             match before.get(&view).map(|first_lag| first_lag.unwrap_or(lag)) {
-                Some(first_lag) if MARGIN < lag && lag < first_lag + MARGIN => {
+                Some(first_lag) if LEVEL < lag && lag < first_lag + SLIP => {
                     self.0.insert(view, Some(first_lag));
                     excused.push(complete);
                 }

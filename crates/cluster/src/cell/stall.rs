@@ -20,10 +20,17 @@ const MOST_FAN_OUT: usize = 1000;
 /// The work that a view has done towards its next complete time.
 pub(super) struct Stall {
     /// By all its operators.
-    pub(super) absorbed: usize,
+    absorbed: usize,
     absorbed_by_busiest: usize,
     table_rows: usize,
     taken: Duration,
+}
+
+/// All the rows that a new view has taken in. A [`Stall`] forgets each operator's once that one has finished.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Headway {
+    pub(super) rows: usize,
+    last_absorbed: usize,
 }
 
 impl Stall {
@@ -44,6 +51,12 @@ impl Stall {
         let Self { absorbed_by_busiest: made, table_rows, taken, .. } = *self;
         (taken > GRACE && made / MOST_FAN_OUT > table_rows.max(MOST_FAN_OUT))
             .then(|| format!("it has made {made} rows out of its tables' {table_rows}, and has still not finished"))
+    }
+}
+
+impl Headway {
+    pub(super) fn after(self, stall: &Stall) -> Self {
+        Self { rows: self.rows + stall.absorbed.saturating_sub(self.last_absorbed), last_absorbed: stall.absorbed }
     }
 }
 

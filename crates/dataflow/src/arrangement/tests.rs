@@ -167,3 +167,14 @@ fn a_reader_sees_its_own_time_until_it_lets_the_runs_merge() {
     reader.advance_to(CommitTime::END);
     assert!(arrangement.size().rows < 20, "{} updates are left of one row", arrangement.size().rows);
 }
+
+#[test]
+fn content_is_merged_as_it_comes_though_a_reader_waits_for_it() {
+    let (mut random, opening) = (Rng::with_seed(1), CommitTime(7));
+    let arrangement = Arrangement::new(Format::new(&LAYOUTS, &[0], &[]), &Memory::unbounded(), opening, Vec::new());
+    let reader = arrangement.reader(opening);
+    for _ in 0..1000 {
+        arrangement.apply(opening, &Chunk::from_rows(&LAYOUTS, (0..40).map(|_| (random_row(&mut random), 1))));
+    }
+    assert!(reader.before(opening.next()).runs.len() < 100);
+}

@@ -78,7 +78,11 @@ impl Trace {
     pub(super) fn reader(&self, time: CommitTime) -> Reader {
         let Reader { format, agent, holds, upper } = &self.own;
         assert!(upper.get() <= start_of(time.next()), "a reader at {time} came after changes at {}", upper.get().0);
-        Reader { format: Rc::clone(format), agent: agent.clone(), holds: *holds, upper: Rc::clone(upper) }
+        let mut reader =
+            Reader { format: Rc::clone(format), agent: agent.clone(), holds: *holds, upper: Rc::clone(upper) };
+        // A new node's content is yet to come, at `time`. Held back, its thousands of runs would all merge at once.
+        reader.hold(start_of(time.next()));
+        reader
     }
 
     pub(super) fn is_read(&self) -> bool {

@@ -15,12 +15,13 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use super::footprint::Footprint;
-use super::opening::Opened;
 use super::newcomers::Newcomers;
+use super::opening::Opened;
 use super::pace::{Pace, Pacer};
 use super::process::{Process, STATS_EVERY};
 use super::publisher::{GREET_EVERY, Publisher};
 use super::queries::{Queries, Query};
+use super::stall::Headway;
 use crate::Host;
 use crate::stats::Vitals;
 use crate::threads::blocking;
@@ -51,6 +52,7 @@ pub(super) struct Driver {
     queries: Queries,
     /// Where each view and query stood at the last rounds, and since when.
     standing: HashMap<ViewId, (Option<CommitTime>, Duration)>,
+    catching_up: HashMap<ViewId, Headway>,
     suspending: JoinSet<()>,
     host: Host,
     writer: Writer,
@@ -80,6 +82,7 @@ impl Driver {
             woke: Instant::now(),
             queries: Queries::new(host.place, writer.clone()),
             standing: HashMap::new(),
+            catching_up: HashMap::new(),
             suspending: JoinSet::new(),
             host,
             writer,

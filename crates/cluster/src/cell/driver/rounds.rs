@@ -54,13 +54,17 @@ impl Driver {
         stalled.map(survey).collect()
     }
 
-    fn note_progress(&self, done: CommitTime, stalls: &[(ViewId, Stall)]) {
+    fn note_progress(&mut self, done: CommitTime, stalls: &[(ViewId, Stall)]) {
         // For a moment after the start, the writer knows less of the log than the checkpoint did.
         let lag = Some(self.writer.latest().time).filter(|&latest| latest >= done).map(|latest| latest.since(done));
         let catching_up = stalls.iter().filter(|(view, _)| self.standing[view].0.is_none());
+        let before = std::mem::take(&mut self.catching_up);
+        let headway =
+            |(view, stall): &(ViewId, Stall)| (*view, before.get(view).copied().unwrap_or_default().after(stall));
+        self.catching_up = catching_up.map(headway).collect();
         let mut vitals = self.vitals.lock();
         vitals.lag = lag.or(vitals.lag);
-        vitals.catching_up = catching_up.map(|(view, stall)| (*view, stall.absorbed as u64)).collect();
+        vitals.catching_up = self.catching_up.iter().map(|(&view, headway)| (view, headway.rows as u64)).collect();
     }
 
     fn runaways(&mut self) -> Vec<(ViewId, String)> {
