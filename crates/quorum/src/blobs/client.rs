@@ -19,27 +19,29 @@ use itertools::Itertools;
 use tokio::time::timeout;
 
 use super::{COPIES, QUORUM, Request, Response, StoreProtocol, homes};
-use crate::hedge::hedged;
+use crate::hedge::{Hedging, hedged};
 use crate::unavailable;
 
-/// A healthy store returns a segment in a millisecond or two.
-const HEDGE_AFTER: Duration = Duration::from_millis(25);
 /// A store that is dead or paused fails a call much sooner. This is for one whose disk has stalled.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// All of a cluster's stores, used as one.
 #[derive(Clone)]
-pub struct Stores(Arc<[Client<StoreProtocol>]>);
+pub struct Stores {
+    clients: Arc<[Client<StoreProtocol>]>,
+    reads: Arc<Hedging>,
+}
 
 impl Stores {
     /// Every node must list the same stores in the same order, and at least three.
     pub fn connect(addresses: &[String], cluster: ClusterId) -> Self {
         assert!(addresses.len() >= COPIES, "a cluster has at least {COPIES} stores");
-        Self(addresses.iter().map(|address| Client::on_demand(address, cluster)).collect())
+        let clients = addresses.iter().map(|address| Client::on_demand(address, cluster)).collect();
+        Self { clients, reads: Arc::default() }
     }
 
     pub(super) fn len(&self) -> usize {
-        self.0.len()
+        self.clients.len()
     }
 
     pub(super) async fn names_on(&self, store: usize, folder: &str) -> Result<Vec<BlobName>> {
@@ -68,7 +70,7 @@ impl Stores {
     }
 
     async fn ask(&self, store: usize, request: &Request) -> Result<Response> {
-        let client = &self.0[store];
+        let client = &self.clients[store];
         match timeout(PATIENCE, client.call(request)).await {
             Ok(Ok(answer)) => answer,
             Ok(Err(error)) => Err(unavailable(format!("the store at {}: {error}", client.address()))),
@@ -108,7 +110,8 @@ impl BlobStore for Stores {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let mut answers = pin!(hedged(homes(name, self.len()).map(|store| self.read_from(store, name)), HEDGE_AFTER));
+        let reads = homes(name, self.len()).map(|store| self.reads.time(self.read_from(store, name)));
+        let mut answers = pin!(hedged(reads, self.reads.delay()));
         let (mut denials, mut failures) = (0, Vec::new());
         while let Some(answer) = answers.next().await {
             match answer {
