@@ -18,8 +18,8 @@ immutable to checkpoint or spill.
 | hash maps updated in place | fastest for small state; a checkpoint must copy them, and they can't spill |
 | differential's spine and agents, over batches of our own (chosen) | below |
 
-A run is sorted by a hash of the key and then by the other columns, and cut into pages of 1,024 rows. A page's columns are
-bit-packed, and it has an exact index of the hashes that it holds. Operators look up a tick's keys at once and unpack the
+A run is sorted by a number made from the key and then by the other columns, and cut into pages. (That number was at first a
+hash, as it is in the figures here: see `journal/keys-in-order.md`.) A page is bit-packed, and has an exact index of the numbers that it holds. Operators look up a tick's keys at once and unpack the
 matches a column at a time. One structure serves joins, sums, distinct, top-k (rows under a key are in `ORDER BY` order) and
 rows waiting to expire (no key, ordered by due time).
 
@@ -46,9 +46,6 @@ VM, single runs. Every version gives the same checksum of all output.
   to 135, with the smaller index).
 - We blamed page faults for the time that was missing. Keeping freed memory (`MIMALLOC_PURGE_DELAY=-1`) gained nothing
   measurable; the time was cache misses in the index, and progress tracking (`journal/progress-tracking.md`).
-
-**Not tried.** Packing rows side by side, not column after column, would make a match cost one or two cache misses in place
-of one a column. From the profile that is worth about 5%.
 
 **Compiler flags, again.** Thin LTO, one unit of code generation and x86-64-v3 together took the dataflow in steady state from 4.69, 4.72 and 4.48 cores to
 4.38, 4.37 and 4.37 (alternating, 8 workers on an 8-core VM, commit `0184162`). We left them off: 5% doesn't pay for much slower
