@@ -1,11 +1,13 @@
-//! Parts that hold one view of a hand-written feed. Workers' state is saved and restored by the crate's own tests.
+//! Parts that hold one view of a hand-written feed. A running cell's state is saved and restored by the crate's own tests.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use deltaflow_dataflow::Memory;
+use deltaflow_dataflow::{Command, Engine, Memory, Page, Report, Run, Shape, TraceId};
+use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
+use deltaflow_plan::{Graph, Node};
 use tempfile::TempDir;
 
 use super::manifest::{MANIFEST, Manifest};
@@ -82,6 +84,60 @@ async fn each_checkpoint_writes_only_what_is_new_and_the_folder_levels_off() {
         assert!(bytes(bench.files().difference(&before)) < 2 * first_bytes);
         assert!(bytes(bench.files()) < 10 * first_bytes);
         assert_eq!(bench.folder.parts().await.len(), 2);
+    }
+}
+
+/// Those of a table of many serial numbers.
+fn pages() -> (TraceId, Vec<Arc<Page>>) {
+    const ROWS: usize = 1_000_000;
+    let table = Table {
+        id: TableId(1),
+        name: String::new(),
+        fields: vec![Field { name: String::new(), ty: Type::Int8, nullable: false }],
+        key: vec![0],
+        append_only: false,
+        event_time: None,
+        lateness: None,
+        earliness: None,
+        retention: None,
+        partition_by: Vec::new(),
+        replicated: false,
+    };
+    let ((sender, reports), mut graph) = (std::sync::mpsc::channel(), Graph::default());
+    let (tables, rows) = (vec![graph.add(Node::Table(table))], Vec::from_iter(0..ROWS as i64));
+    let mut engine = Engine::start(Shape::alone(1), Vec::new(), move |report| drop(sender.send(report)));
+    engine.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
+    engine.send(Command::Install { graph, tables, views: Vec::new() });
+    let batches = vec![(TableId(1), Op::Upsert, Chunk::new(vec![rows.into()], vec![1; ROWS]))];
+    engine.send(Command::Tick { time: CommitTime(2), batches });
+    engine.send(Command::Checkpoint { views: Vec::new() });
+    let state =
+        reports.iter().find_map(|it| if let Report::Checkpoint { state, .. } = it { Some(state) } else { None });
+    let (trace, runs) = state.unwrap().traces.remove(0);
+    (trace, runs.iter().flat_map(|run| run.pages()).cloned().collect())
+}
+
+#[tokio::test]
+async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_again() {
+    let (mut bench, (trace, mut pages), mut first_bytes) = (Bench::new(), pages(), None);
+    fs::create_dir(bench.path()).unwrap();
+    for (time, left_out) in [(1, 0), (2, 100), (3, 0), (4, 300)] {
+        pages.remove(left_out);
+        let (mut run, id, before) = (Run::new(&Memory::unbounded()), part(time, CELL, 0), bench.files());
+        pages.iter().for_each(|page| run.push_page(page.clone()));
+        let workers = vec![WorkerState { traces: vec![(trace, vec![Arc::new(run)])], ..WorkerState::default() }];
+        bench.ledger.save(&bench.folder, id, Part { workers, head: None }).unwrap();
+        let written = bytes(bench.files().difference(&before));
+        assert!(time == 1 || written < first_bytes.unwrap() / 5, "{written} bytes of {first_bytes:?}");
+        first_bytes.get_or_insert(written);
+
+        let loading = Loading::begin(bench.folder.read(id).await.unwrap(), id).await.unwrap();
+        let (loaded, ledger) = loading.finish(Memory::unbounded()).await.unwrap();
+        let loaded = loaded.workers[0].traces[0].1[0].pages().to_vec();
+        assert_eq!(postcard::to_stdvec(&loaded).unwrap(), postcard::to_stdvec(&pages).unwrap());
+        if time == 2 {
+            (pages, bench.ledger) = (loaded, ledger);
+        }
     }
 }
 
