@@ -17,14 +17,11 @@ const SAMPLES: usize = 32;
 /// Whether a merge of `runs` would be rid of one row for every `price` that it rewrote, and of enough to be noticed.
 pub(super) fn is_worth_merging(format: &Format, runs: &[Arc<Run>], since: CommitTime, price: usize) -> bool {
     let size: Size = runs.iter().map(|run| run.size()).sum();
-    let dead_rows = match runs.first().map(|oldest| oldest.size()) {
-        None => 0,
-        Some(_) if format.is_schedule => runs.iter().map(|run| forgotten_rows(format, run, since)).sum(),
-        // What later runs take back may be in earlier ones than these, unless the oldest here takes little back.
-        Some(oldest) => {
-            (size.undone_rows() - oldest.undone_rows()).min(2 * oldest.rows.saturating_sub(oldest.undone_rows()))
-        }
-    };
+    // What later runs take back may be in earlier ones than these, unless the oldest here takes little back.
+    let oldest = runs.first().map(|oldest| oldest.size()).unwrap_or_default();
+    let at_risk = 2 * oldest.rows.saturating_sub(oldest.undone_rows());
+    let dead_rows = (size.undone_rows() - oldest.undone_rows()).min(at_risk)
+        + runs.iter().map(|run| forgotten_rows(format, run, since)).sum::<usize>();
     let affordable_rows = dead_rows * price;
     let is_noticed = dead_rows >= FEWEST_DEAD_ROWS && 4 * affordable_rows >= size.rows;
     is_noticed && (affordable_rows >= size.rows || affordable_rows >= overlapping_rows(runs, size.rows))
