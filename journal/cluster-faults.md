@@ -63,13 +63,3 @@ each thread pages of its own.
 **Cause.** Other work on the machine, whose load average was 150. The scheduler's own figures showed each worker thread waiting for a
 core for 8.7 s in order to run for 2.6. On a quiet 8-core VM, p99 was 370 ms. What we keep from it is that overload cost only time: no
 promise broke.
-
-## A standby never caught up
-
-**How we knew.** The fault suite, with seed 9 and a bucket, paused a sequencer for 108 s. `cluster up` then hung for two minutes
-without a word, while the cluster worked.
-
-**Cause.** A sequencer that has missed a segment's notice reads the segment, and did so for one tick at a time. Where a read takes
-as long as a tick, it never gains. We inferred this from the logs, and a test with reads of 100 ms then showed it.
-
-**Fix.** It reads for sixteen ticks at once, and its health check gives up after 5 s and says why.

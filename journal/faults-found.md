@@ -70,7 +70,8 @@ answer was wrong.
 a standby sequencer was paused for 108 s, `up` neither returned nor said what it was waiting for. The cluster served throughout.
 
 **Cause.** Inferred from the logs: a standby that was behind fetched one tick's headers at a time, so with a bucket slower than a tick it
-never caught up, and `up` waited on its health check without a word. It now fetches several at once (f60c5a3).
+never caught up, and `up` waited on its health check without a word. A test with reads of 100 ms showed just that.
+It now fetches for sixteen ticks at once, and its check gives up after 5 s and says why (f60c5a3). The seed then passed, run once, on bcc39fd.
 
 ## The suite's own mistakes
 

@@ -101,21 +101,33 @@ async fn a_request_that_can_never_succeed_says_so() {
 async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
     use tokio::io::AsyncWriteExt;
     let engine = Engine::with(SCHEMA).await;
-    // Large requests may have three quarters of the budget.
-    let (budget_bytes, part) = (384 << 20, vec![b'\n'; 32 << 20]);
-    let mut stalled = Vec::new();
-    for _ in 0..budget_bytes / part.len() {
+    let (budget_bytes, mut held_bytes, mut stalled) = (512 << 20, 0, Vec::new());
+    let mut stall = async |bytes: usize| {
         let mut stream = tokio::net::TcpStream::connect(engine.server.http).await.unwrap();
-        let head = format!("POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Length: {}\r\n\r\n", part.len() + 1);
-        stream.write_all(&[head.as_bytes(), &part].concat()).await.unwrap();
+        let head = format!("POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Length: {}\r\n\r\n", bytes + 1);
+        stream.write_all(&[head.as_bytes(), &vec![b'\n'; bytes]].concat()).await.unwrap();
         stalled.push(stream);
+        held_bytes += bytes;
+        while !engine.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {held_bytes}\n")) {}
+        budget_bytes - held_bytes
+    };
+
+    // Large requests may have three quarters of the budget.
+    let mut free_bytes = budget_bytes;
+    while free_bytes > budget_bytes / 4 {
+        free_bytes = stall(32 << 20).await;
     }
-    while !engine.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {budget_bytes}\n")) {}
     let large = format!("id,name\n1,Leeds{}", "\n".repeat(16 << 20));
     let reply = engine.csv("hubs", &large).await;
     reply.fails(429, "overloaded");
     assert_eq!(reply.headers["retry-after"], "1");
     engine.csv("hubs", "id,name\n1,York").await.expect(200);
+
+    // Ever smaller ones can take the rest, and then the smallest is deferred too.
+    while free_bytes > 100 {
+        free_bytes = stall(free_bytes / 9).await;
+    }
+    engine.csv("hubs", "id,name\n2,Hull").await.fails(429, "overloaded");
 
     drop(stalled);
     while engine.csv("hubs", &large).await.status == 429 {}
