@@ -98,12 +98,7 @@ impl Expr {
         }
     }
 
-    /// The two sides of an `=`, changed if need be so that they are equal when their representations are.
-    pub fn canonical_pair(left: Self, right: Self) -> (Self, Self) {
-        let [left, right] = Self::canonical_together(vec![left, right]).try_into().expect("two went in");
-        (left, right)
-    }
-
+    /// Values that are to be compared, changed if need be so that they are equal when their representations are.
     /// Numerics whose scales are all known are padded to the largest, which usually changes only the literals.
     pub(crate) fn canonical_together(all: Vec<Self>) -> Vec<Self> {
         let scales: Option<Vec<i32>> = all.iter().map(|each| scale_of(each.ty())).collect();

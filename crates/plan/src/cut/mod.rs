@@ -74,12 +74,6 @@ impl Cut {
         let shares = route.divide(rows, Among::Cells(cells.len()));
         shares.into_iter().map(|(index, rows)| (cells.start + index, rows)).collect()
     }
-
-    /// The rows of `table` that each cell needs, in their order.
-    pub fn share_out(self, table: &Table, rows: &Chunk) -> Vec<(usize, Chunk)> {
-        let (route, tier) = placement(table);
-        self.divide(rows, &route, tier)
-    }
 }
 
 impl Default for Cut {
@@ -110,7 +104,7 @@ impl Place {
         }
     }
 
-    /// What [`Cut::share_out`] gives this cell.
+    /// The rows of `table` that this cell needs, in their order.
     pub fn share_of_table(self, table: &Table, rows: &Chunk) -> Chunk {
         let (route, tier) = placement(table);
         self.share(rows, &route, tier)
