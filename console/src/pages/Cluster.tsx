@@ -11,7 +11,7 @@ const MOST_NAMED = 5;
 /** With more squads than this, each gets a line and not a card. */
 const MOST_CARDS = 3;
 
-/** A process, and how busy each of its workers is. */
+/** A worker, and how busy each of its threads is. */
 type Loaded = WorkerNode & { loads: number[] };
 
 export function Cluster() {
@@ -35,10 +35,10 @@ export function Cluster() {
         <Tile label="Nodes in order">{`${count(up)} of ${count(nodes.length + others.length)}`}</Tile>
         <Tile label="Rows arriving a second">{roughly(arrivalRate(inputs))}</Tile>
         <Tile label="Cores at work">{sum(loads).toFixed(1)}</Tile>
-        <Tile label="Busiest worker">{percent(Math.max(0, ...loads))}</Tile>
+        <Tile label="Busiest thread">{percent(Math.max(0, ...loads))}</Tile>
         <Tile label="Views' state">{bytes(sum(nodes.map(bytesOf)))}</Tile>
       </div>
-      <Panel title="Cells" aside={<span class="quiet">Each block is a worker, filled by how busy it is.</span>}>
+      <Panel title="Cells" aside={<span class="quiet">Each block is a thread, filled by how busy it is.</span>}>
         <div class={`squads ${squads.length > MOST_CARDS ? "dense" : ""}`}>
           {squads.map((squad, number) => (
             <Squad nodes={squad} name={squads.length > 1 ? `${number}` : ""} />

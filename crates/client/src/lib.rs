@@ -69,6 +69,7 @@ struct Target {
     /// The engine's address. Given several gateways, it carries on when one fails.
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', default_value = "127.0.0.1:7070")]
     http: Vec<String>,
+    /// The engine's token, if it has one.
     #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true)]
     token: Option<String>,
 }
@@ -76,8 +77,9 @@ struct Target {
 impl Target {
     /// Later failures are waited out in silence, so a wrong address had better be reported now.
     async fn connect(self) -> Result<Client> {
-        let (client, mut is_there) = (Client::new(self.http.clone(), self.token)?, false);
-        for address in &self.http {
+        let addresses = self.http.iter().map(|given| given.trim_start_matches("http://").trim_end_matches('/').into());
+        let (client, mut is_there) = (Client::new(addresses.collect(), self.token)?, false);
+        for address in &client.addresses() {
             let greeting = client.request(Method::GET, address, "/healthz").timeout(GREETING_PATIENCE);
             is_there = is_there || greeting.send().await.is_ok();
         }

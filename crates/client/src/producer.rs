@@ -30,6 +30,8 @@ pub struct Upload {
 pub(crate) enum Outcome {
     Applied(Receipt),
     AppliedLongAgo,
+    /// Other rows were applied under this name and sequence.
+    Conflict,
     /// Because of its rows, nothing was applied.
     Refused(Problem),
 }
@@ -64,7 +66,9 @@ impl Producer {
             Outcome::Applied(receipt) => Ok(Some(receipt)),
             Outcome::Refused(problem) if problem.code == "too_late" => Ok(None),
             Outcome::Refused(problem) => bail!("the batch was refused: {}", problem.message),
-            Outcome::AppliedLongAgo => bail!("the producer's name, {}, has been used before", self.name),
+            Outcome::AppliedLongAgo | Outcome::Conflict => {
+                bail!("the producer's name, {}, has been used before", self.name)
+            }
         }
     }
 
@@ -84,6 +88,7 @@ impl Producer {
         match problem(&body) {
             Some(problem) if status == StatusCode::UNPROCESSABLE_ENTITY => Ok(Outcome::Refused(problem)),
             Some(problem) if problem.code == "already_applied" => Ok(Outcome::AppliedLongAgo),
+            Some(problem) if problem.code == "sequence_conflict" => Ok(Outcome::Conflict),
             _ => Err(refusal(status, &body)),
         }
     }

@@ -19,19 +19,34 @@ pub enum Command {
         token: Option<String>,
     },
     /// Starts one node if it isn't running, and waits until the cluster could lose another.
-    Start { dir: PathBuf, name: NodeName },
+    Start {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+        /// The node's role and its place in that role's list, such as store-1.
+        name: NodeName,
+    },
     /// Adds or drains workers while the cluster serves, and waits until its cells have changed over.
     Resize {
+        /// The folder that holds the cluster.
         dir: PathBuf,
         #[command(flatten)]
         resize: Resize,
     },
     /// Stops and starts every node in turn while the cluster serves, as after an upgrade.
-    Restart { dir: PathBuf },
+    Restart {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+    },
     /// Stops every node. Their data stays, and `up` resumes from it.
-    Down { dir: PathBuf },
+    Down {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+    },
     /// Lists the nodes, and fails unless they have all caught up.
-    Status { dir: PathBuf },
+    Status {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+    },
 }
 
 pub async fn run(command: Command) -> anyhow::Result<()> {

@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::ValueEnum;
+use csv_core::ReadRecordResult;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use crate::arrow_stream;
@@ -39,7 +40,8 @@ type Batches = Box<dyn Iterator<Item = Result<Batch>>>;
 /// Text is sent just as it is, so that the engine alone says what it means.
 struct Text {
     file: BufReader<File>,
-    format: Format,
+    /// The engine's own parser, so that we agree on where rows end. NDJSON needs none.
+    csv: Option<csv_core::Reader>,
     header: Vec<u8>,
     bytes_read: usize,
     length_bytes: u64,
@@ -53,7 +55,8 @@ pub(super) fn read(path: &Path, format: Option<Format>) -> Result<Batches> {
         return parquet(file);
     }
     let length_bytes = file.metadata()?.len();
-    let mut text = Text { file: BufReader::new(file), format, header: Vec::new(), bytes_read: 0, length_bytes };
+    let csv = (format == Format::Csv).then(csv_core::Reader::new);
+    let mut text = Text { file: BufReader::new(file), csv, header: Vec::new(), bytes_read: 0, length_bytes };
     if format == Format::Csv {
         let mut header = Vec::new();
         text.read_row(&mut header)?;
@@ -79,26 +82,44 @@ impl Text {
         while rows < MOST_ROWS && body.len() < ENOUGH_BYTES && self.read_row(&mut body)? {
             rows += 1;
         }
-        let content_type = if self.format == Format::Csv { "text/csv" } else { "application/x-ndjson" };
+        let content_type = if self.csv.is_some() { "text/csv" } else { "application/x-ndjson" };
         let progress = self.bytes_read as f64 / self.length_bytes as f64;
         Ok((rows > 0).then(|| Batch { body: body.into(), content_type, rows, progress }))
     }
 
-    /// Appends the next row, if there is one. Blank lines are not rows, and in CSV a line may end inside quotes.
+    /// Appends the next row, if there is one, and any blank lines before it.
     fn read_row(&mut self, body: &mut Vec<u8>) -> Result<bool> {
-        let (start, mut is_quoted) = (body.len(), false);
-        loop {
-            let from = body.len();
-            self.bytes_read += self.file.read_until(b'\n', body)?;
-            let line = &body[from..];
-            is_quoted ^= self.format == Format::Csv && memchr::memchr_iter(b'"', line).count() % 2 == 1;
-            let row = if self.format == Format::Csv { &body[start..] } else { body[start..].trim_ascii() };
-            let is_blank = matches!(row, b"" | b"\n" | b"\r\n");
-            if line.is_empty() || !is_quoted && !is_blank {
-                return Ok(!is_blank);
-            } else if is_blank {
-                body.truncate(start);
-            }
+        let start = body.len();
+        let is_row = match &mut self.csv {
+            Some(parser) => read_record(parser, &mut self.file, body)?,
+            None => read_line(&mut self.file, body)?,
+        };
+        self.bytes_read += body.len() - start;
+        Ok(is_row)
+    }
+}
+
+/// Counting quotes would not find where a record ends, since one inside a bare field, as in `5" nails`, opens nothing.
+fn read_record(parser: &mut csv_core::Reader, file: &mut impl BufRead, body: &mut Vec<u8>) -> Result<bool> {
+    let (mut fields, mut ends) = ([0; 256], [0; 16]);
+    loop {
+        let input = file.fill_buf()?;
+        let (result, read, ..) = parser.read_record(input, &mut fields, &mut ends);
+        body.extend_from_slice(&input[..read]);
+        file.consume(read);
+        if let ReadRecordResult::Record | ReadRecordResult::End = result {
+            return Ok(result == ReadRecordResult::Record);
+        }
+    }
+}
+
+fn read_line(file: &mut impl BufRead, body: &mut Vec<u8>) -> Result<bool> {
+    loop {
+        let start = body.len();
+        if file.read_until(b'\n', body)? == 0 {
+            return Ok(false);
+        } else if !body[start..].trim_ascii().is_empty() {
+            return Ok(true);
         }
     }
 }

@@ -1,7 +1,8 @@
 //! `deltaflow load`: sends a file to a table, so that running it again carries on where it stopped.
 //!
 //! It keeps no state. The producer's name comes from the table and from how the file begins, and a batch's sequence
-//! from its place in the file, so the engine knows a repeat for what it is.
+//! from its place in the file, so the engine knows a repeat for what it is. A file whose first batch differs is
+//! another file.
 
 mod batches;
 
@@ -19,6 +20,7 @@ const MOST_REFUSALS_SHOWN: u64 = 10;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
+    /// A table that exists.
     table: String,
     /// Its columns are matched with the table's by name.
     file: PathBuf,
@@ -55,7 +57,7 @@ pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options
     for batch in batches {
         let Batch { body, content_type, rows, progress } = batch?;
         let outcome = producer.offer(&Upload { path: path.clone(), content_type, body }).await;
-        let refused = match outcome.with_context(|| format!("stopped after row {}", tally.passed))? {
+        let refused = match outcome.with_context(|| format!("sending the batch from row {}", tally.passed + 1))? {
             Outcome::Applied(receipt) => {
                 tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
                 receipt.refused
@@ -63,9 +65,12 @@ pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options
             Outcome::AppliedLongAgo => Vec::new(),
             Outcome::Refused(problem) if problem.code == "bad_row" && !skip_bad_rows => {
                 bar.suspend(|| tally.note(&problem.rows));
-                let loaded = HumanCount(tally.passed);
-                bail!("the first {loaded} rows are loaded. Mend the file or add --skip-bad-rows, and run this again");
+                bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
             }
+            Outcome::Conflict => bail!(
+                "{}, but what follows is not as it was when it was loaded. Put new rows in a file of their own",
+                tally.so_far()
+            ),
             Outcome::Refused(problem) => problem.rows,
         };
         bar.suspend(|| tally.note(&refused));
@@ -77,10 +82,20 @@ pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options
     let [loaded, before, refused] =
         [tally.loaded, tally.passed - tally.loaded - tally.refused, tally.refused].map(HumanCount);
     println!("{loaded} rows loaded, {before} loaded before, {refused} refused");
+    if tally.refused > 0 && tally.refused < tally.passed {
+        println!("To add those, put them in a file of their own: a mended copy of this one may repeat the rest.");
+    }
     Ok(())
 }
 
 impl Tally {
+    fn so_far(&self) -> String {
+        match self.passed {
+            0 => "no rows are loaded".into(),
+            rows => format!("the first {} rows are loaded", HumanCount(rows)),
+        }
+    }
+
     /// Takes the refusals of the batch that comes next.
     fn note(&mut self, refusals: &[Refused]) {
         for Refused { row, message } in refusals {

@@ -43,12 +43,23 @@ async fn a_load_that_stops_at_a_bad_row_carries_on_once_it_is_mended() {
 }
 
 #[tokio::test]
+async fn a_stray_quote_does_not_move_where_rows_end() {
+    let engine = Engine::with(SCHEMA).await;
+    let file = format!("n,note\r\n0,5\" nails\r\n{}", (1..50_000).map(|n| format!("{n},\"two\nlines\"\r\n")).join(""));
+    assert_eq!(load(&engine, "t.csv", &file, &[]).await, "50,000 rows loaded, 0 loaded before, 0 refused\n");
+
+    let edited = load(&engine, "t.csv", file.replace("\n45000,", "\n-1,"), &[]).await;
+    assert!(edited.contains("the first 40,000 rows are loaded, but what follows is not"), "{edited}");
+    assert!(engine.get("/v1/views/totals").await.text.contains("[[50000,50000]]"));
+}
+
+#[tokio::test]
 async fn a_table_that_is_made_again_is_loaded_again() {
     let engine = Engine::with("CREATE TABLE t (n int)").await;
     for _ in 0..2 {
         let report = load(&engine, "t.jsonl", "{\"n\": 1}\n \n{\"n\": \"x\"}", &["--skip-bad-rows"]).await;
         assert!(
-            report.starts_with("row 2: ") && report.ends_with("1 rows loaded, 0 loaded before, 1 refused\n"),
+            report.starts_with("row 2: ") && report.contains("\n1 rows loaded, 0 loaded before, 1 refused\n"),
             "{report}"
         );
         engine.sql("DROP TABLE t; CREATE TABLE t (n int)").await.expect(200);
