@@ -4,3 +4,4 @@ pub mod dice;
 pub mod postgres;
 pub mod rig;
 pub mod server;
+pub mod suites;

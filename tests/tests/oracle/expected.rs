@@ -27,7 +27,7 @@ const ROW_ERRORS: [SqlState; 2] = [SqlState::DIVISION_BY_ZERO, SqlState::CARDINA
 
 /// A schema of its own, in which `now()` is the commit time.
 const SETUP: &str = "
-    SET client_min_messages = error; SET statement_timeout = '10 s'; SET search_path = oracle, pg_catalog;
+    SET client_min_messages = error; SET search_path = oracle, pg_catalog;
     DROP SCHEMA IF EXISTS oracle CASCADE; CREATE SCHEMA oracle;
     CREATE FUNCTION oracle.now() RETURNS timestamptz STABLE RETURN to_timestamp(0) + current_setting('oracle.now')::interval";
 
@@ -97,7 +97,9 @@ impl<'a> Session<'a> {
         match step {
             Step::CreateTable(definition) => {
                 self.tables.insert(&definition.name, Table { definition, rows: BTreeMap::new() });
-                self.run(&format!("CREATE UNLOGGED TABLE {} ({})", definition.name, definition.columns))
+                let TableDefinition { name, columns, indexed, .. } = definition;
+                let indexes = indexed.iter().map(|column| format!("CREATE INDEX ON {name} ({column});")).join("");
+                self.run(&format!("CREATE UNLOGGED TABLE {name} ({columns}); {indexes}"))
             }
             Step::CreateView { question, materialized } => {
                 // Some queries are refused only when they are planned.

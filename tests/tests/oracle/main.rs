@@ -13,11 +13,13 @@ mod check;
 mod expected;
 mod generate;
 mod script;
+mod suites;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::thread;
 
+use actual::Record;
 use deltaflow_tests::dice::{Dice, seeds};
 use deltaflow_tests::postgres::Postgres;
 use deltaflow_tests::rig::{Rig, Size};
@@ -37,6 +39,7 @@ fn views_equal_postgresql_at_every_complete_time() {
         for _ in 0..thread::available_parallelism().map_or(1, usize::from).min(8) {
             scope.spawn(|| {
                 let mut client = postgres.new_database();
+                client.batch_execute("SET statement_timeout = '10 s'").expect("PostgreSQL has that setting");
                 for seed in std::iter::from_fn(next_seed) {
                     if let Err(report) = try_seed(&mut client, seed, is_replay) {
                         eprintln!("{report}");
@@ -74,30 +77,40 @@ fn try_seed(client: &mut Client, seed: u64, shorten: bool) -> Result<(), String>
 }
 
 fn play(client: &mut Client, script: &[Step], seed: u64) -> Result<(), String> {
+    let Some(expected) = attempt("in PostgreSQL", || expected::from_postgres(client, script))? else {
+        eprintln!("Seed {seed} is too slow for PostgreSQL.");
+        return Ok(());
+    };
+    hold_engines_to(&expected.without_dull_queries(), seed)
+}
+
+fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
     let dice = Dice::new(!seed);
     let mergers = dice.roll(3);
     let count = dice.within(1..=4).max(2 - mergers as i64) + mergers as i64;
     let cells = dice.several(count..=count, || dice.several(1..=2, || actual::any_size(&dice)));
-    let mut stage = String::from("in PostgreSQL");
-    let outcome = catch_unwind(AssertUnwindSafe(|| {
-        let Some(expected) = expected::from_postgres(client, script).map(Expected::without_dull_queries) else {
-            return eprintln!("Seed {seed} is too slow for PostgreSQL.");
-        };
-        let mut run = |cells: &[Vec<Size>], mergers, faults| {
-            let with = if Option::is_some(&faults) { "with" } else { "without" };
-            stage = format!("on {cells:?}, {mergers} of them mergers, {with} faults");
+    let run = |cells: &[Vec<Size>], mergers, faults, twins: Option<&[Record<'_>]>| {
+        let with = if Option::is_some(&faults) { "with" } else { "without" };
+        attempt(&format!("on {cells:?}, {mergers} of them mergers, {with} faults"), || {
             let rig = Rig::layered(cells, mergers, Dice::new(seed), generate::START);
             let records = actual::from_engine(&expected.script, rig, faults);
             records.iter().for_each(|record| check::against_postgres(record, &expected.answers[&record.question.name]));
+            if let Some(twins) = twins {
+                records.iter().zip_eq(twins).for_each(|(record, twin)| check::against_twin(record, twin));
+            }
             records
-        };
-        let calm = run(&[vec![Size::one_process(1)]], 0, None);
-        for (cells, mergers) in [(&[vec![actual::any_size(&dice)]][..], 0), (&cells, mergers)] {
-            let troubled = run(cells, mergers, Some(&dice));
-            troubled.iter().zip_eq(&calm).for_each(|(record, twin)| check::against_twin(record, twin));
-        }
-    }));
-    outcome.map_err(|panic| {
+        })
+    };
+    let calm = run(&[vec![Size::one_process(1)]], 0, None, None)?;
+    for (cells, mergers) in [(&[vec![actual::any_size(&dice)]][..], 0), (&cells, mergers)] {
+        run(cells, mergers, Some(&dice), Some(&calm))?;
+    }
+    Ok(())
+}
+
+/// Turns a panic into a message that says at which `stage` it came.
+fn attempt<T>(stage: &str, work: impl FnOnce() -> T) -> Result<T, String> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         format!("{stage}: {}", message.unwrap_or("a panic"))
     })

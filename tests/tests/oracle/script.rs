@@ -31,6 +31,8 @@ pub(crate) struct TableDefinition {
     pub(crate) options: String,
     /// The primary key is the first so many columns.
     pub(crate) key_width: usize,
+    /// Columns that PostgreSQL needs an index on, to answer soon.
+    pub(crate) indexed: Vec<&'static str>,
     /// The column of the event time, and for how many seconds a row is kept.
     pub(crate) retention: Option<(usize, u64)>,
 }

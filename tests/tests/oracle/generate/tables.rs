@@ -57,6 +57,7 @@ impl Table {
             columns: kinds.iter().enumerate().map(column).chain(key).join(", "),
             options: options.into_iter().flatten().join(", "),
             key_width,
+            indexed: Vec::new(),
             retention,
         };
         Self {
