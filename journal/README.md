@@ -2,7 +2,8 @@
 
 One entry for each decision: what the problem was and how we knew, the options with their numbers, and the guesses that were wrong.
 Figures are of the commit and the machine that an entry names, and are not kept up to date. Where a path not taken was built, the
-entry names its commit or its place in `experiments/`. Today's figures are in `docs/`.
+entry names its commit or its place in `experiments/`. Today's figures are in `docs/`. The *referee* that some entries name is an
+independent load generator and checker, which uses only the public interfaces and is not part of this repository.
 
 | | |
 | --- | --- |
