@@ -70,6 +70,38 @@ straddles both of its squad's machines, and no twin can ever be placed. So a squ
 and a cell is drawn from one. The launcher then puts each cell on one machine, which keeps its exchange off the network, and means
 that the loss of a machine of 40 nodes takes four cells and not forty.
 
+## What broke first
+
+We expected the letters between cells to be the limit, and it was the reading of the log. At 4,000,000 scans a second, 32 cells read
+about 50 MB/s each from four stores. The workers went idle and the stores' work doubled. We took that for hedging: once every read
+outlasts 25 ms, each is made three times. We didn't count the reads.
+
+| at 4,000,000 a second, on 32 worker machines | p99 ms |
+| --- | --- |
+| four stores, hedging after 25 ms | never caught up |
+| four stores, hedging after three times the usual read (chosen; a later build) | 1,713 |
+| twenty stores | 1,067 |
+| twenty stores, the later build, and ticks of 100 ms | 918 |
+| segments split by squad, so that a cell reads only its share | not built |
+
+The last is the real cure. The sequencer's limits on rows in flight had also been set for one cell, and made a backlog load at
+420,000 rows a second on any number of machines. They now grow with the squads, and it loads at 2,000,000.
+
+## At 10,000 nodes, on paper
+
+With cells of eight, that is 500 squads: 400 leaves and 100 mergers. In the order in which they would break:
+
+| what | grows as | at 1,000 | at 10,000 | cure |
+| --- | --- | --- | --- | --- |
+| **a leader's peers**, and a store's | 2 S | 123 | 1,020 | Past about 1,200 nodes the limit of 128 is gone. Squads would be grouped by 50, with a relay between groups. Letters are opaque and may be repeated, so a relay needs no state. |
+| **reading the log** | 2 S × the rate × about 12 bytes | 0.6 GB/s at 500,000 a second, and twice that failed | 6 GB/s at the same rate | Split segments by squad, and have those relays regroup them. |
+| **letters** | 4 × leaves × mergers, and a few times 4 × mergers² | about 3,000 a tick | about 280,000, and 1,000 or more at each merger | A second layer of mergers, or relays that bundle. |
+| **folding** | the rate | saturated at 2,000,000 a second | the same | Let each squad fold its own share. |
+| **the slowest squad** | the chance that some squad is down to one cell | at a failure every 10 s and 8 s to repair, a second failure in the same cell's twin comes about every half hour | ten times the failures, and as many times the pauses | Three cells a squad. |
+
+etcd and the sequencer's own work don't grow: a tick names segments, and never cells. The sequencer hears five reports a second
+from each cell, which would be 5,000, and about a core.
+
 ## Wrong guesses
 
 - We took a worker that said it was idle to be free. At 1,000 nodes a founder takes long enough over its invitations that 22 cells
