@@ -40,6 +40,8 @@ struct Tally {
     passed: u64,
     loaded: u64,
     refused: u64,
+    /// Loaded so long ago that the engine no longer knows what they were.
+    unchecked: u64,
 }
 
 pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options) -> Result<()> {
@@ -62,7 +64,10 @@ pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options
                 tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
                 receipt.refused
             }
-            Outcome::AppliedLongAgo => Vec::new(),
+            Outcome::AppliedLongAgo => {
+                tally.unchecked += rows as u64;
+                Vec::new()
+            }
             Outcome::Refused(problem) if problem.code == "bad_row" && !skip_bad_rows => {
                 bar.suspend(|| tally.note(&problem.rows));
                 bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
@@ -82,6 +87,12 @@ pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options
     let [loaded, before, refused] =
         [tally.loaded, tally.passed - tally.loaded - tally.refused, tally.refused].map(HumanCount);
     println!("{loaded} rows loaded, {before} loaded before, {refused} refused");
+    if tally.unchecked > 0 {
+        println!(
+            "The first {} were passed over unchecked. Any edits to them are not loaded.",
+            HumanCount(tally.unchecked)
+        );
+    }
     if tally.refused > 0 && tally.refused < tally.passed {
         println!("To add those, put them in a file of their own: a mended copy of this one may repeat the rest.");
     }
