@@ -23,6 +23,12 @@ A page is checksummed. If the disk returns something else, the worker fails and 
 **Measured.** [Sizing](../docs/sizing.md) has the plot. With a budget of 8 GiB the dataflow went on to 519 M scans and 19.5 GB, and peaked at 7.8 GiB. A scan took 8.4 µs
 at 80 M, all in memory, and 11.2 µs at 500 M.
 
+**It is not yet good enough with expiry.** `deltaflow bench --rate 400000 --hold 140000000 --steady --seconds 60 -- --memory 4GiB --workers 7`, with the load made on the same 8-core
+VM, at `8e37ad3`. The answers were right, and backlogs for the oldest tenth took at most 2.2 s. For 35 s the cell was under a second behind. Then its reads rose from 80 MB a second to 200,
+checkpoints stopped completing, and live rows came to be 14.7 s late. It peaked at 4.74 GB, against a budget of 4.29. We did not find out why. The moment is about when an eighth of the
+largest arrangements is dead, so we suspect the merges that then begin: they read cold pages on the workers' own threads, and their output and a checkpoint's old runs crowd out the hot pages. A run at
+540 M on 32 cores did not finish in the 14 minutes that we had.
+
 **What failed, and wrong guesses.**
 - Counting only the state is not a budget: `serve` had 1.6 GB besides. Now the keeper reads the resident size, and state gets what is left.
 - That still gave 2,930 MiB for a budget of 2,500, and rising. The allocator gives back only whole huge pages, and evicted pages die one here, one there. Told to give back
@@ -33,5 +39,5 @@ at 80 M, all in memory, and 11.2 µs at 500 M.
 - A checkpoint wrote each new run whole, so a merge that passed over gigabytes of cold pages had them all read and written again. It now reuses stretches of 64 pages.
 - We took the worst tick of the long run, 11.3 s, for a merge. It was one row: a busy route had changed, and was joined again with its two million parcels and their scans.
 
-**Left.** That route, which is the planner's to fix. A checkpoint holds a second copy of what has spilled, and a restore reads it all; sharing files would make a restart
+**Left.** The stall under expiry. That route, which is the planner's to fix. A checkpoint holds a second copy of what has spilled, and a restore reads it all; sharing files would make a restart
 independent of the size of the state. The indexes of cold pages could go to disk too, where keys are in order.
