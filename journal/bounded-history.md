@@ -15,17 +15,19 @@ log, or etcd.
 | etcd | trimmed ticks, and its own compaction to 1,000 revisions |
 
 **Measured.** `referee/run --rate 50000 --warmup 180 --seconds 420 --lateness 60 --retention 75 --max-rss-growth 1.1
---max-p99-ms 1000` at 71f05ff, on an 8-core VM, one run each. Both passed. Disk is `du` every 10 s, over each third of the 420 s.
+--max-p99-ms 1000` on an 8-core VM, at 71f05ff and again just before 87f22d1. All four passed. Disk is `du` every 10 s, over each third of the 420 s.
 
 | | p99, ms | cores | memory, MB, first and last | its growth | disk, MB: mean (peak) of each third |
 | --- | --- | --- | --- | --- | --- |
 | one process | 112 | 1.5 | 1,122 and 1,167 | 1.01 | 778 (886), 761 (851), 788 (933) |
+| again | 109 | 1.4 | 1,140 and 1,248 | 1.01 | 787 (904), 805 (957), 826 (922) |
 | `--nodes 12` | 197 | 3.6 | 2,818 and 3,210 | 1.02 | 2,095 (2,384), 2,112 (2,297), 2,115 (2,213) |
+| again | 115 | 3.3 | 2,779 and 3,228 | 1.02 | 2,112 (2,368), 2,222 (2,458), 2,234 (2,347) |
 
 Of one process's disk, segments were 57 MB and tables 81 throughout. All the swing is checkpoints, 500 to 700 MB.
 
 The cluster passed, but gained 1 MB a second, which could have been a leak. So we gave it 25 minutes of the same load, from
-`deltaflow bench --nodes 12`. Each entry is one node's MB of memory and of disk:
+`deltaflow bench --nodes 12` at 71f05ff. Each entry is one node's MB of memory and of disk:
 
 | seconds | a worker | a gateway | a store | the leading sequencer | an etcd member |
 | --- | --- | --- | --- | --- | --- |

@@ -23,6 +23,7 @@ more than a fast load. The last row was killed 2 s after a checkpoint; 5 s is th
 | machine | commit | kill to fresh | memory: steady, peak | a scan in the tables |
 | --- | --- | --- | --- | --- |
 | 8-core VM | 71f05ff | 0.9 s | 3,095 MB, 3,231 (1.04 times) | 8.9 bytes |
+| the same, killed at 30, 32 and 34 s | just before 87f22d1 | 1.6, 1.5 and 1.8 s | 1.05, 1.06 and 1.04 times | |
 | 32 cores under a load of 200, of which it got 1.8 | just before 24583e6 | 8.0 s | 3,216 MB, 3,579 (1.11 times) | 8.9 bytes |
 
 Under `perf record` at 200,000 scans a second, checkpoints had 2.5% of the process's samples, spread thinly over serializing and

@@ -29,15 +29,22 @@ connection throughout.
 | 8623c5f | 8, all of them busy | 602, 1,346, 1,595 | 17 and 36 s |
 | 13ed5d4 | 12, with a faster dataflow | 99, 165, 295, on 13.8 cores in all | 5 to 8 s |
 
+With the other roles struck in the same way, the worst was 903 ms for gateways (at 2e0a1c9; 500 of it is the sender's own patience), and
+at c541d27 281 for stores, 302 for sequencers and 442 for etcd.
+
 A twin catches up only by the cores that it has to spare, so a lone pair gets more threads than it needs to keep up. That
 isn't free at low rates: at 50,000 a second, twins of 12 threads took 3.7 cores, and twins of 3 took 2.1 on another machine.
-The first row's survivor was not starved by the other's recovery: it was saturated to begin with.
+At 8623c5f the survivor was not starved by the other's recovery: it was saturated to begin with.
 
 **Under every fault.** `referee/run --rate 50000 --nodes 12 --isolate --seconds 300 --lateness 60 --retention 75 --faults
 kill,pause,cut,wipe,rollback,kill-all --max-failover 2` passed for seeds 1 to 5 at 71f05ff, on 8-core VMs: 152 faults. With one node
 out the worst freshness was 973 ms. Killing all twelve, for 1 to 3 s, cost 4 to 7 s. Seed 1 failed at b6f4742, on a machine under
 a load of 160, where the cluster could not keep up even between faults: no answer was wrong, but five faults outlasted the 2 s, and one
 restart of everything took 80 s.
+
+At 38dea95 the same five seeds (153 faults) broke no promise, and with one node out the worst was 785 ms. Seeds 2, 4 and 5 passed. Seeds 1
+and 3 were declared invalid, because the referee, which shared the 8 cores, sent late: at worst by 513 and 817 ms, where it allows itself
+500. We did not run them again.
 
 **Wrong guesses.**
 - "Caught up" meant within 3 s of the log, so that overload alone would not make a cell unready. But then a twin that had been
