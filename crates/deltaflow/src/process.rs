@@ -16,7 +16,7 @@ use tracing_subscriber::EnvFilter;
 
 /// These threads only move bytes and wait. More of them would take turns on the cores that the workers need.
 const MOST_ASYNC_THREADS: usize = 4;
-const SMALL_NICENESS: i32 = 5;
+const NICEST: i32 = 19;
 const SMALL_BLOCKING_THREADS: usize = 4;
 /// Threads for blocking work take jobs in turn, so with a long wait all those that one burst started would stay for good.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(250);
@@ -26,7 +26,10 @@ const RUNTIME_THREAD_NAME: &str = "runtime";
 pub enum Size {
     Usual,
     /// One of perhaps a thousand on its machine, so that every thread and every page counts.
-    Small,
+    Small {
+        /// Whether there are several to a core.
+        is_crowded: bool,
+    },
 }
 
 /// Runs a command to its end, and reports its failure. `DELTAFLOW_LOG` overrides the filter in `logging`.
@@ -37,10 +40,12 @@ pub fn run(logging: &str, size: Size, command: impl Future<Output = anyhow::Resu
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     match size {
         Size::Usual => runtime.worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS)),
-        Size::Small => {
+        Size::Small { is_crowded } => {
             shun_huge_pages();
-            // A tick wakes them all at once, and the few processes that they all depend on must not queue behind them.
-            rustix::process::nice(SMALL_NICENESS).ok();
+            if is_crowded {
+                // A tick wakes them all at once, and neither the log nor a client must queue behind them.
+                rustix::process::nice(NICEST).ok();
+            }
             runtime.worker_threads(1).max_blocking_threads(SMALL_BLOCKING_THREADS)
         }
     };

@@ -43,9 +43,11 @@ pub struct Options {
 impl Options {
     /// A worker of one thread, among many, is small. A roster that can't be read is reported when the node is run.
     pub fn size(&self) -> Size {
-        let is_small = self.node.role == Role::Worker
-            && self.read_roster().is_ok_and(|it| it.squads() > 1 && it.threads == Some(1));
-        if is_small { Size::Small } else { Size::Usual }
+        let is_small = |it: &Roster| self.node.role == Role::Worker && it.squads() > 1 && it.threads == Some(1);
+        let Some(roster) = self.read_roster().ok().filter(is_small) else { return Size::Usual };
+        let machine = roster.address(self.node).ok().map(|address| &address.host);
+        let neighbours = roster.workers.iter().filter(|worker| Some(&worker.host) == machine).count();
+        Size::Small { is_crowded: neighbours > 2 * deltaflow_launcher::cores() }
     }
 
     fn read_roster(&self) -> anyhow::Result<Roster> {
