@@ -108,5 +108,8 @@ from each cell, which would be 5,000, and about a core.
   were founded from workers already spoken for, and ended at once. A leader's answer now names its members.
 - `cluster down` killed the nodes one after another. With 1,000 that took long enough for the last to set about replacing the
   first, with no checkpoint left to start from. It now freezes them all first.
+- We thought that using under half of the cores left room for a client on the same machine. But a tick wakes 800 workers at once, and
+  the referee's sending was late by 273 ms at the 99th percentile, then by 119 with the workers at niceness 5, and by 32 at 19. So
+  workers take the lowest priority, but only where there are more than two to a core.
 - We meant to carry rows between cells in feeds, which restart so easily. A feed holds its whole content, so that would have doubled
   the state of every large shuffle.
