@@ -63,6 +63,7 @@ test("the board, through a backlog, the death of its gateway and a silence", asy
     await page.goto(`${origin}/#views/delayed_routes`);
     await page.locator(".operator.shared", { hasText: "Table scans" }).click();
     await page.getByText("is also read by").waitFor();
+    await page.locator(".freshness").waitFor();
     await picture(page, "view");
     await page.goto(`${origin}/#sql/board_hours`);
     await page.getByRole("button", { name: "Chart" }).click();

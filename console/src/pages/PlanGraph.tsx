@@ -9,6 +9,7 @@ import { Panel } from "../parts/figures";
 import { costOf, type Sharing } from "./costs";
 
 const [WIDTH, HEIGHT] = [210, 46];
+const UNITS_PER_REM = 13;
 const MOST_NAMED = 12;
 /** These keep nothing and cost little, so they would only be clutter. */
 const SLIGHT = /^(Map|Union|Failures|Repeat)\b/;
@@ -67,7 +68,7 @@ export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sh
       <svg
         class="plan"
         viewBox={`0 0 ${width} ${height}`}
-        style={{ maxWidth: `${width}px`, minWidth: `${0.6 * width}px` }}
+        style={{ maxWidth: `${width / UNITS_PER_REM}rem`, minWidth: `${(0.6 * width) / UNITS_PER_REM}rem` }}
       >
         {graph.edges().map((edge) => (
           <polyline

@@ -54,7 +54,7 @@ export function RowChart({ columns, rows }: Props) {
 
   useEffect(() => {
     if (!holder.current) return;
-    const size = () => ({ width: holder.current!.clientWidth, height: 280 });
+    const size = () => ({ width: holder.current!.clientWidth, height: 24 * rem() });
     const names = plotted.map((at) => columns[at].name);
     const chart = new uPlot(
       { ...size(), ...options(columns[0].name, names, overTime ? null : labels) },
@@ -102,7 +102,14 @@ function options(
   names: string[],
   labels: { current: string[] } | null,
 ): Omit<uPlot.Options, "width" | "height"> {
-  const axis = { stroke: "#868fa0", grid: { stroke: "#868fa022" }, ticks: { show: false } };
+  const axis = {
+    font: `${rem()}px system-ui`,
+    space: 6 * rem(),
+    size: 4 * rem(),
+    stroke: "#868fa0",
+    grid: { stroke: "#868fa022" },
+    ticks: { show: false },
+  };
   const label = (at: number) => labels?.current[at] ?? "";
   const bars = { paths: uPlot.paths.bars!({ size: [0.7, 60] }), points: { show: false } };
   const series = names.map((name, at) => ({
@@ -124,6 +131,11 @@ function options(
     ],
     series: [labels ? { label: across, value: (_, at) => label(at) } : { label: across }, ...series],
   };
+}
+
+/** The chart is measured in pixels, and must grow with the screen as all else does. */
+function rem() {
+  return parseFloat(getComputedStyle(document.documentElement).fontSize);
 }
 
 function text(value: unknown) {
