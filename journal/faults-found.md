@@ -73,6 +73,16 @@ a standby sequencer was paused for 108 s, `up` neither returned nor said what it
 never caught up, and `up` waited on its health check without a word. A test with reads of 100 ms showed just that.
 It now fetches for sixteen ticks at once, and its check gives up after 5 s and says why (f60c5a3). The seed then passed, run once, on bcc39fd.
 
+## A crash just after a rebuild costs one view its history
+
+**Open.** `faults run --bin B --drives --shape serve --seed 33 --seconds 180`, on 93e6809 and a saturated machine. The checkpoints were
+deleted, and the server took 13 s to build its views again from a fold 85 s old. The moment it was ready, its power was cut. When it
+came back, the history of `waves`, the heaviest view, began 2 s before the cut. Eight reads and resumptions of times under 55 s old got
+410, where promise 3 says a minute. The other views kept theirs, and no answer was wrong.
+
+**Cause.** Not confirmed. A straggler is left out of checkpoints. Our guess is that `waves` was one during the replay, and so was
+begun afresh at that checkpoint's time. If so, any restart from a checkpoint that lacks a view can do this, in a cluster too.
+
 ## The suite's own mistakes
 
 **A stall that was a slow exit.** `--shape serve --drives --seed 203 --memory 256MiB` waited two minutes for an acknowledgement after
