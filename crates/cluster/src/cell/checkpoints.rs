@@ -15,7 +15,8 @@ use crate::feed::History;
 use crate::threads::blocking;
 
 /// How long a view may take to reach a checkpoint that the workers have reached, before a lone cell leaves it out.
-const VIEW_PATIENCE: Duration = Duration::from_secs(5);
+/// Restoring would cost it its history up to the checkpoint, so this is longer than the minute that readers are owed.
+const VIEW_PATIENCE: Duration = Duration::from_secs(70);
 /// While checkpoints fail, the log is kept for the last good one only so long: the disk may well be full.
 const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
 
@@ -70,11 +71,12 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
 /// A history may run past `time`: a feed ignores the ticks that it is then given again.
 async fn histories(cell: &Cell, Position { time, catalog, .. }: &Position) -> Vec<(ViewId, History)> {
     let (views, time) = (cell.feed.listing().views, *time);
+    let reached =
+        join_all(views.values().filter(|view| catalog.view(view.id()).is_some()).map(|view| view.reach(time)));
     if cell.post.place().is_whole() {
-        let begun = views.values().filter(|view| view.complete().is_some());
-        tokio::time::timeout(VIEW_PATIENCE, join_all(begun.map(|view| view.reach(time)))).await.ok();
+        tokio::time::timeout(VIEW_PATIENCE, reached).await.ok();
     } else {
-        join_all(views.values().filter(|view| catalog.view(view.id()).is_some()).map(|view| view.reach(time))).await;
+        reached.await;
     }
     let covers = move |history: &History| (history.outline.since..=history.outline.complete).contains(&time);
     blocking(move || views.iter().filter_map(|(&id, view)| Some((id, view.history().filter(covers)?))).collect()).await
