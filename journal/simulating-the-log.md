@@ -57,3 +57,6 @@ Each was rare enough to pass the 2,000 schedules of CI. Seeds are those of commi
 
 For the second we weighed a lease: no store counts as caught up for 250 ms, and only slower writes ask again. That spares most writes a
 round trip, but rests on clocks, and leaves the asking seldom tested. A round trip is small beside two syncs.
+
+**Since then.** On d7f304d, `cargo run --release -p deltaflow-simulation -- 0..100000` passes every seed. We ran it in blocks of 2,000 on five
+8-core machines, at about 90 s a block.
