@@ -75,13 +75,18 @@ It now fetches for sixteen ticks at once, and its check gives up after 5 s and s
 
 ## A crash just after a rebuild costs one view its history
 
-**Open.** `faults run --bin B --drives --shape serve --seed 33 --seconds 180`, on 93e6809 and a saturated machine. The checkpoints were
+**Seen.** `faults run --bin B --drives --shape serve --seed 33 --seconds 180`, on 93e6809 and a saturated machine. The checkpoints were
 deleted, and the server took 13 s to build its views again from a fold 85 s old. The moment it was ready, its power was cut. When it
 came back, the history of `waves`, the heaviest view, began 2 s before the cut. Eight reads and resumptions of times under 55 s old got
 410, where promise 3 says a minute. The other views kept theirs, and no answer was wrong.
 
-**Cause.** Not confirmed. A straggler is left out of checkpoints. Our guess is that `waves` was one during the replay, and so was
-begun afresh at that checkpoint's time. If so, any restart from a checkpoint that lacks a view can do this, in a cluster too.
+**Cause.** Read from the code, which fits the record. A lone cell waited only 5 s for a view to reach a checkpoint, and not at all for one
+that had not begun. It then saved the checkpoint without that view's history, and a restart began the view afresh at the checkpoint's
+time. We had thought of that as costing time alone. It is open to twins too, though a gateway that stays up has its own history.
+
+**Fix** (a21b38a). The cell waits for every view, for up to 70 s. By then the minute that is owed lies after the checkpoint, and a replay
+gives it back. The price is that a view which is catching up delays checkpoints, and the workers' saved runs are held meanwhile. We
+have not measured that. A view that is over 70 s behind can still lose its history. No test fails for certain without the fix.
 
 ## The suite's own mistakes
 
