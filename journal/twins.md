@@ -45,7 +45,7 @@ restart of everything took 80 s.
 At 38dea95 the same five seeds (153 faults) broke no promise, and with one node out the worst was 785 ms. Seeds 2, 4 and 5 passed. Seeds 1
 and 3 were declared invalid, because the referee, which shared the 8 cores, sent late: at worst by 513 and 817 ms, where it allows itself
 500. At 0c1ff6a we ran those two side by side on 32 cores, with two builds going on: a mistake, since both were invalid again, by
-3,041 and 1,748 ms. Their 60 faults broke no promise.
+3,041 and 1,748 ms. Their 60 faults broke no promise. Seed 1 passed at a21b38a, run once and alone; seed 3 has not been run there.
 
 **Wrong guesses.**
 - "Caught up" meant within 3 s of the log, so that overload alone would not make a cell unready. But then a twin that had been
