@@ -84,9 +84,16 @@ came back, the history of `waves`, the heaviest view, began 2 s before the cut. 
 that had not begun. It then saved the checkpoint without that view's history, and a restart began the view afresh at the checkpoint's
 time. We had thought of that as costing time alone. It is open to twins too, though a gateway that stays up has its own history.
 
-**Fix** (a21b38a). The cell waits for every view, for up to 70 s. By then the minute that is owed lies after the checkpoint, and a replay
-gives it back. The price is that a view which is catching up delays checkpoints, and the workers' saved runs are held meanwhile. We
-have not measured that. A view that is over 70 s behind can still lose its history. No test fails for certain without the fix.
+**First fix** (a21b38a). The cell waited for every view for up to 70 s, on the argument that by then the minute that is owed lies after
+the checkpoint. That is true by the clock, but not for a view that is itself over 70 s behind, and no test failed without it.
+
+**Fix.** A checkpoint holds every view or is not saved, in a lone cell as in one of several, so there is one rule where there were two.
+Views that never catch up are suspended by their budgets, which bounds the wait. It costs a longer replay after a crash during a long
+catching up. The workers are asked only once every view has drawn level, so that they don't hold old runs meanwhile.
+
+Writing the test found a second fault, by reading. Histories were taken after the slowest view had arrived, and if that took over a minute
+the others no longer reached back to the checkpoint. A cell of a large cluster saved it without them, and after a restart those views
+would never have begun. Now each is taken as it arrives. `crates/cluster/src/cell/checkpoints_tests.rs` has a view lag for an hour.
 
 ## The suite's own mistakes
 

@@ -72,7 +72,7 @@ pub struct Changes {
 }
 
 /// Changes whenever a [`WorkerState`] that was saved before would be misread.
-pub const STATE_VERSION: u32 = 4;
+pub const STATE_VERSION: u32 = 5;
 
 /// All that one worker holds. In a cell of another size, see [`WorkerState::inherit`].
 #[derive(Clone, Default)]

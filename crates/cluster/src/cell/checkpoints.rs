@@ -1,22 +1,24 @@
 //! Takes checkpoints, one after another, beside the driver and never in its way.
+//!
+//! Invariant: a checkpoint holds every view, with a history that reaches it, however long that has to be waited for.
+//! A view that was left out would begin afresh after a restart, and so lose times that it had declared.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_log::{Position, Progress};
 use deltaflow_model::{CommitTime, Error, ViewId};
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::driver::Request;
 use super::process::Saver;
 use super::{Cell, stopped};
 use crate::checkpoint::Head;
-use crate::feed::History;
+use crate::feed::{History, Listing, View};
 use crate::threads::blocking;
 
-/// How long a view may take to reach a checkpoint that the workers have reached, before a lone cell leaves it out.
-/// Restoring would cost it its history up to the checkpoint, so this is longer than the minute that readers are owed.
-const VIEW_PATIENCE: Duration = Duration::from_secs(70);
 /// While checkpoints fail, the log is kept for the last good one only so long: the disk may well be full.
 const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
 
@@ -32,6 +34,9 @@ pub(super) async fn keep_saving(
     let mut rest = if is_awaited { saver.every / 5 } else { saver.every };
     loop {
         tokio::time::sleep(rest).await;
+        // Once asked, the workers hold on to their runs until the slowest view is done. So let that catch up first.
+        let Listing { time, views } = cell.feed.listing();
+        join_all(views.values().map(|view| view.reach(time))).await;
         let began = Instant::now();
         let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
         // A slow disk is given a rest between one checkpoint and the next.
@@ -54,12 +59,13 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
     let (answer, answered) = oneshot::channel();
     cell.requests.send(Request::Checkpoint(answer)).await.ok()?;
     let position = answered.await.ok()?;
-    let (time, workers) = saver.collect().await;
+    let listed = cell.feed.listing().views;
+    let views = listed.values().filter(|view| position.catalog.view(view.id()).is_some()).cloned().collect();
+    let ((time, workers), views) = tokio::join!(saver.collect(), histories(views, position.time));
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");
     let mut saved = false;
-    if let Some(workers) = workers {
+    if let Some((workers, views)) = workers.zip(views) {
         cell.post.sent(time).await;
-        let views = histories(cell, &position).await;
         let (place, build) = (cell.post.place(), cell.post.build().await);
         let head = Head { place, build, position: position.clone(), views, letters: cell.post.kept() };
         saved = saver.save(time, workers, Some(head)).await;
@@ -68,16 +74,21 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
     Some((position, saved))
 }
 
+/// Takes each view's history as soon as it reaches `time`, since a minute later it would no longer reach back to it.
+/// There are none if that has happened all the same, as it can in a fast replay. Views that have ended need none.
+///
 /// A history may run past `time`: a feed ignores the ticks that it is then given again.
-async fn histories(cell: &Cell, Position { time, catalog, .. }: &Position) -> Vec<(ViewId, History)> {
-    let (views, time) = (cell.feed.listing().views, *time);
-    let reached =
-        join_all(views.values().filter(|view| catalog.view(view.id()).is_some()).map(|view| view.reach(time)));
-    if cell.post.place().is_whole() {
-        tokio::time::timeout(VIEW_PATIENCE, reached).await.ok();
-    } else {
-        reached.await;
+async fn histories(views: Vec<Arc<View>>, time: CommitTime) -> Option<Vec<(ViewId, History)>> {
+    let (count, mut histories) = (views.len(), Vec::new());
+    let reached = async |view: Arc<View>| view.reach(time).await.ok().map(|_| view);
+    let mut arrivals = FuturesUnordered::from_iter(views.into_iter().map(reached)).ready_chunks(count.max(1));
+    while let Some(arrived) = arrivals.next().await {
+        let taken = arrived.into_iter().flatten().filter_map(|view| Some((view.id(), view.history()?)));
+        histories.extend(blocking(|| Vec::from_iter(taken)).await);
     }
-    let covers = move |history: &History| (history.outline.since..=history.outline.complete).contains(&time);
-    blocking(move || views.iter().filter_map(|(&id, view)| Some((id, view.history().filter(covers)?))).collect()).await
+    histories.iter().all(|(_, history)| history.outline.since <= time).then_some(histories)
 }
+
+#[cfg(test)]
+#[path = "checkpoints_tests.rs"]
+mod tests;

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{Command, WorkerState};
+use deltaflow_dataflow::{Command, Opening, WorkerState};
 use deltaflow_log::{Base, Position, Progress, Writer};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::{Build, Migration, Planner};
@@ -91,7 +91,7 @@ pub(super) async fn open(
     process: &mut Process,
     publisher: &Publisher,
 ) -> Result<Opened> {
-    let is_restored = head.is_some();
+    let opening = if head.is_some() { Opening::Changes } else { Opening::Content };
     let (opened, views) = match head {
         Some(Head { build, position, views, letters, .. }) => {
             publisher.post.open(build, process.inbox(), letters, position.time.next());
@@ -118,12 +118,7 @@ pub(super) async fn open(
         }
     }
     process.send(Command::Tick { time: opened.position.time, batches: Vec::new() });
-    // Only a lone cell's checkpoint leaves views out.
-    let has_begun = |id| match host.place.is_whole() {
-        true => listed.get(&id).is_some_and(|view| view.complete().is_some()),
-        false => is_restored,
-    };
-    publisher.migrate(opened.planner.everything(), has_begun).into_iter().for_each(|command| process.send(command));
+    publisher.migrate(opened.planner.everything(), opening).into_iter().for_each(|command| process.send(command));
     publisher.feed.pulse();
     Ok(opened)
 }

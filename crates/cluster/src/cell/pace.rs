@@ -110,7 +110,7 @@ impl Pacer {
     }
 
     /// The latest time that a view should have completed by now.
-    pub(super) fn overdue(&self, now: Duration) -> CommitTime {
+    fn overdue(&self, now: Duration) -> CommitTime {
         let count = self.sent.partition_point(|sent| sent.at + STRAGGLING_AFTER <= now);
         count.checked_sub(1).map_or(CommitTime::default(), |last| self.sent[last].time)
     }

@@ -68,13 +68,12 @@ impl Publisher {
     }
 
     /// Gets ready for the reports that a migration will cause, and returns the commands that carry it out. Its views
-    /// must have been listed. One that `has_begun` is only asked for its changes.
-    pub(super) fn migrate(&self, migration: Migration, has_begun: impl Fn(ViewId) -> bool) -> [Command; 2] {
+    /// must have been listed.
+    pub(super) fn migrate(&self, migration: Migration, opening: Opening) -> [Command; 2] {
         let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
         let (listed, mut sinks) = (self.feed.listing().views, self.sinks.lock());
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
         let views = views.into_iter().map(|(id, plan)| {
-            let opening = if has_begun(id) { Opening::Changes } else { Opening::Content };
             sinks.extend(listed.get(&id).cloned().map(|view| match opening {
                 Opening::Content => (id, Sink::Content(view)),
                 Opening::Changes => (id, Sink::Changes(view)),

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::Command;
+use deltaflow_dataflow::{Command, Opening};
 use deltaflow_log::{Position, Progress, Reader, Tick, Writer};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::{Build, Migration, Planner, Question};
@@ -159,7 +159,7 @@ impl Driver {
             self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
         }
         self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
-        self.publisher.migrate(migration, |_| false).into_iter().for_each(|command| self.process.send(command));
+        self.publisher.migrate(migration, Opening::Content).into_iter().for_each(|command| self.process.send(command));
     }
 
     async fn begin_query(&mut self, Query { relation, answer, abandoned }: Query) {
@@ -176,13 +176,8 @@ impl Driver {
         }
     }
 
-    /// The workers wait for each view that they are to save, so a lone cell leaves stragglers to be recomputed. Others
-    /// can't: what they would need for that is in other cells, which will have moved on.
     fn begin_checkpoint(&mut self) -> Position {
-        let mut keeping_up = self.publisher.feed.positions();
-        keeping_up.retain(|_, complete| *complete >= self.pacer.overdue(self.running));
-        let views = self.planner.views().filter(|view| !self.host.place.is_whole() || keeping_up.contains_key(view));
-        self.process.send(Command::Checkpoint { views: views.collect() });
+        self.process.send(Command::Checkpoint { views: self.planner.views().collect() });
         self.position.clone()
     }
 
