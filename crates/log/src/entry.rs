@@ -3,12 +3,13 @@
 //! It names segments and lists only the exceptions among their batches, so its size doesn't follow the number of
 //! batches. A refusal is not recorded at all, since a segment's writer can tell when no tick will ever admit it.
 
+use std::sync::Arc;
+
 use deltaflow_model::CommitTime;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::BlobName;
-use crate::TickIndex;
+use crate::{BlobName, Bookmark, TickIndex};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -17,6 +18,8 @@ pub(crate) struct Entry {
     /// Which sequencer made it.
     pub author: u64,
     pub admitted: Vec<Admission>,
+    /// Those that came with the batches that are applied. They are repeated here for whoever reads only ticks.
+    pub bookmarks: Vec<Arc<Bookmark>>,
     /// A segment that changes the catalog, after the rows have been applied.
     pub change: Option<BlobName>,
     /// Whether rows are being held back because the cells lag.
@@ -42,6 +45,8 @@ pub(crate) enum PassedOver {
     AlreadyApplied,
     /// Another copy of the request, judged later, was told that nothing was applied. This one must not make that a lie.
     JudgeAgain,
+    /// Its bookmark is not the next revision, or its connector is gone.
+    Overtaken,
 }
 
 /// When a batch was applied. With the request itself this gives its whole answer, refused rows included.
@@ -64,7 +69,7 @@ pub(crate) struct Archive {
 }
 
 impl Entry {
-    pub(crate) const FORMAT: Format = Format::new("tick", 1);
+    pub(crate) const FORMAT: Format = Format::new("tick", 2);
 
     /// Every segment that it admits, in the order that they apply.
     pub(crate) fn segments(&self) -> impl Iterator<Item = &BlobName> {

@@ -15,6 +15,7 @@
 
 mod archive;
 mod blob_store;
+mod bookmark;
 mod clock;
 mod entry;
 #[cfg(feature = "fuzz")]
@@ -34,6 +35,7 @@ mod writer;
 
 pub use archive::Base;
 pub use blob_store::{BlobName, BlobStore};
+pub use bookmark::{Bookmark, BookmarkId, Bookmarks};
 pub use clock::{Clock, ScriptedClock, SystemClock};
 pub use lateness::sealed;
 pub use link::Link;
@@ -45,7 +47,7 @@ pub use segment::{Origin, Write};
 pub use sequencer::{Sequencer, TICK};
 pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
-pub use writer::{Batch, Receipt, Refusal, Writer};
+pub use writer::{Batch, Divert, Receipt, Refusal, Writer};
 
 #[cfg(test)]
 mod tests;

@@ -7,8 +7,8 @@ use deltaflow_model::CommitTime;
 use deltaflow_plan::{Catalog, CatalogChange};
 use serde::{Deserialize, Serialize};
 
-use crate::TickIndex;
 use crate::entry::Entry;
+use crate::{Bookmarks, TickIndex};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
 const LONGEST_GAP: Duration = Duration::from_millis(250);
@@ -23,6 +23,7 @@ pub struct Position {
     /// For how long the log has been ticking, outages left out.
     pub running: Duration,
     pub catalog: Arc<Catalog>,
+    pub bookmarks: Bookmarks,
 }
 
 impl Position {
@@ -33,8 +34,10 @@ impl Position {
         self.next += 1;
         self.running += entry.time.since(self.time).min(LONGEST_GAP);
         self.time = entry.time;
+        entry.bookmarks.iter().for_each(|bookmark| self.bookmarks.place(bookmark, self.running));
         if let Some(change) = change {
             Arc::make_mut(&mut self.catalog).apply(change).expect("a change is tried before it is admitted");
+            self.bookmarks.forget_orphans(&self.catalog);
         }
     }
 }

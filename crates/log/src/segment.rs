@@ -12,11 +12,11 @@ use deltaflow_plan::{Catalog, CatalogChange};
 use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 
-use crate::BlobName;
 use crate::entry::Admission;
 use crate::lateness::ADMISSION_WINDOW;
+use crate::{BlobName, Bookmark};
 
-const FORMAT: Format = Format::new("segment", 2);
+const FORMAT: Format = Format::new("segment", 3);
 pub(crate) const FOLDER: &str = "segments";
 pub(crate) const ROWS_EXTENSION: &str = "rows";
 
@@ -47,6 +47,7 @@ pub(crate) struct BatchHeader {
     /// How many rows were accepted. A batch with none is here only to learn whether it is a duplicate.
     pub rows: usize,
     pub origin: Option<Origin>,
+    pub bookmark: Option<Arc<Bookmark>>,
 }
 
 /// What makes a batch safe to resend.

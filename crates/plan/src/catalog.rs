@@ -10,7 +10,7 @@ use std::time::Duration;
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Choice, Graph, Node, Relation, ViewPlan};
+use crate::{Choice, Connector, Graph, Node, Relation, ViewPlan};
 
 /// A snapshot, which is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub struct Catalog {
     suspensions: Arc<BTreeMap<ViewId, String>>,
     questions: Arc<BTreeMap<ViewId, Arc<Question>>>,
     build: Build,
+    /// They have names of their own.
+    connectors: Arc<BTreeMap<String, Arc<Connector>>>,
 }
 
 /// Tables and views share one space of names, and one of ids.
@@ -94,6 +96,9 @@ pub enum Edit {
     Rebuild {
         base: u64,
     },
+    /// A new connector has [`Catalog::next_id`]. One with an older id is a new definition of that one.
+    Connect(Arc<Connector>),
+    Disconnect(String),
 }
 
 impl Catalog {
@@ -134,6 +139,15 @@ impl Catalog {
 
     pub fn questions(&self) -> &BTreeMap<ViewId, Arc<Question>> {
         &self.questions
+    }
+
+    /// In the order of their names.
+    pub fn connectors(&self) -> impl Iterator<Item = &Arc<Connector>> {
+        self.connectors.values()
+    }
+
+    pub fn connector(&self, name: &str) -> Option<&Arc<Connector>> {
+        self.connectors.get(name)
     }
 
     pub fn build(&self) -> Build {
@@ -201,6 +215,11 @@ impl Catalog {
             Edit::Ask(..) => {}
             Edit::Withdraw(id) => drop(Arc::make_mut(&mut self.questions).remove(id)),
             Edit::Rebuild { base } => self.build = Build { number: self.build.number + 1, base: *base },
+            Edit::Connect(connector) => {
+                self.next_id = self.next_id.max(connector.id.0 + 1);
+                Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());
+            }
+            Edit::Disconnect(name) => drop(Arc::make_mut(&mut self.connectors).remove(name)),
         }
         Ok(())
     }
@@ -221,10 +240,12 @@ impl Catalog {
     }
 
     fn remove(&mut self, name: &str) -> Result<()> {
-        if let Some(dependent) = self.dependents(name).next() {
+        let views = self.dependents(name).map(|view| format!("View \"{}\"", view.name));
+        let connectors = self.connectors().filter(|connector| connector.dependencies().contains(&name));
+        if let Some(dependent) = views.chain(connectors.map(|it| format!("The {} \"{}\"", it.kind(), it.name))).next() {
             let message = format!("cannot drop \"{name}\" because other objects depend on it");
             return Err(Error::new(Code::DependentObjects, message)
-                .with_detail(format!("View \"{}\" depends on \"{name}\".", dependent.name))
+                .with_detail(format!("{dependent} depends on \"{name}\"."))
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
         let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));

@@ -13,11 +13,11 @@ use tokio::time::Instant;
 use super::ledger::Ledger;
 use super::pace::{Budget, Pace};
 use super::receipts::Receipts;
-use crate::BlobName;
 use crate::archive::Outlook;
-use crate::entry::{Admission, Archive, Entry, Stamp};
+use crate::entry::{Admission, Archive, Entry, PassedOver, Stamp};
 use crate::link::Message;
 use crate::segment::{Header, Notice};
+use crate::{BlobName, Bookmark};
 
 /// The usual time between ticks. Each costs a cell something however few rows it has: see `journal/tick-length.md`.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -117,11 +117,13 @@ impl Proposer {
         rows.sort_by_key(|notice| notice.header.is_backlog());
 
         let offer = self.offer.as_ref().filter(|offer| offer.generation == archive.generation + 1);
+        let mut bookmarks = Vec::new();
         Some(Entry {
             index: position.next,
             time,
             author: self.id,
-            admitted: self.admit(&rows, time, budget),
+            admitted: self.admit(&rows, time, budget, &mut bookmarks),
+            bookmarks,
             change: self.choose_change(time),
             throttled,
             archive: offer.unwrap_or(archive).clone(),
@@ -164,13 +166,24 @@ impl Proposer {
 
     /// Numbers the segments' batches, and passes over those that repeat an earlier one, even from this very tick.
     /// Those cost nothing of the budget, so a client that resends a backlog delays no other.
-    fn admit(&self, notices: &[&Notice], time: CommitTime, mut budget: Budget) -> Vec<Admission> {
+    fn admit(
+        &self,
+        notices: &[&Notice],
+        time: CommitTime,
+        mut budget: Budget,
+        placed: &mut Vec<Arc<Bookmark>>,
+    ) -> Vec<Admission> {
         let (mut this_tick, mut next_order) = (Receipts::default(), 0);
         let admit = |&Notice { segment, header }: &&Notice| {
             let left = Some(budget.left_for(header)).filter(|left| **left > 0)?;
             let (first_order, judged_at, mut passed_over) = (next_order, header.judged_at, Vec::new());
             for (place, batch) in (0..).zip(header.batches()) {
                 next_order += 1;
+                match &batch.bookmark {
+                    Some(bookmark) if self.is_next(bookmark, placed) => placed.push(bookmark.clone()),
+                    Some(_) => passed_over.push((place, PassedOver::Overtaken)),
+                    None => {}
+                }
                 let Some(origin) = &batch.origin else { continue };
                 let stamp = Stamp { time, order: first_order + place, judged_at };
                 let objection = |receipts: &Receipts| receipts.objection(origin, stamp);
@@ -184,6 +197,12 @@ impl Proposer {
             Some(admission)
         };
         notices.iter().filter_map(admit).collect()
+    }
+
+    /// `placed` are those that this tick has taken already.
+    fn is_next(&self, bookmark: &Bookmark, placed: &[Arc<Bookmark>]) -> bool {
+        let position = &self.ledger.position;
+        position.bookmarks.would_take(bookmark, &position.catalog) && placed.iter().all(|other| other.id != bookmark.id)
     }
 
     /// Never throttled, since dropping a view may be the very cure.

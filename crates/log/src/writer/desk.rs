@@ -83,7 +83,7 @@ pub(super) enum Effect {
 pub(super) enum Outcome {
     /// The position is that after the tick which said so.
     Applied { stamp: Stamp, duplicate: bool, position: Position },
-    /// The catalog is no longer at the version that a change was bound against.
+    /// The catalog is no longer at the version that a change was bound against, or a bookmark has been overtaken.
     Outdated,
 }
 
@@ -259,6 +259,7 @@ impl Desk {
                 Some(PassedOver::Duplicate(stamp)) => self.answer(ticket, applied(stamp, true)),
                 Some(PassedOver::SequenceConflict) => self.answer(ticket, Err(sequence_conflict())),
                 Some(PassedOver::AlreadyApplied) => self.answer(ticket, Err(already_applied())),
+                Some(PassedOver::Overtaken) => self.answer(ticket, Ok(Outcome::Outdated)),
                 Some(PassedOver::JudgeAgain) => self.retry(lane, ticket),
             }
         }

@@ -22,13 +22,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::desk::{Caller, Outcome};
 use self::errors::{in_doubt, overloaded};
 use self::head::Head;
+pub use self::request::Divert;
 use self::request::{Request, table};
 use self::shell::{SILENCE_LIMIT, Shell};
 use crate::entry::Stamp;
 use crate::lateness::Cutoffs;
 use crate::segment::{Origin, Write};
 use crate::tasks::{Task, spawn};
-use crate::{Link, Log, Position};
+use crate::{Bookmark, Link, Log, Position};
 
 const MAX_ARRIVING: usize = 16_384;
 /// Longer than the desk keeps any request while it is in touch with the log.
@@ -120,10 +121,23 @@ impl Writer {
 
     /// Applies `change` if the catalog is still at its version, and returns the position after it. `None`: bind again.
     pub async fn change_catalog(&self, change: CatalogChange) -> Result<Option<Position>> {
-        Ok(match self.ask(Request::Change(Arc::new(change))).await? {
-            Outcome::Applied { position, .. } => Some(position),
-            Outcome::Outdated => None,
-        })
+        self.attempt(Request::Change(Arc::new(change))).await
+    }
+
+    /// Places `bookmark` and applies `writes` at one stamp, and returns the position after it. `None`: the bookmark is
+    /// not the next revision, and nothing was applied. So after any error it is safe to try again.
+    pub async fn commit_marked(
+        &self,
+        bookmark: Bookmark,
+        writes: Vec<Write>,
+        divert: Divert,
+    ) -> Result<Option<Position>> {
+        self.attempt(Request::Marked { writes, bookmark: Arc::new(bookmark), divert }).await
+    }
+
+    /// The same, with no rows.
+    pub async fn place(&self, bookmark: Bookmark) -> Result<Option<Position>> {
+        self.commit_marked(bookmark, Vec::new(), Arc::new(|_| unreachable!("with no rows, none is untimely"))).await
     }
 
     /// The latest position that this process has heard of, which may be stale.
@@ -150,6 +164,13 @@ impl Writer {
             Outcome::Applied { stamp, duplicate, .. } => Ok((stamp, duplicate)),
             Outcome::Outdated => unreachable!("rows are bound to no version of the catalog"),
         }
+    }
+
+    async fn attempt(&self, request: Request) -> Result<Option<Position>> {
+        Ok(match self.ask(request).await? {
+            Outcome::Applied { position, .. } => Some(position),
+            Outcome::Outdated => None,
+        })
     }
 
     async fn ask(&self, request: Request) -> Result<Outcome> {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use deltaflow_model::{Code, Error, Result, Table, TableId};
 use deltaflow_plan::{Catalog, CatalogChange};
 
-use crate::Position;
 use crate::lateness::Cutoffs;
 use crate::segment::{BatchHeader, Cargo, Header, Origin, Segment, Write};
+use crate::{Bookmark, Position};
 
 /// Rows are late if their event time is this far past.
 const LATE_AFTER: Duration = Duration::from_secs(10);
@@ -22,8 +22,17 @@ pub(super) enum Request {
         /// Applies nothing if any row is refused.
         all_or_nothing: bool,
     },
+    Marked {
+        writes: Vec<Write>,
+        bookmark: Arc<Bookmark>,
+        divert: Divert,
+    },
     Change(Arc<CatalogChange>),
 }
+
+/// Makes what is to be written in place of rows that are late or early. Each is given by its write, its row in that, and
+/// the reason. Only as a segment is packed is it known which they are.
+pub type Divert = Arc<dyn Fn(Vec<(usize, usize, Error)>) -> Write + Send + Sync>;
 
 /// Requests in one lane never wait for those in another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +75,7 @@ impl Request {
     }
 
     pub(super) fn writes(&self) -> &[Write] {
-        if let Self::Rows { writes, .. } = self { writes } else { &[] }
+        if let Self::Rows { writes, .. } | Self::Marked { writes, .. } = self { writes } else { &[] }
     }
 
     pub(super) fn rows(&self) -> usize {
@@ -81,7 +90,7 @@ impl Request {
     pub(super) fn check(&self, catalog: &Catalog) -> Result<()> {
         match self {
             Self::Change(change) => catalog.clone().apply(change),
-            Self::Rows { writes, .. } => writes.iter().try_for_each(|(id, _, rows)| {
+            Self::Rows { writes, .. } | Self::Marked { writes, .. } => writes.iter().try_for_each(|(id, _, rows)| {
                 let (fields, columns) = (&table(catalog, *id)?.fields, rows.columns());
                 let layouts = fields.iter().map(|field| field.ty.layout());
                 assert!(layouts.eq(columns.iter().map(|column| column.layout())), "rows have their table's columns");
@@ -103,8 +112,15 @@ impl Draft {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
                     let rows = judged.iter().map(|(.., rows)| rows.len()).sum();
                     let rows = if *all_or_nothing && rows < request.rows() { 0 } else { rows };
-                    batches.push(BatchHeader { rows, origin: origin.clone() });
+                    batches.push(BatchHeader { rows, origin: origin.clone(), bookmark: None });
                     accepted.extend(judged.into_iter().filter(|_| rows > 0));
+                }
+                Request::Marked { writes, bookmark, divert } => {
+                    let judged = writes.iter().map(|write| self.judge(write)).chain(self.diverted(writes, divert));
+                    let judged: Vec<Write> = judged.filter(|(.., rows)| !rows.is_empty()).collect();
+                    let rows = judged.iter().map(|(.., rows)| rows.len()).sum();
+                    batches.push(BatchHeader { rows, origin: None, bookmark: Some(bookmark.clone()) });
+                    accepted.extend(judged);
                 }
             }
         }
@@ -115,8 +131,20 @@ impl Draft {
     }
 
     fn judge(&self, (id, op, rows): &Write) -> Write {
-        let table = self.judged_at.catalog.table(*id).expect("requests are checked before they are drafted");
-        (*id, *op, Cutoffs::new(table, self.judged_at.time).accepted(rows))
+        (*id, *op, self.cutoffs(*id).accepted(rows))
+    }
+
+    fn diverted(&self, writes: &[Write], divert: &Divert) -> Option<Write> {
+        let mut untimely = Vec::new();
+        for (write, (id, _, rows)) in writes.iter().enumerate() {
+            untimely.extend(self.cutoffs(*id).refusals(rows).map(|(row, error)| (write, row, error)));
+        }
+        (!untimely.is_empty()).then(|| divert(untimely))
+    }
+
+    fn cutoffs(&self, id: TableId) -> Cutoffs<'_> {
+        let table = self.judged_at.catalog.table(id).expect("requests are checked before they are drafted");
+        Cutoffs::new(table, self.judged_at.time)
     }
 }
 
