@@ -14,8 +14,10 @@ use deltaflow_cluster::{Changes, Content, Subscription, Update};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_plan::View;
+use tokio::sync::watch;
 
 use crate::Gateway;
+use crate::access::Caller;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::declared;
 
@@ -50,6 +52,8 @@ pub(crate) enum SharedAs {
 
 pub(crate) struct Follower {
     gateway: Gateway,
+    caller: Caller,
+    access_changes: watch::Receiver<()>,
     encoding: Arc<dyn Encoding>,
     views: Vec<Arc<View>>,
     feeds: Vec<Arc<deltaflow_cluster::View>>,
@@ -73,12 +77,15 @@ impl Follower {
     /// Begins with the views' content at `head` or later, or else with their changes later than `after`.
     pub(crate) async fn open(
         gateway: &Gateway,
+        caller: &Caller,
         head: &Position,
         views: Vec<Arc<View>>,
         after: Option<CommitTime>,
         encoding: Arc<dyn Encoding>,
     ) -> Result<Self> {
         let after = after.map(|time| declared(time, head)).transpose()?;
+        let access_changes = gateway.access_changes();
+        gateway.rights(caller)?.check_views(&views)?;
         let mut feeds = Vec::new();
         let subscription = gateway.while_cells_live(async {
             for view in &views {
@@ -96,6 +103,8 @@ impl Follower {
         gateway.counters.subscribers.fetch_add(1, Relaxed);
         Ok(Self {
             gateway: gateway.clone(),
+            caller: caller.clone(),
+            access_changes,
             encoding,
             lateness: views.iter().filter_map(|view| head.catalog.lateness(view)).max(),
             due: if after.is_none() { opening.collect() } else { VecDeque::new() },
@@ -111,6 +120,10 @@ impl Follower {
     pub(crate) async fn next(&mut self) -> Result<Bytes> {
         if self.due.is_empty() {
             self.step().await?;
+        }
+        if self.access_changes.has_changed().unwrap_or(true) {
+            self.access_changes.mark_unchanged();
+            self.gateway.rights(&self.caller)?.check_views(&self.views)?;
         }
         let (mut lines, mut bytes) = (Vec::with_capacity(self.due.len()), 0);
         while bytes < PIECE_BYTES

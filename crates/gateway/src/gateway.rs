@@ -10,6 +10,7 @@ use deltaflow_cluster::Cells;
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result};
 
+use crate::access::Locks;
 use crate::budget::Budget;
 use crate::intake::Intake;
 use crate::{Listener, http, postgres};
@@ -27,7 +28,7 @@ pub struct Gateway(Arc<Parts>);
 pub struct Parts {
     pub(crate) writer: Writer,
     pub(crate) cells: Cells,
-    pub(crate) token: Option<Arc<str>>,
+    pub(crate) locks: Locks,
     pub(crate) budget: Budget,
     pub(crate) counters: Counters,
     pub(crate) intake: Intake,
@@ -55,12 +56,12 @@ pub(crate) struct Counters {
 }
 
 impl Gateway {
-    /// With a `token`, clients must present it.
+    /// With a `token`, clients must present it, or one that was created with it.
     pub fn new(writer: Writer, cells: Cells, token: Option<&str>, neighbours: Option<Box<dyn Neighbours>>) -> Self {
         Self(Arc::new(Parts {
             writer,
             cells,
-            token: token.map(Arc::from),
+            locks: Locks::new(token),
             budget: Budget::new(IN_FLIGHT_BYTES),
             counters: Counters::default(),
             intake: Intake::default(),
@@ -70,7 +71,7 @@ impl Gateway {
 
     /// Serves both protocols until it is dropped, which also closes every connection.
     pub async fn serve(self, http: Listener, postgres: Listener) -> Infallible {
-        tokio::join!(http::serve(self.clone(), http), postgres::serve(self, postgres)).0
+        tokio::join!(http::serve(self.clone(), http), postgres::serve(self.clone(), postgres), self.watch_access()).0
     }
 
     /// See [`Neighbours::call_the_roll`].

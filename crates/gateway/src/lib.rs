@@ -10,6 +10,7 @@
 //! Invariant: a gateway keeps nothing that matters. Any gateway serves any client, and one that can't reach the log
 //! refuses rather than answer from what it last heard.
 
+mod access;
 mod budget;
 mod decode;
 mod follow;

@@ -65,6 +65,7 @@ codes! {
     DuplicateTable "duplicate_table" "42P07",
     DuplicateColumn "duplicate_column" "42701",
     DuplicateAlias "duplicate_alias" "42712",
+    DuplicateObject "duplicate_object" "42710",
     WrongObjectType "wrong_object_type" "42809",
     DependentObjects "dependent_objects" "2BP01",
     InvalidDefinition "invalid_definition" "42P16",
@@ -92,6 +93,7 @@ codes! {
     // Fix the request.
     BadRequest "bad_request" "08P01",
     Unauthorized "unauthorized" "28P01",
+    Forbidden "forbidden" "42501",
     TooLarge "too_large" "54000",
     SequenceConflict "sequence_conflict" "23505",
     AlreadyApplied "already_applied" "23505",

@@ -10,7 +10,7 @@ use std::time::Duration;
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Choice, Connector, Graph, Node, Relation, ViewPlan};
+use crate::{Access, AccessEdit, Choice, Connector, Graph, Node, Relation, Role, ViewPlan};
 
 /// A snapshot, which is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,7 @@ pub struct Catalog {
     build: Build,
     /// They have names of their own.
     connectors: Arc<BTreeMap<String, Arc<Connector>>>,
+    access: Arc<Access>,
 }
 
 /// Tables and views share one space of names, and one of ids.
@@ -99,6 +100,7 @@ pub enum Edit {
     /// A new connector has [`Catalog::next_id`]. One with an older id is a new definition of that one.
     Connect(Arc<Connector>),
     Disconnect(String),
+    Access(AccessEdit),
 }
 
 impl Catalog {
@@ -152,6 +154,25 @@ impl Catalog {
 
     pub fn build(&self) -> Build {
         self.build
+    }
+
+    pub fn access(&self) -> &Arc<Access> {
+        &self.access
+    }
+
+    /// Only what the role has some grant on, and nothing of roles or plans. It is for binding names, not for editing.
+    pub fn seen_by(&self, role: &Role) -> Self {
+        let ids = role.grants.keys().filter_map(|name| self.ids.get_key_value(name.as_str()));
+        let ids: BTreeMap<_, _> = ids.map(|(name, &id)| (name.clone(), id)).collect();
+        let suspension = |&id| Some((ViewId(id), self.suspension(ViewId(id))?.into()));
+        Self {
+            version: self.version,
+            next_id: self.next_id,
+            items: Arc::new(ids.values().map(|id| (*id, self.items[id].clone())).collect()),
+            suspensions: Arc::new(ids.values().filter_map(suspension).collect()),
+            ids: Arc::new(ids),
+            ..Self::default()
+        }
     }
 
     /// Each has a view that still exists.
@@ -220,6 +241,7 @@ impl Catalog {
                 Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());
             }
             Edit::Disconnect(name) => drop(Arc::make_mut(&mut self.connectors).remove(name)),
+            Edit::Access(edit) => Arc::make_mut(&mut self.access).edit(edit)?,
         }
         Ok(())
     }
@@ -252,6 +274,7 @@ impl Catalog {
         let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
+        Arc::make_mut(&mut self.access).forget(name);
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
         Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table.0 != id));
         Ok(())

@@ -9,6 +9,7 @@
 //! Start reading at [`Planner::follow`]. What depends on other views is settled beforehand by [`choose_plans`], and
 //! kept in the catalog. Nothing here does I/O or reads a clock, so one catalog always comes to the same nodes.
 
+mod access;
 mod aggregate;
 mod catalog;
 mod choice;
@@ -29,6 +30,7 @@ mod prepare;
 mod relation;
 mod route;
 
+pub use access::{ADMIN, Access, AccessEdit, Limits, MONITOR, Privilege, Role, Token, Verifier};
 pub use aggregate::{Aggregate, AggregateFunction};
 pub use catalog::{Build, Catalog, CatalogChange, Edit, Item, Question, View};
 pub use choice::{Choice, choose_plans};

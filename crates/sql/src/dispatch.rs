@@ -8,8 +8,8 @@ use sqlparser::ast;
 
 use crate::bind::{Binder, Parameters, Query};
 use crate::errors::{refuse_any, unsupported};
-use crate::parse::Syntax;
-use crate::{Description, Parsed, Session, Source, Statement, define, names, show};
+use crate::parse::{AccessSyntax, Syntax};
+use crate::{Description, Issue, Parsed, Session, Source, Statement, define, names, show};
 
 impl Parsed {
     /// Infers the types of the answer, and of the parameters that `declared` leaves open. Computes nothing.
@@ -26,6 +26,7 @@ impl Parsed {
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
             Syntax::Session(Session::Show(name)) => one_line(name),
+            Syntax::Access(access) => matches!(access, AccessSyntax::CreateTokens { .. }).then(Issue::fields),
             Syntax::Session(_) | Syntax::Subscribe { .. } | Syntax::FinalView(_) => None,
         };
         let Parameters::Open(types) = binder.parameters else { unreachable!("they were open to begin with") };
@@ -58,6 +59,7 @@ impl Parsed {
             Syntax::ExplainView { name, verbose } => {
                 Ok(Statement::Explain { relation: definition_of(catalog, name)?, verbose: *verbose })
             }
+            Syntax::Access(access) => define::access(catalog, access),
             Syntax::List(listing) => select(show::list(catalog, listing)?),
             Syntax::Session(session) => Ok(Statement::Session(session.clone())),
         }

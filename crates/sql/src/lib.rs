@@ -18,4 +18,4 @@ mod statement;
 mod types;
 
 pub use parse::{Parsed, parse};
-pub use statement::{Description, Session, Source, Statement};
+pub use statement::{Description, Issue, Session, Source, Statement};

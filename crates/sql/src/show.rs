@@ -1,7 +1,7 @@
 //! `SHOW TABLES` and its kin, which are answered from the catalog.
 
 use deltaflow_model::{Field, Result, Type, Value};
-use deltaflow_plan::{Catalog, Item, Operator};
+use deltaflow_plan::{Catalog, Item, Limits, Operator};
 use itertools::Itertools;
 
 use crate::bind::Query;
@@ -11,6 +11,7 @@ use crate::parse::Listing;
 pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
     let items = catalog.items().sorted_by_key(|item| item.name());
     let views = items.clone().filter_map(Item::as_view);
+    let roles = catalog.access().roles().iter();
     let text = |text: &str| Value::from(text);
     let flag = |flag: bool| Value::from(i64::from(flag));
     Ok(match listing {
@@ -24,6 +25,25 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
         Listing::MaterializedViews => answer(
             [("name", Type::Text), ("definition", Type::Text)],
             views.filter(|view| view.materialized).map(|view| [text(&view.name), text(&view.sql)]),
+        ),
+        Listing::Roles => answer(
+            [("name", Type::Text), ("connection_limit", Type::Int8), ("memory_limit_mb", Type::Int8)],
+            roles.map(|(name, role)| {
+                let Limits { connections, query_bytes } = role.limits;
+                [text(name), i64::from(connections).into(), (query_bytes >> 20).cast_signed().into()]
+            }),
+        ),
+        Listing::Grants => answer(
+            [("role", Type::Text), ("name", Type::Text), ("privileges", Type::Text)],
+            roles.flat_map(|(name, role)| role.grants.iter().map(move |grant| (name, grant))).map(
+                |(role, (on, held))| {
+                    [text(role), text(on), text(&held.iter().map(|privilege| privilege.name()).join(", "))]
+                },
+            ),
+        ),
+        Listing::Tokens => answer(
+            [("name", Type::Text), ("role", Type::Text)],
+            catalog.access().tokens().values().map(|token| [text(&token.name), text(&token.role)]),
         ),
         Listing::Columns(name) => {
             let fields = names::look_up(catalog, &names::relation(name)?)?.fields().iter();

@@ -32,7 +32,15 @@ pub enum Statement {
         relation: Relation,
         verbose: bool,
     },
+    Issue(Issue),
     Session(Session),
+}
+
+/// `CREATE TOKEN`. Binding gives the same each time, so the secrets are left for the gateway to make.
+#[derive(Debug)]
+pub struct Issue {
+    pub names: Vec<String>,
+    pub role: String,
 }
 
 /// Where the rows of an answer come from.

@@ -18,6 +18,9 @@ use crate::{Producer, Target, Upload};
 
 const MOST_REFUSALS_SHOWN: u64 = 10;
 
+/// After the tilde of a token that `CREATE TOKEN` made.
+const SECRET_DIGITS: usize = 48;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// A table that exists.
@@ -50,7 +53,10 @@ pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options
     let mut batches =
         batches::read(&file, format).with_context(|| format!("cannot read {}", file.display()))?.peekable();
     let beginning = batches.peek().and_then(|first| first.as_ref().ok()).map_or(&[][..], |first| &first.body);
-    let mut producer = Producer::new(client, format!("load-{:016x}", xxh3_64_with_seed(beginning, id)));
+    // A role's token may use only producers that begin with its own name.
+    let owner = client.token().and_then(|token| token.split_once('~')).filter(|(_, it)| it.len() == SECRET_DIGITS);
+    let owner = owner.map(|(name, _)| format!("{name}/")).unwrap_or_default();
+    let mut producer = Producer::new(client, format!("{owner}load-{:016x}", xxh3_64_with_seed(beginning, id)));
 
     let (path, mut tally) = (format!("/v1/tables/{table}/rows"), Tally::default());
     let path = if skip_bad_rows { path + "?on_error=skip" } else { path };

@@ -19,7 +19,7 @@ pub(crate) struct Engine {
     pub server: Server,
     pub clock: Arc<ScriptedClock>,
     client: Client,
-    _data: TempDir,
+    pub data: TempDir,
 }
 
 impl Engine {
@@ -36,7 +36,7 @@ impl Engine {
         let clock = Arc::new(ScriptedClock::new(NOON));
         let server = Server::start(&options, clock.clone()).unwrap();
         server.ready().await.unwrap();
-        Self { client: Client::new(server.http), server, clock, _data: data }
+        Self { client: Client::new(server.http), server, clock, data }
     }
 
     pub(crate) async fn with(schema: &str) -> Self {
@@ -58,15 +58,22 @@ impl Deref for Engine {
 pub(crate) struct Client {
     http: reqwest::Client,
     address: SocketAddr,
+    token: Option<String>,
 }
 
 impl Client {
     pub(crate) fn new(address: SocketAddr) -> Self {
-        Self { http: reqwest::Client::builder().no_proxy().build().unwrap(), address }
+        Self { http: reqwest::Client::builder().no_proxy().build().unwrap(), address, token: None }
+    }
+
+    /// Another client, with connections of its own.
+    pub(crate) fn bearing(&self, token: &str) -> Self {
+        Self { token: Some(token.into()), ..Self::new(self.address) }
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("http://{}{path}", self.address))
+        let request = self.http.request(method, format!("http://{}{path}", self.address));
+        self.token.iter().fold(request, RequestBuilder::bearer_auth)
     }
 
     pub(crate) async fn get(&self, path: &str) -> Reply {

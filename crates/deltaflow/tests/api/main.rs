@@ -7,6 +7,7 @@ mod documents;
 mod ingest;
 mod postgres;
 mod restart;
+mod roles;
 mod routes;
 mod sql;
 mod views;

@@ -14,7 +14,7 @@ fn client(program: &str, engine: &Engine, password: &str) -> Command {
     command
 }
 
-fn psql(engine: &Engine, password: &str, commands: &[&str]) -> Command {
+pub(crate) fn psql(engine: &Engine, password: &str, commands: &[&str]) -> Command {
     let mut command = client("psql", engine, password);
     command.args(["--no-psqlrc", "--no-align", "--set=VERBOSITY=verbose"]);
     command.args(commands.iter().flat_map(|sql| ["--command", sql]));
@@ -22,7 +22,7 @@ fn psql(engine: &Engine, password: &str, commands: &[&str]) -> Command {
 }
 
 /// What it printed, and what it complained of.
-async fn output(mut command: Command) -> (String, String) {
+pub(crate) async fn output(mut command: Command) -> (String, String) {
     let output = command.output().await.expect("the client is installed");
     (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap())
 }

@@ -27,7 +27,24 @@ async fn without_a_token_another_site_cannot_post_through_a_browser() {
     let engine = Engine::with_token(None).await;
     let select = |site| send(engine.request(Method::POST, "/v1/sql").header("Sec-Fetch-Site", site).body("SELECT 1"));
     select("cross-site").await.fails(401, "unauthorized");
+    select("same-site").await.fails(401, "unauthorized");
     select("same-origin").await.expect(200);
+    let from = |origin| send(engine.request(Method::POST, "/v1/sql").header("Origin", origin).body("SELECT 1"));
+    from("http://localhost:3000".into()).await.fails(401, "unauthorized");
+    from("null".into()).await.fails(401, "unauthorized");
+    from(format!("http://{}", engine.server.http)).await.expect(200);
+}
+
+#[tokio::test]
+async fn without_a_token_a_domain_that_is_rebound_to_the_server_gets_nothing() {
+    let engine = Engine::with_token(None).await;
+    let catalog = |host| send(engine.request(Method::GET, "/v1/catalog").header("Host", host));
+    for rebound in ["evil.example:7070", "127.0.0.1.evil.example", "localhost.evil.example:7070"] {
+        catalog(rebound).await.fails(401, "unauthorized");
+    }
+    for own in ["localhost:7070", "127.0.0.1:7070", "[::1]:7070"] {
+        catalog(own).await.expect(200);
+    }
 }
 
 #[tokio::test]

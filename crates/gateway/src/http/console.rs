@@ -31,15 +31,21 @@ pub(super) fn files() -> Router<Gateway> {
 pub(super) fn across_gateways(gateway: &Gateway) -> CorsLayer {
     let gateway = gateway.clone();
     CorsLayer::new()
-        .allow_origin(AllowOrigin::predicate(move |origin, _| is_a_gateway(&gateway, origin)))
+        .allow_origin(AllowOrigin::predicate(move |origin, _| {
+            authority(origin).is_some_and(|it| is_a_gateway(&gateway, it))
+        }))
         .allow_methods([Method::GET, Method::POST])
         .allow_headers([header::AUTHORIZATION])
         .vary([])
 }
 
-/// Whether a page from this `origin` was served by one of the cluster's own gateways.
-pub(super) fn is_a_gateway(gateway: &Gateway, origin: &HeaderValue) -> bool {
-    let Some((_, address)) = origin.to_str().ok().and_then(|origin| origin.split_once("://")) else { return false };
+/// The `host:port` that a page came from.
+pub(super) fn authority(origin: &HeaderValue) -> Option<&str> {
+    Some(origin.to_str().ok()?.split_once("://")?.1)
+}
+
+/// Whether this `host:port` is one of the cluster's own gateways.
+pub(super) fn is_a_gateway(gateway: &Gateway, address: &str) -> bool {
     let address = address.strip_prefix("localhost:").map_or_else(|| address.into(), |port| format!("127.0.0.1:{port}"));
     gateway.neighbours.iter().any(|neighbours| neighbours.gateways().contains(&address))
 }

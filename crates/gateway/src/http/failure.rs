@@ -48,6 +48,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let status = match error.code {
             Code::Unauthorized => StatusCode::UNAUTHORIZED,
+            Code::Forbidden => StatusCode::FORBIDDEN,
             Code::UndefinedTable => StatusCode::NOT_FOUND,
             Code::SequenceConflict | Code::AlreadyApplied | Code::ViewSuspended => StatusCode::CONFLICT,
             Code::HistoryGone => StatusCode::GONE,

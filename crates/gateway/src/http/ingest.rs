@@ -6,19 +6,20 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::Json;
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use bytes::Bytes;
 use deltaflow_log::{Batch, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
-use deltaflow_plan::{Catalog, Item};
+use deltaflow_plan::{Catalog, Item, Privilege};
 use serde::{Deserialize, Serialize};
 
 use super::failure::{ErrorJson, RefusalJson};
 use super::{Failure, Name, Options, body};
 use crate::Gateway;
+use crate::access::Caller;
 use crate::budget::Share;
 use crate::decode::{Decoded, Format, MOST_BYTES};
 use crate::offload::offload_if;
@@ -67,6 +68,7 @@ struct Upload {
 
 pub(super) async fn accept(
     State(gateway): State<Gateway>,
+    Extension(caller): Extension<Caller>,
     name: Name,
     options: Options<IngestOptions>,
     request: Request,
@@ -74,7 +76,7 @@ pub(super) async fn accept(
     let producer = request.headers().get(PRODUCER).filter(|name| name.len() <= LONGEST_PRODUCER_BYTES).cloned();
     let upload = Upload::receive(&gateway, options, request).await;
     let Path(name) = name?;
-    let outcome = async { upload?.deliver(&gateway, &name).await }.await;
+    let outcome = async { upload?.deliver(&gateway, &caller, &name).await }.await;
     let refusal = match &outcome {
         Ok(receipt) => receipt.refused.first().filter(|_| !receipt.duplicate).map(|refusal| &refusal.error),
         Err(failure) => Some(&failure.error),
@@ -100,15 +102,26 @@ impl Upload {
         Ok(Self { format: format?, op, on_error, identity: identity?, body, share })
     }
 
-    async fn deliver(mut self, gateway: &Gateway, name: &str) -> Result<Receipt, Failure> {
+    async fn deliver(mut self, gateway: &Gateway, caller: &Caller, name: &str) -> Result<Receipt, Failure> {
+        if self.authorize(gateway, caller, name).is_err() {
+            gateway.writer.head().await?;
+            self.authorize(gateway, caller, name)?;
+        }
         let known = gateway.writer.latest().catalog;
         let failure = match self.submit(gateway, &known, name).await {
             Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
             outcome => return outcome,
         };
         let current = gateway.writer.head().await?.catalog;
+        self.authorize(gateway, caller, name)?;
         let id = |catalog| table(catalog, name).ok().map(|table| table.id);
         if id(&current) == id(&known) { Err(failure) } else { self.submit(gateway, &current, name).await }
+    }
+
+    fn authorize(&self, gateway: &Gateway, caller: &Caller, table: &str) -> Result<()> {
+        let rights = gateway.rights(caller)?;
+        rights.check(if self.op == Op::Upsert { Privilege::Insert } else { Privilege::Delete }, table)?;
+        self.identity.iter().try_for_each(|(producer, _)| rights.check_producer(caller, producer))
     }
 
     async fn submit(&mut self, gateway: &Gateway, catalog: &Catalog, name: &str) -> Result<Receipt, Failure> {

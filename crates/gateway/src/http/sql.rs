@@ -1,5 +1,6 @@
 //! `POST /v1/sql`: runs a script in a session of its own, and answers for its last statement.
 
+use axum::Extension;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
 use deltaflow_model::{Chunk, Code, Error, Result};
@@ -7,6 +8,7 @@ use serde::Deserialize;
 
 use super::{Failure, Options, answer, body};
 use crate::Gateway;
+use crate::access::Caller;
 use crate::json::Bigints;
 use crate::read::Answer;
 use crate::session::{self, Block, Outcome, Session, Settings};
@@ -20,6 +22,7 @@ pub(super) struct SqlOptions {
 
 pub(super) async fn run(
     State(gateway): State<Gateway>,
+    Extension(caller): Extension<Caller>,
     options: Options<SqlOptions>,
     request: Request,
 ) -> Result<Response, Failure> {
@@ -27,7 +30,8 @@ pub(super) async fn run(
     let script = body::read(request, session::MOST_SCRIPT_BYTES, &mut share).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
-    let answer = run_script(script, Session::new(gateway, Settings::default())).await.map_err(Failure::of_statement)?;
+    let answer =
+        run_script(script, Session::new(gateway, caller, Settings::default())).await.map_err(Failure::of_statement)?;
     Ok(answer::respond(answer, options.bigint))
 }
 

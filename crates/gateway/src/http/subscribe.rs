@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io::Write;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, header};
@@ -12,12 +13,13 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use deltaflow_cluster::Changes;
 use deltaflow_model::{Code, CommitTime, Error, Result};
-use deltaflow_plan::{Catalog, View};
+use deltaflow_plan::{Catalog, Privilege, View};
 use serde::{Deserialize, Serialize};
 
 use super::failure::Envelope;
 use super::{Failure, Options};
 use crate::Gateway;
+use crate::access::{Caller, Rights};
 use crate::follow::{Encoding, Follower, SharedAs};
 use crate::json::{self, Bigints, RowWriter};
 use crate::read::materialized_view;
@@ -35,6 +37,7 @@ pub(super) struct SubscribeOptions {
 
 pub(super) async fn open(
     gateway: State<Gateway>,
+    caller: Extension<Caller>,
     options: Options<SubscribeOptions>,
     headers: HeaderMap,
 ) -> Result<Response, Failure> {
@@ -45,9 +48,9 @@ pub(super) async fn open(
     let after = header("Last-Event-ID").and_then(|id| id.parse().ok()).map(CommitTime).or(options.after);
     let lines = Lines { events, bigints: options.bigint };
 
-    let head = gateway.writer.head().await?;
-    let views = select(&head.catalog, &options.views)?;
-    let follower = Follower::open(&gateway, &head, views, after, Arc::new(lines)).await?;
+    let (head, rights) = gateway.head_for(&caller).await?;
+    let views = select(&rights.visible(&head.catalog), &options.views, &rights)?;
+    let follower = Follower::open(&gateway, &caller, &head, views, after, Arc::new(lines)).await?;
     let pieces = futures::stream::unfold(Some(follower), move |follower| async move {
         let mut follower = follower?;
         Some(match follower.next().await {
@@ -64,14 +67,16 @@ pub(super) async fn open(
     Ok((headers, Body::from_stream(pieces)).into_response())
 }
 
-fn select(catalog: &Catalog, names: &str) -> Result<Vec<Arc<View>>> {
+fn select(catalog: &Catalog, names: &str, rights: &Rights) -> Result<Vec<Arc<View>>> {
     match names {
         "" => Err(Error::new(Code::BadRequest, "no views are named").with_hint("Use views=a,b or views=*.")),
         "*" => Ok(catalog.materialized_views().filter(|view| catalog.suspension(view.id).is_none()).cloned().collect()),
         _ => {
             let mut seen = BTreeSet::new();
             let names = names.split(',').filter(|&name| seen.insert(name));
-            names.map(|name| materialized_view(catalog, name).cloned()).collect()
+            names
+                .map(|name| rights.check(Privilege::Select, name).and(materialized_view(catalog, name).cloned()))
+                .collect()
         }
     }
 }

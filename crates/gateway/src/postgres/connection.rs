@@ -1,18 +1,16 @@
 //! One client's conversation, from its first query to its last.
 
 use std::collections::HashMap;
-use std::future::poll_fn;
-use std::task::Poll;
 
 use deltaflow_model::{Code, Error};
-use futures::{SinkExt, StreamExt};
+use futures::SinkExt;
 use pgwire::error::PgWireResult;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 
 use super::extended::{Portal, Prepared};
 use super::rows::{Cursor, Formats};
-use super::{Socket, Stop, error_info};
+use super::{Socket, Stop, error_info, receive};
 use crate::Gateway;
 use crate::session::{self, Block, MOST_SCRIPT_BYTES, Outcome, Session};
 
@@ -30,10 +28,19 @@ impl Connection {
         Self { socket, gateway, session, statements: HashMap::new(), portals: HashMap::new() }
     }
 
-    /// Whatever is not committed when the client leaves is rolled back.
+    /// Whatever is not committed when the client leaves, or its token is revoked, is rolled back.
     pub(super) async fn run(mut self) -> PgWireResult<()> {
+        let revoked = tokio::select! {
+            biased;
+            revoked = self.gateway.revocation(&self.session.caller) => revoked,
+            outcome = self.converse() => return outcome,
+        };
+        Ok(self.socket.send(Backend::ErrorResponse(error_info("FATAL", revoked).into())).await?)
+    }
+
+    async fn converse(&mut self) -> PgWireResult<()> {
         let mut skipping_to_sync = false;
-        while let Some(message) = self.next_message().await? {
+        while let Some(message) = receive(&mut self.socket, MOST_SCRIPT_BYTES).await? {
             let ends_request = match message {
                 Frontend::Terminate(_) => break,
                 Frontend::Sync(_) => true,
@@ -53,20 +60,6 @@ impl Connection {
             }
         }
         Ok(())
-    }
-
-    /// The codec alone would gather a message of up to a gigabyte.
-    async fn next_message(&mut self) -> PgWireResult<Option<Frontend>> {
-        let arrival = poll_fn(|context| match self.socket.poll_next_unpin(context) {
-            Poll::Pending if self.socket.read_buffer().len() > MOST_SCRIPT_BYTES => Poll::Ready(None),
-            arrival => arrival.map(Some),
-        });
-        if let Some(message) = arrival.await {
-            return message.transpose();
-        }
-        let error = Error::new(Code::TooLarge, format!("a message is larger than {} MiB", MOST_SCRIPT_BYTES >> 20));
-        self.socket.send(Backend::ErrorResponse(error_info("FATAL", error).into())).await?;
-        Ok(None)
     }
 
     async fn handle(&mut self, message: Frontend) -> Result<(), Stop> {

@@ -11,11 +11,15 @@ mod subscribe;
 mod types;
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 
-use deltaflow_model::Error;
-use pgwire::error::{ErrorInfo, PgWireError};
+use deltaflow_model::{Code, Error};
+use futures::{SinkExt, StreamExt};
+use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec};
 use tokio_util::codec::Framed;
 
@@ -43,6 +47,20 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
         }
     };
     listener.serve(converse).await
+}
+
+/// The codec alone would gather a message of up to a gigabyte.
+async fn receive(socket: &mut Socket, most_bytes: usize) -> PgWireResult<Option<Frontend>> {
+    let arrival = poll_fn(|context| match socket.poll_next_unpin(context) {
+        Poll::Pending if socket.read_buffer().len() > most_bytes => Poll::Ready(None),
+        arrival => arrival.map(Some),
+    });
+    if let Some(message) = arrival.await {
+        return message.transpose();
+    }
+    let error = Error::new(Code::TooLarge, format!("a message is larger than {} KiB", most_bytes >> 10));
+    socket.send(Backend::ErrorResponse(error_info("FATAL", error).into())).await?;
+    Ok(None)
 }
 
 fn error_info(severity: &str, Error { code, message, detail, hint }: Error) -> ErrorInfo {

@@ -7,10 +7,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_model::{Code, Error};
-use futures::{SinkExt, StreamExt};
+use futures::SinkExt;
 use parking_lot::Mutex;
 use pgwire::api::auth::sasl::SASLAuthStartupHandler;
-use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_password, random_nonce};
+use pgwire::api::auth::sasl::scram::{ScramAuth, ScramSecret};
 use pgwire::api::auth::{self, AuthSource, LoginInfo, Password, ServerParameterProvider, StartupHandler};
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
@@ -19,38 +19,40 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 use super::connection::Connection;
-use super::{Socket, error_info};
+use super::{Socket, error_info, receive};
 use crate::Gateway;
+use crate::access::{Caller, secret};
 use crate::session::{Session, Settings};
 
-const LONGEST_STARTUP: Duration = Duration::from_secs(60);
+const LONGEST_STARTUP: Duration = Duration::from_secs(15);
+const MOST_STARTUP_BYTES: usize = 16 << 10;
 
 pub(super) struct Door {
     gateway: Gateway,
-    /// None if there is no token.
-    scram: Option<SASLAuthStartupHandler<Reported>>,
     keys: Arc<RandomPidSecretKeyGenerator>,
     cancellers: Mutex<HashMap<(i32, Bytes), watch::Sender<bool>>>,
 }
 
 impl Door {
     pub(super) fn new(gateway: Gateway) -> Self {
-        let keys = Arc::<RandomPidSecretKeyGenerator>::default();
-        let scram = gateway.token.as_deref().map(|token| {
-            let handler = SASLAuthStartupHandler::new(Arc::new(Reported)).with_pid_secret_key_generator(keys.clone());
-            handler.with_scram(ScramAuth::new(Arc::new(SaltedToken::new(token))))
-        });
-        Self { gateway, scram, keys, cancellers: Mutex::default() }
+        Self { gateway, keys: Arc::default(), cancellers: Mutex::default() }
     }
 
     pub(super) async fn converse(&self, stream: TcpStream) -> PgWireResult<()> {
         let Ok(admitted) = tokio::time::timeout(LONGEST_STARTUP, self.admit(stream)).await else { return Ok(()) };
-        let Some(socket) = admitted? else { return Ok(()) };
+        let Some((mut socket, caller)) = admitted? else { return Ok(()) };
+        let _seat = match &caller {
+            Caller::Anyone | Caller::Owner => None,
+            Caller::Holder(token) => match self.gateway.seat(token) {
+                Ok(seat) => Some(seat),
+                Err(full) => return Ok(socket.send(Backend::ErrorResponse(error_info("FATAL", full).into())).await?),
+            },
+        };
         let mut settings = Settings::default();
         if let Some(name) = socket.metadata().get("application_name") {
             settings.set("application_name", Some(name)).expect("any name will do");
         }
-        let session = Session::new(self.gateway.clone(), settings);
+        let session = Session::new(self.gateway.clone(), caller, settings);
         let (pid, secret) = socket.pid_and_secret_key();
         let key = (pid, secret.to_bytes());
         self.cancellers.lock().insert(key.clone(), session.cancelled.clone());
@@ -60,28 +62,39 @@ impl Door {
     }
 
     /// There is no socket to go on with if the client was turned away, or only came to cancel.
-    async fn admit(&self, stream: TcpStream) -> PgWireResult<Option<Socket>> {
+    async fn admit(&self, stream: TcpStream) -> PgWireResult<Option<(Socket, Caller)>> {
         let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, None).await? else { return Ok(None) };
+        let claim = Arc::new(Claim { gateway: self.gateway.clone(), caller: Mutex::default() });
+        let scram = (!self.gateway.is_open()).then(|| {
+            let handler = SASLAuthStartupHandler::new(Arc::new(Reported));
+            handler.with_pid_secret_key_generator(self.keys.clone()).with_scram(ScramAuth::new(claim.clone()))
+        });
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
-            let Some(message) = socket.next().await.transpose()? else { return Ok(None) };
+            let Some(message) = receive(&mut socket, MOST_STARTUP_BYTES).await? else { return Ok(None) };
             if let Frontend::CancelRequest(request) = message {
                 if let Some(canceller) = self.cancellers.lock().get(&(request.pid, request.secret_key.to_bytes())) {
                     canceller.send_replace(true);
                 }
                 return Ok(None);
             }
-            if let Err(error) = self.authenticate(&mut socket, message).await {
+            if let Err(error) = self.authenticate(scram.as_ref(), &mut socket, message).await {
                 let mut info = ErrorInfo::from(error);
                 info.severity = "FATAL".into();
                 socket.send(Backend::ErrorResponse(info.into())).await?;
                 return Ok(None);
             }
         }
-        Ok(Some(socket))
+        let caller = if scram.is_some() { claim.caller.lock().take() } else { Some(Caller::Anyone) };
+        Ok(caller.map(|caller| (socket, caller)))
     }
 
-    async fn authenticate(&self, socket: &mut Socket, message: Frontend) -> PgWireResult<()> {
-        match (&self.scram, message) {
+    async fn authenticate(
+        &self,
+        scram: Option<&SASLAuthStartupHandler<Reported>>,
+        socket: &mut Socket,
+        message: Frontend,
+    ) -> PgWireResult<()> {
+        match (scram, message) {
             (Some(scram), message @ (Frontend::Startup(_) | Frontend::PasswordMessageFamily(_))) => {
                 scram.on_startup(socket, message).await
             }
@@ -92,36 +105,45 @@ impl Door {
                 socket.set_pid_and_secret_key(pid, secret);
                 auth::finish_authentication(socket, &Reported).await
             }
-            _ => {
-                let error = Error::new(Code::BadRequest, "a message came before the connection was set up");
-                Err(PgWireError::UserError(error_info("FATAL", error).into()))
-            }
+            _ => Err(fatal(Error::new(Code::BadRequest, "a message came before the connection was set up"))),
         }
     }
 }
 
-/// Every user has the one password.
-struct SaltedToken(Password);
-
-impl SaltedToken {
-    fn new(token: &str) -> Self {
-        let salt = random_nonce().into_bytes();
-        let salted = gen_salted_password(token, &salt, SCRAM_ITERATIONS).expect("the default count is a valid one");
-        Self(Password::new(Some(salt), salted))
-    }
+/// Looks up one connection's user, and remembers who the client will have proved to be if its password fits.
+struct Claim {
+    gateway: Gateway,
+    caller: Mutex<Option<Caller>>,
 }
 
-impl std::fmt::Debug for SaltedToken {
+impl std::fmt::Debug for Claim {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("SaltedToken")
+        f.write_str("Claim")
     }
 }
 
 #[async_trait]
-impl AuthSource for SaltedToken {
-    async fn get_password(&self, _login: &LoginInfo) -> PgWireResult<Password> {
-        Ok(self.0.clone())
+impl AuthSource for Claim {
+    async fn get_password(&self, login: &LoginInfo) -> PgWireResult<Password> {
+        Err(PgWireError::InvalidPassword(login.user().unwrap_or_default().into()))
     }
+
+    async fn get_scram_secret(&self, login: &LoginInfo) -> PgWireResult<(ScramSecret, Option<()>)> {
+        let user = login.user().unwrap_or_default();
+        let (verifier, caller) = if user == secret::OWNER {
+            self.gateway.locks.owner.clone().map(|owner| (owner, Caller::Owner)).unzip()
+        } else {
+            let head = self.gateway.writer.head().await.map_err(fatal)?;
+            let token = head.catalog.access().tokens().get(user);
+            token.map(|token| (token.verifier.clone(), Caller::Holder(token.clone()))).unzip()
+        };
+        *self.caller.lock() = caller;
+        Ok((secret::scram(user, verifier.as_ref()), None))
+    }
+}
+
+fn fatal(error: Error) -> PgWireError {
+    PgWireError::UserError(error_info("FATAL", error).into())
 }
 
 struct Reported;

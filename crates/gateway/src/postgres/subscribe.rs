@@ -46,7 +46,7 @@ impl Connection {
         let types: Vec<Type> = fields(&views).iter().map(|field| field.ty).collect();
         let copy_header = CopyOutResponse::new(0, types.len() as i16, vec![0; types.len()]);
         let rows = Rows { types, is_mixed: views.len() != 1, formats: (!copy).then_some(formats) };
-        let opening = Follower::open(&self.gateway, &head, views, after, Arc::new(rows));
+        let opening = Follower::open(&self.gateway, &self.session.caller, &head, views, after, Arc::new(rows));
         let mut follower = self.session.interruptible(opening).await?;
         if copy {
             self.queue(Backend::CopyOutResponse(copy_header)).await?;

@@ -7,6 +7,7 @@
 
 mod overlay;
 mod settings;
+mod tokens;
 mod transaction;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 pub(crate) use self::settings::Settings;
 use self::transaction::Transaction;
 use crate::Gateway;
+use crate::access::Caller;
 use crate::offload::offload;
 use crate::read::Answer;
 
@@ -28,6 +30,7 @@ pub(crate) const MOST_SCRIPT_BYTES: usize = 16 << 20;
 
 pub(crate) struct Session {
     gateway: Gateway,
+    pub caller: Caller,
     transaction: Transaction,
     block: Block,
     settings: Settings,
@@ -80,10 +83,11 @@ pub(crate) async fn parse(script: String) -> Result<Vec<Call>> {
 }
 
 impl Session {
-    pub(crate) fn new(gateway: Gateway, settings: Settings) -> Self {
+    pub(crate) fn new(gateway: Gateway, caller: Caller, settings: Settings) -> Self {
         Self {
-            transaction: Transaction::new(&gateway),
+            transaction: Transaction::new(&gateway, &caller),
             gateway,
+            caller,
             block: Block::Outside,
             settings_on_commit: settings.clone(),
             settings_on_rollback: settings.clone(),
@@ -112,6 +116,7 @@ impl Session {
             Statement::Insert { table, source } => self.insert(table, source).await,
             Statement::Select { fields, source } => self.read(fields, source).await.map(Outcome::Rows),
             Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
+            Statement::Issue(issue) => self.issue(call, issue).await.map(Outcome::Rows),
             Statement::Explain { relation, verbose } => {
                 let (catalog, cut) = (self.transaction.catalog().clone(), self.gateway.cells.cut());
                 let plan = offload(move || explain(&catalog, &relation, cut, verbose)).await?;
@@ -125,7 +130,7 @@ impl Session {
         if self.block != Block::Failed {
             self.transaction.refresh().await?;
         }
-        let catalog = self.transaction.catalog().clone();
+        let catalog = self.gateway.rights(&self.caller)?.visible(self.transaction.catalog());
         offload(move || parsed.describe(&catalog, &declared)).await
     }
 
@@ -163,6 +168,7 @@ impl Session {
         F: Future<Output = Result<T>>,
     {
         let (mut cancelled, timeout) = (self.cancelled.subscribe(), self.settings.statement_timeout());
+        let revoked = self.gateway.revocation(&self.caller);
         let cancel = |why| Err(Error::new(Code::Cancelled, format!("canceling statement due to {why}")));
         async move {
             let expiry = tokio::time::sleep(timeout.unwrap_or_default());
@@ -170,6 +176,7 @@ impl Session {
                 biased;
                 Ok(_) = cancelled.wait_for(|&cancelled| cancelled) => cancel("user request"),
                 outcome = read => outcome,
+                error = revoked => Err(error),
                 () = expiry, if timeout.is_some() => cancel("statement timeout"),
             }
         }
@@ -255,7 +262,10 @@ impl Session {
                 (view.relation.clone(), view.order.clone())
             }
         };
-        let content = self.interruptible(gateway.query(head, overlay::apply(&relation, transaction))).await?;
+        // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
+        let relation = overlay::apply(&relation, transaction);
+        gateway.rights(&self.caller)?.check_query(&relation, transaction.catalog())?;
+        let content = self.interruptible(gateway.query(head, relation)).await?;
         Ok(Answer::sorted(content, fields, order).await)
     }
 

@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltaflow_log::{Position, Writer};
+use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, Error, Op, Result, Table, ValueRef};
 use deltaflow_plan::{Catalog, CatalogChange, Edit, Item, choose_plans};
 use deltaflow_sql::Statement;
 
 use super::Call;
 use crate::Gateway;
-use crate::budget::{Budget, Share};
+use crate::access::Caller;
+use crate::budget::Share;
 use crate::decode::{MOST_BYTES, MOST_ROWS};
 use crate::offload::offload;
 use crate::read::Answer;
@@ -23,8 +24,8 @@ const MOST_RACES: usize = 100;
 const MOST_DEFINITIONS: usize = 100_000;
 
 pub(super) struct Transaction {
-    writer: Writer,
-    budget: Budget,
+    gateway: Gateway,
+    caller: Caller,
     head: Position,
     catalog: Catalog,
     definitions: Vec<Call>,
@@ -42,14 +43,14 @@ struct Inserts {
 }
 
 impl Transaction {
-    pub(super) fn new(gateway: &Gateway) -> Self {
-        Self::empty(gateway.writer.clone(), gateway.budget.clone(), gateway.writer.latest())
+    pub(super) fn new(gateway: &Gateway, caller: &Caller) -> Self {
+        Self::empty(gateway.clone(), caller.clone(), gateway.writer.latest())
     }
 
-    fn empty(writer: Writer, budget: Budget, head: Position) -> Self {
-        let (catalog, share) = (Catalog::clone(&head.catalog), budget.empty_share());
+    fn empty(gateway: Gateway, caller: Caller, head: Position) -> Self {
+        let (catalog, share) = (Catalog::clone(&head.catalog), gateway.budget.empty_share());
         let (definitions, edits, inserts) = Default::default();
-        Self { writer, budget, head, catalog, definitions, edits, inserts, row_count: 0, share }
+        Self { gateway, caller, head, catalog, definitions, edits, inserts, row_count: 0, share }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -69,14 +70,20 @@ impl Transaction {
         self.inserts.get(&table.name).map(|inserts| Chunk::concat(&inserts.chunks))
     }
 
+    /// The one way from a text to a statement, which is why the caller's rights are checked here.
     pub(super) async fn bind(&self, call: &Call) -> Result<Statement> {
-        let (call, catalog, now) = (call.clone(), self.catalog.clone(), self.head.time);
-        offload(move || call.parsed.bind(&catalog, &call.parameters, now)).await
+        let rights = self.gateway.rights(&self.caller)?;
+        let (call, catalog, now) = (call.clone(), rights.visible(&self.catalog), self.head.time);
+        offload(move || {
+            let statement = call.parsed.bind(&catalog, &call.parameters, now)?;
+            rights.check_statement(&statement, &catalog).map(|()| statement)
+        })
+        .await
     }
 
     /// Moves to the head of the log. If others have changed the catalog, the definitions are bound again.
     pub(super) async fn refresh(&mut self) -> Result<()> {
-        self.head = self.writer.head().await?;
+        self.head = self.gateway.writer.head().await?;
         if self.head.catalog.version() == self.catalog.version() {
             return Ok(());
         }
@@ -137,7 +144,7 @@ impl Transaction {
     }
 
     pub(super) fn discard(&mut self) {
-        *self = Self::empty(self.writer.clone(), self.budget.clone(), self.head.clone());
+        *self = Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone());
     }
 
     fn edit(&mut self, edits: Vec<Edit>) -> Result<()> {
@@ -158,7 +165,7 @@ impl Transaction {
             let mut draft = self.catalog.clone();
             let plans = offload(move || choose_plans(&mut draft)).await;
             let change = CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), plans].concat() };
-            if let Some(after) = self.writer.change_catalog(change).await? {
+            if let Some(after) = self.gateway.writer.change_catalog(change).await? {
                 self.head = after;
                 return Ok(());
             }
@@ -171,7 +178,7 @@ impl Transaction {
             return Ok(());
         }
         let write = |inserts: &Inserts| (inserts.table.id, Op::Upsert, Chunk::concat(&inserts.chunks));
-        match self.writer.transact(self.inserts.values().map(write).collect()).await {
+        match self.gateway.writer.transact(self.inserts.values().map(write).collect()).await {
             Ok(stamp) => self.head.time = stamp,
             Err(error) if self.edits.is_empty() => return Err(error),
             Err(error) => return Err(error.with_detail("The CREATE and DROP statements beside these rows did commit.")),

@@ -145,6 +145,11 @@ impl Writer {
         self.0.latest.borrow().clone()
     }
 
+    /// Each [`Self::latest`] in turn.
+    pub fn positions(&self) -> watch::Receiver<Position> {
+        self.0.latest.clone()
+    }
+
     /// A position at or after everything that was acknowledged or declared, anywhere, before this call.
     pub async fn head(&self) -> Result<Position> {
         self.0.head.read().await

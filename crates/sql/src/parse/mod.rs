@@ -3,6 +3,7 @@
 //! `sqlparser` reads what PostgreSQL has and we bind. The statements that are our own, and those about the connection,
 //! are a few words each, and are read here.
 
+mod access;
 mod height;
 mod respell;
 mod session;
@@ -14,6 +15,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+pub(crate) use self::access::{AccessSyntax, Grant, Limit, Targets};
 use crate::Session;
 use crate::errors::too_deep;
 
@@ -45,6 +47,7 @@ pub(crate) enum Syntax {
         name: ast::ObjectName,
         verbose: bool,
     },
+    Access(AccessSyntax),
     List(Listing),
     Session(Session),
 }
@@ -56,6 +59,9 @@ pub(crate) enum Listing {
     Views,
     MaterializedViews,
     Columns(ast::ObjectName),
+    Roles,
+    Grants,
+    Tokens,
 }
 
 /// The statements of `script`, leaving out empty ones. A syntax error anywhere fails them all.
@@ -101,6 +107,8 @@ fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
         Ok(syntax)
     } else if take_words(parser, &["explain"]) {
         explain(parser)
+    } else if let Some(access) = access::parse(parser)? {
+        Ok(Syntax::Access(access))
     } else if let Some(listing) = listing(parser)? {
         Ok(Syntax::List(listing))
     } else if let Some(session) = session::parse(parser)? {
@@ -138,6 +146,12 @@ fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
         Some(Listing::Views)
     } else if take_words(parser, &["show", "materialized", "views"]) {
         Some(Listing::MaterializedViews)
+    } else if take_words(parser, &["show", "roles"]) {
+        Some(Listing::Roles)
+    } else if take_words(parser, &["show", "grants"]) {
+        Some(Listing::Grants)
+    } else if take_words(parser, &["show", "tokens"]) {
+        Some(Listing::Tokens)
     } else if take_words(parser, &["show", "columns", "from"]) {
         Some(Listing::Columns(parser.parse_object_name(false)?))
     } else {

@@ -1,18 +1,20 @@
 //! What exists, and how it is planned. Neither changes until the catalog's version does.
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use deltaflow_model::Field;
 use deltaflow_plan::{Catalog, Cut, Item, Planner};
 use serde_json::{Map, Value, json};
 
 use super::Failure;
 use crate::Gateway;
+use crate::access::Caller;
 use crate::offload::offload_if;
 use crate::read::outward;
 
-pub(super) async fn definitions(State(gateway): State<Gateway>) -> Result<Json<Value>, Failure> {
-    let catalog = gateway.writer.head().await?.catalog;
+pub(super) async fn definitions(gateway: State<Gateway>, caller: Extension<Caller>) -> Result<Json<Value>, Failure> {
+    let (head, rights) = gateway.head_for(&caller).await?;
+    let catalog = rights.visible(&head.catalog);
     Ok(Json(json!({ "version": catalog.version(), "items": Vec::from_iter(catalog.items().map(definition)) })))
 }
 

@@ -1,0 +1,191 @@
+//! Roles and tokens: each may do what it was granted, and learns nothing of the rest.
+
+use reqwest::Method;
+use serde_json::json;
+use tokio_postgres::NoTls;
+use tokio_postgres::error::SqlState;
+
+use crate::client::{Client, Engine, Reply, send};
+use crate::postgres::{output, psql};
+
+const DEPOT: &str = "
+    CREATE TABLE scans (parcel int, hub int);
+    CREATE TABLE wages (person text, pay int);
+    CREATE MATERIALIZED VIEW by_hub AS SELECT hub, count(*) FROM scans GROUP BY hub;
+    CREATE MATERIALIZED VIEW payroll AS SELECT sum(pay) FROM wages;
+    INSERT INTO wages VALUES ('Ada', 100);
+    CREATE ROLE scanner; GRANT INSERT ON scans TO scanner;
+    CREATE ROLE dashboard; GRANT SELECT ON by_hub TO dashboard";
+
+struct Depot {
+    engine: Engine,
+    owner: Client,
+}
+
+impl Depot {
+    async fn open() -> Self {
+        let engine = Engine::with_token(Some("sesame")).await;
+        let owner = engine.bearing("sesame");
+        owner.sql(DEPOT).await.expect(200);
+        Self { engine, owner }
+    }
+
+    async fn issue(&self, name: &str, role: &str) -> String {
+        let rows = self.owner.rows(&format!("CREATE OR REPLACE TOKEN {name} FOR ROLE {role}")).await;
+        rows[0][1].as_str().unwrap().into()
+    }
+
+    async fn client(&self, name: &str, role: &str) -> Client {
+        self.engine.bearing(&self.issue(name, role).await)
+    }
+}
+
+async fn scan(client: &Client, producer: &str) -> Reply {
+    let batch = client.batch("scans", "text/csv", "parcel,hub\n1,7");
+    send(batch.header("Deltaflow-Producer", producer).header("Deltaflow-Sequence", 1)).await
+}
+
+#[tokio::test]
+async fn a_scanner_writes_only_its_table_and_its_own_sequences() {
+    let depot = Depot::open().await;
+    let scanner = depot.client("truck_1", "scanner").await;
+    for own in ["truck_1", "truck_1/backlog"] {
+        scan(&scanner, own).await.expect(200);
+    }
+    for other in ["truck_2", "truck_11", "truck_2/truck_1", "/truck_1"] {
+        scan(&scanner, other).await.fails(403, "forbidden");
+    }
+    scanner.sql("INSERT INTO scans VALUES (2, 7)").await.expect(200);
+    for target in ["wages", "nothing", "scans?op=delete"] {
+        scanner.csv(target, "parcel,hub\n1,7").await.fails(403, "forbidden");
+    }
+    for read in ["TABLE scans", "INSERT INTO scans SELECT * FROM scans", "SELECT * FROM generate_series(1, 1000000000)"]
+    {
+        scanner.sql(read).await.fails(403, "forbidden");
+    }
+    assert_eq!(depot.owner.rows("TABLE by_hub").await, json!([[7, 3]]));
+}
+
+#[tokio::test]
+async fn a_dashboard_reads_only_its_views_and_learns_of_no_others() {
+    let depot = Depot::open().await;
+    let wall = depot.client("wall", "dashboard").await;
+    let stamp = scan(&depot.owner, "any").await.time();
+    wall.get("/v1/views/by_hub").await.expect(200);
+    assert_eq!(wall.rows("SELECT hub FROM by_hub WHERE count > 0").await, json!([[7]]));
+    let lines = wall.subscribe("views=*").await.changes_through(stamp).await;
+    assert_eq!((lines.as_array().unwrap().len(), &lines[0]["view"]), (1, &json!("by_hub")));
+
+    for path in ["views/payroll", "views/nothing", "subscribe?views=by_hub,payroll", "plans", "status", "input", "new"]
+    {
+        wall.get(&format!("/v1/{path}")).await.fails(403, "forbidden");
+    }
+    wall.get("/metrics").await.fails(403, "forbidden");
+    for read in ["TABLE wages", "SELECT (TABLE payroll) FROM by_hub", "SHOW COLUMNS FROM wages", "TABLE wage"] {
+        assert_eq!(wall.sql(read).await.fails(400, "undefined_table").get("hint"), None);
+    }
+    let acts = ["EXPLAIN by_hub", "CREATE TABLE t (n int)", "DROP MATERIALIZED VIEW by_hub", "CREATE ROLE mine"];
+    for act in acts.into_iter().chain(["CREATE OR REPLACE TOKEN me FOR ROLE admin", "DROP TOKEN IF EXISTS wall"]) {
+        wall.sql(act).await.fails(403, "forbidden");
+    }
+    for listing in ["TABLES", "ROLES", "GRANTS", "TOKENS"] {
+        assert_eq!(wall.rows(&format!("SHOW {listing}")).await, json!([]));
+    }
+    assert_eq!(wall.get("/v1/catalog").await.expect(200)["items"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_transaction_does_not_open_the_tables_behind_a_view() {
+    let depot = Depot::open().await;
+    depot.owner.sql("GRANT INSERT ON scans TO dashboard").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    wall.sql("BEGIN; INSERT INTO scans VALUES (1, 1); TABLE by_hub; COMMIT").await.fails(403, "forbidden");
+}
+
+#[tokio::test]
+async fn a_monitor_sees_figures_and_no_rows() {
+    let depot = Depot::open().await;
+    let prometheus = depot.client("prometheus", "monitor").await;
+    assert_eq!(prometheus.get("/metrics").await.status, 200);
+    for path in ["/v1/views/by_hub", "/v1/input", "/v1/plans"] {
+        prometheus.get(path).await.fails(403, "forbidden");
+    }
+}
+
+#[tokio::test]
+async fn a_grant_does_not_pass_to_whatever_takes_a_name() {
+    let depot = Depot::open().await;
+    let wall = depot.client("wall", "dashboard").await;
+    depot.owner.sql("DROP MATERIALIZED VIEW by_hub; CREATE MATERIALIZED VIEW by_hub AS TABLE wages").await.expect(200);
+    wall.get("/v1/views/by_hub").await.fails(403, "forbidden");
+}
+
+#[tokio::test]
+async fn revoking_ends_subscriptions_and_connections() {
+    let depot = Depot::open().await;
+    for (revocation, code) in
+        [("DROP TOKEN wall", "unauthorized"), ("REVOKE ALL ON by_hub FROM dashboard", "forbidden")]
+    {
+        let mut lines = depot.client("wall", "dashboard").await.subscribe("views=by_hub").await;
+        depot.owner.sql(revocation).await.expect(200);
+        while lines.next().await["error"]["code"] != code {}
+        assert_eq!(lines.next_text().await, None);
+    }
+
+    let (token, port) = (depot.issue("truck_1", "scanner").await, depot.engine.server.pg.port());
+    let address = format!("host=127.0.0.1 port={port} user=truck_1 password={token}");
+    let (_idle, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
+    let new = depot.client("truck_1", "scanner").await;
+    assert_eq!(connection.await.unwrap_err().code(), Some(&SqlState::INVALID_PASSWORD));
+    scan(&depot.engine.bearing(&token), "truck_1").await.fails(401, "unauthorized");
+    scan(&new, "truck_1").await.expect(200);
+
+    depot.owner.sql("DROP ROLE scanner").await.fails(400, "dependent_objects");
+    depot.owner.sql("DROP ROLE scanner CASCADE").await.expect(200);
+    scan(&new, "truck_1").await.fails(401, "unauthorized");
+}
+
+#[tokio::test]
+async fn a_token_is_a_password_only_for_the_user_of_its_name() {
+    let depot = Depot::open().await;
+    let token = depot.issue("wall", "dashboard").await;
+    let run = async |user: &str, password: &str| {
+        let mut psql = psql(&depot.engine, password, &["SHOW VIEWS", "COPY (SUBSCRIBE payroll) TO STDOUT"]);
+        psql.env("PGUSER", user);
+        output(psql).await
+    };
+    let (views, errors) = run("wall", &token).await;
+    assert!(views.contains("by_hub") && !views.contains("payroll") && errors.contains("42P01"), "{views}{errors}");
+    for (user, password) in [("deltaflow", &*token), ("wall", "sesame"), ("nobody", &token), ("nobody", "sesame")] {
+        assert!(run(user, password).await.1.contains("authentication failed"));
+    }
+}
+
+#[tokio::test]
+async fn a_token_has_only_so_many_connections() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard CONNECTION LIMIT 2").await.expect(200);
+    let (wall, other) = (depot.client("wall", "dashboard").await, depot.client("other", "dashboard").await);
+    let held = [wall.subscribe("views=*").await, wall.subscribe("views=*").await];
+    wall.get("/v1/head").await.fails(429, "overloaded");
+    other.get("/v1/head").await.expect(200);
+    drop(held);
+    while send(wall.request(Method::GET, "/v1/head")).await.status != 200 {}
+}
+
+#[tokio::test]
+async fn no_token_is_written_to_disk() {
+    let depot = Depot::open().await;
+    let token = depot.issue("truck_1", "scanner").await;
+    scan(&depot.engine.bearing(&token), "truck_1").await.expect(200);
+    let is_on_disk = |text: &str| {
+        let grep = std::process::Command::new("grep").args(["-rqaF", text]).arg(depot.engine.data.path()).status();
+        grep.unwrap().success()
+    };
+    assert!(is_on_disk("truck_1") && !is_on_disk(token.split_once('~').unwrap().1) && !is_on_disk("sesame"));
+}
+
+#[tokio::test]
+async fn an_open_server_issues_no_tokens() {
+    Engine::with_token(None).await.sql("CREATE TOKEN me FOR ROLE admin").await.fails(400, "not_supported");
+}

@@ -1,0 +1,78 @@
+//! What a caller may do. Whatever is not allowed here is refused.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::{Catalog, Limits, Privilege, Role, View};
+
+use super::Caller;
+
+#[derive(Clone)]
+pub(crate) enum Rights {
+    All,
+    /// The engine's figures, and none of its rows.
+    Monitor,
+    Granted(Arc<Role>),
+}
+
+impl Rights {
+    pub(crate) fn may(&self, privilege: Privilege, relation: &str) -> bool {
+        match self {
+            Self::All => true,
+            Self::Monitor => false,
+            Self::Granted(role) => role.may(privilege, relation),
+        }
+    }
+
+    /// The refusal is the same whether or not the relation exists.
+    pub(crate) fn check(&self, privilege: Privilege, relation: &str) -> Result<()> {
+        if self.may(privilege, relation) {
+            return Ok(());
+        }
+        Err(Error::new(Code::Forbidden, format!("permission denied for \"{relation}\""))
+            .with_hint(format!("The token's role needs GRANT {} on it.", privilege.name())))
+    }
+
+    pub(crate) fn check_views(&self, views: &[Arc<View>]) -> Result<()> {
+        views.iter().try_for_each(|view| self.check(Privilege::Select, &view.name))
+    }
+
+    pub(crate) fn check_admin(&self) -> Result<()> {
+        if let Self::All = self { Ok(()) } else { Err(only_for("role \"admin\"")) }
+    }
+
+    pub(crate) fn check_monitor(&self) -> Result<()> {
+        if let Self::Granted(_) = self { Err(only_for("roles \"monitor\" and \"admin\"")) } else { Ok(()) }
+    }
+
+    /// Whoever could use another's producer could spend its sequences, and so have its batches refused.
+    pub(crate) fn check_producer(&self, caller: &Caller, producer: &str) -> Result<()> {
+        let (Self::Granted(_) | Self::Monitor, Caller::Holder(token)) = (self, caller) else { return Ok(()) };
+        if producer.split('/').next() == Some(&token.name) {
+            return Ok(());
+        }
+        Err(Error::new(Code::Forbidden, format!("permission denied for producer \"{producer}\""))
+            .with_hint(format!("This token's producers are \"{0}\" and any that begin with \"{0}/\".", token.name)))
+    }
+
+    /// Names are resolved and listed in this, so that no answer, error or hint can tell of anything else.
+    pub(crate) fn visible(&self, catalog: &Catalog) -> Catalog {
+        match self {
+            Self::All => catalog.clone(),
+            Self::Monitor => catalog.seen_by(&Role::default()),
+            Self::Granted(role) => catalog.seen_by(role),
+        }
+    }
+
+    pub(crate) fn limits(&self) -> Option<Limits> {
+        match self {
+            Self::All => None,
+            Self::Monitor => Some(Limits::default()),
+            Self::Granted(role) => Some(role.limits),
+        }
+    }
+}
+
+fn only_for(roles: &str) -> Error {
+    Error::new(Code::Forbidden, format!("permission denied: this is only for {roles}"))
+}

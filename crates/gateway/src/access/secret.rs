@@ -1,0 +1,56 @@
+//! Makes tokens, and recognises them. A token is its name, a tilde, and 192 random bits in hexadecimal.
+//!
+//! With so many bits there is nothing to guess, so one round of SHA-256 guards a token as well as thousands would, and
+//! each request can afford to check it. SCRAM's 4,096 rounds are for the drivers that insist on them.
+
+use aws_lc_rs::digest::SHA256;
+use deltaflow_plan::{Token, Verifier};
+use itertools::Itertools;
+use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
+use subtle::ConstantTimeEq;
+
+/// The user whose password is the server's own token.
+pub(crate) const OWNER: &str = "deltaflow";
+const SECRET_BYTES: usize = 24;
+
+/// What the catalog keeps of a new token, and the token itself.
+pub(crate) fn mint(name: &str, role: &str) -> (Token, String) {
+    let mut secret = [0; SECRET_BYTES];
+    aws_lc_rs::rand::fill(&mut secret).expect("the system has random numbers");
+    let text = format!("{name}~{:02x}", secret.iter().format(""));
+    (Token { name: name.into(), role: role.into(), verifier: verifier(name, &text) }, text)
+}
+
+pub(super) fn verifier(name: &str, token: &str) -> Verifier {
+    let salted = gen_salted_password(token, &salt(name), SCRAM_ITERATIONS).expect("the default count is a valid one");
+    let ScramSecret::Verifier { stored_key, server_key, .. } =
+        ScramSecret::verifier_from_salted_password(Vec::new(), salted, SCRAM_ITERATIONS)
+    else {
+        unreachable!("a verifier was asked for");
+    };
+    let key = |key: Vec<u8>| key.try_into().expect("SHA-256 gives 32 bytes");
+    Verifier { digest: digest(token.as_bytes()), stored_key: key(stored_key), server_key: key(server_key) }
+}
+
+/// With no `verifier`, no password fits, and the client can't tell that from a wrong one.
+pub(crate) fn scram(name: &str, verifier: Option<&Verifier>) -> ScramSecret {
+    let [stored_key, server_key] = verifier.map_or([[0; 32]; 2], |it| [it.stored_key, it.server_key]).map(Vec::from);
+    ScramSecret::Verifier { salt: salt(name), iterations: SCRAM_ITERATIONS, stored_key, server_key }
+}
+
+pub(super) fn name(token: &[u8]) -> Option<&str> {
+    Some(str::from_utf8(token).ok()?.split_once('~')?.0)
+}
+
+pub(super) fn digest(bytes: &[u8]) -> [u8; 32] {
+    aws_lc_rs::digest::digest(&SHA256, bytes).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+pub(super) fn matches(verifier: &Verifier, digest: &[u8; 32]) -> bool {
+    verifier.digest.ct_eq(digest).into()
+}
+
+/// It follows from the name, so that a stranger is shown the same whether or not there is such a token.
+fn salt(name: &str) -> Vec<u8> {
+    digest(format!("deltaflow token {name}").as_bytes())[..16].to_vec()
+}

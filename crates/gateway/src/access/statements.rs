@@ -1,0 +1,62 @@
+//! Which rights each kind of statement takes.
+//!
+//! Invariant: no arm here is a wildcard, so a new kind of statement doesn't compile until it has been given a place.
+//! What is judged is the bound statement and not its text, so it makes no difference how a table came to be read.
+
+use deltaflow_model::{Code, Error, Result, TableId, ViewId};
+use deltaflow_plan::{Catalog, Operator, Privilege, Relation};
+use deltaflow_sql::{Source, Statement};
+
+use super::Rights;
+
+impl Rights {
+    /// `catalog` is the one that it was bound against.
+    pub(crate) fn check_statement(&self, statement: &Statement, catalog: &Catalog) -> Result<()> {
+        match statement {
+            Statement::Session(_) => Ok(()),
+            Statement::Select { source, .. } => self.check_source(source, catalog),
+            Statement::Subscribe { views, .. } => views.iter().try_for_each(|&view| self.check_view(view, catalog)),
+            Statement::Insert { table, source } => {
+                self.check_table(Privilege::Insert, *table, catalog)?;
+                self.check_source(source, catalog)
+            }
+            // A plan shows what it shares with other views.
+            Statement::Explain { .. } | Statement::Define { .. } | Statement::Issue(_) => self.check_admin(),
+        }
+    }
+
+    /// Whether the workers may be asked to compute this.
+    pub(crate) fn check_query(&self, relation: &Relation, catalog: &Catalog) -> Result<()> {
+        match self {
+            Self::All => return Ok(()),
+            Self::Granted(role) if role.grants.values().any(|held| held.contains(&Privilege::Select)) => {}
+            Self::Granted(_) | Self::Monitor => {
+                return Err(Error::new(
+                    Code::Forbidden,
+                    "permission denied: a role that reads nothing runs no queries",
+                ));
+            }
+        }
+        relation.parts().into_iter().try_for_each(|part| match part.operator() {
+            Operator::Table(table) => self.check(Privilege::Select, &table.name),
+            Operator::View { id, .. } => self.check_view(*id, catalog),
+            _ => Ok(()),
+        })
+    }
+
+    fn check_source(&self, source: &Source, catalog: &Catalog) -> Result<()> {
+        match source {
+            Source::Rows(_) => Ok(()),
+            Source::View(view) => self.check_view(*view, catalog),
+            Source::Query { relation, .. } => self.check_query(relation, catalog),
+        }
+    }
+
+    fn check_table(&self, privilege: Privilege, table: TableId, catalog: &Catalog) -> Result<()> {
+        catalog.table(table).map_or_else(|| self.check_admin(), |table| self.check(privilege, &table.name))
+    }
+
+    fn check_view(&self, view: ViewId, catalog: &Catalog) -> Result<()> {
+        catalog.view(view).map_or_else(|| self.check_admin(), |view| self.check(Privilege::Select, &view.name))
+    }
+}

@@ -1,0 +1,144 @@
+//! Stands before every route, and finds out who is calling.
+//!
+//! Invariant: a path that is not listed here is for administrators alone. A handler that is open to other roles gets
+//! the [`Caller`] among the request's extensions, and checks the names that it is asked for.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::http::{HeaderMap, Method, header};
+use deltaflow_model::{Code, Error, Result};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::console;
+use crate::Gateway;
+use crate::access::{Caller, Seat};
+
+/// How long a connection is kept for a client that has shown no token.
+const STRANGERS_KEPT: Duration = Duration::from_secs(15);
+/// Time for a subscription to tell its client why it ends.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// Of one connection.
+pub(super) struct Guard {
+    gateway: Gateway,
+    has_admitted: AtomicBool,
+    /// For the token that it last showed. A proxy shows many.
+    seat: Mutex<Option<Seat>>,
+}
+
+enum Audience {
+    Public,
+    /// Any role, as far as it has been granted.
+    Roles,
+    Monitors,
+    Admins,
+}
+
+impl Guard {
+    pub(super) fn new(gateway: Gateway) -> Self {
+        Self { gateway, has_admitted: false.into(), seat: Mutex::default() }
+    }
+
+    /// There is no caller for what is public.
+    pub(super) async fn admit(&self, method: &Method, path: &str, headers: &HeaderMap) -> Result<Option<Caller>> {
+        let (gateway, audience) = (&self.gateway, audience(method, path));
+        if let Audience::Public = audience {
+            return Ok(None);
+        }
+        let caller = gateway.identify(bearer(headers)).await?;
+        match &caller {
+            Caller::Anyone => refuse_other_sites(gateway, headers)?,
+            Caller::Owner => {}
+            Caller::Holder(token) => {
+                let mut seat = self.seat.lock();
+                if !seat.as_ref().is_some_and(|seat| seat.is_for(token)) {
+                    *seat = Some(gateway.seat(token)?);
+                }
+            }
+        }
+        self.has_admitted.store(true, Relaxed);
+        match audience {
+            Audience::Public | Audience::Roles => {}
+            Audience::Monitors => gateway.rights(&caller)?.check_monitor()?,
+            Audience::Admins => gateway.rights(&caller)?.check_admin()?,
+        }
+        Ok(Some(caller))
+    }
+
+    /// Whether the connection is kept only on sufferance.
+    pub(super) fn is_strangers(&self) -> bool {
+        !self.has_admitted.load(Relaxed) && !self.gateway.is_open()
+    }
+
+    /// Resolves when the connection is to be closed, whatever it is doing: if a stranger has had it for long enough, or
+    /// the last token that it showed is revoked.
+    pub(super) async fn dismissal(&self) {
+        sleep(STRANGERS_KEPT).await;
+        if self.is_strangers() {
+            return;
+        }
+        let mut changes = self.gateway.access_changes();
+        let is_revoked = || self.seat.lock().as_ref().is_some_and(|it| self.gateway.rights(&it.holder()).is_err());
+        loop {
+            if is_revoked() {
+                sleep(LAST_WORDS).await;
+                if is_revoked() {
+                    return;
+                }
+            }
+            changes.changed().await.expect("the gateway holds the sender");
+        }
+    }
+}
+
+fn audience(method: &Method, path: &str) -> Audience {
+    let is_one_name = |name: Option<&str>| name.is_some_and(|name| !name.contains('/'));
+    match path {
+        _ if is_one_name(path.strip_prefix("/v1/tables/").and_then(|rest| rest.strip_suffix("/rows"))) => {
+            Audience::Roles
+        }
+        "/healthz" | "/readyz" => Audience::Public,
+        // A browser sends no token when it asks whether it may call at all.
+        _ if console::PATHS.contains(&path) || method == Method::OPTIONS => Audience::Public,
+        "/v1/sql" | "/v1/subscribe" | "/v1/head" | "/v1/catalog" => Audience::Roles,
+        _ if is_one_name(path.strip_prefix("/v1/views/")) => Audience::Roles,
+        "/metrics" | "/v1/status" | "/v1/nodes" => Audience::Monitors,
+        _ => Audience::Admins,
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> &[u8] {
+    let credentials = headers.get(header::AUTHORIZATION).map(|value| value.as_bytes());
+    match credentials.and_then(|credentials| credentials.split_at_checked("Bearer ".len())) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => token.trim_ascii(),
+        _ => &[],
+    }
+}
+
+/// With no token, any page open in the operator's browser could otherwise post `DROP TABLE` to a server on localhost.
+///
+/// A page can't hide where it is from. It can have its own domain resolve to our address, and so seem to be from here,
+/// but then that domain is the request's host.
+fn refuse_other_sites(gateway: &Gateway, headers: &HeaderMap) -> Result<()> {
+    let host = headers.get(header::HOST).map_or("", |host| host.to_str().unwrap_or("?.?"));
+    if !is_beyond_dns(host) && !console::is_a_gateway(gateway, host) {
+        return Err(Error::new(Code::Unauthorized, "a server with no token does not answer to a domain name")
+            .with_hint("Use its IP address or localhost, or give it a token."));
+    }
+    let is_foreign = match headers.get(header::ORIGIN) {
+        Some(origin) => !console::authority(origin).is_some_and(|it| it == host || console::is_a_gateway(gateway, it)),
+        None => headers.get("Sec-Fetch-Site").is_some_and(|site| site == "cross-site" || site == "same-site"),
+    };
+    if is_foreign { Err(Error::new(Code::Unauthorized, "another site's page may not call here")) } else { Ok(()) }
+}
+
+/// Whether `host` is an address, or a name of one word, which nobody can register.
+fn is_beyond_dns(host: &str) -> bool {
+    match host.strip_prefix('[').and_then(|rest| rest.split_once(']')) {
+        Some((address, _)) => address.parse::<Ipv6Addr>().is_ok(),
+        None => host.split(':').next().is_some_and(|name| name.parse::<Ipv4Addr>().is_ok() || !name.contains('.')),
+    }
+}

@@ -1,0 +1,42 @@
+//! `CREATE TOKEN`: makes the secrets, commits what recognises them, and shows them this once.
+//!
+//! It is a transaction of its own, so that no token is shown that might yet be rolled back.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Chunk, Code, Error, Layout, Result, Value};
+use deltaflow_plan::{AccessEdit, CatalogChange, Edit};
+use deltaflow_sql::Issue;
+
+use super::{Block, Call, Session};
+use crate::access::{Caller, secret};
+use crate::offload::offload;
+use crate::read::Answer;
+
+impl Session {
+    pub(super) async fn issue(&mut self, call: &Call, Issue { names, role }: Issue) -> Result<Answer> {
+        if let Caller::Anyone = self.caller {
+            return Err(Error::new(Code::NotSupported, "this server has no token of its own, so it lets everyone in")
+                .with_hint("Start it with DELTAFLOW_TOKEN set, and then create the others with that."));
+        }
+        if self.block != Block::Outside {
+            return Err(Error::new(Code::NotSupported, "CREATE TOKEN cannot run inside a transaction block"));
+        }
+        self.finish().await?;
+        let mint = move |name: &String| {
+            let (token, text) = secret::mint(name, &role);
+            (Arc::new(token), ([Value::from(name.as_str()), Value::from(text.as_str())], 1))
+        };
+        let (tokens, rows): (Vec<_>, Vec<_>) = offload(move || names.iter().map(mint).unzip()).await;
+        loop {
+            // Since it was first bound, a name may have been taken, or the caller's own token revoked.
+            self.bind(call).await?;
+            let edits = vec![Edit::Access(AccessEdit::Issue(tokens.clone()))];
+            let change = CatalogChange { version: self.transaction.catalog().version(), edits };
+            if let Some(after) = self.gateway.writer.change_catalog(change).await? {
+                let rows = Chunk::from_rows(&[Layout::Bytes; 2], rows);
+                return Ok(Answer { time: after.time, fields: Issue::fields(), rows });
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Roles, grants and tokens. Whether the caller may change them is for the gateway to say.
+
+use deltaflow_model::{Code, Error, Field, Result, Type};
+use deltaflow_plan::{Access, AccessEdit, Catalog, Edit, Item, Limits, Privilege, Role};
+use itertools::Itertools;
+
+use super::invalid;
+use crate::parse::{AccessSyntax, Grant, Limit, Targets};
+use crate::{Issue, Statement, names};
+
+/// As in PostgreSQL, where a token's name is the user.
+const LONGEST_NAME: usize = 63;
+/// Each takes up to a millisecond to make.
+const MOST_TOKENS_AT_ONCE: usize = 10_000;
+
+pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax) -> Result<Statement> {
+    let access = catalog.access();
+    let set = |name: &str, role: Role| vec![AccessEdit::SetRole(name.into(), role.into())];
+    let (tag, edits) = match syntax {
+        AccessSyntax::CreateRole { name, if_not_exists, limits } => match access.has_role(name) {
+            true if *if_not_exists => ("CREATE ROLE", Vec::new()),
+            true => return Err(duplicate("role", name)),
+            false => {
+                let limits = limits.iter().fold(Limits::default(), Limit::set);
+                ("CREATE ROLE", set(name, Role { limits, ..Role::default() }))
+            }
+        },
+        AccessSyntax::AlterRole { name, limits } => {
+            let role = role(access, name)?;
+            ("ALTER ROLE", set(name, Role { limits: limits.iter().fold(role.limits, Limit::set), ..role }))
+        }
+        AccessSyntax::DropRole { name, if_exists: true, .. } if !access.has_role(name) => ("DROP ROLE", Vec::new()),
+        AccessSyntax::DropRole { name, cascade, .. } => ("DROP ROLE", vec![drop_role(access, name, *cascade)?]),
+        AccessSyntax::Grant(grant) => ("GRANT", regrant(catalog, grant, true)?),
+        AccessSyntax::Revoke(grant) => ("REVOKE", regrant(catalog, grant, false)?),
+        AccessSyntax::CreateTokens { names, role, or_replace } => return issue(access, names, role, *or_replace),
+        AccessSyntax::DropTokens { names, if_exists } => {
+            // The name is not repeated, since what was given in its place may well be the token itself.
+            if let Some(place) = names.iter().position(|name| !if_exists && !access.tokens().contains_key(&**name)) {
+                let error =
+                    Error::new(Code::UndefinedObject, format!("token {} of those named does not exist", place + 1));
+                return Err(error.with_hint("A token's name is the part before its ~, and SHOW TOKENS lists them."));
+            }
+            let held = names.iter().filter(|name| access.tokens().contains_key(name.as_str()));
+            ("DROP TOKEN", vec![AccessEdit::DropTokens(held.cloned().collect())])
+        }
+    };
+    Ok(Statement::Define { tag, edits: edits.into_iter().map(Edit::Access).collect() })
+}
+
+impl Issue {
+    /// Of the answer, which is the one place where the tokens are ever seen.
+    pub fn fields() -> Vec<Field> {
+        ["name", "token"].map(|name| Field { name: name.into(), ty: Type::Text, nullable: false }).into()
+    }
+}
+
+fn issue(access: &Access, names: &[String], role: &str, or_replace: bool) -> Result<Statement> {
+    if !access.has_role(role) {
+        return Err(no_role(role));
+    }
+    if names.len() > MOST_TOKENS_AT_ONCE {
+        let message = format!("one statement may create at most {MOST_TOKENS_AT_ONCE} tokens");
+        return Err(Error::new(Code::TooLarge, message));
+    }
+    let is_plain = |sign: char| sign.is_ascii_alphanumeric() || "_-.".contains(sign);
+    let is_fit = |name: &String| (1..=LONGEST_NAME).contains(&name.len()) && name.chars().all(is_plain);
+    if !names.iter().all(|name| is_fit(name) && name != names::DATABASE) {
+        return Err(invalid(format!(
+            "a token's name has 1 to {LONGEST_NAME} letters, digits, dots, dashes or underscores"
+        ))
+        .with_detail(format!("\"{}\" is taken by the server's own token.", names::DATABASE)));
+    }
+    let taken = names.iter().find(|name| !or_replace && access.tokens().contains_key(name.as_str()));
+    match taken.or(names.iter().duplicates().next()) {
+        Some(name) => Err(duplicate("token", name).with_hint("CREATE OR REPLACE TOKEN gives it a new secret.")),
+        None => Ok(Statement::Issue(Issue { names: names.to_vec(), role: role.into() })),
+    }
+}
+
+fn drop_role(access: &Access, name: &str, cascade: bool) -> Result<AccessEdit> {
+    role(access, name)?;
+    match access.tokens().values().find(|token| token.role == name && !cascade) {
+        Some(token) => {
+            Err(Error::new(Code::DependentObjects, format!("cannot drop role \"{name}\", which has tokens"))
+                .with_detail(format!("Token \"{}\" acts for it.", token.name))
+                .with_hint("Use DROP ROLE ... CASCADE to revoke them too."))
+        }
+        None => Ok(AccessEdit::DropRole(name.into())),
+    }
+}
+
+fn regrant(catalog: &Catalog, Grant { privileges, on, roles }: &Grant, is_given: bool) -> Result<Vec<AccessEdit>> {
+    let items: Vec<&Item> = match on {
+        Targets::Named(listed) => {
+            listed.iter().map(|it| names::look_up(catalog, &names::relation(it)?)).try_collect()?
+        }
+        // In PostgreSQL this takes in views, so to revoke less would leave open what its author meant to close.
+        Targets::AllTables => catalog.items().filter(|item| !applicable(item).is_empty()).collect(),
+        Targets::AllMaterializedViews => catalog.materialized_views().filter_map(|it| catalog.get(&it.name)).collect(),
+    };
+    let asked = privileges.as_deref().unwrap_or(&Privilege::ALL);
+    let fitting = |item| asked.iter().filter(move |privilege| applicable(item).contains(privilege));
+    if let (Targets::Named(_), Some(item)) = (on, items.iter().find(|item| fitting(item).next().is_none())) {
+        let message = format!("{} does not apply to {} \"{}\"", asked[0].name(), names::kind_of(item), item.name());
+        return Err(Error::new(Code::WrongObjectType, message)
+            .with_hint("Rows are written to tables, and read from tables and materialized views."));
+    }
+    let edit = |name: &String| {
+        let mut role = role(catalog.access(), name)?;
+        for item in &items {
+            let held = role.grants.entry(item.name().into()).or_default();
+            match is_given {
+                true => held.extend(fitting(item)),
+                false => held.retain(|privilege| !asked.contains(privilege)),
+            }
+        }
+        role.grants.retain(|_, held| !held.is_empty());
+        Ok(AccessEdit::SetRole(name.clone(), role.into()))
+    };
+    roles.iter().map(edit).collect()
+}
+
+/// A plain view is merged into the query that reads it, whose errors could then tell of rows that the view leaves out.
+fn applicable(item: &Item) -> &'static [Privilege] {
+    match item {
+        Item::Table(_) => &Privilege::ALL,
+        Item::View(view) if view.materialized => &[Privilege::Select],
+        Item::View(_) => &[],
+    }
+}
+
+fn role(access: &Access, name: &str) -> Result<Role> {
+    match access.roles().get(name) {
+        Some(role) => Ok(Role::clone(role)),
+        None if access.has_role(name) => Err(invalid(format!("role \"{name}\" is built in, and can't be changed"))),
+        None => Err(no_role(name)),
+    }
+}
+
+fn no_role(name: &str) -> Error {
+    Error::new(Code::UndefinedObject, format!("role \"{name}\" does not exist"))
+}
+
+fn duplicate(kind: &str, name: &str) -> Error {
+    Error::new(Code::DuplicateObject, format!("{kind} \"{name}\" already exists"))
+}
