@@ -1,12 +1,18 @@
 //! The batches that the producers send: how they are drawn, and how they look on the wire.
 
 use std::fmt::{self, Write};
+use std::iter::repeat_n;
+use std::sync::Arc;
 
+use anyhow::Result;
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
+use arrow_ipc::writer::StreamWriter;
 use chrono::DateTime;
 use fastrand::Rng;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::record::{Millis, clock};
 use crate::schema::{BACKLOG_AGE, BACKLOG_ROWS, FLOOD_ROWS, LATENESS, Table};
@@ -63,20 +69,58 @@ impl Batch {
         format!("/v1/tables/{}/rows{}", self.table.name(), if self.is_delete { "?op=delete" } else { "" })
     }
 
-    /// The content type and the body.
-    pub(crate) fn encode(&self) -> (&'static str, String) {
-        if let Table::Flood | Table::Backlog = self.table {
-            let rows = if self.table == Table::Flood { FLOOD_ROWS } else { BACKLOG_ROWS };
-            let rest = format!(",{},{}\n", self.rows[0][0], timestamp(&self.rows[0][1]));
-            let mut body = String::from("n,wave,at\n");
-            (0..rows).for_each(|n| write!(body, "{n}{rest}").expect("a string takes any text"));
-            return ("text/csv", body);
+    /// The content type and the body. The name picks the format, since a resend must be the very same bytes.
+    pub(crate) fn encode(&self) -> (&'static str, Vec<u8>) {
+        let is_arrow = xxh3_64(self.name.to_string().as_bytes()).is_multiple_of(3);
+        match self.copies() {
+            _ if is_arrow => ("application/vnd.apache.arrow.stream", self.arrow().expect("the columns are alike")),
+            Some(copies) => ("text/csv", self.csv(copies).into()),
+            None => ("application/x-ndjson", self.ndjson().into()),
         }
+    }
+
+    /// How many rows its one row stands for, if it is bulk.
+    fn copies(&self) -> Option<usize> {
+        match self.table {
+            Table::Flood => Some(FLOOD_ROWS),
+            Table::Backlog => Some(BACKLOG_ROWS),
+            _ => None,
+        }
+    }
+
+    fn csv(&self, copies: usize) -> String {
+        let rest = format!(",{},{}\n", self.rows[0][0], timestamp(&self.rows[0][1]));
+        let mut body = String::from("n,wave,at\n");
+        (0..copies).for_each(|n| write!(body, "{n}{rest}").expect("a string takes any text"));
+        body
+    }
+
+    fn ndjson(&self) -> String {
         let field = |(&column, value): (&&str, &Value)| {
             (column.to_owned(), if column == "at" { timestamp(value).into() } else { value.clone() })
         };
         let object = |row: &Vec<Value>| Value::from(Map::from_iter(self.table.columns().iter().zip(row).map(field)));
-        ("application/x-ndjson", self.rows.iter().map(object).join("\n"))
+        self.rows.iter().map(object).join("\n")
+    }
+
+    fn arrow(&self) -> Result<Vec<u8>> {
+        let column = |(place, &name): (usize, &&'static str)| -> (&str, ArrayRef) {
+            let values = self.rows.iter().flat_map(|row| repeat_n(&row[place], self.copies().unwrap_or(1)));
+            let numbers = values.clone().map(Value::as_i64);
+            match &self.rows[0][place] {
+                Value::String(_) => (name, Arc::new(StringArray::from_iter(values.map(Value::as_str)))),
+                _ if name == "at" => {
+                    (name, Arc::new(TimestampMillisecondArray::from_iter(numbers).with_timezone_utc()))
+                }
+                _ => (name, Arc::new(Int64Array::from_iter(numbers))),
+            }
+        };
+        let columns = self.table.columns()[..self.rows[0].len()].iter().enumerate().map(column);
+        let counter = self.copies().map(|n| ("n", Arc::new(Int64Array::from_iter_values(0..n as i64)) as ArrayRef));
+        let rows = RecordBatch::try_from_iter(columns.chain(counter))?;
+        let mut writer = StreamWriter::try_new(Vec::new(), &rows.schema())?;
+        writer.write(&rows)?;
+        Ok(writer.into_inner()?)
     }
 
     /// Each row's event time, if the table has a lateness.

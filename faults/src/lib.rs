@@ -59,7 +59,7 @@ pub struct Options {
     /// Has a cluster keep its rows under s3://BUCKET, in place of stores. The AWS_* variables say how to reach it
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
-    /// Only these faults [default: all that apply, but for lose-every-disk and lying-disks]
+    /// Only these faults [default: all that apply, but for lagging-view, lose-every-disk and lying-disks]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(FAULTS.iter().map(|fault| fault.name)))]
     pub faults: Vec<String>,
     /// Decides the faults, their victims and the rows, though not the timing
@@ -74,7 +74,7 @@ pub struct Options {
     /// Each worker's budget. By default an engine takes half the machine, which leaves no room for three at once
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub memory: String,
-    /// The first of the 70 ports that a run uses
+    /// The first of the 150 ports that a run uses
     #[arg(long, default_value_t = 9_000)]
     pub base_port: u16,
     /// Where to make the run's folder, which is kept if the run fails

@@ -15,7 +15,7 @@ enum Command {
     Run {
         #[command(flatten)]
         options: Options,
-        /// How many engines to break at once, each with the next seed and the next 70 ports
+        /// How many engines to break at once, each with the next seed and the next 150 ports
         #[arg(long, default_value_t = 1, conflicts_with = "http")]
         jobs: u16,
     },
@@ -40,7 +40,7 @@ fn main() -> Result<ExitCode> {
 
 fn run_at_once(first: &Options, jobs: u16) -> Result<Verdict> {
     let nth =
-        |job| Options { seed: first.seed + u64::from(job), base_port: first.base_port + 70 * job, ..first.clone() };
+        |job| Options { seed: first.seed + u64::from(job), base_port: first.base_port + 150 * job, ..first.clone() };
     thread::scope(|scope| {
         let runs: Vec<_> = (0..jobs).map(nth).map(|options| scope.spawn(move || run(&options))).collect();
         let mut total = Verdict::default();

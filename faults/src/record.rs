@@ -49,6 +49,8 @@ pub(crate) enum Event {
     },
     Subscribed {
         subscription: u64,
+        #[serde(default)]
+        protocol: Protocol,
         views: Vec<String>,
         after: Option<Millis>,
         exchange: Exchange,
@@ -97,6 +99,19 @@ pub(crate) enum Reading {
     Select,
     /// The view's own SQL, as a one-off query.
     Query,
+    /// `SELECT * FROM` the view by the PostgreSQL protocol, which doesn't say at what time it answers.
+    Postgres,
+}
+
+/// What carries a subscription.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, Default, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Protocol {
+    #[default]
+    Ndjson,
+    /// Server-sent events.
+    Events,
+    Postgres,
 }
 
 /// What a client was told of its transaction.
@@ -120,6 +135,10 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
+    pub(crate) fn answered(self, status: u16, body: Value) -> Self {
+        Self { status: Some(status), body, ..self }
+    }
+
     pub(crate) fn succeeded(&self) -> bool {
         matches!(self.status, Some(200 | 207))
     }

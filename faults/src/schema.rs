@@ -62,6 +62,8 @@ pub(crate) enum Table {
     Backlog,
 }
 
+pub(crate) const EXPIRING: [Table; 3] = [Table::Sales, Table::Flood, Table::Backlog];
+
 impl Table {
     pub(crate) fn name(self) -> &'static str {
         match self {
@@ -95,6 +97,10 @@ pub(crate) struct View {
 impl View {
     pub(crate) fn reads(&self, table: Table) -> bool {
         self.sqlite.split_whitespace().any(|word| word == table.name())
+    }
+
+    pub(crate) fn changes_with_time(&self) -> bool {
+        EXPIRING.iter().any(|&table| self.reads(table))
     }
 
     /// Finds a view by its name, or by that of a copy such as `ranks__7a`.

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use anyhow::Result;
 use serde_json::Value;
 
+use super::forward::Forward;
 use super::oracle::{self, Content};
 use super::writes::Applied;
 use super::{Place, SLACK, Verdict};
@@ -32,10 +33,12 @@ pub(super) enum Belief {
         by: Content,
     },
     IsBroken,
+    /// It held this at one of those times, at least.
+    HeldOnce(Content),
 }
 
 impl Answers {
-    pub(super) fn see(&mut self, event: &Event, here: &mut Place) {
+    pub(super) fn see(&mut self, event: &Event, forward: &Forward, here: &mut Place) {
         let Event::Read { view, how, exchange } = event else { return };
         let index = View::index_of(view);
         let mut claim =
@@ -52,6 +55,12 @@ impl Answers {
                     here.violated(Promise::RightAnswer, format!("{view} is out of order"));
                 }
             }
+            (None, Some(rows), Reading::Postgres) => {
+                let times = forward.told.at(exchange.began_after).map_or(0, |(_, time)| time)..=here.clock + SLACK;
+                let belief = Belief::HeldOnce(Content::of(rows));
+                self.claims.push(Claim { line: here.line, view: index, times, belief });
+                here.count("reads by Postgres");
+            }
             (_, _, Reading::AsOf(time)) if is_broken => claim(time, Belief::IsBroken),
             _ if is_broken => {}
             (_, _, Reading::AsOf(time)) => check_failure(exchange, Some(time), here),
@@ -59,13 +68,27 @@ impl Answers {
         }
     }
 
-    pub(super) fn compare(&self, applied: &[Applied], times: &[Millis], verdict: &mut Verdict) -> Result<()> {
+    /// `times` are all those that were told, up to when every batch's fate is `certain`.
+    pub(super) fn compare(
+        &self,
+        applied: &[Applied],
+        times: &[Millis],
+        certain: Millis,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
         let places = |range: &RangeInclusive<Millis>| {
             times.partition_point(|time| time < range.start())..times.partition_point(|time| time <= range.end())
         };
+        // A view stands as it did at the last time before the range, which so is a candidate too.
+        let places_of = |claim: &Claim| match claim.belief {
+            Belief::HeldOnce(_) => {
+                times.partition_point(|time| time <= claim.times.start()).saturating_sub(1)..places(&claim.times).end
+            }
+            _ => places(&claim.times),
+        };
         let mut wanted = vec![[false; VIEWS.len()]; times.len()];
         for claim in &self.claims {
-            wanted[places(&claim.times)].iter_mut().for_each(|views| views[claim.view] = true);
+            wanted[places_of(claim)].iter_mut().for_each(|views| views[claim.view] = true);
             if let Belief::HasChanged { since, .. } = claim.belief {
                 wanted[places(&(since..=since))].iter_mut().for_each(|views| views[claim.view] = true);
             }
@@ -73,11 +96,16 @@ impl Answers {
         let truth = oracle::contents(applied, times, &wanted)?;
         for claim in &self.claims {
             let is_right = |content: Content| match claim.belief {
-                Belief::Holds(believed) => content == believed,
+                Belief::Holds(believed) | Belief::HeldOnce(believed) => content == believed,
                 Belief::HasChanged { since, by } => content == truth[places(&(since..=since)).start][claim.view] + by,
                 Belief::IsBroken => content.errors > 0,
             };
-            if let Some(place) = places(&claim.times).find(|&place| !is_right(truth[place][claim.view])) {
+            if let Belief::HeldOnce(_) = claim.belief {
+                if *claim.times.end() <= certain && !places_of(claim).any(|place| is_right(truth[place][claim.view])) {
+                    let what = format!("{} was never so during {:?}", VIEWS[claim.view].name, claim.times);
+                    verdict.violated(Promise::RightAnswer, claim.line, what);
+                }
+            } else if let Some(place) = places(&claim.times).find(|&place| !is_right(truth[place][claim.view])) {
                 let what = format!("{} is wrong at {}", VIEWS[claim.view].name, times[place]);
                 verdict.violated(Promise::RightAnswer, claim.line, what);
             }

@@ -78,7 +78,7 @@ impl Checker {
         self.writes.see(&entry.event, &self.forward, self.is_cluster, &mut here);
         self.transactions.see(&entry.event, &mut here);
         self.catalog.see(&entry.event, &mut here);
-        self.answers.see(&entry.event, &mut here);
+        self.answers.see(&entry.event, &self.forward, &mut here);
         self.subscriptions.see(&entry.event, &mut self.forward, &mut self.answers, &mut here);
         match &entry.event {
             Event::Fault { kind, nodes } => {
@@ -99,8 +99,8 @@ impl Checker {
     fn conclude(mut self) -> Result<Verdict> {
         let applied = self.writes.applied();
         self.subscriptions.check_seals(&applied, &mut self.verdict);
-        let times = self.forward.times_told(self.writes.certain_until());
-        self.answers.compare(&applied, &times, &mut self.verdict)?;
+        let certain = self.writes.certain_until();
+        self.answers.compare(&applied, &self.forward.times_told(certain), certain, &mut self.verdict)?;
         Ok(self.verdict)
     }
 }

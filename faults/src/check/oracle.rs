@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::writes::Applied;
 use crate::record::Millis;
-use crate::schema::{BACKLOG_RETENTION, FLOOD_RETENTION, SALES_RETENTION, SQLITE_TABLES, Table, VIEWS, View};
+use crate::schema::{BACKLOG_RETENTION, EXPIRING, FLOOD_RETENTION, SALES_RETENTION, SQLITE_TABLES, Table, VIEWS, View};
 
 /// A multiset of rows, as the sum of their hashes, so that changes can be added to it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -106,8 +106,7 @@ impl<'a> Oracle<'a> {
         self.sqlite.execute("DELETE FROM sales WHERE at <= ?", [time - SALES_RETENTION])?;
         self.sqlite.execute("DELETE FROM flood WHERE at <= ?", [time - FLOOD_RETENTION])?;
         self.sqlite.execute("DELETE FROM backlog WHERE at <= ?", [time - BACKLOG_RETENTION])?;
-        let expiring = [Table::Sales, Table::Flood, Table::Backlog];
-        for table in due.iter().map(|applied| applied.batch.table).chain(expiring).unique() {
+        for table in due.iter().map(|applied| applied.batch.table).chain(EXPIRING).unique() {
             VIEWS.iter().positions(|view| view.reads(table)).for_each(|view| self.known[view] = None);
         }
         Ok(())

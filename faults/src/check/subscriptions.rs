@@ -33,8 +33,9 @@ struct Subscription {
 impl Subscriptions {
     pub(super) fn see(&mut self, event: &Event, forward: &mut Forward, answers: &mut Answers, here: &mut Place) {
         match event {
-            Event::Subscribed { subscription, views, after, exchange } if exchange.succeeded() => {
-                here.count(if after.is_some() { "resumptions" } else { "subscriptions" });
+            Event::Subscribed { subscription, protocol, views, after, exchange } if exchange.succeeded() => {
+                let kind = if after.is_some() { "resumptions" } else { "subscriptions" };
+                here.count(&format!("{kind} by {protocol:?}"));
                 let views = views.iter().map(|view| (view.clone(), Content::default())).collect();
                 let (began_after, after) = (exchange.began_after, *after);
                 self.open

@@ -8,7 +8,7 @@ use crate::record::{Entry, Promise};
 const NOW: i64 = 1_800_000_000_000;
 
 /// A batch with one late row is acknowledged, resent, seen by a subscriber and read. Another follows. So do a
-/// read that fails for now, and a transaction.
+/// read that fails for now, a transaction, and a read by the PostgreSQL protocol.
 fn honest() -> Vec<Value> {
     let name = |sequence| json!({"producer": "till", "sequence": sequence});
     let exchange =
@@ -21,6 +21,7 @@ fn honest() -> Vec<Value> {
     let complete = |time| json!({"complete": time, "sealed": time - 14_000});
     let change = json!({"view": "spenders", "time": NOW, "changes": [[1, ["Ann", 5]]]});
     let read = exchange(8, 200, json!({"time": NOW + 50, "rows": [["Ann", 5]]}));
+    let both = json!([["Ann", 5], ["Bo", 1]]);
     vec![
         json!({"created": {"views": ["spenders"], "in_doubt": false, "exchange": exchange(0, 200, json!({}))}}),
         json!({"subscribed": {"subscription": 1, "views": ["spenders"], "exchange": exchange(1, 200, json!({}))}}),
@@ -37,6 +38,7 @@ fn honest() -> Vec<Value> {
         json!({"read": {"view": "spenders", "how": "latest", "exchange": exchange(12, 503, json!({}))}}),
         json!({"transferred": {"number": 7, "is_by_postgres": true, "outcome": "committed"}}),
         json!({"audited": exchange(14, 200, json!({"rows": [[7]]}))}),
+        json!({"read": {"view": "spenders", "how": "postgres", "exchange": exchange(15, 200, json!({"rows": both}))}}),
     ]
 }
 
@@ -72,6 +74,13 @@ fn each_lie_is_caught() {
         ("an outage is called the end", 13, "/read/exchange/status", json!(500), Promise::Progress),
         ("a commit is lost", 15, "/audited/body/rows", json!([]), Promise::KeptOnce),
         ("a commit counts twice", 15, "/audited/body/rows", json!([[7], [7]]), Promise::KeptOnce),
+        (
+            "a read that tells no time is stale",
+            16,
+            "/read/exchange/body/rows",
+            json!([["Ann", 5]]),
+            Promise::RightAnswer,
+        ),
         ("a refused commit counts", 14, "/transferred/outcome", json!({"refused": ""}), Promise::KeptOnce),
     ];
     for (lie, line, field, value, promise) in lies {

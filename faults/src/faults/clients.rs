@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use itertools::Itertools;
 
 use super::{ANY_ROLE, Nemesis};
-use crate::record::{Promise, Violation, clock};
+use crate::record::{Millis, Promise, Violation, clock};
 use crate::schema::Table;
 use crate::{PATIENCE, stalled, wait_until};
 
@@ -43,7 +43,7 @@ pub(super) fn stop_reading(nemesis: &mut Nemesis) -> Result<()> {
     }
     nemesis.sleep(2_000..3_000);
     nemesis.load.await_progress("while a subscriber reads nothing")?;
-    execute(nemesis, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}"))
+    execute(nemesis, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}")).map(drop)
 }
 
 pub(super) fn explode(nemesis: &mut Nemesis) -> Result<()> {
@@ -52,7 +52,7 @@ pub(super) fn explode(nemesis: &mut Nemesis) -> Result<()> {
     let mut scripts = [format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}"), insert];
     nemesis.rng.shuffle(&mut scripts);
     nemesis.note(format!("{:.120}, then {:.120}", scripts[0], scripts[1]));
-    scripts.iter().try_for_each(|script| execute(nemesis, script))?;
+    scripts.iter().try_for_each(|script| execute(nemesis, script).map(drop))?;
 
     let restart = |nemesis: &mut Nemesis| {
         nemesis.note("everything is restarted".into());
@@ -66,7 +66,7 @@ pub(super) fn explode(nemesis: &mut Nemesis) -> Result<()> {
     await_suspension(nemesis, &view)?;
     restart(nemesis)?;
     await_suspension(nemesis, &view)?;
-    execute(nemesis, &format!("DROP TABLE IF EXISTS {table} CASCADE"))
+    execute(nemesis, &format!("DROP TABLE IF EXISTS {table} CASCADE")).map(drop)
 }
 
 /// Asks for it once, hangs up, and asks again, as an impatient client would.
@@ -79,7 +79,7 @@ pub(super) fn explode_once(nemesis: &mut Nemesis) -> Result<()> {
         }
     })?;
     nemesis.load.await_progress("after an exploding query")?;
-    execute(nemesis, &format!("DROP TABLE IF EXISTS {table} CASCADE"))
+    execute(nemesis, &format!("DROP TABLE IF EXISTS {table} CASCADE")).map(drop)
 }
 
 /// 4,000 rows, and a query that joins them with themselves twice over, which makes 64 billion.
@@ -117,9 +117,9 @@ fn await_suspension(nemesis: &Nemesis, view: &str) -> Result<()> {
     Ok(nemesis.load.await_progress("while a view is suspended")?)
 }
 
-fn execute(nemesis: &Nemesis, script: &str) -> Result<()> {
+/// Returns the time at which it took effect.
+pub(super) fn execute(nemesis: &Nemesis, script: &str) -> Result<Millis> {
     let (answer, _) = nemesis.load.within_patience("a script", async |mut client| client.insist(script).await)?;
     let what = format!("{script:.60} was answered {}", answer.body);
-    ensure!(answer.succeeded(), Violation { promise: Promise::Catalog, what });
-    Ok(())
+    Ok(answer.time().ok_or(Violation { promise: Promise::Catalog, what })?)
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{Nemesis, clients, disks, drives, networks, operators, processes};
+use super::{Nemesis, clients, disks, drives, laggard, networks, operators, processes};
 
 pub(crate) struct Fault {
     pub name: &'static str,
@@ -48,6 +48,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("cut-one-way", Needs::Isolation, 3, networks::cut_one_way),
     fault("cut-minority", Needs::Isolation, 2, networks::cut_minority),
     fault("cut-at-random", Needs::Isolation, 3, networks::cut_at_random),
+    fault("stale-sequencer", Needs::Isolation, 1, networks::stale_sequencer),
     fault("flap", Needs::Isolation, 2, networks::flap),
     fault("lose-packets", Needs::Isolation, 2, networks::lose_packets),
     fault("congestion", Needs::Isolation, 2, networks::congest),
@@ -80,6 +81,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("stuck-subscriber", Needs::Nothing, 1, clients::stop_reading),
     fault("exploding-view", Needs::Nothing, 1, clients::explode),
     fault("exploding-query", Needs::Nothing, 1, clients::explode_once),
+    // This takes five minutes, so it is dealt only when asked for.
+    fault("lagging-view", Needs::Nothing, 0, laggard::crash_behind),
     // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
     fault("lying-disks", Needs::Drives, 0, drives::lie),

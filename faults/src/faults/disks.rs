@@ -255,7 +255,7 @@ fn some_backup(nemesis: &mut Nemesis, node: usize) -> Result<PathBuf> {
     Ok(backup)
 }
 
-fn take_backup(nemesis: &Nemesis, node: usize) -> Result<PathBuf> {
+pub(super) fn take_backup(nemesis: &Nemesis, node: usize) -> Result<PathBuf> {
     let backup = backup_folder(nemesis, node);
     nemesis.node(node).pause();
     disk::copy(&nemesis.node(node).data, &backup)?;

@@ -7,6 +7,7 @@ mod clients;
 mod deck;
 mod disks;
 mod drives;
+mod laggard;
 mod networks;
 mod operators;
 mod processes;

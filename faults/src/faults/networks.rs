@@ -1,9 +1,11 @@
 //! Faults of the network. Unless it says otherwise, clients still reach every gateway, and may be told stale things.
 
 use anyhow::Result;
+use itertools::Itertools;
 
+use super::disks::take_backup;
 use super::{ANY_ROLE, Nemesis};
-use crate::system::network;
+use crate::system::{disk, network};
 
 pub(super) fn cut(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(ANY_ROLE);
@@ -50,6 +52,31 @@ pub(super) fn cut_at_random(nemesis: &mut Nemesis) -> Result<()> {
     }
     nemesis.sleep(500..2_500);
     mend(nemesis)
+}
+
+/// A sequencer is cut off while the log goes on, and etcd then forgets all that it missed. It is let through to etcd
+/// alone, where it can win places that are taken. Then it is the only sequencer, for long enough to fold the log.
+pub(super) fn stale_sequencer(nemesis: &mut Nemesis) -> Result<()> {
+    let stale = nemesis.victim(&["sequencer"]);
+    let mut members = nemesis.system.with_role("etcd");
+    nemesis.rng.shuffle(&mut members);
+    let (forgetful, lagging, knowing) = (members[0], members[1], members[2]);
+    let backup = take_backup(nemesis, forgetful)?;
+    nemesis.kill(&[lagging]);
+    nemesis.endure()?;
+    split(nemesis, &[stale])?;
+    nemesis.endure()?;
+
+    let rivals = nemesis.system.with_role("sequencer").into_iter().filter(|&node| node != stale).collect_vec();
+    nemesis.kill(&[&rivals[..], &[forgetful, knowing]].concat());
+    disk::copy(&backup, &nemesis.node(forgetful).data)?;
+    [forgetful, lagging].into_iter().try_for_each(|node| nemesis.system.launch(node))?;
+    members.iter().try_for_each(|&member| network::mend(nemesis.node(member)))?;
+    network::mend(nemesis.node(stale))?;
+    nemesis.sleep(4_000..8_000);
+    mend(nemesis)?;
+    nemesis.sleep(11_000..13_000);
+    Ok(())
 }
 
 pub(super) fn flap(nemesis: &mut Nemesis) -> Result<()> {

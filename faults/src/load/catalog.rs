@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::reader::read_once;
 use super::subscriber::listen;
 use super::{Client, nap};
-use crate::record::{Event, Reading};
+use crate::record::{Event, Protocol, Reading};
 use crate::schema::{DROP_TABLES, STANDING, TABLES, VIEWS, View};
 
 pub(super) async fn set_up(mut client: Client) -> Result<()> {
@@ -33,7 +33,7 @@ pub(super) async fn churn(mut client: Client) {
         pairs.push_back(pair.clone());
         read_once(&mut client, &pair[0], Reading::Latest).await;
         let older = pairs[client.rng.usize(..pairs.len())].clone();
-        listen(&mut client, &older, None, Duration::from_millis(700), false).await;
+        listen(&mut client, Protocol::Ndjson, &older, None, Duration::from_millis(700), false).await;
         if pairs.len() > 5
             && let Some(oldest) = pairs.pop_front()
         {

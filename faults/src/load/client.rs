@@ -37,7 +37,7 @@ impl Client {
         other
     }
 
-    pub(super) fn move_on(&mut self) {
+    pub(crate) fn move_on(&mut self) {
         self.gateway = (self.gateway + 1) % self.shared.gateways.len();
     }
 
@@ -84,39 +84,23 @@ impl Client {
         exchange
     }
 
-    /// As `get`, but a successful answer's body is left to the caller.
-    pub(super) async fn stream(&mut self, path: &str) -> (Exchange, Option<Response>) {
-        let mut exchange = self.begin();
-        let response = timeout(self.time_limit(), self.request(Method::GET, path).send()).await;
-        match response {
-            Ok(Ok(response)) if response.status() == 200 => {
-                return (Exchange { status: Some(200), ..exchange }, Some(response));
-            }
-            Ok(Ok(response)) => {
-                if let Ok(Some((status, body))) = timeout(self.time_limit(), answer(response)).await {
-                    (exchange.status, exchange.body) = (Some(status), body);
-                }
-            }
-            Ok(Err(_)) => {}
-            Err(_) => self.timeouts += 1,
-        }
-        (exchange, None)
+    /// Waits for an answer, or for more of one.
+    pub(super) async fn in_time<T>(&mut self, answer: impl Future<Output = T>) -> Option<T> {
+        self.if_in_time(answer).await.inspect(|_| self.timeouts = 0)
     }
 
-    /// The next piece of a stream, or `None` if it has ended or gone silent.
-    pub(super) async fn next_chunk(&mut self, response: &mut Response) -> Option<Vec<u8>> {
-        let chunk = timeout(self.time_limit(), response.chunk()).await;
-        self.timeouts = if chunk.is_ok() { 0 } else { self.timeouts + 1 };
-        Some(chunk.ok()?.ok()??.into())
+    /// The same for a step towards an answer, which doesn't yet show that the engine is prompt again.
+    pub(super) async fn if_in_time<T>(&mut self, step: impl Future<Output = T>) -> Option<T> {
+        timeout(self.time_limit(), step).await.inspect_err(|_| self.timeouts += 1).ok()
     }
 
-    fn begin(&self) -> Exchange {
+    pub(super) fn begin(&self) -> Exchange {
         let gateway = self.shared.gateways[self.gateway].clone();
         Exchange { gateway, began_after: self.shared.recorder.last_line(), status: None, body: Value::Null }
     }
 }
 
-async fn answer(response: Response) -> Option<(u16, Value)> {
+pub(super) async fn answer(response: Response) -> Option<(u16, Value)> {
     Some((response.status().as_u16(), json_or_text(&response.bytes().await.ok()?)))
 }
 

@@ -2,8 +2,10 @@
 
 mod catalog;
 mod client;
+mod postgres;
 mod producer;
 mod reader;
+mod stream;
 mod subscriber;
 mod teller;
 
@@ -21,8 +23,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::client::Client;
+pub(crate) use self::stream::Stream;
 use self::subscriber::Habit;
-use crate::record::{Event, Millis, Reading, Recorder, Violation, clock};
+use crate::record::{Event, Millis, Protocol, Reading, Recorder, Violation, clock};
 use crate::schema::Table;
 use crate::{PATIENCE, stalled, wait_until};
 
@@ -85,9 +88,13 @@ impl Load {
             load.runtime.spawn(reader::read(load.client()));
         }
         for habit in [Habit::Faithful, Habit::Faithful, Habit::Fresh, Habit::Rewinding, Habit::Sleepy] {
-            load.runtime.spawn(subscriber::subscribe(load.client(), habit));
+            load.runtime.spawn(subscriber::subscribe(load.client(), habit, &[Protocol::Ndjson]));
         }
         load.runtime.spawn(teller::transfer_by_postgres(load.client()));
+        load.runtime.spawn(reader::read_by_postgres(load.client()));
+        for habit in [Habit::Faithful, Habit::Fresh, Habit::Rewinding, Habit::Sleepy] {
+            load.runtime.spawn(subscriber::subscribe(load.client(), habit, &[Protocol::Postgres, Protocol::Events]));
+        }
         Ok(load)
     }
 

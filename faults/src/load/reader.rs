@@ -1,5 +1,6 @@
 //! The clients that read a view once, in each of the ways there are.
 
+use super::postgres::Session;
 use super::{Client, nap};
 use crate::record::{Event, Reading};
 use crate::schema::{STANDING, VIEWS, View};
@@ -16,6 +17,18 @@ pub(super) async fn read(mut client: Client) {
         let view = views[client.rng.usize(..views.len())].name;
         read_once(&mut client, view, how).await;
         nap(client.rng.u64(..60)).await;
+    }
+}
+
+/// Asks only for views that stand still between stamps, since the time of the answer must be guessed.
+pub(super) async fn read_by_postgres(mut client: Client) {
+    let views: Vec<_> = STANDING.iter().filter(|view| !view.changes_with_time()).collect();
+    loop {
+        let view = views[client.rng.usize(..views.len())].name;
+        if !read_once(&mut client, view, Reading::Postgres).await || client.rng.bool() {
+            client.move_on();
+        }
+        nap(client.rng.u64(..100)).await;
     }
 }
 
@@ -46,6 +59,10 @@ pub(super) async fn read_once(client: &mut Client, view: &str, how: Reading) -> 
         Reading::AsOf(time) => client.get(&format!("/v1/views/{view}?as_of={time}")).await,
         Reading::Select => client.sql(&format!("SELECT * FROM {view}")).await,
         Reading::Query => client.sql(VIEWS[View::index_of(view)].sql).await,
+        Reading::Postgres => match Session::open(client).await {
+            Some(session) => session.query(client, &format!("SELECT * FROM {view}")).await,
+            None => client.begin(),
+        },
     };
     let is_definite = !exchange.is_in_doubt();
     client.shared.record(Event::Read { view: view.to_owned(), how, exchange });

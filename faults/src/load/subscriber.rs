@@ -3,9 +3,8 @@
 use std::mem::take;
 use std::time::{Duration, Instant};
 
-use super::client::json_or_text;
-use super::{Client, nap};
-use crate::record::{Event, Millis};
+use super::{Client, Stream, nap};
+use crate::record::{Event, Millis, Protocol};
 use crate::schema::STANDING;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -20,7 +19,8 @@ pub(super) enum Habit {
     Sleepy,
 }
 
-pub(super) async fn subscribe(mut client: Client, habit: Habit) {
+/// Each subscription goes by one of the protocols, so that what one began another resumes.
+pub(super) async fn subscribe(mut client: Client, habit: Habit, protocols: &[Protocol]) {
     let all: Vec<String> = STANDING.iter().map(|view| view.name.to_owned()).collect();
     let mut position = None;
     loop {
@@ -31,7 +31,8 @@ pub(super) async fn subscribe(mut client: Client, habit: Habit) {
             Habit::Rewinding => (&some, client.shared.some_complete_time(&mut client.rng), client.rng.u64(..3_000)),
             Habit::Sleepy => (&all, position, 60_000),
         };
-        position = listen(&mut client, views, after, Duration::from_millis(millis), habit == Habit::Sleepy).await;
+        let (protocol, duration) = (protocols[client.rng.usize(..protocols.len())], Duration::from_millis(millis));
+        position = listen(&mut client, protocol, views, after, duration, habit == Habit::Sleepy).await;
         client.move_on();
         nap(if habit == Habit::Rewinding { 1_000 } else { 30 }).await;
     }
@@ -40,23 +41,21 @@ pub(super) async fn subscribe(mut client: Client, habit: Habit) {
 /// Follows one subscription for a while, and returns the time to resume after, if it can be resumed.
 pub(super) async fn listen(
     client: &mut Client,
+    protocol: Protocol,
     views: &[String],
     after: Option<Millis>,
     duration: Duration,
     is_sleepy: bool,
 ) -> Option<Millis> {
-    let resumption = after.map(|time| format!("&after={time}")).unwrap_or_default();
-    let (exchange, response) = client.stream(&format!("/v1/subscribe?views={}{resumption}", views.join(","))).await;
+    let (exchange, stream) = Stream::open(client, protocol, views, after).await;
     let (subscription, is_gone) = (client.shared.fresh_number(), exchange.status == Some(410));
-    client.shared.record(Event::Subscribed { subscription, views: views.to_vec(), after, exchange });
-    let Some(mut response) = response else { return after.filter(|_| !is_gone) };
+    client.shared.record(Event::Subscribed { subscription, protocol, views: views.to_vec(), after, exchange });
+    let Some(mut stream) = stream else { return after.filter(|_| !is_gone) };
 
     let (opened, mut position) = (Instant::now(), after);
-    let (mut unread, mut lines) = (Vec::new(), Vec::new());
-    while let Some(chunk) = client.next_chunk(&mut response).await {
-        unread.extend(chunk);
-        let whole = unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
-        for line in unread[..whole].split_inclusive(|&byte| byte == b'\n').map(json_or_text) {
+    let mut lines = Vec::new();
+    while let Some(more) = stream.next_lines(client).await {
+        for line in more {
             let (complete, is_change) = (line["complete"].as_i64(), line["view"].is_string());
             lines.push(line);
             if !is_change {
@@ -67,7 +66,6 @@ pub(super) async fn listen(
                 client.shared.note_complete(time);
             }
         }
-        unread.drain(..whole);
         if position != after && opened.elapsed() > duration {
             break;
         }

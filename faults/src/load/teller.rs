@@ -2,8 +2,8 @@
 
 use tokio::time::timeout;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Config, NoTls};
 
+use super::postgres::Session;
 use super::{Client, nap};
 use crate::record::{Event, Outcome};
 
@@ -22,11 +22,8 @@ pub(super) async fn transfer_by_http(mut client: Client) {
 
 pub(super) async fn transfer_by_postgres(mut client: Client) {
     loop {
-        if let Ok(Ok((session, connection))) = timeout(client.time_limit(), postgres(&client).connect(NoTls)).await {
-            tokio::select! {
-                _ = connection => {}
-                () = transfer_until_failure(&client, &session) => {}
-            }
+        if let Some(session) = Session::open(&client).await {
+            transfer_until_failure(&client, &session.statements).await;
         }
         client.move_on();
         nap(50).await;
@@ -58,15 +55,6 @@ async fn transfer_until_failure(client: &Client, session: &tokio_postgres::Clien
         }
         nap(50).await;
     }
-}
-
-/// A gateway speaks this protocol on the port after that of its HTTP.
-fn postgres(client: &Client) -> Config {
-    let (host, port) = client.shared.gateways[client.gateway].rsplit_once(':').expect("an address has a port");
-    let mut config = Config::new();
-    config.host(host).port(port.parse::<u16>().expect("a port is a number") + 1).user("deltaflow");
-    config.password(client.shared.token.as_deref().unwrap_or_default());
-    config
 }
 
 fn inserts(number: u64) -> String {

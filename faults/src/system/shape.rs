@@ -13,6 +13,8 @@ pub enum Shape {
     Squads,
     /// Seventeen nodes: two such squads, and a third that only merges what they find, as in the largest clusters.
     Mergers,
+    /// Twenty-five nodes: five such squads, two that merge, and a spare.
+    ManySquads,
 }
 
 /// How a cluster's workers are arranged.
@@ -31,6 +33,7 @@ impl Shape {
             Self::WideCluster => Layout { workers: 5, squads: 1, mergers: 0, processes_per_cell: 2 },
             Self::Squads => Layout { workers: 5, squads: 2, mergers: 0, processes_per_cell: 1 },
             Self::Mergers => Layout { workers: 7, squads: 3, mergers: 1, processes_per_cell: 1 },
+            Self::ManySquads => Layout { workers: 15, squads: 7, mergers: 2, processes_per_cell: 1 },
         }
     }
 }
