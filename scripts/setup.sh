@@ -70,7 +70,7 @@ need_npm() {
 need_test_servers() {
     local cluster=(etcd-server iproute2 nftables e2fsprogs)
     local oracle=(postgresql)
-    local clients=(postgresql-client python3-psycopg chromium prometheus)
+    local clients=(openssl postgresql-client python3-psycopg chromium prometheus)
     need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"
     need_s3_server
 }

@@ -3,7 +3,7 @@
 //! The server outlives each input, so a failure may owe something to the inputs before it.
 
 use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -27,9 +27,8 @@ struct Running {
 }
 
 static RUNNING: LazyLock<Running> = LazyLock::new(|| {
-    let (folder, any_port) = (TempDir::new().unwrap(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
-    let options =
-        Options { data: folder.path().into(), http: any_port, pg: any_port, token: None, workers: 1, memory: None };
+    let folder = TempDir::new().unwrap();
+    let options = Options::local(folder.path().into(), 1);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let server = runtime.block_on(async {
         // Rust's `main` would ignore it. Under libFuzzer's, a write to a closed socket would end the search.

@@ -1,6 +1,6 @@
 //! The real `deltaflow serve`, inside the test's own process.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -45,9 +45,7 @@ impl TestServer {
     }
 
     fn start_in(folder: TempDir, workers: usize, clock: Arc<dyn Clock>, deadline: Instant) -> Result<Self> {
-        let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
-        let options =
-            Options { data: folder.path().into(), http: any_port, pg: any_port, token: None, workers, memory: None };
+        let options = Options::local(folder.path().into(), workers);
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let server = runtime.block_on(async {
             loop {

@@ -6,8 +6,10 @@ mod gateways;
 pub mod load;
 mod producer;
 mod subscription;
+mod trust;
 pub mod watch;
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -20,6 +22,7 @@ use serde::de::DeserializeOwned;
 use self::gateways::Gateways;
 pub use self::producer::{Producer, Receipt, Refused, Upload, arrow_stream};
 pub use self::subscription::{Changes, Progress, Subscription};
+use self::trust::Trust;
 
 /// How long a request is tried for.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -33,6 +36,7 @@ pub struct Client {
     http: reqwest::Client,
     gateways: Arc<Gateways>,
     token: Option<String>,
+    trust: Trust,
 }
 
 #[derive(Deserialize)]
@@ -72,20 +76,24 @@ struct Target {
     /// The engine's token, if it has one.
     #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// Speaks TLS, and trusts this certificate. To trust those that the system does, begin the address with https://.
+    #[arg(long, value_name = "FILE", env = "DELTAFLOW_AUTHORITY")]
+    authority: Option<PathBuf>,
 }
 
 impl Target {
     /// Later failures are waited out in silence, so a wrong address had better be reported now.
     async fn connect(self) -> Result<Client> {
-        let addresses = self.http.iter().map(|given| given.trim_start_matches("http://").trim_end_matches('/').into());
-        let (client, mut is_there) = (Client::new(addresses.collect(), self.token)?, false);
+        let addresses = self.http.iter().map(|given| given.trim_end_matches('/').into());
+        let (client, mut is_there) =
+            (Client::trusting(addresses.collect(), self.token, self.authority.as_deref())?, false);
         for address in &client.addresses() {
             let greeting = client.request(Method::GET, address, "/healthz").timeout(GREETING_PATIENCE);
             is_there = is_there || greeting.send().await.is_ok();
         }
         ensure!(
             is_there,
-            "nothing answers at {}. Start an engine, or give its address with --http",
+            "nothing answers at {}. Start an engine, or give its address with --http, and if it speaks TLS, its --authority",
             self.http.join(" or ")
         );
         Ok(client)
@@ -94,12 +102,18 @@ impl Target {
 
 impl Client {
     pub fn new(addresses: Vec<String>, token: Option<String>) -> Result<Self> {
-        Ok(Self { http: connection_pool()?, gateways: Arc::new(Gateways::new(addresses)), token })
+        Self::trusting(addresses, token, None)
+    }
+
+    /// It speaks TLS if it is given an `authority`, or if any address begins with `https://`.
+    pub fn trusting(addresses: Vec<String>, token: Option<String>, authority: Option<&Path>) -> Result<Self> {
+        let trust = Trust::new(&addresses, authority)?;
+        Ok(Self { http: trust.connection_pool()?, gateways: Arc::new(Gateways::new(addresses)), token, trust })
     }
 
     /// A client as if on a device of its own, with its own connection. Such clients spread evenly over the gateways.
     pub fn apart(&self) -> Result<Self> {
-        Ok(Self { http: connection_pool()?, gateways: Arc::new(self.gateways.settle()), token: self.token.clone() })
+        Ok(Self { http: self.trust.connection_pool()?, gateways: Arc::new(self.gateways.settle()), ..self.clone() })
     }
 
     pub fn addresses(&self) -> Vec<String> {
@@ -108,6 +122,10 @@ impl Client {
 
     pub fn token(&self) -> Option<&str> {
         self.token.as_deref()
+    }
+
+    pub fn authority(&self) -> Option<&Path> {
+        self.trust.authority()
     }
 
     /// Runs a script. If its answer is lost it runs again, so a `CREATE` may then be refused as a repeat.
@@ -169,17 +187,12 @@ impl Client {
     }
 
     fn request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("http://{address}{path}"));
+        let request = self.http.request(method, self.trust.url(address, path));
         match &self.token {
             Some(token) => request.bearer_auth(token),
             None => request,
         }
     }
-}
-
-/// We speak plain HTTP, and reading the system's certificates would take milliseconds for each of thousands of pools.
-fn connection_pool() -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder().no_proxy().tls_certs_only([]).build()
 }
 
 async fn exchange(request: RequestBuilder) -> reqwest::Result<(StatusCode, Bytes)> {

@@ -9,12 +9,14 @@ use std::thread::{self, JoinHandle, Thread};
 
 use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId};
 use deltaflow_plan::{Among, Node, NodeId, Place, Route};
+use deltaflow_wire::Duplex;
 use itertools::Itertools;
 use timely::communication::allocator::zero_copy::initialize::{CommsGuard, initialize_networking_from_sockets};
 use timely::communication::allocator::{AllocatorBuilder, ProcessBuilder};
 use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 
 use crate::collector::Event;
+use crate::peer::Peer;
 use crate::worker::{self, Leader, Order};
 use crate::{Command, Heritage, Inbox, Memory, Report, WorkerState, WorkerStats, collector};
 
@@ -45,7 +47,7 @@ pub struct Shape {
     pub memory: Arc<Memory>,
     pub process: usize,
     /// A connection to each process of the cell, and `None` in place of this one.
-    pub peers: Vec<Option<TcpStream>>,
+    pub peers: Vec<Option<Duplex>>,
 }
 
 /// What the engine's threads have in common.
@@ -172,10 +174,11 @@ impl Engine {
         if peers.len() == 1 {
             return Ok(local.into_iter().map(AllocatorBuilder::Process).collect());
         }
-        for socket in peers.iter().flatten() {
+        for socket in peers.iter().flatten().map(Duplex::socket) {
             socket.set_nodelay(true)?;
             self.sockets.push(socket.try_clone()?);
         }
+        let peers = peers.into_iter().map(|peer| peer.map(Peer)).collect();
         let (allocators, network) = initialize_networking_from_sockets(local, peers, process, threads, hooks)?;
         self.network = Some(network);
         Ok(allocators.into_iter().map(AllocatorBuilder::Tcp).collect())

@@ -13,6 +13,7 @@ mod collector;
 mod crossing;
 mod engine;
 mod operators;
+mod peer;
 mod protocol;
 mod wiring;
 mod worker;

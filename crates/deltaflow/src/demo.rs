@@ -59,7 +59,7 @@ pub async fn run(options: Options) -> Result<()> {
 
 async fn in_this_process(options: &Options, folder: &Path) -> Result<()> {
     let (http, pg, workers) = (usual_or_any(7070), usual_or_any(7432), serve::default_workers());
-    let engine = serve::Options { data: folder.into(), http, pg, token: None, workers, memory: None };
+    let engine = serve::Options { http, pg, ..serve::Options::local(folder.into(), workers) };
     let server = Server::start(&engine, Arc::new(SystemClock))?;
     let demo = options.demo(vec![server.http.to_string()], server.pg.to_string());
     tokio::select! {

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-use deltaflow::{cluster, demo, node, process, serve};
+use deltaflow::{certify, cluster, demo, node, process, serve};
 use deltaflow_client::{load, watch};
 use deltaflow_marrow::bench;
 
@@ -27,6 +27,8 @@ enum Command {
     /// Runs a cluster on this machine, or this machine's share of one.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Makes the certificates for a cluster that spans machines.
+    Certify(certify::Options),
     /// Measures freshness and cost under Marrow's load, and checks the answers.
     Bench(Box<bench::Options>),
     /// Prints a script that teaches a shell to complete these commands.
@@ -49,6 +51,7 @@ fn main() -> ExitCode {
                 clap_complete::generate(shell, &mut Command::command(), "deltaflow", &mut std::io::stdout());
                 Ok(())
             }
+            Command::Certify(options) => certify::run(options),
             Command::Node(options) => node::run(*options).await,
             Command::Cluster(command) => cluster::run(command).await,
             Command::Bench(options) => tokio::select! {

@@ -1,7 +1,7 @@
 //! `deltaflow serve`: the log, its sequencer, one cell and a gateway in one process, durable in one folder.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_cluster::{Cells, Host};
-use deltaflow_gateway::{Gateway, Listener};
+use deltaflow_gateway::{Gateway, Listener, Tls};
+use deltaflow_launcher::{Certificates, Security};
 use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -40,6 +41,8 @@ pub struct Options {
     /// How much memory to use, such as 4GiB. State that doesn't fit goes to disk [default: half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
+    #[command(flatten)]
+    pub security: Security,
 }
 
 /// A running engine. Dropping it stops every part, with no more ceremony than a crash.
@@ -66,13 +69,32 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     }
 }
 
+impl Options {
+    /// Serves from `data` on free ports of this machine, with no token.
+    pub fn local(data: PathBuf, workers: usize) -> Self {
+        let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        Self { data, http: any_port, pg: any_port, token: None, workers, memory: None, security: Security::default() }
+    }
+
+    fn listen(&self, address: SocketAddr) -> anyhow::Result<Listener> {
+        self.security.check_gateway(&address.ip().to_string(), self.token.is_some())?;
+        let host = if address.ip().is_unspecified() { "localhost".into() } else { address.ip().to_string() };
+        let tls = self.security.certificates().map(|certificates| {
+            if !certificates.for_clients(&host).exists() {
+                certificates.found().and_then(|()| certificates.certify_host(&host))?;
+            }
+            load_tls(&certificates, &host)
+        });
+        Listener::bind(address, tls.transpose()?).with_context(|| format!("cannot listen on {address}"))
+    }
+}
+
 impl Server {
     /// Returns once clients can connect, which may be well before it has recovered. Needs a tokio runtime.
     pub fn start(options: &Options, clock: Arc<dyn Clock>) -> anyhow::Result<Self> {
         anyhow::ensure!(options.workers > 0, "there must be at least one worker");
         let log = Log::open(&options.data).map_err(process::explain)?;
-        let listen = |address| Listener::bind(address).with_context(|| format!("cannot listen on {address}"));
-        let (http, pg) = (listen(options.http)?, listen(options.pg)?);
+        let (http, pg) = (options.listen(options.http)?, options.listen(options.pg)?);
 
         let sequencer = Sequencer::start(log.clone(), clock, 0);
         let host = Host::new(log.clone(), sequencer.link(), &options.data, memory_bytes(options.memory));
@@ -108,6 +130,13 @@ impl Server {
             error = self.cells.failed() => process::explain(error).context("the workers have failed"),
         }
     }
+}
+
+/// What a gateway at `host` shows to its clients.
+pub(crate) fn load_tls(certificates: &Certificates<'_>, host: &str) -> anyhow::Result<Tls> {
+    let file = certificates.for_clients(host);
+    let tls = std::fs::read(&file).map_err(Into::into).and_then(|pem| Tls::from_pem(&pem));
+    tls.map_err(|why| anyhow::anyhow!("cannot find a certificate and its key in {}: {why}", file.display()))
 }
 
 /// Half the cores, which leaves the rest to the gateway and the log.

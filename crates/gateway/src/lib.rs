@@ -25,7 +25,9 @@ mod offload;
 mod postgres;
 mod read;
 mod session;
+mod tls;
 
 pub use decode::{Decoded, Format as BatchFormat};
 pub use gateway::{Gateway, Neighbours};
 pub use listener::Listener;
+pub use tls::Tls;

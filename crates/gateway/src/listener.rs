@@ -16,6 +16,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::Tls;
+
 /// After an outage every producer reconnects at once, and one that overflows this queue waits a second to try again.
 const BACKLOG: u32 = 8192;
 /// How long what we send may go untaken. It is well under a view's minute of history, so a subscriber can resume.
@@ -33,19 +35,23 @@ static SEATS: LazyLock<usize> = LazyLock::new(|| {
 });
 static FREE_SEATS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*SEATS));
 
-pub struct Listener(TcpListener);
+pub struct Listener {
+    socket: TcpListener,
+    /// If it is there, no client is served without it.
+    pub(crate) tls: Option<Tls>,
+}
 
 impl Listener {
     /// Clients may connect from now on, and wait until they are served.
-    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, tls: Option<Tls>) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        socket.listen(BACKLOG).map(Self)
+        Ok(Self { socket: socket.listen(BACKLOG)?, tls })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
+        self.socket.local_addr()
     }
 
     /// Gives each connection a task of its own.
@@ -55,7 +61,7 @@ impl Listener {
     {
         let mut connections = JoinSet::new();
         loop {
-            let accept = async { (FREE_SEATS.acquire().await, self.0.accept().await) };
+            let accept = async { (FREE_SEATS.acquire().await, self.socket.accept().await) };
             tokio::select! {
                 Some(_) = connections.join_next() => {}
                 (seat, accepted) = accept => match accepted {

@@ -5,6 +5,7 @@
 //!
 //! Invariant: nothing that keeps data safe happens here, since nodes may be run without a launcher.
 
+mod certificates;
 pub mod health;
 mod listing;
 mod local;
@@ -13,16 +14,19 @@ mod network;
 mod node;
 mod process;
 mod roster;
+mod security;
 mod shape;
 mod sizing;
 mod status;
 
+pub use certificates::Certificates;
 pub use listing::{ListedNode, Listing};
 pub use local::LocalCluster;
 pub use machine::{cores, usual_memory};
 pub use node::{Address, NodeName, Role};
 pub use process::Process;
 pub use roster::Roster;
+pub use security::Security;
 pub use shape::{Resize, Shape};
 pub use status::Status;
 

@@ -13,6 +13,8 @@ const FILE_NAME: &str = "cluster.json";
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Listing {
     pub token: Option<String>,
+    /// If the gateways speak TLS, the certificate of the cluster's authority.
+    pub authority: Option<PathBuf>,
     pub http: Vec<String>,
     pub pg: Vec<String>,
     pub nodes: Vec<ListedNode>,

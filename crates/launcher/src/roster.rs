@@ -11,7 +11,7 @@ use deltaflow_wire::ClusterId;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, NodeName, Role};
+use crate::{Address, NodeName, Role, Security};
 
 /// The flags have the names of the TOML file's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
@@ -63,6 +63,9 @@ pub struct Roster {
     /// The time between ticks. Each costs every worker something, however few rows it brings [default: 50].
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<u64>,
+    /// Its flags are each command's own, so that they can be given beside a file.
+    #[arg(skip)]
+    pub security: Security,
 }
 
 impl Roster {
@@ -95,6 +98,12 @@ impl Roster {
         ensure!(self.threads != Some(0), "a worker needs at least one thread");
         ensure!(self.nodes().map(|(_, address)| address).all_unique(), "two nodes have the same address");
         Ok(())
+    }
+
+    /// Whether what nodes say to each other is safe from the network, or the operator has said that it needn't be.
+    pub fn check_exposure(&self) -> Result<()> {
+        self.nodes().try_for_each(|(_, address)| self.security.check_node(&address.host))?;
+        self.etcd_urls.iter().try_for_each(|url| self.security.check_url(url))
     }
 
     /// Whether running nodes can go over to the workers of the `next` roster, or else why not.
@@ -140,7 +149,8 @@ impl Roster {
 
     /// Of our own etcd nodes or of the user's, whichever there are.
     pub fn etcd_client_urls(&self) -> Vec<String> {
-        self.etcd.iter().map(|member| format!("http://{}", member.first())).chain(self.etcd_urls.clone()).collect()
+        let scheme = if self.security.tls.is_some() { "https" } else { "http" };
+        self.etcd.iter().map(|member| format!("{scheme}://{}", member.first())).chain(self.etcd_urls.clone()).collect()
     }
 
     fn addresses(&self, role: Role) -> &[Address] {

@@ -1,6 +1,7 @@
 //! Divides a number of processes among the roles, so that the cluster can lose any one of them.
 
 use std::ops::Range;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -10,7 +11,7 @@ use itertools::Itertools;
 use crate::machine::usual_memory;
 use crate::roster::MOST_PROCESSES_PER_CELL;
 use crate::sizing::{self, PAIR};
-use crate::{Address, Roster};
+use crate::{Address, Roster, Security};
 
 const ETCD_MEMBERS: usize = 3;
 const STORES: usize = 3;
@@ -66,6 +67,8 @@ pub struct Shape {
     /// An S3 bucket in place of the stores, as s3://BUCKET/PREFIX. The AWS_* variables say how to reach it.
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
+    #[command(flatten)]
+    pub security: Security,
 }
 
 /// How a cluster's workers change. It keeps its squads, and their cells grow or shrink.
@@ -84,6 +87,11 @@ pub struct Resize {
 }
 
 impl Shape {
+    /// Nodes may be started again from any working folder.
+    pub(crate) fn tls(&self) -> Result<Option<PathBuf>> {
+        Ok(self.security.tls.as_deref().map(std::path::absolute).transpose()?)
+    }
+
     /// Unless there are `machines`, `host` gives the address of each node in turn, gateways first.
     pub(crate) fn roster(&self, name: String, cores: usize, host: impl Fn(usize) -> String) -> Result<Roster> {
         let etcd = if self.etcd_urls.is_empty() { ETCD_MEMBERS } else { 0 };
@@ -129,6 +137,8 @@ impl Shape {
             workers: take(workers),
             etcd_urls: self.etcd_urls.clone(),
             bucket: self.bucket.clone(),
+            // Isolated nodes are on a bridge that leads nowhere but to this machine.
+            security: Security { tls: self.tls()?, insecure: self.security.insecure || self.isolate },
             squads: Some(squads),
             mergers: self.mergers.or_else(|| sizing::mergers(squads)),
             draining: None,

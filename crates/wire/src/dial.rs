@@ -24,7 +24,7 @@ pub(crate) struct Peer {
 impl Peer {
     pub(crate) async fn dial(&self) -> Result<Link, Error> {
         let socket = timeout(PATIENCE, connect(&self.address)).await.map_err(|_| Error::Silent)??;
-        Link::greet(socket, self.format, self.cluster, self.silence).await
+        Link::greet(socket.secure(Some(&self.address)).await?, self.format, self.cluster, self.silence).await
     }
 
     /// Attempts overlap, because TCP waits a whole second before it repeats a lost opening packet.

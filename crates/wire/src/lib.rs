@@ -6,12 +6,14 @@
 
 mod client;
 mod dial;
+mod duplex;
 mod envelope;
 mod frames;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod link;
 mod server;
+pub mod tls;
 mod transport;
 
 use std::io;
@@ -22,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, Responses};
+pub use duplex::Duplex;
 pub use envelope::{Format, FormatError, verify};
 pub use server::{Replies, serve};
 pub use transport::{Accept, Socket, dial_through};
@@ -58,6 +61,8 @@ pub enum Error {
     Unanswered,
     #[error("the peer belongs to another cluster")]
     Stranger,
+    #[error("no secure link could be set up: {0}")]
+    Untrusted(Arc<io::Error>),
     #[error("a message of {0} bytes is too long to send")]
     TooLong(usize),
     #[error(transparent)]

@@ -32,7 +32,9 @@ where
                 let handle = handle.clone();
                 links.spawn(async move {
                     match converse(socket, cluster, &*handle).await {
-                        Err(error @ (Error::Stranger | Error::Format(_))) => tracing::warn!("refused {peer}: {error}"),
+                        Err(error @ (Error::Stranger | Error::Untrusted(_) | Error::Format(_))) => {
+                            tracing::warn!("refused {peer}: {error}")
+                        }
                         Err(error) => tracing::debug!("lost {peer}: {error}"),
                     }
                 });
@@ -65,7 +67,7 @@ async fn converse<P: Protocol, F: Future<Output: Send> + Send + 'static>(
     cluster: ClusterId,
     handle: &impl Fn(P::Request, Replies<P>) -> F,
 ) -> Result<std::convert::Infallible, Error> {
-    let mut link = Link::greet(socket, P::FORMAT, cluster, P::SILENCE).await?;
+    let mut link = Link::greet(socket.secure(None).await?, P::FORMAT, cluster, P::SILENCE).await?;
     let mut tasks = JoinSet::new();
     let mut running = HashMap::new();
     loop {

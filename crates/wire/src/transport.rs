@@ -2,10 +2,18 @@
 
 use std::io;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+use tokio_util::either::Either;
+
+use crate::{Error, tls};
+
+/// Generous, since after an outage every node shakes hands with all its peers at once.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
 
 static DIAL: OnceLock<Box<Dial>> = OnceLock::new();
 
@@ -32,6 +40,31 @@ pub(crate) async fn connect(address: &str) -> io::Result<Socket> {
     match DIAL.get() {
         Some(dial) => dial(address).await,
         None => over_tcp(connect_tcp(address).await?),
+    }
+}
+
+impl Socket {
+    /// With TLS, if this process has an identity. `callee` is the address that we dialled, if we did.
+    pub(crate) async fn secure(self, callee: Option<&str>) -> Result<Self, Error> {
+        let stream = tokio::io::join(self.reader, self.writer);
+        let handshake = async {
+            match callee {
+                Some(address) => tls::call(stream, address).await,
+                None => tls::answer(stream).await,
+            }
+        };
+        match timeout(HANDSHAKE_PATIENCE, handshake).await.map_err(|_| Error::Silent)? {
+            Ok(Either::Left(plain)) => {
+                let (reader, writer) = plain.into_inner();
+                Ok(Self { reader, writer })
+            }
+            Ok(Either::Right(secured)) => {
+                let (reader, writer) = tokio::io::split(secured);
+                Ok(Self { reader: Box::new(reader), writer: Box::new(writer) })
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(Error::Untrusted(error.into())),
+            Err(error) => Err(error.into()),
+        }
     }
 }
 

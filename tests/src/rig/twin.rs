@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use deltaflow_dataflow::{Command, Engine, Memory, Opening, Page, Report, Run, Shape, WorkerState};
 use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::{Migration, Place};
+use deltaflow_wire::Duplex;
 use itertools::Itertools;
 
 use super::{Entry, Position};
@@ -109,12 +110,12 @@ impl Twin {
     }
 }
 
-fn mesh(processes: usize) -> Vec<Vec<Option<TcpStream>>> {
+fn mesh(processes: usize) -> Vec<Vec<Option<Duplex>>> {
     let mut peers: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
     for (this, that) in (0..processes).tuple_combinations() {
         let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
-        peers[this][that] = Some(listener.local_addr().and_then(TcpStream::connect).expect("it is listening"));
-        peers[that][this] = Some(listener.accept().expect("we have just connected").0);
+        peers[this][that] = Some(listener.local_addr().and_then(TcpStream::connect).expect("it is listening").into());
+        peers[that][this] = Some(listener.accept().expect("we have just connected").0.into());
     }
     peers
 }

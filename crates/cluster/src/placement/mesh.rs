@@ -6,7 +6,10 @@
 use std::io;
 use std::time::Duration;
 
-use deltaflow_wire::Format;
+use deltaflow_wire::tls::{self, Secured};
+use deltaflow_wire::{Duplex, Format};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -21,11 +24,7 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 /// Waits for as long as it takes: if a member is lost meanwhile, the founder ends the cell. Returns blocking sockets,
 /// by process, with none for this one.
-pub(super) async fn connect(
-    node: &Node,
-    charter: &Charter,
-    process: usize,
-) -> io::Result<Vec<Option<std::net::TcpStream>>> {
+pub(super) async fn connect(node: &Node, charter: &Charter, process: usize) -> io::Result<Vec<Option<Duplex>>> {
     let earlier = futures::future::join_all((0..process).map(|earlier| async move {
         let address = &charter.member(earlier).exchange;
         loop {
@@ -37,12 +36,15 @@ pub(super) async fn connect(
     }));
     let (earlier, later) = tokio::join!(earlier, welcome(node, charter, process + 1));
     let sockets = earlier.into_iter().chain([None]).chain(later?);
-    sockets.map(|socket| socket.map(into_blocking).transpose()).collect()
+    sockets.map(|socket| socket.map(Duplex::blocking).transpose()).collect()
 }
 
-async fn dial(address: &str, greeting: &[u8]) -> io::Result<TcpStream> {
-    let mut socket = timeout(GREETING_PATIENCE, TcpStream::connect(address)).await??;
+async fn dial(address: &str, greeting: &[u8]) -> io::Result<Secured<TcpStream>> {
+    let socket = timeout(GREETING_PATIENCE, TcpStream::connect(address)).await??;
+    socket.set_nodelay(true)?;
+    let mut socket = tls::call(socket, address).await?;
     socket.write_all(greeting).await?;
+    socket.flush().await?;
     match socket.read_u8().await? {
         WELCOME => Ok(socket),
         _ => Err(io::ErrorKind::InvalidData.into()),
@@ -50,30 +52,36 @@ async fn dial(address: &str, greeting: &[u8]) -> io::Result<TcpStream> {
 }
 
 /// The sockets of the processes from `first` on.
-async fn welcome(node: &Node, charter: &Charter, first: usize) -> io::Result<Vec<Option<TcpStream>>> {
+async fn welcome(node: &Node, charter: &Charter, first: usize) -> io::Result<Vec<Option<Secured<TcpStream>>>> {
     let expected: Vec<_> = (first..charter.members.len()).map(|process| greeting(node, charter, process)).collect();
     let mut sockets: Vec<_> = expected.iter().map(|_| None).collect();
+    // Callers are heard side by side, so that strangers who say nothing can't keep the cell from forming.
+    let mut callers = FuturesUnordered::new();
     while sockets.iter().any(Option::is_none) {
-        let (mut socket, _) = node.exchange.accept().await?;
-        let mut heard = vec![0; expected[0].len()];
-        if let Ok(Ok(_)) = timeout(GREETING_PATIENCE, socket.read_exact(&mut heard)).await
-            && let Some(caller) = expected.iter().position(|greeting| *greeting == heard)
-        {
-            socket.write_u8(WELCOME).await?;
-            sockets[caller] = Some(socket);
+        tokio::select! {
+            accepted = node.exchange.accept() => callers.push(timeout(GREETING_PATIENCE, hear(accepted?.0, expected[0].len()))),
+            Some(outcome) = callers.next() => {
+                if let Ok(Ok((mut socket, heard))) = outcome
+                    && let Some(caller) = expected.iter().position(|greeting| *greeting == heard)
+                {
+                    socket.write_u8(WELCOME).await?;
+                    socket.flush().await?;
+                    sockets[caller] = Some(socket);
+                }
+            }
         }
     }
     Ok(sockets)
 }
 
+async fn hear(socket: TcpStream, greeting_bytes: usize) -> io::Result<(Secured<TcpStream>, Vec<u8>)> {
+    socket.set_nodelay(true)?;
+    let (mut socket, mut heard) = (tls::answer(socket).await?, vec![0; greeting_bytes]);
+    socket.read_exact(&mut heard).await?;
+    Ok((socket, heard))
+}
+
 /// Equally long for every process of a cell.
 fn greeting(node: &Node, charter: &Charter, process: usize) -> bytes::Bytes {
     GREETING.encode(&(node.cluster, charter.incarnation, (process as u32).to_le_bytes()))
-}
-
-fn into_blocking(socket: TcpStream) -> io::Result<std::net::TcpStream> {
-    socket.set_nodelay(true)?;
-    let socket = socket.into_std()?;
-    socket.set_nonblocking(false)?;
-    Ok(socket)
 }

@@ -20,8 +20,8 @@ impl Cell {
         let mut peers: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         for (caller, callee) in (0..processes).flat_map(|caller| (0..caller).map(move |callee| (caller, callee))) {
-            peers[caller][callee] = Some(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
-            peers[callee][caller] = Some(listener.accept().unwrap().0);
+            peers[caller][callee] = Some(TcpStream::connect(listener.local_addr().unwrap()).unwrap().into());
+            peers[callee][caller] = Some(listener.accept().unwrap().0.into());
         }
         let ((sender, reports), mut restored) = (mpsc::channel(), restored.into_iter());
         let start = |(process, peers)| {

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{NodeName, Role, Roster, health};
+use deltaflow_launcher::{NodeName, Role, Roster, Security, health};
 
 use self::folder::Claim;
 use self::roles::Node;
@@ -36,6 +36,8 @@ pub struct Options {
     /// A TOML file that describes the cluster, in place of the flags below. Workers can be added and drained by changing it.
     #[arg(long, value_name = "FILE", conflicts_with = "Roster")]
     pub config: Option<PathBuf>,
+    #[command(flatten)]
+    pub security: Security,
     #[command(flatten, next_help_heading = "The cluster, described alike to every node")]
     pub roster: Roster,
 }
@@ -57,13 +59,19 @@ impl Options {
 
 /// Serves until the operator interrupts, or a part fails.
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let roster = options.read_roster()?;
+    let mut roster = options.read_roster()?;
+    roster.security.tls = options.security.tls.or(roster.security.tls);
+    roster.security.insecure |= options.security.insecure;
     let Options { node: name, data, token, refound, config, .. } = options;
     roster.check()?;
     let address = roster.address(name)?.clone();
+    if let Some(certificates) = roster.security.certificates() {
+        certificates.assume_identity(&address.host)?;
+    }
     let Some(data) = data else {
         return health::ask(&roster, name).await.map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));
     };
+    roster.check_exposure()?;
     let _claim = Claim::stake(&data, &roster.name, name)?;
     tracing::info!("starting {name} of cluster {} at {address}", roster.name);
 

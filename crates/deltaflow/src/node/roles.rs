@@ -8,19 +8,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use deltaflow_cluster::{Cells, Host, Listeners, Worker};
-use deltaflow_gateway::{Gateway, Listener};
+use deltaflow_gateway::{Gateway, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp};
 use deltaflow_launcher::{Address, Role, Roster};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Link, Log, Sequencer, SystemClock, TICK, Writer};
-use deltaflow_quorum::etcd::{self, Etcd, Member};
+use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, Witness, Witnesses};
 use tokio::net::{TcpListener, lookup_host};
 
 use super::neighbours::Rostered;
 use super::topology;
 use crate::process::explain;
-use crate::serve::memory_bytes;
+use crate::serve::{load_tls, memory_bytes};
 
 pub(super) struct Node {
     /// Its place among those of its role.
@@ -43,6 +43,10 @@ impl Node {
             number: self.number,
             folder: self.data.join("etcd"),
             cluster_name: self.roster.name.clone(),
+            tls: self.roster.security.certificates().map(|certificates| MemberTls {
+                authority: certificates.authority(),
+                own: certificates.of_host(&self.address.host),
+            }),
         };
         let mut command = member.prepare(&self.witnesses(), refound).await?;
         Err(command.exec()).context("cannot run etcd")
@@ -101,7 +105,10 @@ impl Node {
     }
 
     pub(super) async fn run_gateway(self, token: Option<String>) -> Result<()> {
-        let (http, postgres) = (admit(self.address.first()).await?, admit(self.address.second()).await?);
+        self.roster.security.check_gateway(&self.address.host, token.is_some())?;
+        let tls = self.roster.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
+        let http = admit(self.address.first(), tls.clone()).await?;
+        let postgres = admit(self.address.second(), tls).await?;
         let writer = Writer::start(self.log().await?, self.link());
         let neighbours = Box::new(Rostered(self.roster.clone()));
         let gateway =
@@ -184,10 +191,10 @@ async fn listen(address: String) -> Result<TcpListener> {
 }
 
 /// For clients.
-async fn admit(address: String) -> Result<Listener> {
+async fn admit(address: String, tls: Option<Tls>) -> Result<Listener> {
     let bind = async {
         let resolved: SocketAddr = lookup_host(&address).await?.next().context("the name has no address")?;
-        anyhow::Ok(Listener::bind(resolved)?)
+        anyhow::Ok(Listener::bind(resolved, tls)?)
     };
     bind.await.with_context(|| format!("cannot listen on {address}"))
 }

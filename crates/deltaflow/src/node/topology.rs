@@ -46,7 +46,8 @@ impl Source {
         if std::mem::replace(known, written) == written {
             return;
         }
-        match Roster::read(file).and_then(|next| roster.check_change(&next).map(|()| next)) {
+        let next = Roster::read(file).map(|next| Roster { security: roster.security.clone(), ..next });
+        match next.and_then(|next| roster.check_change(&next).and(next.check_exposure()).map(|()| next)) {
             Ok(next) if next == *roster => {}
             Ok(next) => {
                 tracing::info!(

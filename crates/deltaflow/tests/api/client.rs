@@ -24,15 +24,8 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub(crate) async fn with_token(token: Option<&str>) -> Self {
-        let (data, any_port) = (TempDir::new().unwrap(), "127.0.0.1:0".parse().unwrap());
-        let options = Options {
-            data: data.path().into(),
-            http: any_port,
-            pg: any_port,
-            token: token.map(Into::into),
-            workers: 2,
-            memory: None,
-        };
+        let data = TempDir::new().unwrap();
+        let options = Options { token: token.map(Into::into), ..Options::local(data.path().into(), 2) };
         let clock = Arc::new(ScriptedClock::new(NOON));
         let server = Server::start(&options, clock.clone()).unwrap();
         server.ready().await.unwrap();

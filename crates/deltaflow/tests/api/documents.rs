@@ -48,9 +48,9 @@ fn read(path: &str) -> String {
 }
 
 async fn follow(document: &str) {
-    let (scratch, any_port) = (TempDir::new().unwrap(), "127.0.0.1:0".parse().unwrap());
+    let scratch = TempDir::new().unwrap();
     let data = scratch.path().join("data");
-    let options = Options { data, http: any_port, pg: any_port, token: None, workers: 2, memory: None };
+    let options = Options::local(data, 2);
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
     server.ready().await.unwrap();
 

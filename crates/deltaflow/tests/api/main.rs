@@ -10,4 +10,5 @@ mod restart;
 mod roles;
 mod routes;
 mod sql;
+mod tls;
 mod views;

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use deltaflow_launcher::Listing;
 use itertools::Itertools;
-use reqwest::{RequestBuilder, StatusCode};
+use reqwest::header::AUTHORIZATION;
+use reqwest::{Certificate, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::task::JoinSet;
@@ -54,8 +56,8 @@ struct Totals {
 
 impl Load {
     pub(crate) async fn start(cluster: &Cluster) -> Self {
-        let gateways = Gateways::new(cluster.listing().http);
-        let create = gateways.http.post(format!("http://{}/v1/sql", gateways.addresses[0])).body(SCHEMA);
+        let gateways = Gateways::new(cluster.listing());
+        let create = gateways.http.post(format!("{}/v1/sql", gateways.addresses[0])).body(SCHEMA);
         create.send().await.unwrap().error_for_status().unwrap().json::<IgnoredAny>().await.unwrap();
 
         let (acknowledged, latest_time, should_stop) = Default::default();
@@ -136,8 +138,13 @@ struct Gateways {
 }
 
 impl Gateways {
-    fn new(addresses: Vec<String>) -> Self {
-        Self { addresses, http: reqwest::Client::builder().no_proxy().build().unwrap(), turn: 0.into() }
+    fn new(Listing { token, authority, http, .. }: Listing) -> Self {
+        let scheme = if authority.is_some() { "https" } else { "http" };
+        let addresses = http.iter().map(|address| format!("{scheme}://{address}")).collect();
+        let trusted = authority.map(|file| Certificate::from_pem(&std::fs::read(file).unwrap()).unwrap());
+        let credentials = token.iter().map(|token| (AUTHORIZATION, format!("Bearer {token}").parse().unwrap()));
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only(trusted).default_headers(credentials.collect());
+        Self { addresses, http: http.build().unwrap(), turn: 0.into() }
     }
 
     /// Tries one gateway after another, ever more patiently, until one gives a definite answer. It must be 200.
@@ -145,7 +152,7 @@ impl Gateways {
         let first = self.turn.fetch_add(1, Ordering::Relaxed);
         let tries = async {
             for (address, tries) in self.addresses.iter().cycle().skip(first % self.addresses.len()).zip(1..) {
-                let request = request(format!("http://{address}")).timeout(tries * Duration::from_millis(300));
+                let request = request(address.clone()).timeout(tries * Duration::from_millis(300));
                 if let Ok(response) = request.send().await
                     && let (status, Ok(body)) = (response.status(), response.text().await)
                     && !matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)

@@ -4,6 +4,7 @@
 
 mod load;
 mod rig;
+mod secure;
 mod servers;
 mod squads;
 

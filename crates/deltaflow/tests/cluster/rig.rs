@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use deltaflow_launcher::{ListedNode, Listing};
+use deltaflow_launcher::{ListedNode, Listing, Roster};
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -55,6 +55,10 @@ impl Cluster {
 
     pub(crate) fn listing(&self) -> Listing {
         Listing::read(self.folder.path()).unwrap()
+    }
+
+    pub(crate) fn roster(&self) -> Roster {
+        Roster::read(&self.folder.path().join("cluster.toml")).unwrap()
     }
 
     pub(crate) fn signal(&self, node: &str, signal: Signal) {

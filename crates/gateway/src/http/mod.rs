@@ -12,6 +12,7 @@ mod sql;
 mod subscribe;
 
 use std::convert::Infallible;
+use std::io;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -29,6 +30,8 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use serde::Deserialize;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
 
 use self::failure::Failure;
 use self::guard::Guard;
@@ -40,6 +43,7 @@ use crate::{Gateway, Listener};
 
 /// Between one request on a connection and the next.
 const LONGEST_IDLE: Duration = Duration::from_mins(10);
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(15);
 
 /// Extractors are taken as results, so that their rejections get our shape of error.
 type Name = Result<Path<String>, PathRejection>;
@@ -47,22 +51,37 @@ type Options<T> = Result<Query<T>, QueryRejection>;
 
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let router = TowerToHyperService::new(router(gateway.clone()));
-    let mut protocol = http1::Builder::new();
-    protocol.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE);
-    let converse = |stream| {
-        let (protocol, router, guard) = (protocol.clone(), router.clone(), Guard::new(gateway.clone()));
+    let acceptor = listener.tls.as_ref().map(|tls| tls.acceptor("http/1.1"));
+    let welcome = |stream| {
+        let (acceptor, router, guard) = (acceptor.clone(), router.clone(), Guard::new(gateway.clone()));
         async move {
-            let service = service_fn(|request| respond(&guard, &router, request));
+            let conversation = async {
+                let Some(acceptor) = acceptor else { return converse(stream, &guard, &router).await };
+                // Boxed, so that a connection without TLS doesn't carry its room.
+                Box::pin(async {
+                    converse(timeout(LONGEST_HANDSHAKE, acceptor.accept(stream)).await??, &guard, &router).await
+                })
+                .await
+            };
             tokio::select! {
                 biased;
-                outcome = protocol.serve_connection(TokioIo::new(stream), service) => {
-                    outcome.unwrap_or_else(|error| tracing::debug!(%error, "an HTTP connection broke"));
-                }
+                outcome = conversation => outcome.unwrap_or_else(|error| tracing::debug!(%error, "an HTTP connection broke")),
                 () = guard.dismissal() => {}
             }
         }
     };
-    listener.serve(converse).await
+    listener.serve(welcome).await
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    guard: &Guard,
+    router: &TowerToHyperService<Router>,
+) -> io::Result<()> {
+    let mut protocol = http1::Builder::new();
+    protocol.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE);
+    let service = service_fn(|request| respond(guard, router, request));
+    protocol.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }
 
 async fn respond(

@@ -37,7 +37,7 @@ enum Stop {
 }
 
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
-    let door = Arc::new(Door::new(gateway));
+    let door = Arc::new(Door::new(gateway, listener.tls.as_ref()));
     let converse = |stream| {
         let door = door.clone();
         async move {

@@ -17,25 +17,29 @@ use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
 use super::{Socket, error_info, receive};
-use crate::Gateway;
 use crate::access::{Caller, secret};
 use crate::session::{Session, Settings};
+use crate::{Gateway, Tls};
 
 const LONGEST_STARTUP: Duration = Duration::from_secs(15);
 const MOST_STARTUP_BYTES: usize = 16 << 10;
 
 pub(super) struct Door {
     gateway: Gateway,
+    acceptor: Option<TlsAcceptor>,
+    certificate: Option<Arc<[u8]>>,
     keys: Arc<RandomPidSecretKeyGenerator>,
     cancellers: Mutex<HashMap<(i32, Bytes), watch::Sender<bool>>>,
 }
 
 impl Door {
-    pub(super) fn new(gateway: Gateway) -> Self {
-        Self { gateway, keys: Arc::default(), cancellers: Mutex::default() }
+    pub(super) fn new(gateway: Gateway, tls: Option<&Tls>) -> Self {
+        let (acceptor, certificate) = tls.map(|tls| (tls.acceptor("postgresql"), tls.pem.clone())).unzip();
+        Self { gateway, acceptor, certificate, keys: Arc::default(), cancellers: Mutex::default() }
     }
 
     pub(super) async fn converse(&self, stream: TcpStream) -> PgWireResult<()> {
@@ -63,11 +67,15 @@ impl Door {
 
     /// There is no socket to go on with if the client was turned away, or only came to cancel.
     async fn admit(&self, stream: TcpStream) -> PgWireResult<Option<(Socket, Caller)>> {
-        let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, None).await? else { return Ok(None) };
+        let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, self.acceptor.clone()).await? else {
+            return Ok(None);
+        };
         let claim = Arc::new(Claim { gateway: self.gateway.clone(), caller: Mutex::default() });
+        let mut scram = ScramAuth::new(claim.clone());
+        self.certificate.iter().try_for_each(|pem| scram.configure_certificate(pem))?;
         let scram = (!self.gateway.is_open()).then(|| {
             let handler = SASLAuthStartupHandler::new(Arc::new(Reported));
-            handler.with_pid_secret_key_generator(self.keys.clone()).with_scram(ScramAuth::new(claim.clone()))
+            handler.with_pid_secret_key_generator(self.keys.clone()).with_scram(scram)
         });
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
             let Some(message) = receive(&mut socket, MOST_STARTUP_BYTES).await? else { return Ok(None) };
@@ -95,6 +103,10 @@ impl Door {
         message: Frontend,
     ) -> PgWireResult<()> {
         match (scram, message) {
+            _ if self.acceptor.is_some() && !socket.is_secure() => {
+                let error = Error::new(Code::Unauthorized, "this server speaks only over TLS");
+                Err(fatal(error.with_hint("Connect with sslmode=verify-full.")))
+            }
             (Some(scram), message @ (Frontend::Startup(_) | Frontend::PasswordMessageFamily(_))) => {
                 scram.on_startup(socket, message).await
             }

@@ -69,10 +69,19 @@ impl LocalCluster {
                 None => OTHERS_HOST.into(),
             };
             let roster = shape.roster(name, cores(), host)?;
+            roster.check_exposure()?;
+            // Several machines would each make an authority of their own.
+            if let Some(certificates) = roster.security.certificates().filter(|_| shape.machines.is_empty()) {
+                certificates.found()?;
+            }
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
             write_roster(folder, &roster)?;
         }
-        let cluster = Self::open(folder)?;
+        let mut cluster = Self::open(folder)?;
+        if shape.security.insecure && !cluster.roster.security.insecure {
+            cluster.roster.security.insecure = true;
+            write_roster(folder, &cluster.roster)?;
+        }
         let (nodes, place) = (cluster.roster.nodes().count(), folder.display());
         ensure!(
             shape.nodes.is_none_or(|asked| asked == nodes),
@@ -80,6 +89,8 @@ impl LocalCluster {
         );
         ensure!(!cluster.names().is_empty(), "none of the cluster's nodes has one of this machine's addresses");
         ensure!(!shape.isolate || cluster.network.is_some(), "{place} holds a cluster whose nodes are not isolated");
+        let is_as_asked = shape.tls()?.is_none_or(|asked| Some(asked) == cluster.roster.security.tls);
+        ensure!(is_as_asked, "{place} holds a cluster that was made without TLS, or with another folder for it");
         Ok(cluster)
     }
 
@@ -105,6 +116,12 @@ impl LocalCluster {
             ensure!(!listing.nodes.iter().any(|node| node.process.is_alive()), "stop the cluster to change its token");
             listing.token = token.map(String::from);
         }
+        self.roster.check_exposure()?;
+        for &gateway in names.iter().filter(|name| name.role == Role::Gateway) {
+            self.roster.security.check_gateway(&self.roster.address(gateway)?.host, listing.token.is_some())?;
+        }
+        self.certify()?;
+        listing.authority = self.roster.security.certificates().map(|certificates| certificates.authority());
         listing.http = self.roster.gateways.iter().map(Address::first).collect();
         listing.pg = self.roster.gateways.iter().map(Address::second).collect();
         if let Some(network) = &self.network {
@@ -124,6 +141,7 @@ impl LocalCluster {
 
     /// Of every node, on whichever machine.
     pub async fn status(&self) -> Result<Status> {
+        self.certify()?;
         let listing = self.listing()?;
         let check = async |(name, address): (NodeName, &Address)| {
             let process = listing.node(name).map(|node| node.process);
@@ -147,6 +165,15 @@ impl LocalCluster {
         nodes.iter().for_each(|node| node.process.signal(Signal::STOP));
         join_all(nodes.iter().map(|node| node.process.kill())).await;
         self.network.as_ref().map_or(Ok(()), |network| network.remove(&self.roster))
+    }
+
+    /// Sees that each of this machine's hosts has its certificate, and takes one with which to ask after the nodes.
+    fn certify(&self) -> Result<()> {
+        let Some(certificates) = self.roster.security.certificates() else { return Ok(()) };
+        let hosts = self.roster.nodes().map(|(_, address)| &address.host).unique();
+        let here = Vec::from_iter(hosts.filter(|host| self.is_here(host)));
+        here.iter().try_for_each(|host| certificates.certify_host(host))?;
+        here.first().map_or(Ok(()), |host| certificates.assume_identity(host))
     }
 
     async fn wait_for_one(&self, name: NodeName) -> Result<()> {
@@ -213,6 +240,7 @@ impl LocalCluster {
             .arg(self.folder.join(ROSTER_FILE))
             .arg("--data")
             .arg(&data);
+        let token = token.filter(|_| name.role == Role::Gateway);
         command.env_remove("DELTAFLOW_TOKEN").envs(token.map(|token| ("DELTAFLOW_TOKEN", token)));
 
         // In a group of its own, it is spared when the terminal interrupts the command that started it.

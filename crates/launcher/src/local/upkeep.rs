@@ -14,6 +14,7 @@ impl LocalCluster {
     /// difference. The drained workers' folders hold nothing that is still needed, but are left alone.
     pub async fn resize(&mut self, resize: &Resize) -> Result<()> {
         self.roster = resize.roster(&self.roster, |node| self.network.as_ref().map(|network| network.host(node)))?;
+        self.roster.check_exposure()?;
         write_roster(&self.folder, &self.roster)?;
         let (here, staying) = (self.names(), self.roster.workers.len() - self.roster.draining.unwrap_or(0));
         let workers = |numbers: std::ops::Range<usize>| numbers.map(|number| NodeName { role: Role::Worker, number });
@@ -39,6 +40,7 @@ impl LocalCluster {
 
     /// Stops and starts each of this machine's nodes: a worker of every squad at once, and the others one by one.
     pub async fn restart(&self, mut on_wave: impl FnMut(&[NodeName])) -> Result<()> {
+        self.certify()?;
         let names = self.names();
         self.wait_for(&Vec::from_iter(self.roster.nodes().map(|(name, _)| name))).await?;
         let (workers, others): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.role == Role::Worker);

@@ -100,7 +100,10 @@ impl Engine {
             Some(_) if exited => self.launcher.roster().map(|roster| (roster.http, roster.token))?,
             Some(_) => return Ok(None),
         };
-        Client::new(gateways, token).map(Some)
+        match self.launcher.certificates().map(|folder| folder.join("authority.pem")) {
+            Some(authority) if !authority.exists() => Ok(None),
+            authority => Client::trusting(gateways, token, authority.as_deref()).map(Some),
+        }
     }
 
     /// Fails unless the child is running, or has done its job.
@@ -143,6 +146,9 @@ impl Launcher {
                 .args(["--base-port", &self.target.base_port.to_string()]),
         };
         command.arg(self.folder()).args(&self.target.arguments);
+        if let Some(folder) = self.certificates() {
+            command.arg("--tls").arg(folder);
+        }
         command.spawn().with_context(|| format!("starting {}", self.program.display()))
     }
 
@@ -173,6 +179,10 @@ impl Launcher {
 
     fn folder(&self) -> PathBuf {
         self.scratch.path().join("data")
+    }
+
+    fn certificates(&self) -> Option<PathBuf> {
+        self.target.tls.then(|| self.scratch.path().join("tls"))
     }
 
     fn log(&self) -> impl AsRef<Path> {

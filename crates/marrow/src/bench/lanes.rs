@@ -39,6 +39,7 @@ pub(super) async fn run_others(client: &Client, load: &Load, begin_ms: u64) -> R
         command.arg("bench").args(load.shared_arguments()).args(["--lane", &Lane { index, ..load.lane }.to_string()]);
         command.args(["--start-at", &(begin_ms / 1000).to_string(), "--http", &client.addresses().join(",")]);
         command.envs(client.token().map(|token| ("DELTAFLOW_TOKEN", token))).stdout(Stdio::null());
+        command.envs(client.authority().map(|file| ("DELTAFLOW_AUTHORITY", file)));
         let mut process = command.kill_on_drop(true).spawn().context("starting another lane")?;
         others.spawn(async move { process.wait().await });
     }
@@ -50,7 +51,7 @@ pub(super) async fn run_others(client: &Client, load: &Load, begin_ms: u64) -> R
 
 /// All that a lane other than the first does.
 pub(super) async fn assist(load: &Load, target: &Target) -> Result<()> {
-    let client = Client::new(target.http.clone(), target.token.clone())?;
+    let client = Client::trusting(target.http.clone(), target.token.clone(), target.authority.as_deref())?;
     let begin_ms = 1000 * load.start_at.context("--lane needs --start-at")?;
     let share = share::perform(&client, load, begin_ms).await?;
     tokio::time::sleep(PAUSE_BEFORE_HANDING_IN).await;

@@ -104,6 +104,12 @@ pub(super) struct Target {
     /// That engine's token.
     #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+    /// If that engine speaks TLS, the certificate to trust.
+    #[arg(long, value_name = "FILE", env = "DELTAFLOW_AUTHORITY")]
+    pub authority: Option<PathBuf>,
+    /// Has the engine that it starts encrypt all its traffic.
+    #[arg(long, conflicts_with = "http")]
+    pub tls: bool,
     /// The program to start, if not this one.
     #[arg(long, value_name = "FILE")]
     pub bin: Option<PathBuf>,

@@ -30,7 +30,7 @@ const LANES_HEAD_START_S: u64 = 3;
 /// Gives no report if the engine is still behind, `grace` after the last row was due.
 pub(super) async fn run(load: &Load, target: &Target, grace: Duration) -> Result<Option<Report>> {
     if !target.http.is_empty() {
-        let client = Client::new(target.http.clone(), target.token.clone())?;
+        let client = Client::trusting(target.http.clone(), target.token.clone(), target.authority.as_deref())?;
         let record = Trial { client, load, grace, kill_after_s: None, kill: Notify::new() }.drive().await?;
         return Ok(record.map(|record| Report::new(load, record, None, None)));
     }

@@ -7,11 +7,15 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use deltaflow_model::Result;
+use reqwest::header::{HOST, HeaderValue};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 use crate::unavailable;
+
+/// Without TLS, our members answer only to this name. It can't resolve, so no web page can have a browser send it.
+pub(super) const PLAIN_HOST: &str = "etcd.invalid";
 
 /// One member's JSON gateway.
 #[async_trait]
@@ -31,7 +35,11 @@ pub(super) fn endpoint_at(url: &str) -> Box<dyn Endpoint> {
     let mut http = reqwest::Client::builder().no_proxy();
     if !url.starts_with("https:") {
         // Loading the system's certificates is slow, and fails on a machine that has none.
-        http = http.tls_certs_only([]);
+        http = http
+            .tls_certs_only([])
+            .default_headers([(HOST, HeaderValue::from_static(PLAIN_HOST))].into_iter().collect());
+    } else if let Some(identity) = deltaflow_wire::tls::caller_config() {
+        http = http.tls_backend_preconfigured(identity);
     }
     Box::new(Http {
         url: url.trim_end_matches('/').into(),

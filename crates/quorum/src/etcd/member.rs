@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::api::{ListedMember, MemberList, base64, endpoint_at};
+use super::api::{ListedMember, MemberList, PLAIN_HOST, base64, endpoint_at};
 use crate::{Witnesses, unavailable};
 
 const PROGRAM: &str = "etcd";
@@ -52,6 +52,15 @@ pub struct Member {
     pub number: usize,
     pub folder: PathBuf,
     pub cluster_name: String,
+    /// It must be there if this process has an identity, and only then.
+    pub tls: Option<MemberTls>,
+}
+
+/// PEM files.
+pub struct MemberTls {
+    pub authority: PathBuf,
+    /// Its certificate and its key.
+    pub own: PathBuf,
 }
 
 pub fn check_installed() -> io::Result<()> {
@@ -68,7 +77,7 @@ impl MemberAddress {
     }
 
     async fn call<T: DeserializeOwned>(&self, method: &str, request: Value) -> Result<T> {
-        let endpoint = endpoint_at(&format!("http://{}", self.client));
+        let endpoint = endpoint_at(&url(&self.client));
         let answer = timeout(CALL_PATIENCE, endpoint.call(method, &request)).await;
         answer.unwrap_or_else(|_| Err(unavailable(format!("etcd at {} has no quorum", self.client))))
     }
@@ -150,11 +159,11 @@ impl Member {
     fn command(&self, cluster_state: &str) -> Command {
         let own = &self.members[self.number];
         let members =
-            self.members.iter().enumerate().map(|(number, member)| format!("etcd-{number}=http://{}", member.peer));
+            self.members.iter().enumerate().map(|(number, member)| format!("etcd-{number}={}", url(&member.peer)));
         let mut command = Command::new(PROGRAM);
         command.arg(format!("--name=etcd-{}", self.number)).arg("--data-dir").arg(&self.folder).args([
             format!("--listen-client-urls={}", listen_url(&own.client)),
-            format!("--advertise-client-urls=http://{}", own.client),
+            format!("--advertise-client-urls={}", url(&own.client)),
             format!("--listen-peer-urls={}", listen_url(&own.peer)),
             format!("--initial-advertise-peer-urls={}", self.peer_url()),
             format!("--initial-cluster={}", members.format(",")),
@@ -163,6 +172,15 @@ impl Member {
         ]);
         // The strict check makes a new member wait until the others have been in touch for five seconds.
         command.args(TIMING).args(UPKEEP).args(["--strict-reconfig-check=false", "--logger=zap"]);
+        match &self.tls {
+            Some(MemberTls { authority, own }) => {
+                for side in ["--", "--peer-"] {
+                    command.arg(format!("{side}client-cert-auth")).arg(format!("{side}trusted-ca-file")).arg(authority);
+                    command.arg(format!("{side}cert-file")).arg(own).arg(format!("{side}key-file")).arg(own);
+                }
+            }
+            None => _ = command.arg(format!("--host-whitelist={PLAIN_HOST}")),
+        }
         command
     }
 
@@ -171,14 +189,18 @@ impl Member {
     }
 
     fn peer_url(&self) -> String {
-        format!("http://{}", self.members[self.number].peer)
+        url(&self.members[self.number].peer)
     }
+}
+
+fn url(address: &str) -> String {
+    format!("{}://{address}", if deltaflow_wire::tls::caller_config().is_some() { "https" } else { "http" })
 }
 
 /// etcd listens only on a numeric address.
 fn listen_url(address: &str) -> String {
     match address.rsplit_once(':') {
-        Some((_name, port)) if address.parse::<std::net::SocketAddr>().is_err() => format!("http://0.0.0.0:{port}"),
-        _ => format!("http://{address}"),
+        Some((_name, port)) if address.parse::<std::net::SocketAddr>().is_err() => url(&format!("0.0.0.0:{port}")),
+        _ => url(address),
     }
 }

@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 pub use self::api::Endpoint;
 use self::api::{Range, Txn, base64, endpoint_at};
-pub use self::member::{Member, MemberAddress, check_installed};
+pub use self::member::{Member, MemberAddress, MemberTls, check_installed};
 use crate::hedge::hedged;
 use crate::unavailable;
 

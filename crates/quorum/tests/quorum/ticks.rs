@@ -56,7 +56,9 @@ impl Rig {
     async fn start_members_with(&mut self, numbers: &[usize], refound: bool) {
         let prepare = async |&number: &usize| {
             let (members, folder) = (self.members.clone(), self.path("etcd", number));
-            Member { members, number, folder, cluster_name: "test".into() }.prepare(&self.witnesses, refound).await
+            Member { members, number, folder, cluster_name: "test".into(), tls: None }
+                .prepare(&self.witnesses, refound)
+                .await
         };
         let commands = join_all(numbers.iter().map(prepare)).await;
         for (&number, command) in numbers.iter().zip(commands) {

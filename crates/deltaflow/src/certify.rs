@@ -1,0 +1,28 @@
+//! `deltaflow certify`: makes the certificates for a cluster that spans machines.
+
+use std::path::PathBuf;
+
+use deltaflow_launcher::Certificates;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The folder for the certificates. If it has no authority, one is made.
+    dir: PathBuf,
+    /// Each machine's name or address, as the cluster will be given it.
+    #[arg(value_delimiter = ',', required_unless_present = "clients")]
+    hosts: Vec<String>,
+    /// The names by which clients know the gateways, if those are others.
+    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
+    clients: Vec<String>,
+}
+
+pub fn run(Options { dir, hosts, clients }: Options) -> anyhow::Result<()> {
+    let certificates = Certificates(&dir);
+    certificates.found()?;
+    hosts.iter().try_for_each(|host| certificates.certify_host(host))?;
+    if !clients.is_empty() {
+        certificates.certify_for_clients(&clients)?;
+    }
+    println!("Give each machine authority.pem and its own HOST.pem, and keep authority.key to yourself.");
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! Clusters that let in nobody who can't prove that they belong.
+
+use std::path::Path;
+
+use deltaflow_launcher::{Certificates, Role};
+use reqwest::Client;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::load::Load;
+use crate::rig::{Cluster, deltaflow};
+
+#[tokio::test]
+async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
+    let folder = TempDir::new().unwrap();
+    let [ours, theirs] = ["ours", "theirs"].map(|name| folder.path().join(name));
+    let shape = format!("--nodes 14 --processes-per-cell 2 --tls {} --token sesame", ours.display());
+    let cluster = Cluster::up(&shape, &[]).await;
+    let load = Load::start(&cluster).await;
+    for node in ["etcd-0", "store-1", "worker-1"] {
+        cluster.kill(&[node]).await;
+        cluster.wipe(node);
+        load.carries_on().await;
+        cluster.start(node).await;
+    }
+
+    Certificates(&theirs).found().unwrap();
+    Certificates(&theirs).certify_host("127.0.0.2").unwrap();
+    Certificates(&ours).certify_for_clients(&["127.0.0.2".into()]).unwrap();
+    let (member, impostors) = (ours.join("127.0.0.2.pem"), [theirs.join("127.0.0.2.pem"), ours.join("clients.pem")]);
+    let roster = cluster.roster();
+    for (name, address) in roster.nodes() {
+        let ports = match name.role {
+            Role::Gateway => vec![address.health()],
+            // The second is listened to only while a cell forms, or not at all.
+            Role::Sequencer | Role::Worker => vec![address.first(), address.health()],
+            Role::Etcd => vec![address.first(), address.second()],
+            Role::Store => vec![address.first(), address.second(), address.health()],
+        };
+        for port in ports {
+            assert!(is_heard(&port, Some(&member)).await, "{name} at {port}");
+            for impostor in [None, Some(&*impostors[0]), Some(&*impostors[1])] {
+                assert!(!is_heard(&port, impostor).await, "{name} at {port} let in {impostor:?}");
+            }
+        }
+    }
+    load.finish().await;
+    cluster.run("status", &[]).await;
+    assert!(!cluster.log("gateway-0").contains("sesame"));
+}
+
+#[tokio::test]
+async fn without_tls_etcd_answers_nothing_that_a_browser_could_send() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let put =
+        Client::builder().no_proxy().build().unwrap().post(format!("http://{}/v3/kv/put", cluster.roster().etcd[0]));
+    assert_eq!(put.body(r#"{"key": "eA==", "value": "eA=="}"#).send().await.unwrap().status(), 421);
+}
+
+#[tokio::test]
+async fn a_cluster_is_not_spread_over_a_network_in_the_clear_unless_it_is_asked_to_be() {
+    let (folder, mut up) = (TempDir::new().unwrap(), deltaflow());
+    up.args(["cluster", "up", "--name", "test", "--machines", "192.0.2.1,192.0.2.2,192.0.2.3"]).arg(folder.path());
+    let complaint = String::from_utf8(up.env_remove("DELTAFLOW_INSECURE").output().await.unwrap().stderr).unwrap();
+    assert!(complaint.contains("beyond loopback"), "{complaint}");
+}
+
+/// Whether a caller with this certificate and key is sent anything, be it a greeting or an answer to HTTP.
+async fn is_heard(address: &str, identity: Option<&Path>) -> bool {
+    let mut call = Command::new("bash");
+    call.args([
+        "-c",
+        r#"printf 'GET /version HTTP/1.0\r\n\r\n' | openssl s_client -quiet "$@""#,
+        "call",
+        "-connect",
+        address,
+    ]);
+    call.args(identity.iter().flat_map(|file| ["-cert".as_ref(), file.as_os_str()]));
+    !call.output().await.unwrap().stdout.is_empty()
+}

@@ -1,0 +1,130 @@
+//! A folder of certificates, and the making of those that it lacks.
+//!
+//! ```text
+//! authority.pem   whom nodes trust, and clients may
+//! authority.key   what signs the others; needed only where they are made
+//! HOST.pem        a host's certificate and key, with which its nodes prove that they belong
+//! clients.pem     if it is there, what gateways show to clients in place of that
+//! ```
+//!
+//! Invariant: a file appears whole, only its owner can read a key, and none is ever replaced.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use deltaflow_wire::tls::Identity;
+use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+
+use crate::security::is_loopback;
+
+const AUTHORITY: &str = "authority";
+const CLIENTS: &str = "clients";
+const SECRET: u32 = 0o600;
+const PUBLIC: u32 = 0o644;
+
+pub struct Certificates<'a>(pub &'a Path);
+
+impl Certificates<'_> {
+    pub fn authority(&self) -> PathBuf {
+        self.pem(AUTHORITY)
+    }
+
+    pub fn of_host(&self, host: &str) -> PathBuf {
+        self.pem(bare(host))
+    }
+
+    /// What a gateway at `host` shows to its clients.
+    pub fn for_clients(&self, host: &str) -> PathBuf {
+        Some(self.pem(CLIENTS)).filter(|file| file.exists()).unwrap_or_else(|| self.of_host(host))
+    }
+
+    /// From now on, this process speaks to nodes as one at `host`, and only to those that prove who they are.
+    pub fn assume_identity(&self, host: &str) -> Result<()> {
+        let (authority, own) = (self.read(&self.authority())?, self.read(&self.of_host(host))?);
+        let identity = Identity::from_pem(authority.as_bytes(), own.as_bytes());
+        identity.map(Identity::assume).map_err(|why| anyhow!("cannot use {}: {why}", self.of_host(host).display()))
+    }
+
+    /// Makes an authority, unless there is one.
+    pub fn found(&self) -> Result<()> {
+        if self.authority().exists() {
+            return Ok(());
+        }
+        fs::create_dir_all(self.0).with_context(|| format!("cannot make {}", self.0.display()))?;
+        self.write(&self.authority_key(), SECRET, &KeyPair::generate()?.serialize_pem())?;
+        let key = KeyPair::from_pem(&self.read(&self.authority_key())?)?;
+        self.write(&self.authority(), PUBLIC, &authority().self_signed(&key)?.pem())
+    }
+
+    /// Makes the host's certificate, unless it has one.
+    pub fn certify_host(&self, host: &str) -> Result<()> {
+        ensure!(![AUTHORITY, CLIENTS].contains(&host) && !host.contains('/'), "\"{host}\" can't be a host's name");
+        // etcd wants a peer's certificate to name the address that it calls from.
+        let aliases = if is_loopback(host) { &["localhost", "127.0.0.1", "::1"][..] } else { &[] };
+        let names = aliases.iter().copied().filter(|&alias| alias != bare(host));
+        let names = Vec::from_iter([bare(host)].into_iter().chain(names).map(String::from));
+        self.certify(&self.of_host(host), names, vec![ServerAuth, ClientAuth])
+    }
+
+    /// Makes a certificate for all the names by which clients know the gateways. It admits nobody to the cluster.
+    pub fn certify_for_clients(&self, names: &[String]) -> Result<()> {
+        ensure!(!self.pem(CLIENTS).exists(), "{} exists; remove it to make another", self.pem(CLIENTS).display());
+        self.certify(&self.pem(CLIENTS), names.to_vec(), vec![ServerAuth])
+    }
+
+    fn certify(&self, file: &Path, names: Vec<String>, uses: Vec<ExtendedKeyUsagePurpose>) -> Result<()> {
+        if file.exists() {
+            return Ok(());
+        }
+        let signer = self.read(&self.authority_key()).with_context(|| format!("{} is missing", file.display()))?;
+        let issuer = Issuer::new(authority(), KeyPair::from_pem(&signer)?);
+        let mut certificate = CertificateParams::new(names.clone())?;
+        certificate.distinguished_name.push(DnType::CommonName, &names[0]);
+        certificate.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        (certificate.extended_key_usages, certificate.use_authority_key_identifier_extension) = (uses, true);
+        let key = KeyPair::generate()?;
+        self.write(file, SECRET, &(certificate.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))
+    }
+
+    fn read(&self, file: &Path) -> Result<String> {
+        let hint =
+            "`deltaflow certify DIR HOST...` makes the certificates; copy authority.pem and HOST.pem to each host";
+        fs::read_to_string(file).map_err(|error| anyhow!("cannot read {}: {error}\nhint: {hint}.", file.display()))
+    }
+
+    /// Of two processes that make a file at once, the first wins.
+    fn write(&self, file: &Path, mode: u32, text: &str) -> Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(self.0)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+        draft.as_file().sync_all()?;
+        match draft.persist_noclobber(file) {
+            Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error.into()),
+            _ => Ok(fs::File::open(self.0)?.sync_all()?),
+        }
+    }
+
+    fn authority_key(&self) -> PathBuf {
+        self.authority().with_extension("key")
+    }
+
+    fn pem(&self, name: &str) -> PathBuf {
+        self.0.join(format!("{name}.pem"))
+    }
+}
+
+fn authority() -> CertificateParams {
+    let mut authority = CertificateParams::default();
+    authority.distinguished_name.push(DnType::CommonName, "DeltaFlow cluster authority");
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    authority
+}
+
+fn bare(host: &str) -> &str {
+    host.trim_matches(['[', ']'])
+}

@@ -1,0 +1,58 @@
+//! Keeps an engine that is not locked from being opened to a network by accident.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+
+use crate::Certificates;
+
+/// How an engine's traffic is kept safe.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+pub struct Security {
+    /// Encrypts all traffic, and has nodes prove who they are, with the certificates in this folder.
+    #[arg(long, value_name = "DIR")]
+    pub tls: Option<PathBuf>,
+    /// Allows addresses beyond loopback without --tls or without a token. Only for a network that you trust.
+    #[arg(long, env = "DELTAFLOW_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
+    pub insecure: bool,
+}
+
+impl Security {
+    pub fn certificates(&self) -> Option<Certificates<'_>> {
+        self.tls.as_deref().map(Certificates)
+    }
+
+    /// Whether nodes may speak to each other at this host.
+    pub fn check_node(&self, host: &str) -> Result<()> {
+        self.check(host, self.tls.is_some(), "--tls DIR")
+    }
+
+    /// Whether clients may be served at this host.
+    pub fn check_gateway(&self, host: &str, has_token: bool) -> Result<()> {
+        self.check(host, self.tls.is_some() && has_token, "both --tls DIR and a token in DELTAFLOW_TOKEN")
+    }
+
+    /// Whether etcd may be reached at this URL.
+    pub(crate) fn check_url(&self, url: &str) -> Result<()> {
+        let (scheme, rest) = url.split_once("://").unwrap_or_default();
+        let address = rest.trim_end_matches('/');
+        self.check(address.rsplit_once(':').map_or(address, |(host, _)| host), scheme == "https", "an https:// URL")
+    }
+
+    fn check(&self, host: &str, is_safe: bool, remedy: &str) -> Result<()> {
+        if !(is_safe || self.insecure || is_loopback(host)) {
+            bail!(
+                "{host} is beyond loopback, where others could read or change the data, so it needs {remedy}\n\
+                 hint: see docs/security.md, or on a network that you trust, pass --insecure."
+            );
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+}

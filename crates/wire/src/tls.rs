@@ -1,0 +1,78 @@
+//! How nodes prove to each other that they belong, and keep what they say private: TLS 1.3, with certificates both ways.
+//!
+//! Invariant: once a process has an [`Identity`], it neither makes nor takes a link without one at the other end. There
+//! is no falling back, and nothing is read from a peer before it has shown a certificate from the cluster's authority.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use rustls::client::Resumption;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+
+static IDENTITY: OnceLock<Identity> = OnceLock::new();
+
+/// A host's certificate and key, and the authority that it trusts.
+pub struct Identity {
+    caller: Arc<ClientConfig>,
+    callee: Arc<ServerConfig>,
+}
+
+/// A stream as it was, or encrypted if this process has an identity.
+pub type Secured<S> = Either<S, Box<TlsStream<S>>>;
+
+impl Identity {
+    /// Both are PEM. `own` holds a chain of certificates and its key.
+    pub fn from_pem(authority: &[u8], own: &[u8]) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(authority) {
+            roots.add(certificate?)?;
+        }
+        let chain: Vec<_> = CertificateDer::pem_slice_iter(own).collect::<Result<_, _>>()?;
+        let (key, roots, provider) =
+            (PrivateKeyDer::from_pem_slice(own)?, Arc::new(roots), Arc::new(default_provider()));
+
+        let caller = ClientConfig::builder_with_provider(provider.clone()).with_protocol_versions(&[&TLS13])?;
+        let mut caller =
+            caller.with_root_certificates(roots.clone()).with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let members = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let callee = ServerConfig::builder_with_provider(provider).with_protocol_versions(&[&TLS13])?;
+        let mut callee = callee.with_client_cert_verifier(members).with_single_cert(chain, key)?;
+        // Links last, so there is little to gain from resuming one.
+        (caller.resumption, callee.send_tls13_tickets) = (Resumption::disabled(), 0);
+        Ok(Self { caller: caller.into(), callee: callee.into() })
+    }
+
+    /// Makes this the identity of the whole process, unless it has one. No link can then be left out by mistake.
+    pub fn assume(self) {
+        IDENTITY.get_or_init(|| self);
+    }
+}
+
+/// For speaking to a node in a protocol that is not ours.
+pub fn caller_config() -> Option<ClientConfig> {
+    IDENTITY.get().map(|identity| ClientConfig::clone(&identity.caller))
+}
+
+/// The far end must prove that it is the host in `address`. It waits for as long as that takes.
+pub async fn call<S: AsyncRead + AsyncWrite + Unpin>(stream: S, address: &str) -> io::Result<Secured<S>> {
+    let Some(identity) = IDENTITY.get() else { return Ok(Either::Left(stream)) };
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    let host = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    let handshake = Box::pin(TlsConnector::from(identity.caller.clone()).connect(host, stream));
+    Ok(Either::Right(Box::new(handshake.await?.into())))
+}
+
+/// The far end must prove that it is one of the cluster's hosts. It waits for as long as that takes.
+pub async fn answer<S: AsyncRead + AsyncWrite + Unpin>(stream: S) -> io::Result<Secured<S>> {
+    let Some(identity) = IDENTITY.get() else { return Ok(Either::Left(stream)) };
+    let handshake = Box::pin(TlsAcceptor::from(identity.callee.clone()).accept(stream));
+    Ok(Either::Right(Box::new(handshake.await?.into())))
+}
