@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_cluster::Standing;
-use deltaflow_log::{Position, Receipt, Tick, sealed};
+use deltaflow_log::{Position, Receipt, Tick, Write, sealed};
 use deltaflow_model::{Code, CommitTime, EventTime};
+use deltaflow_plan::Catalog;
 use tokio::time::sleep;
 
-use crate::clients::{LATENESS, Record, Request, SCANS};
+use crate::clients::{LATENESS, LEAF, Record, Request, SCANS};
 use crate::cluster::Cluster;
 use crate::history::History;
 use crate::machine::{Machine, Role};
@@ -130,6 +131,14 @@ fn check_request(Request { rows, answers }: &Request, stamps: &BTreeMap<i64, Com
         };
         assert!(is_true, "{error}");
     }
+}
+
+pub(crate) fn leaf_has_its_rows(leaf: &Tick, whole: &Tick, catalog: &Catalog) {
+    let own = |tick: &Tick| {
+        let own = |(id, op, rows): &Write| (*id, *op, LEAF.share_of_table(catalog.table(*id).unwrap(), rows));
+        Vec::from_iter(tick.batches.iter().map(own).filter(|(.., rows)| !rows.is_empty()))
+    };
+    assert_eq!((leaf.position.time, own(leaf)), (whole.position.time, own(whole)), "a leaf read other rows");
 }
 
 pub(crate) fn checksum(tick: &Tick) -> u64 {

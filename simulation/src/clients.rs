@@ -5,18 +5,20 @@ use std::time::Duration;
 
 use deltaflow_log::{Batch, Link, Log, Origin, Position, Progress, Receipt, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
-use deltaflow_plan::{CatalogChange, Edit, Item};
+use deltaflow_plan::{CatalogChange, Cut, Edit, Item, Place};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::check::checksum;
+use crate::check::{self, checksum};
 use crate::cluster::{Cluster, Node};
 use crate::machine::{Machine, Role, any, millis, one_in, true_time};
 use crate::tables::Tables;
 
 pub(crate) const SCANS: TableId = TableId(0);
 pub(crate) const LATENESS: Duration = Duration::from_secs(60);
+/// Each cell also reads the log as this leaf would.
+pub(crate) const LEAF: Place = Place { cut: Cut { leaves: 2, mergers: 0 }, cell: 1 };
 
 /// What everyone has seen so far.
 #[derive(Default)]
@@ -185,9 +187,12 @@ impl Clients {
         if checkpoint.is_none() {
             *checkpoint = Some(self.start_from_base(&log, Some(&progress)).await?);
         }
-        let mut reader = log.read_after(checkpoint.clone().unwrap());
+        let mut before = checkpoint.clone().unwrap();
+        let (mut reader, mut leaf) = (log.read_after(before.clone()), log.read_share_after(before.clone(), LEAF));
         loop {
             let tick = reader.next().await?;
+            check::leaf_has_its_rows(&leaf.next().await?, &tick, &before.catalog);
+            before = tick.position.clone();
             progress.applied(tick.position.next);
             self.saw(tick.position.time);
             if tick.position.next.is_multiple_of(200) {

@@ -9,6 +9,7 @@ use deltaflow_cluster::{Seating, Seats};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{Link, Log, Sequencer, Writer};
 use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::Cut;
 use deltaflow_quorum::{MedianClock, Store, Stores, Ticks, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use futures::future::OptionFuture;
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tracing::Instrument;
 
+use crate::clients::LEAF;
 use crate::disk::{Disk, Paced};
 use crate::etcd::Etcd;
 use crate::history::History;
@@ -157,7 +159,11 @@ impl Wiring<'_> {
         match self.process.machine.role {
             Role::Store => self.run_store().await,
             Role::Sequencer => self.run_sequencer().await,
-            Role::Gateway => self.offer(Node::Gateway(Writer::start(self.log(), self.link()))),
+            Role::Gateway => {
+                // So that a leaf meets segments that were dealt for its cut, and others that were not.
+                let cut = if self.process.machine.number == 0 { LEAF.cut } else { Cut::WHOLE };
+                self.offer(Node::Gateway(Writer::dealing_to(cut, self.log(), self.link())));
+            }
             Role::Cell => self.offer(Node::Cell(self.log(), self.link())),
             Role::Worker => self.run_worker().await,
             Role::Etcd => {}

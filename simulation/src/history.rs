@@ -3,12 +3,14 @@
 //! What it has seen is also the log as if nothing had ever been deleted, against which the clients' records are checked.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_log::{Appended, BlobName, BlobStore, Log, TickIndex, TickStore};
 use deltaflow_model::{Code, CommitTime, Result};
+use deltaflow_plan::Place;
 use parking_lot::Mutex;
 
 use crate::machine::{Process, millis, true_time};
@@ -71,6 +73,19 @@ impl History {
 }
 
 impl Watched {
+    async fn check_read<T: Debug>(
+        &self,
+        name: &BlobName,
+        read: impl Future<Output = Result<Option<T>>>,
+    ) -> Result<Option<T>> {
+        let was_confirmed = self.history.0.lock().blobs.contains_key(name);
+        let outcome = read.await;
+        let is_lost = outcome.as_ref().map_or_else(|error| error.code == Code::Damaged, Option::is_none);
+        let may_be_gone = !was_confirmed || self.history.0.lock().deleted.contains(name);
+        assert!(!is_lost || may_be_gone, "{name} was confirmed and never deleted, but reads as {outcome:?}");
+        outcome
+    }
+
     fn ambush(&self) {
         if fastrand::f64() < self.history.0.lock().ambushes {
             self.process.machine.ailments.lock().stalled.extend(millis(..12_000));
@@ -90,12 +105,11 @@ impl BlobStore for Watched {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let was_confirmed = self.history.0.lock().blobs.contains_key(name);
-        let outcome = self.log.blobs.get(name).await;
-        let is_lost = outcome.as_ref().map_or_else(|error| error.code == Code::Damaged, Option::is_none);
-        let may_be_gone = !was_confirmed || self.history.0.lock().deleted.contains(name);
-        assert!(!is_lost || may_be_gone, "{name} was confirmed and never deleted, but reads as {outcome:?}");
-        outcome
+        self.check_read(name, self.log.blobs.get(name)).await
+    }
+
+    async fn get_shares(&self, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
+        self.check_read(segment, self.log.blobs.get_shares(segment, place)).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {

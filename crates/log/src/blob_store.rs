@@ -9,10 +9,11 @@ use std::str::FromStr;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::Place;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::segment::ROWS_EXTENSION;
+use crate::segment::{ROWS_EXTENSION, Shares};
 
 /// Holds immutable blobs. Every call may be repeated, and ends by itself, with [`Code::Unavailable`] if need be.
 #[async_trait]
@@ -22,6 +23,11 @@ pub trait BlobStore: Send + Sync + 'static {
 
     /// Returns bytes that have passed [`BlobName::verify`], or `None` if there is surely no such blob.
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>>;
+
+    /// The [`Shares`] of a segment that a cell needs. A store that can pick them out before they travel should.
+    async fn get_shares(&self, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
+        self.get(segment).await?.map(|bytes| Ok(Shares::of(segment, &bytes)?.needed_at(place))).transpose()
+    }
 
     /// The blobs under a top-level `folder`, at any depth and in any order. It serves only to find garbage, so it may
     /// miss some, or name some that were deleted.

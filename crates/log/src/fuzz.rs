@@ -7,6 +7,13 @@ use crate::entry::Entry;
 use crate::link::Notices;
 use crate::segment::Segment;
 use crate::sequencer::ledger::Memory;
+use crate::share::Share;
 
-pub const DECODERS: &[fn(&[u8])] =
-    &[payload::<Segment>, payload::<Entry>, payload::<Manifest>, payload::<Memory>, messages::<Notices>];
+pub const DECODERS: &[fn(&[u8])] = &[
+    payload::<Segment>,
+    payload::<Share>,
+    payload::<Entry>,
+    payload::<Manifest>,
+    payload::<Memory>,
+    messages::<Notices>,
+];

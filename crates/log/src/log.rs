@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::Place;
 use deltaflow_wire::FormatError;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -75,6 +76,13 @@ impl Log {
         match patiently(|| self.blobs.get(blob)).await? {
             Some(bytes) => Ok(bytes),
             None => Err(self.missing(blob, needed_by).await),
+        }
+    }
+
+    pub(crate) async fn shares(&self, segment: &BlobName, place: Place, admitted_at: TickIndex) -> Result<Vec<Bytes>> {
+        match patiently(|| self.blobs.get_shares(segment, place)).await? {
+            Some(shares) => Ok(shares),
+            None => Err(self.missing(segment, admitted_at).await),
         }
     }
 

@@ -7,26 +7,29 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_model::Result;
-use deltaflow_plan::CatalogChange;
+use deltaflow_plan::{CatalogChange, Place};
 use futures::future::try_join_all;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
 use crate::BlobName;
 use crate::entry::Entry;
 use crate::log::unreadable;
 use crate::segment::{Header, Segment, Write};
+use crate::share::Share;
 use crate::tasks::{Task, offload, spawn};
 use crate::{Log, Position, TickIndex};
 
 /// How many ticks are being fetched at once, and how many more may lie ready.
 const PREFETCH_TICKS: usize = 8;
+/// So few are unpacked in about the time that it takes to wake another thread.
+const SLIGHT_BYTES: usize = 32 << 10;
 
 /// One tick. Its batches apply in order, to the tables of the catalog before it; then the catalog changes.
 pub struct Tick {
     /// Where the log stands after it.
     pub position: Position,
-    /// Neighbouring batches that do the same thing to the same table may have been joined.
+    /// They may have been joined or divided, but rows that could replace or delete each other keep their order.
     pub batches: Vec<Write>,
     pub change: Option<Arc<CatalogChange>>,
 }
@@ -45,17 +48,21 @@ pub(crate) struct Fetched {
 }
 
 impl Log {
-    /// Reads the ticks that follow `position`.
-    pub fn read_after(&self, mut position: Position) -> Reader {
+    /// Reads the ticks that follow `position`, with all their rows.
+    pub fn read_after(&self, position: Position) -> Reader {
+        self.read_share_after(position, Place::default())
+    }
+
+    /// The same, with all the rows that a cell needs, and as few others as may be.
+    pub fn read_share_after(&self, mut position: Position, place: Place) -> Reader {
         let (sender, ticks) = mpsc::channel(PREFETCH_TICKS);
-        let mut fetched = self.fetched(position.next).boxed();
+        let mut fetched = self.prefetch(position.next, move |log, entry| log.fetch_share(entry, place)).boxed();
         let fetcher = spawn(async move {
             let failure = loop {
-                let Fetched { entry, headers, batches } = match fetched.next().await.expect("the log has no end") {
+                let (entry, batches, change) = match fetched.next().await.expect("the log has no end") {
                     Ok(tick) => tick,
                     Err(error) => break error,
                 };
-                let change = headers.last().and_then(|header| header.change()).cloned();
                 position.advance(&entry, change.as_deref());
                 sender.send(Ok(Tick { position: position.clone(), batches, change })).await.ok();
             };
@@ -65,17 +72,42 @@ impl Log {
     }
 
     pub(crate) fn fetched(&self, from: TickIndex) -> impl Stream<Item = Result<Fetched>> + use<> {
-        let log = self.clone();
-        let fetch = move |entry: Result<Entry>| {
-            let log = log.clone();
-            async move { log.fetch_tick(entry?).await }
-        };
-        self.entries(from).map(fetch).buffered(PREFETCH_TICKS)
+        self.prefetch(from, Self::fetch_whole)
     }
 
-    async fn fetch_tick(&self, entry: Entry) -> Result<Fetched> {
+    fn prefetch<T, Fetch, F>(&self, from: TickIndex, fetch: Fetch) -> impl Stream<Item = Result<T>> + use<T, Fetch, F>
+    where
+        Fetch: Fn(Self, Entry) -> F,
+        F: Future<Output = Result<T>>,
+    {
+        let log = self.clone();
+        self.entries(from)
+            .map_ok(move |entry| fetch(log.clone(), entry))
+            .map(|tick| async { tick?.await })
+            .buffered(PREFETCH_TICKS)
+    }
+
+    async fn fetch_whole(self, entry: Entry) -> Result<Fetched> {
         let segments = try_join_all(entry.segments().map(|segment| self.fetch(segment, entry.index))).await?;
-        if segments.is_empty() { unpack(entry, &segments) } else { offload(move || unpack(entry, &segments)).await }
+        let bytes = segments.iter().map(Bytes::len).sum();
+        let decode = move || {
+            let decode = |(blob, bytes): (&BlobName, &Bytes)| Segment::decode(bytes).map_err(unreadable(blob));
+            let segments: Vec<Segment> = entry.segments().zip(&segments).map(decode).collect::<Result<_>>()?;
+            let (headers, shares): (_, Vec<_>) = segments.into_iter().map(|it| (it.header, it.shares.0)).unzip();
+            Ok(Fetched { batches: unpack(&entry, &shares)?, entry, headers })
+        };
+        offload_unless_slight(bytes, decode).await
+    }
+
+    async fn fetch_share(self, entry: Entry, place: Place) -> Result<(Entry, Vec<Write>, Option<Arc<CatalogChange>>)> {
+        let shares = entry.admitted.iter().map(|admission| self.shares(&admission.segment, place, entry.index));
+        let shares = try_join_all(shares).await?;
+        let change = match &entry.change {
+            Some(segment) => self.header(segment, entry.index).await?.change().cloned(),
+            None => None,
+        };
+        let bytes = shares.iter().flatten().map(Bytes::len).sum();
+        offload_unless_slight(bytes, move || unpack(&entry, &shares).map(|batches| (entry, batches, change))).await
     }
 }
 
@@ -96,10 +128,17 @@ impl Reader {
     }
 }
 
-fn unpack(entry: Entry, segments: &[Bytes]) -> Result<Fetched> {
-    let decode = |(blob, bytes): (&BlobName, &Bytes)| Segment::decode(bytes).map_err(unreadable(blob));
-    let segments: Vec<Segment> = entry.segments().zip(segments).map(decode).collect::<Result<_>>()?;
-    let batches = entry.admitted.iter().zip(&segments).flat_map(|(admission, segment)| segment.applied(admission));
-    let batches = batches.collect();
-    Ok(Fetched { entry, headers: segments.into_iter().map(|segment| segment.header).collect(), batches })
+/// `shares` has some for each segment that the tick admits.
+fn unpack(entry: &Entry, shares: &[Vec<Bytes>]) -> Result<Vec<Write>> {
+    let mut batches = Vec::new();
+    for (admission, shares) in entry.admitted.iter().zip(shares) {
+        for share in shares {
+            batches.extend(Share::decode(share).map_err(unreadable(&admission.segment))?.applied(admission));
+        }
+    }
+    Ok(batches)
+}
+
+async fn offload_unless_slight<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes <= SLIGHT_BYTES { work() } else { offload(work).await }
 }

@@ -1,22 +1,23 @@
 //! What one gateway gathered in a few milliseconds, as one immutable blob.
 //!
 //! A segment in no tick never happened. Its header holds all that the sequencer decides by, and so travels alone as a
-//! [`Notice`]. Its rows are those of all its batches end to end, packed in as few runs as their order allows, so that a
-//! thousand batches of ten rows cost no more than one of ten thousand.
+//! [`Notice`]. Its rows are in [`Share`]s.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_model::{Chunk, CommitTime, Op, Packed, TableId};
-use deltaflow_plan::{Catalog, CatalogChange};
+use deltaflow_model::{Chunk, CommitTime, Op, TableId};
+use deltaflow_plan::{Catalog, CatalogChange, Cut, Place};
 use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Admission;
 use crate::lateness::ADMISSION_WINDOW;
+use crate::log::unreadable;
+use crate::share::{Accepted, Share};
 use crate::{BlobName, Bookmark};
 
-const FORMAT: Format = Format::new("segment", 3);
+const FORMAT: Format = Format::new("segment", 4);
 pub(crate) const FOLDER: &str = "segments";
 pub(crate) const ROWS_EXTENSION: &str = "rows";
 
@@ -26,8 +27,12 @@ pub type Write = (TableId, Op, Chunk);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub header: Arc<Header>,
-    runs: Vec<(TableId, Op, Packed)>,
+    pub shares: Shares,
 }
+
+/// A segment's rows: what every cell needs, and then what each leaf of the writer's cut needs besides.
+#[derive(Serialize, Deserialize)]
+pub struct Shares(pub(crate) Vec<Bytes>);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -67,13 +72,8 @@ pub(crate) struct Notice {
 }
 
 impl Segment {
-    pub(crate) fn new(header: Header, writes: &[Write]) -> Self {
-        let pack = |run: &[Write]| {
-            let parts: Vec<Chunk> = run.iter().map(|(.., rows)| rows.clone()).collect();
-            (run[0].0, run[0].1, Packed::new(&Chunk::concat(&parts)))
-        };
-        let runs = writes.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)).map(pack).collect();
-        Self { header: Arc::new(header), runs }
+    pub(crate) fn new(header: Header, writes: &[Accepted], cut: Cut) -> Self {
+        Self { header: Arc::new(header), shares: Shares(Share::deal(writes, cut)) }
     }
 
     /// Its name starts with the time to admit it by. `unique` tells it from any other with the same content.
@@ -86,17 +86,21 @@ impl Segment {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         FORMAT.decode(bytes)
     }
+}
 
-    /// The rows of the batches that were not passed over.
-    pub(crate) fn applied(&self, admission: &Admission) -> Vec<Write> {
-        let runs = self.runs.iter().map(|(table, op, rows)| (*table, *op, rows.unpack()));
-        let mut is_applied = (0..)
-            .zip(self.header.batches())
-            .flat_map(|(place, batch)| std::iter::repeat_n(admission.passed_over(place).is_none(), batch.rows));
-        let mut sift = |rows: Chunk| {
-            if admission.passed_over.is_empty() { rows } else { rows.filter(|_| is_applied.next() == Some(true)) }
-        };
-        runs.map(|(table, op, rows)| (table, op, sift(rows))).filter(|(.., rows)| !rows.is_empty()).collect()
+impl Shares {
+    pub fn of(segment: &BlobName, bytes: &[u8]) -> deltaflow_model::Result<Self> {
+        Ok(Segment::decode(bytes).map_err(unreadable(segment))?.shares)
+    }
+
+    /// Those that hold all of a cell's rows. If the segment was dealt for another cut, that takes every one.
+    pub fn needed_at(&self, place: Place) -> Vec<Bytes> {
+        match self.0.split_first() {
+            Some((common, leaves)) if leaves.len() == place.cut.leaves => {
+                [common].into_iter().chain(leaves.get(place.cell)).cloned().collect()
+            }
+            _ => self.0.clone(),
+        }
     }
 }
 

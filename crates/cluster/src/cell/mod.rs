@@ -104,7 +104,7 @@ impl Helm {
         };
 
         let (done, done_watch) = watch::channel(CommitTime::default());
-        let reader = host.log.read_after(opened.position.clone());
+        let reader = host.log.read_share_after(opened.position.clone(), host.place);
         let saving = checkpoints::keep_saving(&cell, saver, &parts_saved, &progress, opened.position.clone());
         let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), cell.vitals.clone());
         tokio::select! {

@@ -109,7 +109,7 @@ impl Node {
         let tls = self.roster.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
         let http = admit(self.address.first(), tls.clone()).await?;
         let postgres = admit(self.address.second(), tls).await?;
-        let writer = Writer::start(self.log().await?, self.link());
+        let writer = Writer::dealing_to(topology::cut(&self.roster), self.log().await?, self.link());
         let neighbours = Box::new(Rostered(self.roster.clone()));
         let gateway =
             Gateway::new(writer, Cells::remote(self.topology().subscribe()), token.as_deref(), Some(neighbours));

@@ -70,13 +70,17 @@ fn topology(roster: &Roster) -> Topology {
         control: address.first(),
         exchange: address.second(),
     });
-    let mergers = roster.mergers.unwrap_or(0);
     Topology {
         cluster: roster.id(),
-        cut: Cut { leaves: roster.squads() - mergers, mergers },
+        cut: cut(roster),
         workers: workers.collect(),
         draining: roster.draining.unwrap_or(0),
         processes_per_cell: roster.processes_per_cell(),
         threads: roster.threads.unwrap_or_else(default_workers),
     }
+}
+
+pub(super) fn cut(roster: &Roster) -> Cut {
+    let mergers = roster.mergers.unwrap_or(0);
+    Cut { leaves: roster.squads() - mergers, mergers }
 }

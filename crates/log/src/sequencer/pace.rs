@@ -32,8 +32,6 @@ const LIVE_ROWS_A_TICK: usize = 250_000;
 /// How many rows of backlogs may be undigested, to begin with and at the most.
 const LEAST_HELPING_ROWS: usize = 50_000;
 const MOST_HELPING_ROWS: usize = 400_000;
-/// Those counts of rows are for each squad, but for no more than this many, since every cell reads all the rows.
-const MOST_SQUADS_COUNTED: usize = 16;
 /// A cell that has been silent for this long no longer sets the pace,
 const PACES_FOR: Duration = Duration::from_secs(1);
 /// and after this long, which is time enough to restart, no longer pins the log.
@@ -48,6 +46,7 @@ pub(super) struct Pace {
     loads: VecDeque<Load>,
     helping_rows: usize,
     respite: Duration,
+    /// Every count of rows above is for each of them.
     squads: usize,
 }
 
@@ -84,8 +83,7 @@ impl Pace {
     /// `headers` has one for each of the tick's segments.
     pub(super) fn record(&mut self, entry: &Entry, headers: &[Arc<Header>], now: Instant) {
         let index = entry.index;
-        self.squads =
-            self.cells.values().map(|(report, _)| report.squad + 1).max().unwrap_or(1).min(MOST_SQUADS_COUNTED);
+        self.squads = self.cells.values().map(|(report, _)| report.squad + 1).max().unwrap_or(1);
         self.helping_rows =
             self.next_helping_rows(index, now).clamp(LEAST_HELPING_ROWS * self.squads, MOST_HELPING_ROWS * self.squads);
         self.respite = self.next_respite(index, now);

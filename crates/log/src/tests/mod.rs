@@ -7,12 +7,13 @@ mod local;
 mod memory;
 mod model;
 mod receipts;
+mod shares;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Chunk, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
-use deltaflow_plan::{CatalogChange, Edit, Item};
+use deltaflow_plan::{CatalogChange, Edit, Item, Place};
 use tokio::time::Instant;
 
 use self::memory::Memory;
@@ -71,8 +72,12 @@ impl Server {
 
     /// The id of every row in the log, in order.
     async fn ids(&self) -> Result<Vec<i64>> {
+        self.ids_at(Place::default()).await
+    }
+
+    async fn ids_at(&self, place: Place) -> Result<Vec<i64>> {
         let head = self.log.ticks.head().await?;
-        let (mut reader, mut ids) = (self.log.read_after(Position::default()), Vec::new());
+        let (mut reader, mut ids) = (self.log.read_share_after(Position::default(), place), Vec::new());
         for _ in 0..head {
             ids.extend(reader.next().await?.batches.iter().flat_map(|(.., rows)| rows.column(0).words()));
         }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Chunk, CommitTime, Error, Op, Result, Table, TableId};
-use deltaflow_plan::CatalogChange;
+use deltaflow_plan::{CatalogChange, Cut};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -76,10 +76,15 @@ pub struct Refusal {
 impl Writer {
     /// Returns at once. Calls fail with `Unavailable` if the log can't be reached within a few seconds.
     pub fn start(log: Log, link: Link) -> Self {
+        Self::dealing_to(Cut::WHOLE, log, link)
+    }
+
+    /// Lays rows out so that each cell of this `cut` can read just its own. Any other reader still gets what it needs.
+    pub fn dealing_to(cut: Cut, log: Log, link: Link) -> Self {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
         let head = Head::start(log.ticks.clone(), latest.clone());
-        let shell = spawn(Shell::new(log, link, arriving, publish).run());
+        let shell = spawn(Shell::new(log, link, cut, arriving, publish).run());
         Self(Arc::new(Shared { requests, latest, head, _shell: shell }))
     }
 

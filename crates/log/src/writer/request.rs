@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Error, Result, Table, TableId};
-use deltaflow_plan::{Catalog, CatalogChange};
+use deltaflow_plan::{Catalog, CatalogChange, Cut};
 
 use crate::lateness::Cutoffs;
 use crate::segment::{BatchHeader, Cargo, Header, Origin, Segment, Write};
+use crate::share::Accepted;
 use crate::{Bookmark, Position};
 
 /// Rows are late if their event time is this far past.
@@ -101,33 +102,34 @@ impl Request {
 }
 
 impl Draft {
-    pub(super) fn pack(&self) -> Segment {
+    pub(super) fn pack(&self, cut: Cut) -> Segment {
         let (judged_at, mut batches, mut accepted) = (self.judged_at.time, Vec::new(), Vec::new());
-        for request in &self.requests {
+        for (place, request) in (0..).zip(&self.requests) {
+            let accept = |(table, op, rows)| Accepted { place, table: self.table(table), op, rows };
             match &**request {
                 Request::Change(change) => {
-                    return Segment::new(Header { judged_at, cargo: Cargo::Change(change.clone()) }, &[]);
+                    return Segment::new(Header { judged_at, cargo: Cargo::Change(change.clone()) }, &[], cut);
                 }
                 Request::Rows { writes, origin, all_or_nothing } => {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
                     let rows = judged.iter().map(|(.., rows)| rows.len()).sum();
                     let rows = if *all_or_nothing && rows < request.rows() { 0 } else { rows };
                     batches.push(BatchHeader { rows, origin: origin.clone(), bookmark: None });
-                    accepted.extend(judged.into_iter().filter(|_| rows > 0));
+                    accepted.extend(judged.into_iter().filter(|_| rows > 0).map(accept));
                 }
                 Request::Marked { writes, bookmark, divert } => {
                     let judged = writes.iter().map(|write| self.judge(write)).chain(self.diverted(writes, divert));
                     let judged: Vec<Write> = judged.filter(|(.., rows)| !rows.is_empty()).collect();
                     let rows = judged.iter().map(|(.., rows)| rows.len()).sum();
                     batches.push(BatchHeader { rows, origin: None, bookmark: Some(bookmark.clone()) });
-                    accepted.extend(judged);
+                    accepted.extend(judged.into_iter().map(accept));
                 }
             }
         }
-        let mut tables: Vec<TableId> = accepted.iter().map(|&(table, ..)| table).collect();
+        let mut tables: Vec<TableId> = accepted.iter().map(|write| write.table.id).collect();
         tables.dedup();
         let cargo = Cargo::Batches { tables, batches, backlog: self.lane == Lane::Backlog };
-        Segment::new(Header { judged_at, cargo }, &accepted)
+        Segment::new(Header { judged_at, cargo }, &accepted, cut)
     }
 
     fn judge(&self, (id, op, rows): &Write) -> Write {
@@ -143,8 +145,11 @@ impl Draft {
     }
 
     fn cutoffs(&self, id: TableId) -> Cutoffs<'_> {
-        let table = self.judged_at.catalog.table(id).expect("requests are checked before they are drafted");
-        Cutoffs::new(table, self.judged_at.time)
+        Cutoffs::new(self.table(id), self.judged_at.time)
+    }
+
+    fn table(&self, id: TableId) -> &Table {
+        self.judged_at.catalog.table(id).expect("requests are checked before they are drafted")
     }
 }
 

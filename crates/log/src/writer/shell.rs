@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Result};
+use deltaflow_plan::Cut;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
@@ -25,6 +26,7 @@ pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 pub(super) struct Shell {
     log: Log,
     link: Link,
+    cut: Cut,
     id: u64,
     desk: Desk,
     writes: JoinSet<(u64, Result<Notice>)>,
@@ -36,11 +38,12 @@ impl Shell {
     pub(super) fn new(
         log: Log,
         link: Link,
+        cut: Cut,
         requests: mpsc::Receiver<(Arc<Request>, Caller)>,
         latest: watch::Sender<Position>,
     ) -> Self {
         let desk = Desk::new(Position::default(), Instant::now());
-        Self { log, link, id: unique_id(), desk, writes: JoinSet::new(), requests, latest }
+        Self { log, link, cut, id: unique_id(), desk, writes: JoinSet::new(), requests, latest }
     }
 
     pub(super) async fn run(mut self) {
@@ -91,7 +94,7 @@ impl Shell {
     fn step(&mut self, event: Event) {
         for effect in self.desk.step(event, Instant::now()) {
             match effect {
-                Effect::Write(draft) => drop(self.writes.spawn(write(self.log.clone(), self.id, draft))),
+                Effect::Write(draft) => drop(self.writes.spawn(write(self.log.clone(), self.id, self.cut, draft))),
                 Effect::Announce(notice) => self.link.send(&Message::Written(notice)),
                 Effect::Answer(caller, outcome) => drop(caller.send(outcome)),
             }
@@ -99,10 +102,10 @@ impl Shell {
     }
 }
 
-async fn write(log: Log, writer: u64, draft: Draft) -> (u64, Result<Notice>) {
+async fn write(log: Log, writer: u64, cut: Cut, draft: Draft) -> (u64, Result<Notice>) {
     let number = draft.number;
     let pack = move || {
-        let segment = draft.pack();
+        let segment = draft.pack(cut);
         (segment.encode(&format!("{writer:016x}-{number}")), segment.header)
     };
     let ((name, bytes), header) = offload(pack).await;

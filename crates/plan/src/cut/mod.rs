@@ -74,6 +74,12 @@ impl Cut {
         let shares = route.divide(rows, Among::Cells(cells.len()));
         shares.into_iter().map(|(index, rows)| (cells.start + index, rows)).collect()
     }
+
+    /// The rows of `table` laid end to end by the cell that holds them, and where each cell's are.
+    pub fn deal_table(self, table: &Table, rows: &Chunk) -> (Chunk, Vec<(usize, Range<usize>)>) {
+        let (route, tier) = placement(table);
+        route.deal(rows, Among::Cells(self.cells_of(tier).len()))
+    }
 }
 
 impl Default for Cut {

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use deltaflow_log::{BlobName, BlobStore};
+use deltaflow_log::{BlobName, BlobStore, Shares};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_wire::{Client, ClusterId};
+use deltaflow_plan::Place;
+use deltaflow_wire::{Client, ClusterId, verify};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -56,6 +57,32 @@ impl Stores {
             Response::Found(bytes) => name.verify(&bytes).map(|()| Some(bytes)),
             _ => Ok(None),
         }
+    }
+
+    /// The store has checked the segment against its name, and each share has a checksum of its own.
+    async fn shares_from(&self, store: usize, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
+        match self.ask(store, &Request::GetShares(segment.clone(), place)).await? {
+            Response::Shares(shares) if shares.iter().all(|share| verify(share).is_ok()) => Ok(Some(shares)),
+            Response::Missing => Ok(None),
+            _ => Err(unavailable(format!("store {store} sent a damaged share of {segment}"))),
+        }
+    }
+
+    async fn read<T, F>(&self, name: &BlobName, from: impl Fn(usize) -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        let reads = homes(name, self.len()).map(|store| self.reads.time(from(store)));
+        let mut answers = pin!(hedged(reads, self.reads.delay()));
+        let (mut denials, mut failures) = (0, Vec::new());
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Some(found)) => return Ok(Some(found)),
+                Ok(None) => denials += 1,
+                Err(error) => failures.push(error),
+            }
+        }
+        if denials >= QUORUM { Ok(None) } else { Err(sum_up(format!("cannot read {name}"), &failures)) }
     }
 
     /// Succeeds once enough of the stores that have `synced` a blob say that they still have it. One might have lost its
@@ -110,17 +137,15 @@ impl BlobStore for Stores {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let reads = homes(name, self.len()).map(|store| self.reads.time(self.read_from(store, name)));
-        let mut answers = pin!(hedged(reads, self.reads.delay()));
-        let (mut denials, mut failures) = (0, Vec::new());
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(Some(bytes)) => return Ok(Some(bytes)),
-                Ok(None) => denials += 1,
-                Err(error) => failures.push(error),
-            }
+        self.read(name, |store| self.read_from(store, name)).await
+    }
+
+    async fn get_shares(&self, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
+        if place.is_whole() {
+            // All of it would travel anyway, so the stores are spared taking it apart.
+            return self.get(segment).await?.map(|bytes| Ok(Shares::of(segment, &bytes)?.needed_at(place))).transpose();
         }
-        if denials >= QUORUM { Ok(None) } else { Err(sum_up(format!("cannot read {name}"), &failures)) }
+        self.read(segment, |store| self.shares_from(store, segment, place)).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {

@@ -12,6 +12,7 @@ mod store;
 use bytes::Bytes;
 use deltaflow_log::BlobName;
 use deltaflow_model::Result;
+use deltaflow_plan::Place;
 use deltaflow_wire::{Format, Protocol};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -32,7 +33,7 @@ fn homes(name: &BlobName, stores: usize) -> impl Iterator<Item = usize> + use<> 
 pub(crate) struct StoreProtocol;
 
 impl Protocol for StoreProtocol {
-    const FORMAT: Format = Format::new("store protocol", 1);
+    const FORMAT: Format = Format::new("store protocol", 2);
     type Request = Request;
     type Response = Result<Response>;
 }
@@ -48,6 +49,7 @@ pub(crate) enum Request {
     Delete(Vec<BlobName>),
     /// Fails unless the store has a synced copy.
     Confirm(BlobName),
+    GetShares(BlobName, Place),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,4 +59,5 @@ pub(crate) enum Response {
     /// Only a store that has caught up says this.
     Missing,
     Names(Vec<BlobName>),
+    Shares(Vec<Bytes>),
 }

@@ -1,27 +1,36 @@
 //! The blobs that a store was last given, kept in memory.
 //!
-//! Every cell asks for every segment a moment after it was written. From the disk, each such read would wake a thread.
+//! Every cell asks for its share of each segment a moment after it was written. From the disk, each such read would wake a thread.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use deltaflow_log::BlobName;
+use deltaflow_log::{BlobName, Shares};
+use deltaflow_model::Result;
+use deltaflow_plan::Place;
 
-const MOST_BYTES: usize = 16 << 20;
+const MOST_BYTES: usize = 48 << 20;
 const MOST_BLOBS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Recent {
-    blobs: HashMap<BlobName, Bytes>,
+    blobs: HashMap<BlobName, Arc<Blob>>,
     /// Oldest first, each with its size. Some may have been removed.
     order: VecDeque<(BlobName, usize)>,
     bytes: usize,
 }
 
+pub(super) struct Blob {
+    bytes: Bytes,
+    /// Taken apart for the first cell that asks.
+    shares: OnceLock<Result<Shares>>,
+}
+
 impl Recent {
     pub(super) fn insert(&mut self, name: &BlobName, bytes: &[u8]) {
         // A copy, since the original is a slice of a socket's buffer and would keep all of that alive.
-        self.blobs.insert(name.clone(), Bytes::copy_from_slice(bytes));
+        self.blobs.insert(name.clone(), Blob::new(Bytes::copy_from_slice(bytes)));
         self.order.push_back((name.clone(), bytes.len()));
         self.bytes += bytes.len();
         while (self.bytes > MOST_BYTES || self.order.len() > MOST_BLOBS)
@@ -32,11 +41,26 @@ impl Recent {
         }
     }
 
-    pub(super) fn get(&self, name: &BlobName) -> Option<Bytes> {
+    pub(super) fn get(&self, name: &BlobName) -> Option<Arc<Blob>> {
         self.blobs.get(name).cloned()
     }
 
     pub(super) fn remove(&mut self, name: &BlobName) {
         self.blobs.remove(name);
+    }
+}
+
+impl Blob {
+    pub(super) fn new(bytes: Bytes) -> Arc<Self> {
+        Arc::new(Self { bytes, shares: OnceLock::new() })
+    }
+
+    pub(super) fn bytes(&self) -> Bytes {
+        self.bytes.clone()
+    }
+
+    pub(super) fn shares(&self, name: &BlobName, place: Place) -> Result<Vec<Bytes>> {
+        let shares = self.shares.get_or_init(|| Shares::of(name, &self.bytes));
+        shares.as_ref().map(|shares| shares.needed_at(place)).map_err(Clone::clone)
     }
 }

@@ -12,7 +12,7 @@ use deltaflow_wire::{Accept, ClusterId, Replies};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
-use super::recent::Recent;
+use super::recent::{Blob, Recent};
 use super::{Request, Response, StoreProtocol, Stores};
 use crate::unavailable;
 
@@ -78,17 +78,12 @@ impl Store {
                 self.write(name, bytes).await.map(|()| Response::Done)
             }
             Request::Get(name) => {
-                if let Some(bytes) = self.recent.lock().get(&name) {
-                    return Ok(Response::Found(bytes));
-                }
-                let has_caught_up = || !self.doubts.borrow().remain();
-                let had_caught_up = has_caught_up();
-                match self.read(&name).await? {
-                    Some(bytes) => Ok(Response::Found(bytes)),
-                    None if had_caught_up && has_caught_up() => Ok(Response::Missing),
-                    None => Err(unavailable(format!("store {} is still catching up", self.number))),
-                }
+                Ok(self.find(&name).await?.map_or(Response::Missing, |blob| Response::Found(blob.bytes())))
             }
+            Request::GetShares(name, place) => match self.find(&name).await? {
+                Some(segment) => segment.shares(&name, place).map(Response::Shares),
+                None => Ok(Response::Missing),
+            },
             Request::Confirm(name) if self.inventory.lock().contains(&name) => Ok(Response::Done),
             Request::Confirm(name) => Err(unavailable(format!("store {} no longer has {name}", self.number))),
             Request::List { folder } => {
@@ -103,6 +98,19 @@ impl Store {
                 }
                 self.disk.delete(&names).await.map(|()| Response::Done)
             }
+        }
+    }
+
+    async fn find(&self, name: &BlobName) -> Result<Option<Arc<Blob>>> {
+        if let Some(blob) = self.recent.lock().get(name) {
+            return Ok(Some(blob));
+        }
+        let has_caught_up = || !self.doubts.borrow().remain();
+        let had_caught_up = has_caught_up();
+        match self.read(name).await? {
+            Some(bytes) => Ok(Some(Blob::new(bytes))),
+            None if had_caught_up && has_caught_up() => Ok(None),
+            None => Err(unavailable(format!("store {} is still catching up", self.number))),
         }
     }
 

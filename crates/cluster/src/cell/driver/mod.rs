@@ -138,7 +138,7 @@ impl Driver {
 
     async fn apply(&mut self, Tick { position, batches, change }: Tick) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
-        let rows = batches.iter().map(|(.., rows)| rows.len()).sum::<usize>() / self.host.place.cut.leaves;
+        let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
         self.pacer.note_sent(self.running, position.time, position.next, rows);
         self.process.send(Command::Tick { time: position.time, batches });
         self.position = position;

@@ -1,0 +1,79 @@
+//! The rows of a segment that one cell needs, in an envelope of their own.
+//!
+//! A gateway deals each segment's rows among the leaves as it packs them. So a store can hand a cell its share alone, and
+//! what a cell fetches and decodes doesn't grow with the number of cells. See `journal/a-share-for-each-cell.md`.
+//!
+//! Invariant: rows that may replace or delete each other are in one share, in the order in which they were sent.
+
+use bytes::Bytes;
+use deltaflow_model::{Chunk, Column, Op, Packed, Table, TableId};
+use deltaflow_plan::Cut;
+use deltaflow_wire::{Format, FormatError};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::Write;
+use crate::entry::Admission;
+
+/// Which leaf a row is dealt to is part of the format.
+const FORMAT: Format = Format::new("share", 1);
+
+/// Packed in as few runs as the rows' order allows, so that a thousand batches of ten cost no more than one of ten thousand.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Share {
+    runs: Vec<(TableId, Op, Packed)>,
+    /// Whose rows those are, end to end: a batch's place in the segment, and how many.
+    batches: Vec<(u32, usize)>,
+}
+
+/// Some rows of the batch at this `place` in its segment.
+pub(crate) struct Accepted<'a> {
+    pub place: u32,
+    pub table: &'a Table,
+    pub op: Op,
+    pub rows: Chunk,
+}
+
+impl Share {
+    /// What every cell needs, and then what each leaf needs besides. With one leaf there is only the first.
+    pub(crate) fn deal(writes: &[Accepted], cut: Cut) -> Vec<Bytes> {
+        let leaves = if cut.cells() == 1 { 0 } else { cut.leaves };
+        let mut shares = Vec::from_iter((0..=leaves).map(|_| Self::default()));
+        for run in writes.chunk_by(|left, right| (left.table.id, left.op) == (right.table.id, right.op)) {
+            let (table, op) = (run[0].table, run[0].op);
+            let rows = Chunk::concat(&run.iter().map(|write| write.rows.clone()).collect_vec());
+            if leaves == 0 || table.replicated {
+                shares[0].runs.push((table.id, op, Packed::new(&rows)));
+                shares[0].batches.extend(run.iter().map(|write| (write.place, write.rows.len())));
+                continue;
+            }
+            // Each row takes its batch's place along, in one more column.
+            let places = run.iter().flat_map(|write| std::iter::repeat_n(write.place.into(), write.rows.len()));
+            let labelled = rows.with_columns([rows.columns(), &[Column::from(places.collect::<Vec<i64>>())]].concat());
+            let (dealt, hands) = cut.deal_table(table, &labelled);
+            let (places, columns) = dealt.columns().split_last().expect("one was just added");
+            let rows = dealt.with_columns(columns.to_vec());
+            for (leaf, hand) in hands {
+                let (share, batches) = (&mut shares[1 + leaf], places.words()[hand.clone()].iter().dedup_with_count());
+                share.batches.extend(batches.map(|(count, &place)| (place as u32, count)));
+                share.runs.push((table.id, op, Packed::of_rows(&rows, hand)));
+            }
+        }
+        shares.iter().map(|share| FORMAT.encode(share)).collect()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        FORMAT.decode(bytes)
+    }
+
+    /// The rows of the batches that were not passed over.
+    pub(crate) fn applied(&self, admission: &Admission) -> Vec<Write> {
+        let runs = self.runs.iter().map(|(table, op, rows)| (*table, *op, rows.unpack()));
+        let verdicts = self.batches.iter().map(|&(place, rows)| (admission.passed_over(place).is_none(), rows));
+        let mut is_applied = verdicts.flat_map(|(is_applied, rows)| std::iter::repeat_n(is_applied, rows));
+        let mut sift = |rows: Chunk| {
+            if admission.passed_over.is_empty() { rows } else { rows.filter(|_| is_applied.next() == Some(true)) }
+        };
+        runs.map(|(table, op, rows)| (table, op, sift(rows))).filter(|(.., rows)| !rows.is_empty()).collect()
+    }
+}
