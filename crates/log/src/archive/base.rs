@@ -40,7 +40,7 @@ impl Log {
             let files = manifest.tables.get(&table.id).into_iter().flat_map(|files| files.blobs());
             blobs.extend(files.map(|blob| (table.clone(), blob.clone())));
         }
-        let shelf = Arc::new(Shelf::new(self.clone(), &manifest));
+        let shelf = Shelf::new(self.clone(), &manifest);
         let read = move |(table, blob): (Arc<Table>, BlobName)| {
             let shelf = shelf.clone();
             async move { Ok(stream::iter(as_writes(&table, &shelf.read(&table, &blob).await?)).map(Ok)) as Result<_> }

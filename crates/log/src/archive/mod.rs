@@ -12,6 +12,7 @@ mod layers;
 mod manifest;
 mod net;
 mod parquet;
+mod periods;
 mod shelf;
 mod sweep;
 mod table_files;
@@ -52,6 +53,7 @@ pub(crate) struct Outlook {
     pub head: Position,
     /// The first tick that a cell still needs.
     pub pinned_from: Option<TickIndex>,
+    pub squads: usize,
 }
 
 impl Archivist {
@@ -104,6 +106,7 @@ impl Folding {
         let mut offered: Option<Manifest> = None;
         let mut ticks = self.log.fetched(ledger.position.next).boxed();
         while let Some(tick) = ticks.try_next().await? {
+            tables.keep_up_with(self.outlook.borrow().squads);
             tables.add(tick.batches, &ledger.position).await?;
             ledger.apply(&tick.entry, &tick.headers);
             if tick.entry.archive.generation > published.generation {
@@ -115,6 +118,10 @@ impl Folding {
             if is_due && offered.is_none() && tables.can_finish(&ledger.position) {
                 let manifest;
                 (manifest, ledger) = self.fold(&published, tables, ledger).await?;
+                tracing::debug!(
+                    "folded the log to {:.1?} behind its head",
+                    self.outlook.borrow().head.time.since(ledger.position.time)
+                );
                 tables.next_generation();
                 self.offer.send(manifest.archive()).await.ok();
                 offered = Some(manifest);

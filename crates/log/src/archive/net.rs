@@ -4,6 +4,8 @@
 //! many earlier copies as their running sum ever falls below zero, and then add as many as it has risen since.
 
 use std::io::Write;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use deltaflow_model::{Chunk, Diff, RowOrder, Table, ValueRef};
 use serde::{Deserialize, Serialize};
@@ -13,7 +15,7 @@ pub(super) struct Net {
     identity: Vec<usize>,
     changes: Chunk,
     /// For each row to remove, by rising hash: that hash, one of the changes to it, and how many copies have yet to go.
-    wanted: Vec<(u64, u32, Diff)>,
+    wanted: Vec<(u64, u32, AtomicI64)>,
     pub added: Chunk,
 }
 
@@ -43,18 +45,20 @@ impl Net {
         let wanted = latest.iter().zip(&effects).map(|(&row, &(removes, _))| (hashes[row as usize], row, removes));
         let mut wanted: Vec<_> = wanted.filter(|&(.., removes)| removes > 0).collect();
         wanted.sort_unstable();
+        let wanted = wanted.into_iter().map(|(hash, change, copies)| (hash, change, copies.into())).collect();
         Self { identity, changes: changes.clone(), wanted, added }
     }
 
-    /// What is left of some earlier rows. A copy that is removed here won't be removed from any others.
-    pub(super) fn remove_from(&mut self, rows: &Chunk) -> Chunk {
+    /// What is left of some earlier rows. A copy that is removed here won't be removed from any others, even
+    /// by another thread.
+    pub(super) fn remove_from(&self, rows: &Chunk) -> Chunk {
         let hashes = rows.hashes(self.identity.iter().copied());
         let order = RowOrder::by_columns(&self.changes, rows, self.identity.iter().copied());
         rows.filter(|row| {
             let first = self.wanted.partition_point(|&(hash, ..)| hash < hashes[row]);
-            let mut candidates = self.wanted[first..].iter_mut().take_while(|(hash, ..)| *hash == hashes[row]);
-            let found = candidates.find(|(_, change, copies)| *copies > 0 && order.equal(*change as usize, row));
-            found.map(|(.., copies)| *copies -= 1).is_none()
+            let mut candidates = self.wanted[first..].iter().take_while(|(hash, ..)| *hash == hashes[row]);
+            !candidates
+                .any(|(_, change, copies)| order.equal(*change as usize, row) && copies.fetch_sub(1, Relaxed) > 0)
         })
     }
 }

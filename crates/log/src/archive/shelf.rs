@@ -1,6 +1,6 @@
 //! Names, writes and reads the blobs that hold tables.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use deltaflow_model::{Chunk, Packed, Result, Table};
@@ -14,6 +14,8 @@ use crate::{BlobName, Log, TickIndex};
 const CHANGES_FORMAT: Format = Format::new("table changes", 2);
 const PARQUET: &str = "parquet";
 
+/// Cheap to clone.
+#[derive(Clone)]
 pub(super) struct Shelf {
     log: Log,
     /// The tick after the manifest whose files we started with.
@@ -22,14 +24,14 @@ pub(super) struct Shelf {
     /// Keeps our blobs apart from those of a rival, who may write the very same bytes.
     author: u64,
     /// For this generation, which has not been offered yet.
-    written: Vec<BlobName>,
+    written: Arc<Mutex<Vec<BlobName>>>,
 }
 
 impl Shelf {
     /// Reads this manifest's files, and writes those of the next.
     pub(super) fn new(log: Log, manifest: &Manifest) -> Self {
         let (needed_by, generation) = (manifest.position.next, manifest.generation + 1);
-        Self { log, needed_by, generation, author: unique_id(), written: Vec::new() }
+        Self { log, needed_by, generation, author: unique_id(), written: Arc::default() }
     }
 
     pub(super) fn generation(&self) -> u64 {
@@ -38,24 +40,25 @@ impl Shelf {
 
     pub(super) fn next_generation(&mut self) {
         self.generation += 1;
-        self.written.clear();
+        self.written = Arc::default();
     }
 
     /// No sweep takes these until another fold has been published, and that may need the room.
     pub(super) async fn abandon(self) {
-        if let Err(error) = self.log.blobs.delete(&self.written).await {
+        let written = std::mem::take(&mut *self.written());
+        if let Err(error) = self.log.blobs.delete(&written).await {
             tracing::debug!("an unfinished fold is left for the sweep: {error}");
         }
     }
 
-    pub(super) async fn write_rows(&mut self, table: &Arc<Table>, rows: Chunk) -> Result<BlobName> {
+    pub(super) async fn write_rows(&self, table: &Arc<Table>, rows: Chunk) -> Result<BlobName> {
         let definition = table.clone();
         let bytes = offload(move || parquet::encode(&definition.fields, &rows)).await;
         self.put(table, PARQUET, bytes.map_err(|error| damaged(format!("cannot write \"{}\": {error}", table.name)))?)
             .await
     }
 
-    pub(super) async fn write_changes(&mut self, table: &Table, changes: Chunk) -> Result<BlobName> {
+    pub(super) async fn write_changes(&self, table: &Table, changes: Chunk) -> Result<BlobName> {
         self.put(table, "changes", offload(move || CHANGES_FORMAT.encode(&Packed::new(&changes))).await).await
     }
 
@@ -72,11 +75,18 @@ impl Shelf {
         offload(decode).await
     }
 
-    async fn put(&mut self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
-        let Self { generation, author, written, .. } = self;
-        let path = format!("{TABLES}/{}/{generation:010}-{author:016x}-{}", table.id.0, written.len());
-        let name = BlobName::new(&path, extension, &bytes);
-        written.push(name.clone());
+    async fn put(&self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
+        let name = {
+            let (Self { generation, author, .. }, mut written) = (self, self.written());
+            let path = format!("{TABLES}/{}/{generation:010}-{author:016x}-{}", table.id.0, written.len());
+            let name = BlobName::new(&path, extension, &bytes);
+            written.push(name.clone());
+            name
+        };
         self.log.put(name, bytes).await
+    }
+
+    fn written(&self) -> MutexGuard<'_, Vec<BlobName>> {
+        self.written.lock().expect("nothing panics while holding this lock")
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! An archivist that starts behind folds all the way to the head at once, and leaves out whatever has been dropped or
 //! has expired by then. So a disk too full to fold on is cured by dropping a table, or by waiting.
+//!
+//! Each table is written out by a task of its own while the next rows are read. See `journal/folding-into-parquet.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,21 +11,27 @@ use std::sync::Arc;
 use deltaflow_model::{Chunk, Op, Result, Table, TableId};
 
 use super::Manifest;
+use super::periods::Periods;
 use super::shelf::Shelf;
-use super::table_files::TableFiles;
+use super::table_files::{Clerk, TableFiles};
 use crate::segment::Write;
-use crate::tasks::offload;
+use crate::tasks::{Task, joined, spawn};
 use crate::{Log, Position};
 
 /// Beyond this, the table with the most rows in memory is written out without waiting for the fold to end.
-const MAX_HELD_BYTES: usize = 32 << 20;
+const HELD_BYTES_A_HAND: usize = 32 << 20;
+const MOST_HANDS: usize = 8;
 
 pub(super) struct Tables {
     shelf: Shelf,
     /// No fold will be made before this.
     horizon: Position,
+    /// Of the tables that are not being written out.
     files: BTreeMap<TableId, TableFiles>,
+    writing: BTreeMap<TableId, Task<Result<TableFiles>>>,
     held: BTreeMap<TableId, Held>,
+    /// How many files of a table are worked on at once.
+    hands: usize,
 }
 
 #[derive(Default)]
@@ -35,12 +43,25 @@ struct Held {
 
 impl Tables {
     pub(super) fn new(log: Log, published: &Manifest, horizon: Position) -> Self {
-        Self { shelf: Shelf::new(log, published), horizon, files: published.tables.clone(), held: BTreeMap::new() }
+        Self {
+            shelf: Shelf::new(log, published),
+            horizon,
+            files: published.tables.clone(),
+            writing: BTreeMap::new(),
+            held: BTreeMap::new(),
+            hands: 1,
+        }
+    }
+
+    /// A small cluster's folding is kept to one core and little memory, which its cells would otherwise miss.
+    pub(super) fn keep_up_with(&mut self, squads: usize) {
+        self.hands = squads.min(MOST_HANDS);
     }
 
     /// Takes the batches of the tick that follows `position`.
     pub(super) async fn add(&mut self, batches: Vec<Write>, position: &Position) -> Result<()> {
         self.held.retain(|&id, _| position.catalog.table(id).is_some());
+        self.writing.retain(|&id, _| position.catalog.table(id).is_some());
         let catalog = &self.horizon.catalog;
         let is_doomed = |id: TableId| id.0 < catalog.next_id() && catalog.table(id).is_none();
         for (id, op, rows) in batches.into_iter().filter(|&(id, ..)| !is_doomed(id)) {
@@ -48,7 +69,7 @@ impl Tables {
             held.bytes += rows.heap_bytes();
             held.changes.push(if op == Op::Delete { rows.negate() } else { rows });
         }
-        if self.held.values().map(|held| held.bytes).sum::<usize>() > MAX_HELD_BYTES
+        if self.held.values().map(|held| held.bytes).sum::<usize>() > HELD_BYTES_A_HAND * self.hands
             && let Some((&largest, _)) = self.held.iter().max_by_key(|(_, held)| held.bytes)
         {
             self.write_out(position.catalog.table(largest).expect("only a table that exists is written to"), position)
@@ -63,10 +84,11 @@ impl Tables {
 
     /// The files that hold the tables at `position`.
     pub(super) async fn finish(&mut self, position: &Position) -> Result<BTreeMap<TableId, TableFiles>> {
-        self.files.retain(|&id, _| position.catalog.table(id).is_some());
         for table in position.catalog.tables() {
             self.write_out(table, position).await?;
         }
+        self.settle_all().await?;
+        self.files.retain(|&id, _| position.catalog.table(id).is_some());
         Ok(self.files.clone())
     }
 
@@ -76,15 +98,34 @@ impl Tables {
     }
 
     pub(super) async fn abandon(self) {
+        drop(self.writing);
         self.shelf.abandon().await;
     }
 
+    /// Begins to, once the rows before these have been written.
     async fn write_out(&mut self, table: &Arc<Table>, position: &Position) -> Result<()> {
-        let changes = match self.held.remove(&table.id) {
-            Some(held) => offload(move || Chunk::concat(&held.changes)).await,
-            None => Chunk::empty(&table.layouts()),
-        };
-        let now = position.time.max(self.horizon.time);
-        self.files.entry(table.id).or_default().absorb(table, changes, now, &mut self.shelf).await
+        self.settle(table.id).await?;
+        if self.writing.len() >= self.hands {
+            self.settle_all().await?;
+        }
+        let (files, held) = (self.files.remove(&table.id), self.held.remove(&table.id));
+        let periods = Periods::new(table, position.time.max(self.horizon.time));
+        let clerk = Clerk { table: table.clone(), periods, shelf: self.shelf.clone(), hands: self.hands };
+        self.writing.insert(table.id, spawn(files.unwrap_or_default().absorb(held.unwrap_or_default().changes, clerk)));
+        Ok(())
+    }
+
+    async fn settle_all(&mut self) -> Result<()> {
+        while let Some(&table) = self.writing.keys().next() {
+            self.settle(table).await?;
+        }
+        Ok(())
+    }
+
+    async fn settle(&mut self, table: TableId) -> Result<()> {
+        if let Some(writing) = self.writing.remove(&table) {
+            self.files.insert(table, joined(writing.await).await?);
+        }
+        Ok(())
     }
 }

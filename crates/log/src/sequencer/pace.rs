@@ -110,6 +110,10 @@ impl Pace {
         fastest.into_values().min()
     }
 
+    pub(super) fn squads(&self) -> usize {
+        self.squads
+    }
+
     /// How much later than usual the next tick should come. Even an empty tick costs a cell something, so holding back
     /// rows is not enough. And twins must see the same ticks, so this is the only place where two can become one.
     pub(super) fn respite(&self) -> Duration {

@@ -157,7 +157,11 @@ impl Proposer {
     }
 
     pub(super) fn outlook(&self, now: Instant) -> Outlook {
-        Outlook { head: self.ledger.position.clone(), pinned_from: self.pace.pinned_from(now) }
+        Outlook {
+            head: self.ledger.position.clone(),
+            pinned_from: self.pace.pinned_from(now),
+            squads: self.pace.squads(),
+        }
     }
 
     fn admissible(&self, time: CommitTime) -> impl Iterator<Item = &Notice> {
