@@ -68,11 +68,12 @@ impl Cells {
         self.feed_of(id).watch().borrow().views.get(&id).cloned()
     }
 
-    /// Runs a one-off query at one complete time, `at_least` or later. Dropping the future cancels it.
-    pub async fn query(&self, relation: Relation, at_least: CommitTime) -> Result<Content> {
+    /// Runs a one-off query at one complete time, `at_least` or later. Dropping the future cancels it, and so does its
+    /// holding more than `most_bytes` on any node.
+    pub async fn query(&self, relation: Relation, at_least: CommitTime, most_bytes: Option<u64>) -> Result<Content> {
         match &*self.0 {
-            Place::Local(cell, _) => cell.query(relation, at_least).await,
-            Place::Remote(mirror) => mirror.query(relation, at_least).await,
+            Place::Local(cell, _) => cell.query(relation, at_least, most_bytes).await,
+            Place::Remote(mirror) => mirror.query(relation, at_least, most_bytes).await,
         }
     }
 

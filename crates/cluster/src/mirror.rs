@@ -52,12 +52,17 @@ impl Mirror {
     }
 
     /// Asks the cell that is furthest along, and the next if that one is lost or falls quiet. Fronts take turns.
-    pub(crate) async fn query(&self, relation: Relation, at_least: CommitTime) -> Result<Content> {
+    pub(crate) async fn query(
+        &self,
+        relation: Relation,
+        at_least: CommitTime,
+        most_bytes: Option<u64>,
+    ) -> Result<Content> {
         let (feed, leaders) = &self.fronts[self.queries.fetch_add(1, Ordering::Relaxed) % self.fronts.len()];
         feed.listed(at_least).await;
         let mut cells = leaders.heard();
         cells.sort_by_key(|(_, heard)| Reverse(heard.time));
-        let request = &Request::Query { relation, at_least };
+        let request = &Request::Query { relation, at_least, most_bytes };
         let mut asked = FuturesUnordered::new();
         for (leader, _) in &cells {
             asked.push(ask(leader, request));

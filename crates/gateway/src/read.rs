@@ -12,6 +12,7 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Layout, Result, Sor
 use deltaflow_plan::{Catalog, Item, Relation, View};
 use deltaflow_scalar::MAX_PRECISION;
 
+use crate::access::Rights;
 use crate::gateway::{Gateway, no_cell};
 use crate::offload::{QUICK_ROWS, offload_if};
 
@@ -41,8 +42,9 @@ impl Gateway {
         Ok(Answer::sorted(content, view.fields.clone(), view.order.clone()).await)
     }
 
-    pub(crate) async fn query(&self, head: &Position, relation: Relation) -> Result<Content> {
-        unbroken(self.while_cells_live(self.cells.query(relation, head.time)).await?)
+    pub(crate) async fn query(&self, head: &Position, relation: Relation, rights: &Rights) -> Result<Content> {
+        let most_bytes = rights.limits().map(|limits| limits.query_bytes);
+        unbroken(self.while_cells_live(self.cells.query(relation, head.time, most_bytes)).await?)
     }
 
     /// A view may take long to catch up, and a query to run. So a wait is given up only when nobody is working on it.

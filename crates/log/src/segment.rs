@@ -17,7 +17,7 @@ use crate::log::unreadable;
 use crate::share::{Accepted, Share};
 use crate::{BlobName, Bookmark};
 
-const FORMAT: Format = Format::new("segment", 4);
+const FORMAT: Format = Format::new("segment", 5);
 pub(crate) const FOLDER: &str = "segments";
 pub(crate) const ROWS_EXTENSION: &str = "rows";
 

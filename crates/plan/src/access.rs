@@ -32,6 +32,8 @@ pub struct Role {
 /// What each of a role's tokens may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
+    /// Whether it may send SQL, whose cost only the sender decides. Batches, views and subscriptions need none.
+    pub login: bool,
     /// At each gateway.
     pub connections: u32,
     /// For each one-off query, on each worker.
@@ -125,7 +127,7 @@ impl Role {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 100, query_bytes: 256 << 20 }
+        Self { login: false, connections: 100, query_bytes: 256 << 20 }
     }
 }
 

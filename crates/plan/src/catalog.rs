@@ -59,6 +59,8 @@ pub struct View {
 pub struct Question {
     pub graph: Graph,
     pub plan: ViewPlan,
+    /// What it may hold on any one node, if its asker has a limit.
+    pub most_bytes: Option<u64>,
 }
 
 /// One start of all the cells from the log's tables. The first is from the start of the log.

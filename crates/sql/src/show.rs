@@ -27,10 +27,15 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
             views.filter(|view| view.materialized).map(|view| [text(&view.name), text(&view.sql)]),
         ),
         Listing::Roles => answer(
-            [("name", Type::Text), ("connection_limit", Type::Int8), ("memory_limit_mb", Type::Int8)],
+            [
+                ("name", Type::Text),
+                ("login", Type::Bool),
+                ("connection_limit", Type::Int8),
+                ("memory_limit_mb", Type::Int8),
+            ],
             roles.map(|(name, role)| {
-                let Limits { connections, query_bytes } = role.limits;
-                [text(name), i64::from(connections).into(), (query_bytes >> 20).cast_signed().into()]
+                let Limits { login, connections, query_bytes } = role.limits;
+                [text(name), flag(login), i64::from(connections).into(), (query_bytes >> 20).cast_signed().into()]
             }),
         ),
         Listing::Grants => answer(

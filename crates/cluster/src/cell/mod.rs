@@ -74,12 +74,20 @@ impl Cell {
         (cell.clone(), Helm { cell, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
     }
 
-    pub(crate) async fn query(&self, relation: Relation, at_least: CommitTime) -> Result<Content> {
+    pub(crate) async fn query(
+        &self,
+        relation: Relation,
+        at_least: CommitTime,
+        most_bytes: Option<u64>,
+    ) -> Result<Content> {
         let _turn = self.query_turns.acquire().await;
         self.feed.listed(at_least).await;
         let (answer, answered) = oneshot::channel();
         let (_interest, abandoned) = oneshot::channel();
-        self.requests.send(Request::Query(Query { relation, answer, abandoned })).await.map_err(|_| stopped())?;
+        self.requests
+            .send(Request::Query(Query { relation, most_bytes, answer, abandoned }))
+            .await
+            .map_err(|_| stopped())?;
         answered.await.map_err(|_| stopped())?
     }
 

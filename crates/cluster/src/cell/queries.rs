@@ -3,7 +3,7 @@
 //! A lone cell installs one at once. Several must all do so at the same tick, so there it goes by way of the log, as a
 //! *question*, and the cell that asks is its front.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ const STRANGERS_KEPT: Duration = Duration::from_secs(120);
 
 pub(super) struct Query {
     pub(super) relation: Relation,
+    pub(super) most_bytes: Option<u64>,
     pub(super) answer: oneshot::Sender<Result<Content>>,
     /// Resolves when the caller has gone, with the answer or without.
     pub(super) abandoned: oneshot::Receiver<()>,
@@ -32,8 +33,8 @@ pub(super) struct Query {
 pub(super) struct Queries {
     place: Place,
     writer: Writer,
-    /// Those whose callers wait.
-    running: BTreeSet<ViewId>,
+    /// Those whose callers wait, and the bytes that each may hold.
+    running: BTreeMap<ViewId, Option<u64>>,
     ending: JoinSet<(ViewId, Error)>,
     withdrawing: JoinSet<()>,
     /// When each was first seen.
@@ -47,11 +48,16 @@ impl Queries {
     }
 
     /// Names a query, and puts its `question` in the log if it has one.
-    pub(super) fn begin(&mut self, abandoned: oneshot::Receiver<()>, question: Option<Question>) -> ViewId {
+    pub(super) fn begin(
+        &mut self,
+        abandoned: oneshot::Receiver<()>,
+        most_bytes: Option<u64>,
+        question: Option<Question>,
+    ) -> ViewId {
         let ids = (FIRST_ID + (nonce() >> 2)..).map(ViewId);
         let id = ids.into_iter().find(|&id| self.place.is_front_of(id)).expect("only a front is asked");
         let writer = self.writer.clone();
-        self.running.insert(id);
+        self.running.insert(id, most_bytes);
         self.ending.spawn(async move {
             if let Some(question) = question
                 && let Err(refusal) = ask(&writer, id, Arc::new(question)).await
@@ -62,6 +68,12 @@ impl Queries {
             (id, Error::new(Code::Cancelled, "the query was cancelled"))
         });
         id
+    }
+
+    /// The queries that have a limit on their bytes, whichever cell was asked.
+    pub(super) fn limits(&self, catalog: &Catalog) -> BTreeMap<ViewId, u64> {
+        let questions = catalog.questions().iter().map(|(id, question)| (id, &question.most_bytes));
+        questions.chain(&self.running).filter_map(|(&id, &most_bytes)| Some((id, most_bytes?))).collect()
     }
 
     /// Waits for a caller to go, or a question to be refused. Cancel safe, and `None` while no query is running.
@@ -76,14 +88,14 @@ impl Queries {
             let withdraw = move |catalog: &Catalog| catalog.questions().contains_key(&id).then_some(Edit::Withdraw(id));
             self.withdrawing.spawn(async move { amend(&writer, withdraw).await });
         }
-        self.running.remove(&id) && self.place.is_whole()
+        self.running.remove(&id).is_some() && self.place.is_whole()
     }
 
     /// Withdraws the questions that nobody seems to wait for, now that the cell has been `running` for so long.
     pub(super) fn sweep(&mut self, catalog: &Catalog, running: Duration) {
         while self.withdrawing.try_join_next().is_some() {}
         let strangers =
-            catalog.questions().keys().filter(|&id| self.place.is_front_of(*id) && !self.running.contains(id));
+            catalog.questions().keys().filter(|&id| self.place.is_front_of(*id) && !self.running.contains_key(id));
         self.strangers = strangers.map(|&id| (id, *self.strangers.get(&id).unwrap_or(&running))).collect();
         let stale = self.strangers.extract_if(.., |_, seen| *seen + STRANGERS_KEPT < running);
         for (id, _) in stale.collect::<Vec<_>>() {

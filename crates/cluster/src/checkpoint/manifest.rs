@@ -15,7 +15,7 @@ use crate::feed::{Outline, Update};
 use crate::post::Sack;
 
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 3);
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 6);
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 7);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {

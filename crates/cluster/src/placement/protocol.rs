@@ -18,7 +18,7 @@ use crate::stats::{ProcessStats, Usage};
 pub(crate) struct Control;
 
 impl Protocol for Control {
-    const FORMAT: Format = Format::new("worker conversation", 7);
+    const FORMAT: Format = Format::new("worker conversation", 8);
     /// Giving up on a member costs its whole cell a restart, and while we wait the twin is doing the work.
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
@@ -50,6 +50,7 @@ pub(crate) enum Request {
     Query {
         relation: Relation,
         at_least: CommitTime,
+        most_bytes: Option<u64>,
     },
 }
 

@@ -35,8 +35,12 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
             while_leading(&node, |cell| courier::hand_over(cell, to, build, after, &replies)).await.and(None)
         }
         Request::Collect { .. } => None,
-        Request::Query { relation, at_least } => {
-            while_leading(&node, |cell| async move { Response::Answer(cell.query(relation, at_least).await) }).await
+        Request::Query { relation, at_least, most_bytes } => {
+            while_leading(
+                &node,
+                |cell| async move { Response::Answer(cell.query(relation, at_least, most_bytes).await) },
+            )
+            .await
         }
     };
     if let Some(response) = response {

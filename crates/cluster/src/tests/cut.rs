@@ -104,7 +104,7 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     let (stamp, version) = (world.churn().await, world.writer.latest().catalog.version());
 
     let query = world.bind("SELECT a.hub, count(*) FROM parcels a JOIN parcels b ON a.id + 0 = b.id GROUP BY 1");
-    let answers = futures::future::join_all([(); 3].map(|()| layers.front().query(query.clone(), stamp)));
+    let answers = futures::future::join_all([(); 3].map(|()| layers.front().query(query.clone(), stamp, None)));
     for answer in patiently(answers).await {
         assert_eq!(add(Rows::new(), &answer.unwrap().rows), world.loads_at(stamp));
     }

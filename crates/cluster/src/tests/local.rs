@@ -43,12 +43,12 @@ async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
     let nodes_before = nodes().await;
 
     let relation = world.bind("SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub");
-    let answer = patiently(cells.query(relation, stamp)).await.unwrap();
+    let answer = patiently(cells.query(relation, stamp, None)).await.unwrap();
     assert_eq!(add(Rows::new(), &answer.rows), world.loads_at(stamp));
 
     let endless = world.bind("SELECT max(a.id + b.id * c.id + d.id) FROM parcels a, parcels b, parcels c, parcels d");
     tokio::select! {
-        answer = cells.query(endless, stamp) => panic!("it has finished: {answer:?}"),
+        answer = cells.query(endless, stamp, None) => panic!("it has finished: {answer:?}"),
         () = until(async || nodes().await > nodes_before) => {}
     }
     until(async || nodes().await == nodes_before).await;
@@ -157,7 +157,7 @@ async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
     let cells = start(&world, "cell", 2);
     let mut auditor = Auditor::open(&world, &cells).await;
     let stamp = auditor.audit(&mut world).await;
-    assert_eq!(patiently(cells.query(world.bind(TRIPLES), stamp)).await.unwrap_err().code, Code::TooLarge);
+    assert_eq!(patiently(cells.query(world.bind(TRIPLES), stamp, None)).await.unwrap_err().code, Code::TooLarge);
 
     world.define(&format!("CREATE MATERIALIZED VIEW triples AS {TRIPLES}")).await;
     let triples = world.view(&cells, "triples").await.unwrap();

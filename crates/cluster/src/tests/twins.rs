@@ -113,7 +113,7 @@ async fn a_subscription_never_notices_each_worker_dying_in_turn_and_returning_wi
         let relation = world.bind("SELECT hub, count(id) FROM parcels GROUP BY hub");
         let mut answer = None;
         until(async || {
-            answer = gateway.query(relation.clone(), stamp).await.ok();
+            answer = gateway.query(relation.clone(), stamp, None).await.ok();
             answer.is_some()
         })
         .await;

@@ -14,8 +14,8 @@ const DEPOT: &str = "
     CREATE MATERIALIZED VIEW by_hub AS SELECT hub, count(*) FROM scans GROUP BY hub;
     CREATE MATERIALIZED VIEW payroll AS SELECT sum(pay) FROM wages;
     INSERT INTO wages VALUES ('Ada', 100);
-    CREATE ROLE scanner; GRANT INSERT ON scans TO scanner;
-    CREATE ROLE dashboard; GRANT SELECT ON by_hub TO dashboard";
+    CREATE ROLE scanner LOGIN; GRANT INSERT ON scans TO scanner;
+    CREATE ROLE dashboard LOGIN; GRANT SELECT ON by_hub TO dashboard";
 
 struct Depot {
     engine: Engine,
@@ -59,8 +59,7 @@ async fn a_scanner_writes_only_its_table_and_its_own_sequences() {
     for target in ["wages", "nothing", "scans?op=delete"] {
         scanner.csv(target, "parcel,hub\n1,7").await.fails(403, "forbidden");
     }
-    for read in ["TABLE scans", "INSERT INTO scans SELECT * FROM scans", "SELECT * FROM generate_series(1, 1000000000)"]
-    {
+    for read in ["TABLE scans", "INSERT INTO scans SELECT * FROM scans"] {
         scanner.sql(read).await.fails(403, "forbidden");
     }
     assert_eq!(depot.owner.rows("TABLE by_hub").await, json!([[7, 3]]));
@@ -100,6 +99,32 @@ async fn a_transaction_does_not_open_the_tables_behind_a_view() {
     depot.owner.sql("GRANT INSERT ON scans TO dashboard").await.expect(200);
     let wall = depot.client("wall", "dashboard").await;
     wall.sql("BEGIN; INSERT INTO scans VALUES (1, 1); TABLE by_hub; COMMIT").await.fails(403, "forbidden");
+}
+
+#[tokio::test]
+async fn a_role_without_login_gets_no_sql_read() {
+    let depot = Depot::open().await;
+    depot.owner.sql("CREATE ROLE device; GRANT INSERT ON scans TO device").await.expect(200);
+    let token = depot.issue("truck_1", "device").await;
+    scan(&depot.engine.bearing(&token), "truck_1").await.expect(200);
+    depot.engine.bearing(&token).sql("not even parsed").await.fails(403, "forbidden");
+    let mut psql = psql(&depot.engine, &token, &["not even parsed"]);
+    psql.env("PGUSER", "truck_1");
+    assert!(output(psql).await.1.contains("may not send SQL"));
+}
+
+#[tokio::test]
+async fn a_query_is_stopped_when_it_holds_more_than_its_role_allows() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard MEMORY LIMIT 1 MB").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let count = |most: u64| {
+        format!(
+            "SELECT count(DISTINCT md5((a::bigint * {most} + b)::text)) FROM generate_series(1, {most}) a, generate_series(1, {most}) b"
+        )
+    };
+    assert_eq!(wall.rows(&count(10)).await, json!([[100]]));
+    assert!(wall.sql(&count(5000)).await.fails(413, "too_large").to_string().contains("its role's 1 MB"));
 }
 
 #[tokio::test]

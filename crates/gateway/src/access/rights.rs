@@ -37,6 +37,14 @@ impl Rights {
         views.iter().try_for_each(|view| self.check(Privilege::Select, &view.name))
     }
 
+    pub(crate) fn check_login(&self) -> Result<()> {
+        if self.limits().is_none_or(|limits| limits.login) {
+            return Ok(());
+        }
+        Err(Error::new(Code::Forbidden, "permission denied: this token's role may not send SQL")
+            .with_hint("Use the HTTP API's batches, views and subscriptions, or ALTER ROLE ... LOGIN."))
+    }
+
     pub(crate) fn check_admin(&self) -> Result<()> {
         if let Self::All = self { Ok(()) } else { Err(only_for("role \"admin\"")) }
     }

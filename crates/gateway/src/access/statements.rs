@@ -3,7 +3,7 @@
 //! Invariant: no arm here is a wildcard, so a new kind of statement doesn't compile until it has been given a place.
 //! What is judged is the bound statement and not its text, so it makes no difference how a table came to be read.
 
-use deltaflow_model::{Code, Error, Result, TableId, ViewId};
+use deltaflow_model::{Result, TableId, ViewId};
 use deltaflow_plan::{Catalog, Operator, Privilege, Relation};
 use deltaflow_sql::{Source, Statement};
 
@@ -12,6 +12,7 @@ use super::Rights;
 impl Rights {
     /// `catalog` is the one that it was bound against.
     pub(crate) fn check_statement(&self, statement: &Statement, catalog: &Catalog) -> Result<()> {
+        self.check_login()?;
         match statement {
             Statement::Session(_) => Ok(()),
             Statement::Select { source, .. } => self.check_source(source, catalog),
@@ -27,16 +28,6 @@ impl Rights {
 
     /// Whether the workers may be asked to compute this.
     pub(crate) fn check_query(&self, relation: &Relation, catalog: &Catalog) -> Result<()> {
-        match self {
-            Self::All => return Ok(()),
-            Self::Granted(role) if role.grants.values().any(|held| held.contains(&Privilege::Select)) => {}
-            Self::Granted(_) | Self::Monitor => {
-                return Err(Error::new(
-                    Code::Forbidden,
-                    "permission denied: a role that reads nothing runs no queries",
-                ));
-            }
-        }
         relation.parts().into_iter().try_for_each(|part| match part.operator() {
             Operator::Table(table) => self.check(Privilege::Select, &table.name),
             Operator::View { id, .. } => self.check_view(*id, catalog),

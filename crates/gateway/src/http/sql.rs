@@ -26,6 +26,14 @@ pub(super) async fn run(
     options: Options<SqlOptions>,
     request: Request,
 ) -> Result<Response, Failure> {
+    let may_log_in = || gateway.rights(&caller)?.check_login();
+    // The right may have been given a moment ago, at another gateway.
+    if may_log_in().is_err()
+        && let Err(refusal) = gateway.writer.head().await.and_then(|_| may_log_in())
+    {
+        body::discard(request).await;
+        return Err(refusal.into());
+    }
     let mut share = gateway.budget.empty_share();
     let script = body::read(request, session::MOST_SCRIPT_BYTES, &mut share).await?;
     let Query(options) = options?;

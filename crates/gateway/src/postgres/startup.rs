@@ -47,10 +47,14 @@ impl Door {
         let Some((mut socket, caller)) = admitted? else { return Ok(()) };
         let _seat = match &caller {
             Caller::Anyone | Caller::Owner => None,
-            Caller::Holder(token) => match self.gateway.seat(token) {
-                Ok(seat) => Some(seat),
-                Err(full) => return Ok(socket.send(Backend::ErrorResponse(error_info("FATAL", full).into())).await?),
-            },
+            Caller::Holder(token) => {
+                match self.gateway.rights(&caller).and_then(|it| it.check_login()).and(self.gateway.seat(token)) {
+                    Ok(seat) => Some(seat),
+                    Err(why) => {
+                        return Ok(socket.send(Backend::ErrorResponse(error_info("FATAL", why).into())).await?);
+                    }
+                }
+            }
         };
         let mut settings = Settings::default();
         if let Some(name) = socket.metadata().get("application_name") {

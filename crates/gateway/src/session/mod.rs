@@ -264,8 +264,9 @@ impl Session {
         };
         // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
         let relation = overlay::apply(&relation, transaction);
-        gateway.rights(&self.caller)?.check_query(&relation, transaction.catalog())?;
-        let content = self.interruptible(gateway.query(head, relation)).await?;
+        let rights = gateway.rights(&self.caller)?;
+        rights.check_query(&relation, transaction.catalog())?;
+        let content = self.interruptible(gateway.query(head, relation, &rights)).await?;
         Ok(Answer::sorted(content, fields, order).await)
     }
 

@@ -35,6 +35,7 @@ pub(crate) enum Targets {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Limit {
+    Login(bool),
     Connections(u64),
     QueryBytes(u64),
 }
@@ -68,6 +69,7 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<AccessSyntax>, Par
 impl Limit {
     pub(crate) fn set(limits: Limits, limit: &Self) -> Limits {
         match *limit {
+            Self::Login(login) => Limits { login, ..limits },
             Self::Connections(most) => Limits { connections: most.try_into().unwrap_or(u32::MAX), ..limits },
             Self::QueryBytes(query_bytes) => Limits { query_bytes, ..limits },
         }
@@ -78,7 +80,11 @@ fn limits(parser: &mut Parser<'_>) -> Result<Vec<Limit>, ParserError> {
     take_words(parser, &["with"]);
     let mut limits = Vec::new();
     loop {
-        limits.push(if take_words(parser, &["connection", "limit"]) {
+        limits.push(if take_words(parser, &["login"]) {
+            Limit::Login(true)
+        } else if take_words(parser, &["nologin"]) {
+            Limit::Login(false)
+        } else if take_words(parser, &["connection", "limit"]) {
             Limit::Connections(parser.parse_literal_uint()?)
         } else if take_words(parser, &["memory", "limit"]) {
             let count = parser.parse_literal_uint()?;

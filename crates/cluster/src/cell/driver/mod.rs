@@ -162,14 +162,14 @@ impl Driver {
         self.publisher.migrate(migration, Opening::Content).into_iter().for_each(|command| self.process.send(command));
     }
 
-    async fn begin_query(&mut self, Query { relation, answer, abandoned }: Query) {
+    async fn begin_query(&mut self, Query { relation, most_bytes, answer, abandoned }: Query) {
         let (planner, now) = (self.planner.clone(), self.host.place.is_whole().then_some(self.position.time));
         let (graph, plan) = match blocking(move || planner.query(&relation, now)).await {
             Ok(planned) => planned,
             Err(error) => return drop(answer.send(Err(error))),
         };
-        let id =
-            self.queries.begin(abandoned, now.is_none().then(|| Question { graph: graph.clone(), plan: plan.clone() }));
+        let question = now.is_none().then(|| Question { graph: graph.clone(), plan: plan.clone(), most_bytes });
+        let id = self.queries.begin(abandoned, most_bytes, question);
         self.publisher.expect_answer(id, answer);
         if now.is_some() {
             self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() });

@@ -1,6 +1,6 @@
 //! Once a second, notes how the cell is doing, and stops whatever is over its budget of time or memory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use deltaflow_dataflow::NodeStats;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
@@ -24,6 +24,7 @@ impl Driver {
         for view in self.publisher.take_overflowed() {
             self.stop(view, "it changed by more at one time than memory has room for".into());
         }
+        self.greedy_queries(&usages).into_iter().for_each(|(query, reason)| self.stop(query, reason));
         self.queries.sweep(&self.position.catalog, self.running);
         while self.suspending.try_join_next().is_some() {}
         if self.suspending.is_empty() {
@@ -78,6 +79,24 @@ impl Driver {
         let (views, most_bytes) = (self.publisher.feed.listing().views, self.host.most_content_bytes());
         let oversized = views.values().filter(|view| view.content_bytes() > most_bytes);
         oversized.map(|view| (view.id(), format!("its rows take more than {} MiB", most_bytes >> 20))).collect()
+    }
+
+    /// A query is charged for all that it keeps alive, but for what a standing view needs anyway.
+    fn greedy_queries(&self, usages: &[Usage]) -> Vec<(ViewId, String)> {
+        let (catalog, limits) = (&self.position.catalog, self.queries.limits(&self.position.catalog));
+        if limits.is_empty() {
+            return Vec::new();
+        }
+        let standing = self.footprints.iter().filter(|&(&id, _)| catalog.view(id).is_some());
+        let shared: HashSet<_> = standing.flat_map(|(_, footprint)| &footprint.nodes).collect();
+        let bytes = Vec::from_iter(usages.iter().map(|usage| by_node(&usage.nodes, |it| it.bytes + it.spilled_bytes)));
+        let verdict = |(query, most_bytes): (ViewId, u64)| {
+            let own = self.footprints.get(&query)?.nodes.iter().filter(|node| !shared.contains(node));
+            let held = bytes.iter().map(|bytes| own.clone().filter_map(|node| bytes.get(node)).sum::<usize>()).max()?;
+            (held as u64 > most_bytes)
+                .then(|| (query, format!("it holds more than its role's {} MB", most_bytes >> 20)))
+        };
+        limits.into_iter().filter_map(verdict).collect()
     }
 
     fn hog(&self, usage: &Usage) -> Option<(ViewId, String)> {
