@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use deltaflow_model::{CommitTime, Op, Result, Table, Value};
 use deltaflow_plan::{Catalog, Cut, Planner, choose_plans, explain};
-use deltaflow_sql::{Parsed, Source, Statement, parse};
+use deltaflow_sql::{Parsed, Source, Statement, Write, parse};
 
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
 const NOW: CommitTime = CommitTime(1_800_000_000_000);
@@ -38,7 +38,7 @@ fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
             planner(catalog);
         }
         Statement::Select { source: Source::Query { relation, .. }, .. }
-        | Statement::Insert { source: Source::Query { relation, .. }, .. } => {
+        | Statement::Write(Write { source: Source::Query { relation, .. }, .. }) => {
             planner(catalog).query(&relation, Some(NOW))?;
             explain(catalog, &relation, Cut { leaves: 2, mergers: 1 }, true)?;
         }

@@ -10,7 +10,7 @@ use deltaflow_model::{Code, CommitTime, EventTime};
 use deltaflow_plan::Catalog;
 use tokio::time::sleep;
 
-use crate::clients::{LATENESS, LEAF, Record, Request, SCANS};
+use crate::clients::{ACCOUNTS, LATENESS, LEAF, Record, Request, SCANS};
 use crate::cluster::Cluster;
 use crate::history::History;
 use crate::machine::{Machine, Role};
@@ -24,11 +24,13 @@ pub(crate) async fn record(record: &Record, history: &Arc<History>) {
     let (mut reader, mut ticks, mut stamps) =
         (history.log().read_after(Position::default()), Vec::new(), BTreeMap::new());
     let (mut tables, mut before) = (Tables::default(), Position::default());
+    let mut accounts = BTreeMap::new();
     for index in 0..history.len() as usize {
         let tick = reader.next().await.unwrap();
         let (time, shown_at) = (tick.position.time, history.0.lock().ticks[index].1);
         assert!(time <= shown_at.saturating_add(CLOCK_LIMIT), "tick {index} was shown at {shown_at}, but says {time}");
         stamp_scans(&tick, &mut stamps);
+        stamp_accounts(&tick, &mut accounts);
         ticks.push((time, checksum(&tick)));
 
         tick.batches.iter().for_each(|write| tables.apply(write, &before.catalog));
@@ -39,6 +41,9 @@ pub(crate) async fn record(record: &Record, history: &Arc<History>) {
         }
     }
     record.requests.iter().for_each(|request| check_request(request, &stamps));
+    for (id, stamp) in &record.accounts {
+        assert_eq!(accounts.get(id), stamp.as_ref(), "the writer of account {id} was misled");
+    }
     for (position, checksum) in &record.ticks {
         assert_eq!(ticks[position.next as usize - 1], (position.time, *checksum), "a cell read another log");
     }
@@ -99,6 +104,16 @@ fn stamp_scans(tick: &Tick, stamps: &mut BTreeMap<i64, CommitTime>) {
         for (&id, &at) in rows.column(0).words().iter().zip(rows.column(1).words()) {
             assert_eq!(stamps.insert(id, tick.position.time), None, "scan {id} was applied twice");
             assert!(EventTime(at) > seal, "scan {id} broke a seal");
+        }
+    }
+}
+
+fn stamp_accounts(tick: &Tick, stamps: &mut BTreeMap<i64, CommitTime>) {
+    for (.., rows) in tick.batches.iter().filter(|(table, ..)| *table == ACCOUNTS) {
+        for (&id, &read_at) in rows.column(0).words().iter().zip(rows.column(1).words()) {
+            let last_write = stamps.values().max().copied().unwrap_or_default();
+            assert!(last_write.as_event_time() <= EventTime(read_at), "account {id} rests on a table that had changed");
+            assert_eq!(stamps.insert(id, tick.position.time), None, "account {id} was applied twice");
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_log::{Batch, Link, Log, Origin, Position, Progress, Receipt, Writer};
+use deltaflow_log::{Batch, Link, Log, Origin, Position, Progress, Reading, Receipt, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
 use deltaflow_plan::{CatalogChange, Cut, Edit, Item, Place};
 use futures::future::join_all;
@@ -16,6 +16,9 @@ use crate::machine::{Machine, Role, any, millis, one_in, true_time};
 use crate::tables::Tables;
 
 pub(crate) const SCANS: TableId = TableId(0);
+/// Each row says when its writer read the table, or has the end of time if it did not.
+pub(crate) const ACCOUNTS: TableId = TableId(1);
+const NEVER_READ: CommitTime = CommitTime(1 << 50);
 pub(crate) const LATENESS: Duration = Duration::from_secs(60);
 /// Each cell also reads the log as this leaf would.
 pub(crate) const LEAF: Place = Place { cut: Cut { leaves: 2, mergers: 0 }, cell: 1 };
@@ -26,6 +29,8 @@ pub(crate) struct Record {
     pub(crate) requests: Vec<Request>,
     /// Each tick that a cell read, with the checksum of its rows.
     pub(crate) ticks: Vec<(Position, u64)>,
+    /// The id of each row of [`ACCOUNTS`] whose fate was told, and its stamp if it has one.
+    pub(crate) accounts: Vec<(i64, Option<CommitTime>)>,
     pub(crate) bases: Vec<(Position, Tables)>,
     /// The latest time that anyone has been told of.
     latest: CommitTime,
@@ -60,14 +65,17 @@ impl Clients {
     /// Ends when its time is up and every request has had its answer.
     pub(crate) async fn work(self) {
         let table = Arc::new(Table { retention: Some(Duration::from_secs(75)), ..scans() });
-        let change = CatalogChange { version: 0, edits: vec![Edit::Create(Item::Table(table))] };
+        let accounts = Arc::new(Table { key: vec![0], retention: None, ..some_table("accounts", ACCOUNTS.0) });
+        let edits = [table, accounts].map(|table| Edit::Create(Item::Table(table))).into();
+        let change = CatalogChange { version: 0, edits };
         while self.call(async |writer| writer.change_catalog(change.clone()).await).await.is_err() {
             sleep(millis(1..100)).await;
         }
         let scanners = [Some("truck"), Some("hub"), None].map(|name| tokio::spawn(self.clone().scanner(name)));
         let editors = [(); 2].map(|()| tokio::spawn(self.clone().editor()));
+        let tellers = [(); 2].map(|()| tokio::spawn(self.clone().teller()));
         let cells = self.cluster.those(Role::Cell).into_iter().map(|cell| tokio::spawn(self.clone().cell(cell)));
-        join_all(scanners.into_iter().chain(editors).chain(cells)).await;
+        join_all(scanners.into_iter().chain(editors).chain(tellers).chain(cells)).await;
     }
 
     /// Sends one batch, once, to this gateway.
@@ -160,6 +168,32 @@ impl Clients {
             expected.apply(&change).unwrap();
             if let Ok(Some(after)) = self.call(async |writer| writer.change_catalog(change).await).await {
                 assert_eq!(*after.catalog, expected);
+            }
+        }
+    }
+
+    /// Writes to one table: blindly, or if nobody else has since it looked, with a turn or without.
+    async fn teller(self) {
+        while Instant::now() < self.until {
+            sleep(millis(1..self.pause_ms)).await;
+            let id = {
+                let mut record = self.record.lock();
+                record.scans += 1;
+                record.scans
+            };
+            let writes = |time| vec![(ACCOUNTS, Op::Upsert, rows([(id, time)]))];
+            let write = async |writer: Writer| {
+                if one_in(3) {
+                    return writer.transact(writes(NEVER_READ)).await.map(Some);
+                }
+                let turn =
+                    if one_in(2) { Some(writer.take_turn(vec![ACCOUNTS], millis(1..1_000)).await?) } else { None };
+                let time = writer.head().await?.time;
+                sleep(millis(..any(&[5, 100, 2_000]))).await;
+                writer.transact_if(writes(time), Reading { tables: vec![ACCOUNTS], time }, turn).await
+            };
+            if let Ok(stamp) = self.call(write).await {
+                self.record.lock().accounts.push((id, stamp));
             }
         }
     }

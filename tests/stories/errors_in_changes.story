@@ -141,16 +141,6 @@ INSERT INTO hubs VALUES (1, 'a', '2027-02-30')
 ---
 ERROR:  date/time field value out of range: "2027-02-30" [datetime_overflow]
 
-UPDATE hubs SET code = 'b'
----
-ERROR:  UPDATE is not supported [not_supported]
-HINT:   INSERT the new row: it replaces the one with the same primary key.
-
-DELETE FROM hubs
----
-ERROR:  DELETE is not supported [not_supported]
-HINT:   Send the keys to POST /v1/tables/NAME/rows?op=delete.
-
 SUBSCRIBE TO codes
 ---
 ERROR:  "codes" is a view, not a materialized view [wrong_object_type]

@@ -47,6 +47,8 @@ pub(crate) enum PassedOver {
     JudgeAgain,
     /// Its bookmark is not the next revision, or its connector is gone.
     Overtaken,
+    /// A table that its guard names has been written to.
+    Outdated,
 }
 
 /// When a batch was applied. With the request itself this gives its whole answer, refused rows included.

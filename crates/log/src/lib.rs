@@ -48,7 +48,7 @@ pub use segment::{Origin, Shares, Write};
 pub use sequencer::{Sequencer, TICK};
 pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
-pub use writer::{Batch, Divert, Receipt, Refusal, Writer};
+pub use writer::{Batch, Divert, Reading, Receipt, Refusal, Turn, Writer};
 
 #[cfg(test)]
 mod tests;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry::Admission;
 use crate::lateness::ADMISSION_WINDOW;
 use crate::log::unreadable;
+use crate::sequencer::traffic::{Claim, Guard};
 use crate::share::{Accepted, Share};
 use crate::{BlobName, Bookmark};
 
@@ -45,6 +46,8 @@ pub(crate) struct Header {
 pub(crate) enum Cargo {
     Batches { tables: Vec<TableId>, batches: Vec<BatchHeader>, backlog: bool },
     Change(Arc<CatalogChange>),
+    Guarded { tables: Vec<TableId>, batch: BatchHeader, guard: Guard },
+    Claim(Claim),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -118,14 +121,27 @@ impl Header {
     /// Whether a tick at `time` may admit it. Once false of a time after `judged_at`, this is false for good.
     pub(crate) fn is_admissible(&self, time: CommitTime, catalog: &Catalog) -> bool {
         let fits = match &self.cargo {
-            Cargo::Batches { tables, .. } => tables.iter().all(|&table| catalog.table(table).is_some()),
             Cargo::Change(change) => change.version == catalog.version(),
+            _ => self.tables().iter().all(|&table| catalog.table(table).is_some()),
         };
         fits && self.judged_at < time && time <= self.admit_by()
     }
 
     pub(crate) fn batches(&self) -> &[BatchHeader] {
-        if let Cargo::Batches { batches, .. } = &self.cargo { batches } else { &[] }
+        match &self.cargo {
+            Cargo::Batches { batches, .. } => batches,
+            Cargo::Guarded { batch, .. } => std::slice::from_ref(batch),
+            Cargo::Change(_) | Cargo::Claim(_) => &[],
+        }
+    }
+
+    /// Those that it has rows for.
+    pub(crate) fn tables(&self) -> &[TableId] {
+        if let Cargo::Batches { tables, .. } | Cargo::Guarded { tables, .. } = &self.cargo { tables } else { &[] }
+    }
+
+    pub(crate) fn guard(&self) -> Option<&Guard> {
+        if let Cargo::Guarded { guard, .. } = &self.cargo { Some(guard) } else { None }
     }
 
     pub(crate) fn change(&self) -> Option<&Arc<CatalogChange>> {

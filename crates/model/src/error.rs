@@ -89,6 +89,7 @@ codes! {
     NotNull "not_null_violation" "23502",
     TooLate "too_late" "23514",
     TooEarly "too_early" "23514",
+    DuplicateKey "unique_violation" "23505",
 
     // Fix the request.
     BadRequest "bad_request" "08P01",
@@ -102,6 +103,7 @@ codes! {
     TransactionFailed "transaction_failed" "25P02",
 
     // Resend it.
+    Conflict "serialization_failure" "40001",
     Overloaded "overloaded" "53000",
     Unavailable "unavailable" "57P03",
 

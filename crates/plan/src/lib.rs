@@ -23,6 +23,7 @@ mod failures;
 mod family;
 mod frames;
 mod homes;
+mod inline;
 mod lower;
 mod node;
 mod planner;

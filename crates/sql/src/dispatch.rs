@@ -1,15 +1,15 @@
 //! Binds a statement of any kind, by handing it to the module that knows that kind.
 
-use deltaflow_model::{CommitTime, Field, Result, TableId, Type, Value, ViewId};
+use deltaflow_model::{CommitTime, Field, Result, Type, Value, ViewId};
 use deltaflow_plan::{Catalog, Item, Relation};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;
 
-use crate::bind::{Binder, Parameters, Query};
-use crate::errors::{refuse_any, unsupported};
+use crate::bind::{Binder, Parameters, Query, Writing};
+use crate::errors::unsupported;
 use crate::parse::{AccessSyntax, Syntax};
-use crate::{Description, Issue, Parsed, Session, Source, Statement, define, names, show};
+use crate::{Description, Issue, Parsed, Session, Source, Statement, Write, define, names, show};
 
 impl Parsed {
     /// Infers the types of the answer, and of the parameters that `declared` leaves open. Computes nothing.
@@ -17,10 +17,10 @@ impl Parsed {
         let mut binder = Binder::new(catalog, Parameters::Open(declared.to_vec()));
         let one_line = |name: &str| Some(vec![Field { name: name.into(), ty: Type::Text, nullable: false }]);
         let fields = match &self.syntax {
-            Syntax::Standard(statement) => match &**statement {
-                ast::Statement::Query(query) => Some(binder.query(query)?.fields),
-                ast::Statement::Insert(insert) => inserted(&mut binder, insert).map(|_| None)?,
-                _ => None,
+            Syntax::Standard(statement) => match (binder.writing(statement)?, &**statement) {
+                (Some(writing), _) => writing.returning,
+                (None, ast::Statement::Query(query)) => Some(binder.query(query)?.fields),
+                (None, _) => None,
             },
             Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
@@ -33,22 +33,26 @@ impl Parsed {
         Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields })
     }
 
-    /// `now` is what `now()` means to an `INSERT`, and to a query that is answered without a dataflow.
+    /// `now` is what `now()` means to a statement that writes, and to a query that is answered without a dataflow.
     pub fn bind(&self, catalog: &Catalog, parameters: &[(Value, Type)], now: CommitTime) -> Result<Statement> {
         let mut binder = Binder::new(catalog, Parameters::Given(parameters));
         let now = Expr::Literal(now.as_event_time().0.into(), Type::TimestampTz);
-        let select =
-            |query: Query| Ok(Statement::Select { source: Source::of(&query, catalog, &now)?, fields: query.fields });
+        let select = |query: Query, locks| {
+            Ok(Statement::Select { source: Source::of(&query, catalog, &now)?, fields: query.fields, locks })
+        };
         match &self.syntax {
-            Syntax::Standard(statement) => match &**statement {
-                ast::Statement::Query(query) => select(binder.query(query)?),
-                ast::Statement::Insert(insert) => {
-                    binder.now = now.clone();
-                    let (table, rows) = inserted(&mut binder, insert)?;
-                    Ok(Statement::Insert { table, source: Source::of(&rows, catalog, &now)? })
+            Syntax::Standard(statement) => {
+                binder.now = now.clone();
+                if let Some(Writing { table, verb, relation, returning }) = binder.writing(statement)? {
+                    let source = Source::unordered(&relation, &now)?;
+                    return Ok(Statement::Write(Write { table, verb, source, returning }));
                 }
-                other => definition(catalog, other),
-            },
+                binder.now = Expr::Now;
+                match &**statement {
+                    ast::Statement::Query(query) => select(binder.query(query)?, binder.locks),
+                    other => definition(catalog, other),
+                }
+            }
             Syntax::FinalView(view) => define::create_view(catalog, view, true),
             Syntax::Subscribe { views, after, copy } => {
                 Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })
@@ -60,7 +64,7 @@ impl Parsed {
                 Ok(Statement::Explain { relation: definition_of(catalog, name)?, verbose: *verbose })
             }
             Syntax::Access(access) => define::access(catalog, access),
-            Syntax::List(listing) => select(show::list(catalog, listing)?),
+            Syntax::List(listing) => select(show::list(catalog, listing)?, false),
             Syntax::Session(session) => Ok(Statement::Session(session.clone())),
         }
     }
@@ -77,30 +81,8 @@ fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement
             Err(unsupported("CREATE INDEX")
                 .with_hint("Leave it out: views build and share the indexes that they need."))
         }
-        ast::Statement::Update(_) => {
-            Err(unsupported("UPDATE").with_hint("INSERT the new row: it replaces the one with the same primary key."))
-        }
-        ast::Statement::Delete(_) => {
-            Err(unsupported("DELETE").with_hint("Send the keys to POST /v1/tables/NAME/rows?op=delete."))
-        }
         other => Err(unsupported(format_args!("{} ...", other.to_string().split(' ').take(2).join(" ")))),
     }
-}
-
-fn inserted(binder: &mut Binder<'_>, insert: &ast::Insert) -> Result<(TableId, Query)> {
-    if insert.on.is_some() {
-        return Err(unsupported("ON CONFLICT").with_hint("Leave it out: a row replaces the one with the same key."));
-    }
-    refuse_any(&[(insert.returning.is_some(), "RETURNING")])?;
-    let (ast::TableObject::TableName(name), Some(source)) = (&insert.table, &insert.source) else {
-        return Err(unsupported("this form of INSERT"));
-    };
-    let item = names::look_up(binder.catalog, &names::relation(name)?)?;
-    let table = item.as_table().ok_or_else(|| names::wrong_kind(item, "table"))?;
-    let listed = insert.columns.iter().map(|column| names::parts(column).join(".")).collect_vec();
-    let targets = names::columns_of(table, &listed)?;
-    let relation = binder.inserted(table, (!targets.is_empty()).then_some(&targets), source)?;
-    Ok((table.id, Query::unordered(relation, table.fields.clone())))
 }
 
 fn subscribed(catalog: &Catalog, views: &[ast::ObjectName]) -> Result<Vec<ViewId>> {

@@ -16,6 +16,8 @@ mod show;
 mod source;
 mod statement;
 mod types;
+mod write;
 
 pub use parse::{Parsed, parse};
 pub use statement::{Description, Issue, Session, Source, Statement};
+pub use write::{Effect, Verb, Write};

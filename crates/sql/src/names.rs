@@ -1,5 +1,7 @@
 //! How names are spelled, and what the catalog holds under them.
 
+use std::sync::Arc;
+
 use deltaflow_model::{Code, Error, Result, Table};
 use deltaflow_plan::{Catalog, Item};
 use itertools::Itertools;
@@ -45,6 +47,11 @@ pub(crate) fn look_up<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Item> 
         let error = Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
         suggest(error, name, catalog.items().map(Item::name))
     })
+}
+
+pub(crate) fn table<'a>(catalog: &'a Catalog, name: &ObjectName) -> Result<&'a Arc<Table>> {
+    let item = look_up(catalog, &relation(name)?)?;
+    item.as_table().ok_or_else(|| wrong_kind(item, "table"))
 }
 
 /// Adds a hint if one of the `known` names is likely to be what was meant.

@@ -23,6 +23,11 @@ impl Source {
             None => Self::Query { relation: query.relation.clone(), order: query.order.clone() },
         })
     }
+
+    pub(crate) fn unordered(relation: &Relation, now: &Expr) -> Result<Self> {
+        let query = || Self::Query { relation: relation.clone(), order: Vec::new() };
+        Ok(evaluate(relation, now)?.map_or_else(query, Self::Rows))
+    }
 }
 
 /// The rows of a relation that only filters and projects constants, in the order that they were written.

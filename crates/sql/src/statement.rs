@@ -1,7 +1,9 @@
 //! What a statement asks for, once every name in it is resolved and every type is known.
 
-use deltaflow_model::{Chunk, CommitTime, Field, SortKey, TableId, Type, ViewId};
+use deltaflow_model::{Chunk, CommitTime, Field, SortKey, Type, ViewId};
 use deltaflow_plan::{Edit, Relation};
+
+use crate::Write;
 
 #[derive(Debug)]
 pub enum Statement {
@@ -14,13 +16,11 @@ pub enum Statement {
     Select {
         fields: Vec<Field>,
         source: Source,
+        /// It says `FOR UPDATE` or `FOR SHARE`.
+        locks: bool,
     },
-    /// Upserts rows that have the table's columns, in its order and of its types. Nothing has checked them for nulls
-    /// or lateness yet.
-    Insert {
-        table: TableId,
-        source: Source,
-    },
+    /// `INSERT`, `UPDATE` or `DELETE`.
+    Write(Write),
     /// With `copy`, it was wrapped in `COPY (...) TO STDOUT`.
     Subscribe {
         views: Vec<ViewId>,

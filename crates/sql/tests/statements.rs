@@ -2,7 +2,7 @@
 
 use deltaflow_model::{CommitTime, Result, Type, Value};
 use deltaflow_plan::Catalog;
-use deltaflow_sql::{Session, Source, Statement, parse};
+use deltaflow_sql::{Session, Source, Statement, Write, parse};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id int PRIMARY KEY, name varchar(9), price numeric(6, 2), seen timestamptz);
@@ -23,7 +23,7 @@ fn bind(sql: &str, parameters: &[(Value, Type)]) -> Result<Statement> {
 
 fn source(sql: &str) -> Source {
     match bind(sql, &[]).unwrap() {
-        Statement::Select { source, .. } | Statement::Insert { source, .. } => source,
+        Statement::Select { source, .. } | Statement::Write(Write { source, .. }) => source,
         other => panic!("{other:?}"),
     }
 }
@@ -52,7 +52,7 @@ fn a_parameter_takes_the_type_that_its_place_calls_for() {
 #[test]
 fn an_insert_computes_its_rows_at_once() {
     let statement = bind("INSERT INTO t (seen, id) VALUES (now(), $1 + 1)", &[(6.into(), Type::Int8)]);
-    let Ok(Statement::Insert { source: Source::Rows(rows), .. }) = statement else { panic!("{statement:?}") };
+    let Ok(Statement::Write(Write { source: Source::Rows(rows), .. })) = statement else { panic!("{statement:?}") };
     let row: Vec<Value> = rows.row(0).map(|value| value.to_value()).collect();
     assert_eq!(row, [7.into(), Value::Null, Value::Null, 1_000_000.into()]);
 }

@@ -116,7 +116,9 @@ impl Rig {
     /// Waits for the answer to a one-off query, and gives its types too. Gives nothing if it needs no dataflow.
     pub fn query(&mut self, id: ViewId, sql: &str) -> Result<Option<(Vec<Type>, Changes)>> {
         let statement = deltaflow_sql::parse(sql)?.remove(0).bind(self.catalog(), &[], self.time())?;
-        let Statement::Select { source: Source::Query { relation, .. }, fields } = statement else { return Ok(None) };
+        let Statement::Select { source: Source::Query { relation, .. }, fields, .. } = statement else {
+            return Ok(None);
+        };
         let (graph, plan) = self.position.planner.query(&relation, self.is_whole().then_some(self.time()))?;
         self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() });
         self.wait_until(|rig| rig.history.contains_key(&id));

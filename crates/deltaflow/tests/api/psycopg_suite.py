@@ -96,7 +96,7 @@ class Transactions(Case):
         self.assertRows(self.other, "SELECT * FROM total", [(1010,)])
 
     def test_what_cannot_be_honoured_is_refused(self):
-        for statement in "BEGIN ISOLATION LEVEL SERIALIZABLE", "SAVEPOINT s":
+        for statement in "BEGIN ISOLATION LEVEL REPEATABLE READ", "SAVEPOINT s":
             self.assertRaises(errors.FeatureNotSupported, self.other.execute, statement)
         self.connection.execute("INSERT INTO t VALUES (2, 2)")
         self.assertRaises(errors.FeatureNotSupported, self.connection.execute, "SUBSCRIBE total")

@@ -3,9 +3,9 @@
 //! Invariant: no arm here is a wildcard, so a new kind of statement doesn't compile until it has been given a place.
 //! What is judged is the bound statement and not its text, so it makes no difference how a table came to be read.
 
-use deltaflow_model::{Result, TableId, ViewId};
+use deltaflow_model::{Result, ViewId};
 use deltaflow_plan::{Catalog, Operator, Privilege, Relation};
-use deltaflow_sql::{Source, Statement};
+use deltaflow_sql::{Source, Statement, Verb, Write};
 
 use super::Rights;
 
@@ -17,8 +17,14 @@ impl Rights {
             Statement::Session(_) => Ok(()),
             Statement::Select { source, .. } => self.check_source(source, catalog),
             Statement::Subscribe { views, .. } => views.iter().try_for_each(|&view| self.check_view(view, catalog)),
-            Statement::Insert { table, source } => {
-                self.check_table(Privilege::Insert, *table, catalog)?;
+            Statement::Write(Write { table, verb, source, .. }) => {
+                let privileges: &[Privilege] = match verb {
+                    Verb::Insert | Verb::Merge { updates: false } => &[Privilege::Insert],
+                    Verb::Merge { updates: true } => &[Privilege::Insert, Privilege::Update],
+                    Verb::Update { .. } => &[Privilege::Update],
+                    Verb::Delete => &[Privilege::Delete],
+                };
+                privileges.iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
                 self.check_source(source, catalog)
             }
             // A plan shows what it shares with other views.
@@ -41,10 +47,6 @@ impl Rights {
             Source::View(view) => self.check_view(*view, catalog),
             Source::Query { relation, .. } => self.check_query(relation, catalog),
         }
-    }
-
-    fn check_table(&self, privilege: Privilege, table: TableId, catalog: &Catalog) -> Result<()> {
-        catalog.table(table).map_or_else(|| self.check_admin(), |table| self.check(privilege, &table.name))
     }
 
     fn check_view(&self, view: ViewId, catalog: &Catalog) -> Result<()> {

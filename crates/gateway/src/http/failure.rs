@@ -50,7 +50,9 @@ impl From<Error> for Failure {
             Code::Unauthorized => StatusCode::UNAUTHORIZED,
             Code::Forbidden => StatusCode::FORBIDDEN,
             Code::UndefinedTable => StatusCode::NOT_FOUND,
-            Code::SequenceConflict | Code::AlreadyApplied | Code::ViewSuspended => StatusCode::CONFLICT,
+            Code::Conflict | Code::SequenceConflict | Code::AlreadyApplied | Code::ViewSuspended => {
+                StatusCode::CONFLICT
+            }
             Code::HistoryGone => StatusCode::GONE,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,

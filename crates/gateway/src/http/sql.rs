@@ -45,24 +45,27 @@ pub(super) async fn run(
 
 async fn run_script(script: String, mut session: Session) -> Result<Answer> {
     let calls = session::parse(script).await?;
-    if calls.is_empty() {
+    let Some((last, earlier)) = calls.split_last() else {
         return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));
+    };
+    for call in earlier {
+        answerable(session.execute_unseen(call).await?)?;
     }
-    let mut last = None;
-    for call in &calls {
-        last = match session.execute(call).await? {
-            Outcome::Rows(answer) => Some(answer),
-            Outcome::Done(_) | Outcome::Deallocate { .. } => None,
-            Outcome::Subscribe(_) => {
-                let error = Error::new(Code::NotSupported, "SUBSCRIBE never ends, so it can't be answered here");
-                return Err(error.with_hint("Use GET /v1/subscribe?views=..., or the PostgreSQL protocol."));
-            }
-        };
-    }
+    let answer = answerable(session.execute_last(last).await?)?;
     if session.block() != Block::Outside {
         let error = Error::new(Code::BadRequest, "the script ends inside a transaction, which has been rolled back");
         return Err(error.with_hint("End it with COMMIT: a transaction can't span requests."));
     }
-    session.finish().await?;
-    Ok(last.unwrap_or_else(|| Answer { time: session.time(), fields: Vec::new(), rows: Chunk::empty(&[]) }))
+    Ok(answer.unwrap_or_else(|| Answer { time: session.time(), fields: Vec::new(), rows: Chunk::empty(&[]) }))
+}
+
+fn answerable(outcome: Outcome) -> Result<Option<Answer>> {
+    match outcome {
+        Outcome::Rows(answer) | Outcome::Returned(answer, _) => Ok(Some(answer)),
+        Outcome::Done(_) | Outcome::Deallocate { .. } => Ok(None),
+        Outcome::Subscribe(_) => {
+            let error = Error::new(Code::NotSupported, "SUBSCRIBE never ends, so it can't be answered here");
+            Err(error.with_hint("Use GET /v1/subscribe?views=..., or the PostgreSQL protocol."))
+        }
+    }
 }

@@ -12,7 +12,7 @@ use super::extended::{Portal, Prepared};
 use super::rows::{Cursor, Formats};
 use super::{Socket, Stop, error_info, receive};
 use crate::Gateway;
-use crate::session::{self, Block, MOST_SCRIPT_BYTES, Outcome, Session};
+use crate::session::{self, Block, Call, MOST_SCRIPT_BYTES, Outcome, Session};
 
 pub(super) struct Connection {
     pub socket: Socket,
@@ -85,11 +85,7 @@ impl Connection {
             return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
         for (position, call) in calls.iter().enumerate() {
-            let outcome = self.session.execute(call).await?;
-            // So that a client is not told "INSERT 0 1" and then that it failed.
-            if position + 1 == calls.len() {
-                self.session.finish().await?;
-            }
+            let outcome = self.run_call(call, position + 1 == calls.len()).await?;
             if let Some(fields) = super::rows::columns(&outcome) {
                 self.queue(Formats::default().describe(&fields)).await?;
             }
@@ -100,10 +96,17 @@ impl Connection {
         Ok(())
     }
 
+    /// A request commits before its last statement is answered, so that a client is not told "UPDATE 1" and then that
+    /// it failed.
+    pub(super) async fn run_call(&mut self, call: &Call, is_last: bool) -> Result<Outcome, Stop> {
+        Ok(if is_last { self.session.execute_last(call).await? } else { self.session.execute(call).await? })
+    }
+
     /// Answers in full, unless there are rows, which the client may want a few at a time.
     pub(super) async fn begin_answer(&mut self, outcome: Outcome, formats: Formats) -> Result<Option<Cursor>, Stop> {
         match outcome {
-            Outcome::Rows(answer) => return Ok(Some(Cursor::new(answer, formats))),
+            Outcome::Rows(answer) => return Ok(Some(Cursor::new(answer, formats, "SELECT"))),
+            Outcome::Returned(answer, tag) => return Ok(Some(Cursor::new(answer, formats, tag))),
             Outcome::Done(tag) => self.complete(tag).await?,
             Outcome::Subscribe(subscribe) => match self.subscribe(subscribe, formats).await? {},
             Outcome::Deallocate { name, tag } => {

@@ -10,7 +10,8 @@ use deltaflow_sql::Parsed;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
-    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, MESSAGE_TYPE_BYTE_SYNC, Parse, ParseComplete,
+    TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::EmptyQueryResponse;
 
@@ -109,7 +110,14 @@ impl Connection {
             Stage::Done => return Err(Error::new(Code::BadRequest, "the portal has been run already").into()),
             Stage::Listing(cursor) => Some(cursor),
             Stage::Bound(call) => {
-                let outcome = self.session.execute(&call).await?;
+                let is_last = self.socket.read_buffer().first() == Some(&MESSAGE_TYPE_BYTE_SYNC);
+                if is_last && columns.is_some() && call.parsed.writes() {
+                    // Once it has committed, it is too late to refuse.
+                    let declared = call.parameters.iter().map(|&(_, ty)| Some(ty)).collect();
+                    let description = self.session.describe(call.parsed.clone(), declared).await?;
+                    check_unchanged(columns.as_deref(), description.fields.as_deref())?;
+                }
+                let outcome = self.run_call(&call, is_last && call.parsed.writes()).await?;
                 check_unchanged(columns.as_deref(), rows::columns(&outcome).as_deref())?;
                 self.begin_answer(outcome, formats).await?
             }

@@ -26,12 +26,14 @@ pub(super) struct Cursor {
     answer: Answer,
     listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
     formats: Formats,
+    /// What the number of rows follows, at the end.
+    tag: &'static str,
 }
 
 /// The columns that a statement answers with, unless it has none.
 pub(super) fn columns(outcome: &Outcome) -> Option<Vec<Field>> {
     match outcome {
-        Outcome::Rows(answer) => Some(answer.fields.clone()),
+        Outcome::Rows(answer) | Outcome::Returned(answer, _) => Some(answer.fields.clone()),
         Outcome::Subscribe(subscribe) => subscribe::columns(subscribe),
         Outcome::Done(_) | Outcome::Deallocate { .. } => None,
     }
@@ -40,7 +42,7 @@ pub(super) fn columns(outcome: &Outcome) -> Option<Vec<Field>> {
 impl Connection {
     /// Sends the rest of the answer, or at `most` so many rows of it.
     pub(super) async fn send_rows(&mut self, cursor: &mut Cursor, most: Option<usize>) -> Result<(), Stop> {
-        let Cursor { answer: Answer { rows, fields, .. }, listing, formats } = cursor;
+        let Cursor { answer: Answer { rows, fields, .. }, listing, formats, tag } = cursor;
         let (mut piece, mut count) = (Vec::new(), 0);
         for row in listing.take(most.unwrap_or(usize::MAX)) {
             formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &mut piece);
@@ -54,14 +56,14 @@ impl Connection {
         if Some(count) == most {
             self.queue(Backend::PortalSuspended(PortalSuspended::new())).await
         } else {
-            self.complete(format!("SELECT {count}")).await
+            self.complete(format!("{tag} {count}")).await
         }
     }
 }
 
 impl Cursor {
-    pub(super) fn new(answer: Answer, formats: Formats) -> Self {
-        Self { listing: Box::new(answer.listing()), answer, formats }
+    pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str) -> Self {
+        Self { listing: Box::new(answer.listing()), answer, formats, tag }
     }
 }
 

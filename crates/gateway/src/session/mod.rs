@@ -1,11 +1,15 @@
 //! Carries out one client's statements, for either protocol.
 //!
-//! Invariant: what a transaction defines and inserts is held here, unseen by others, until it commits. Outside `BEGIN`
+//! Invariant: what a transaction defines and changes is held here, unseen by others, until it commits. Outside `BEGIN`
 //! and `COMMIT`, a run of such statements is a transaction too, which commits at the next read or at
 //! [`Session::finish`]. Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED` does.
 //! See `journal/transactions-held-in-the-gateway.md`.
 
+mod basis;
+mod changes;
+mod commit;
 mod overlay;
+mod rows;
 mod settings;
 mod tokens;
 mod transaction;
@@ -13,13 +17,13 @@ mod transaction;
 use std::sync::Arc;
 
 use deltaflow_log::Position;
-use deltaflow_model::{Code, CommitTime, Error, Field, Result, TableId, Type, Value, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value, ViewId};
 use deltaflow_plan::{View, explain};
-use deltaflow_sql::{Description, Parsed, Session as Control, Source, Statement};
+use deltaflow_sql::{Description, Parsed, Session as Control, Source, Statement, Write};
 use tokio::sync::watch;
 
 pub(crate) use self::settings::Settings;
-use self::transaction::Transaction;
+use self::transaction::{Step, Transaction};
 use crate::Gateway;
 use crate::access::Caller;
 use crate::offload::offload;
@@ -61,6 +65,8 @@ pub(crate) enum Outcome {
     /// The command's tag, as PostgreSQL words it.
     Done(String),
     Rows(Answer),
+    /// The rows of `RETURNING`, and the tag that their number is to follow.
+    Returned(Answer, &'static str),
     Subscribe(Subscribe),
     /// Forget the prepared statement of this name, or all of them.
     Deallocate {
@@ -107,14 +113,36 @@ impl Session {
 
     /// After an error from here, or from anywhere else in the client's request, call [`Self::fail`].
     pub(crate) async fn execute(&mut self, call: &Call) -> Result<Outcome> {
+        self.perform(call, true).await
+    }
+
+    /// The same, for a statement whose outcome the client will never see. So a commit is free to give it another.
+    pub(crate) async fn execute_unseen(&mut self, call: &Call) -> Result<Outcome> {
+        self.perform(call, false).await
+    }
+
+    /// Executes the last statement of a request, and [finishes](Self::finish) that before giving the outcome.
+    pub(crate) async fn execute_last(&mut self, call: &Call) -> Result<Outcome> {
+        let steps = self.transaction.steps.len();
+        let outcome = self.perform(call, self.block != Block::Outside).await?;
+        let has_read = matches!(self.transaction.steps.get(steps), Some(Step::Read { .. }));
+        let mut outcome = self.conclude().await?.filter(|_| has_read).unwrap_or(outcome);
+        if let Outcome::Returned(answer, _) = &mut outcome {
+            answer.time = answer.time.max(self.time());
+        }
+        Ok(outcome)
+    }
+
+    async fn perform(&mut self, call: &Call, is_told: bool) -> Result<Outcome> {
         match self.bind(call).await? {
             Statement::Session(control) => self.control(control).await,
             Statement::Define { tag, edits } => {
                 self.transaction.define(call.clone(), edits)?;
                 Ok(Outcome::Done(tag.into()))
             }
-            Statement::Insert { table, source } => self.insert(table, source).await,
-            Statement::Select { fields, source } => self.read(fields, source).await.map(Outcome::Rows),
+            statement @ (Statement::Select { .. } | Statement::Write(_)) => {
+                self.touch_rows(call, statement, self.time(), is_told).await
+            }
             Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
             Statement::Issue(issue) => self.issue(call, issue).await.map(Outcome::Rows),
             Statement::Explain { relation, verbose } => {
@@ -146,11 +174,16 @@ impl Session {
 
     /// Ends a client's request: commits what it holds, unless that is for a `COMMIT` to do.
     pub(crate) async fn finish(&mut self) -> Result<()> {
-        if self.block == Block::Outside {
-            self.transaction.commit().await?;
-            self.settle(self.settings_on_commit.clone());
+        self.conclude().await.map(drop)
+    }
+
+    async fn conclude(&mut self) -> Result<Option<Outcome>> {
+        if self.block != Block::Outside {
+            return Ok(None);
         }
-        Ok(())
+        let last = self.commit().await?;
+        self.settle(self.settings_on_commit.clone());
+        Ok(last)
     }
 
     /// Rolls back, and if a block is open, leaves it failed.
@@ -190,8 +223,8 @@ impl Session {
                 ending @ Ok(Statement::Session(Control::Commit | Control::Rollback)) => return ending,
                 _ if self.block == Block::Failed => return Err(aborted()),
                 held @ Ok(Statement::Session(_) | Statement::Define { .. }) => return held,
-                held @ Ok(Statement::Insert { source: Source::Rows(_), .. }) => return held,
-                Ok(Statement::Select { .. } | Statement::Subscribe { .. }) => self.finish().await?,
+                held @ Ok(Statement::Write(Write { source: Source::Rows(_), .. })) => return held,
+                Ok(Statement::Select { locks: false, .. } | Statement::Subscribe { .. }) => self.finish().await?,
                 _ => {}
             }
         }
@@ -200,6 +233,7 @@ impl Session {
     }
 
     async fn control(&mut self, control: Control) -> Result<Outcome> {
+        let was_serializable = self.settings.is_serializable();
         let tag = match control {
             Control::Set { name, value, local } => {
                 self.settings.set(&name, value.as_deref())?;
@@ -234,40 +268,15 @@ impl Session {
                 "ROLLBACK"
             }
         };
+        if self.transaction.has_read && self.settings.is_serializable() != was_serializable {
+            return Err(Error::new(Code::NotSupported, "the isolation level must be set before any query"));
+        }
         Ok(Outcome::Done(tag.into()))
     }
 
     fn settle(&mut self, settings: Settings) {
         (self.settings_on_commit, self.settings_on_rollback) = (settings.clone(), settings.clone());
         self.settings = settings;
-    }
-
-    async fn insert(&mut self, table: TableId, source: Source) -> Result<Outcome> {
-        let table = self.transaction.catalog().table(table).expect("it was just bound").clone();
-        let rows = self.read(table.fields.clone(), source).await?;
-        self.transaction.insert(table, &rows).map(|count| Outcome::Done(format!("INSERT 0 {count}")))
-    }
-
-    async fn read(&self, fields: Vec<Field>, source: Source) -> Result<Answer> {
-        let (gateway, transaction, head) = (&self.gateway, &self.transaction, self.transaction.head());
-        let (relation, order) = match source {
-            Source::Rows(rows) => return Ok(Answer { time: head.time, fields, rows }),
-            Source::Query { relation, order } => (relation, order),
-            Source::View(id) => {
-                let view = self.view(id);
-                if transaction.is_empty() {
-                    let answer = self.interruptible(gateway.read_view(head, &view, None)).await?;
-                    return Ok(Answer { fields, ..answer });
-                }
-                (view.relation.clone(), view.order.clone())
-            }
-        };
-        // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
-        let relation = overlay::apply(&relation, transaction);
-        let rights = gateway.rights(&self.caller)?;
-        rights.check_query(&relation, transaction.catalog())?;
-        let content = self.interruptible(gateway.query(head, relation, &rights)).await?;
-        Ok(Answer::sorted(content, fields, order).await)
     }
 
     fn subscribe(&self, views: &[ViewId], after: Option<CommitTime>, copy: bool) -> Result<Subscribe> {

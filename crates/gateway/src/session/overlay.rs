@@ -1,13 +1,11 @@
 //! Lets a transaction read its own changes, though no worker knows of them.
 //!
-//! The query is rewritten to mention only what is committed. A table that the transaction inserted into becomes that
-//! table with the new rows as a constant; a materialized view that this affects, or that is new, becomes its query.
-
-use std::sync::Arc;
+//! The query is rewritten to mention only what is committed. A table that the transaction has changed becomes that
+//! table less one constant and plus another; a materialized view that this affects, or that is new, becomes its query.
 
 use deltaflow_model::{Chunk, Table, ValueRef};
 use deltaflow_plan::{JoinType, Operator, Relation};
-use deltaflow_scalar::Expr;
+use deltaflow_scalar::{Comparison, Expr};
 use foldhash::HashMap;
 
 use super::Transaction;
@@ -41,12 +39,11 @@ impl Overlay<'_> {
         let committed = &transaction.head().catalog;
         match part.operator() {
             Operator::Table(table) => {
-                let inserted = transaction.inserted(table);
-                match (committed.table(table.id), inserted) {
-                    (Some(_), None) => part.clone(),
-                    (Some(_), Some(rows)) => upsert(part, table, constant(table, &rows)),
-                    (None, rows) => constant(table, &rows.unwrap_or_else(|| Chunk::empty(&table.layouts()))),
-                }
+                let old = match committed.table(table.id) {
+                    Some(_) => part.clone(),
+                    None => constant(table, &Chunk::empty(&table.layouts())),
+                };
+                transaction.changes.net(&table.name).map_or(old.clone(), |net| changed(old, table, &net))
             }
             Operator::View { id, types } => {
                 let query = &transaction.catalog().view(*id).expect("it was just bound").relation;
@@ -59,25 +56,25 @@ impl Overlay<'_> {
     }
 }
 
-/// Of several rows with one key, the last stands.
-fn constant(table: &Arc<Table>, rows: &Chunk) -> Relation {
-    let mut rows = rows.gather(&rows.positions().rev().collect::<Vec<_>>());
-    if !table.key.is_empty() {
-        rows = rows.gather(&rows.group(table.key.iter().copied()).0);
-    }
-    let types = table.fields.iter().map(|field| field.ty).collect();
-    let rows = (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect()).collect();
-    Operator::Constant { types, rows }.into()
+fn changed(old: Relation, table: &Table, net: &Chunk) -> Relation {
+    let kept = if !table.key.is_empty() {
+        let touched = constant(table, &net.with_diffs(vec![1; net.len()]));
+        let same =
+            |&key: &usize| old.column(key).compare(Comparison::Eq, Expr::Column(old.width() + key, old.types()[key]));
+        let on = Expr::and(table.key.iter().map(same));
+        old.join(touched, JoinType::Anti, on)
+    } else if net.diffs().iter().any(|&diff| diff < 0) {
+        Operator::Except { left: old, right: constant(table, &net.negate()), all: true }.into()
+    } else {
+        old
+    };
+    Operator::Union { inputs: vec![kept, constant(table, net)] }.into()
 }
 
-fn upsert(old: &Relation, table: &Table, new: Relation) -> Relation {
-    let same = |&key: &usize| {
-        let sides = vec![old.column(key), Expr::Column(old.width() + key, old.types()[key])];
-        Expr::call("=", sides).expect("every type has equality")
-    };
-    let kept = match table.key.as_slice() {
-        [] => old.clone(),
-        key => old.clone().join(new.clone(), JoinType::Anti, Expr::And(key.iter().map(same).collect())),
-    };
-    Operator::Union { inputs: vec![kept, new] }.into()
+/// Each copy of the rows that have a positive diff.
+fn constant(table: &Table, rows: &Chunk) -> Relation {
+    let types = table.fields.iter().map(|field| field.ty).collect();
+    let copies =
+        |row| std::iter::repeat_n(rows.row(row).map(ValueRef::to_value).collect(), rows.diffs()[row].max(0) as usize);
+    Operator::Constant { types, rows: (0..rows.len()).flat_map(copies).collect() }.into()
 }

@@ -12,6 +12,8 @@ use deltaflow_scalar::Interval;
 /// Enough for any driver, and a bound on what one connection can make us keep.
 const MOST_SETTINGS: usize = 256;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
+const ISOLATION: &str = "transaction_isolation";
+const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 
 #[derive(Clone, Default)]
 pub(crate) struct Settings {
@@ -33,7 +35,7 @@ const SETTINGS: &[Setting] = &[
     fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]).reported(),
     free("client_min_messages", "notice"),
     fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy"]).reported(),
-    fixed("default_transaction_isolation", "read committed", &[]),
+    free(DEFAULT_ISOLATION, "read committed"),
     fixed("default_transaction_read_only", "off", &["false"]).reported(),
     fixed("extra_float_digits", "1", &["2", "3"]),
     fixed("in_hot_standby", "off", &[]).reported(),
@@ -47,7 +49,7 @@ const SETTINGS: &[Setting] = &[
     fixed("standard_conforming_strings", "on", &["true"]).reported(),
     free(STATEMENT_TIMEOUT, "0"),
     fixed("TimeZone", "UTC", &["etc/utc", "gmt", "z", "0", "+00:00"]).reported(),
-    fixed("transaction_isolation", "read committed", &[]),
+    free(ISOLATION, "read committed"),
     fixed("transaction_read_only", "off", &["false"]),
 ];
 
@@ -58,7 +60,8 @@ impl Settings {
     }
 
     pub(crate) fn get(&self, name: &str) -> Result<&str> {
-        let changed = self.changed.get(name).map(String::as_str);
+        let inherited = || self.changed.get(DEFAULT_ISOLATION).filter(|_| name == ISOLATION);
+        let changed = self.changed.get(name).or_else(inherited).map(String::as_str);
         changed.or_else(|| find(name).map(|setting| setting.default)).ok_or_else(|| unrecognized(name))
     }
 
@@ -74,6 +77,14 @@ impl Settings {
                     return Err(Error::new(Code::NotSupported, message));
                 }
             }
+            (_, Some(value)) if name == ISOLATION || name == DEFAULT_ISOLATION => {
+                let level = value.to_lowercase();
+                if !matches!(&*level, "read committed" | "serializable") {
+                    return Err(Error::new(Code::NotSupported, format!("isolation level {level} is not supported"))
+                        .with_hint("Use READ COMMITTED or SERIALIZABLE."));
+                }
+                self.changed.insert(name.into(), level);
+            }
             (_, Some(value)) if name == STATEMENT_TIMEOUT && timeout(value).is_none() => {
                 let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
                 return Err(Error::new(Code::InvalidArgument, message).with_hint("Give milliseconds, or such as '5s'."));
@@ -82,6 +93,10 @@ impl Settings {
             (_, Some(value)) => _ = self.changed.insert(name.into(), value.into()),
         }
         Ok(())
+    }
+
+    pub(crate) fn is_serializable(&self) -> bool {
+        self.get(ISOLATION) == Ok("serializable")
     }
 
     pub(crate) fn statement_timeout(&self) -> Option<Duration> {

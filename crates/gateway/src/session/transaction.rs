@@ -1,45 +1,52 @@
-//! What a session has defined and inserted, but not yet committed.
+//! What a session has defined and changed, but not yet committed.
 //!
-//! Invariant: `catalog` is the catalog at `head` with `edits` made, and `edits` are what `definitions` mean there. A
-//! commit is one catalog change for all the definitions, and then one stamp for all the rows.
+//! Invariant: `catalog` is the catalog at `head` with `edits` made, and `edits` are what the definitions among `steps`
+//! mean there. A commit is one catalog change for all the definitions, and then one stamp for all the rows.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltaflow_log::Position;
-use deltaflow_model::{Chunk, Code, Error, Op, Result, Table, ValueRef};
-use deltaflow_plan::{Catalog, CatalogChange, Edit, Item, choose_plans};
+use deltaflow_log::{Position, Turn};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
+use deltaflow_plan::{Catalog, CatalogChange, Edit, choose_plans};
 use deltaflow_sql::Statement;
 
 use super::Call;
+use super::basis::Basis;
+use super::changes::Changes;
 use crate::Gateway;
 use crate::access::Caller;
-use crate::budget::Share;
-use crate::decode::{MOST_BYTES, MOST_ROWS};
 use crate::offload::offload;
-use crate::read::Answer;
 
 /// Each lost race is another's change made, so this many means a storm of them.
 const MOST_RACES: usize = 100;
-const MOST_DEFINITIONS: usize = 100_000;
+/// Of the steps that keep their statement's syntax.
+const MOST_CALLS: usize = 100_000;
 
 pub(super) struct Transaction {
     gateway: Gateway,
     caller: Caller,
     head: Position,
     catalog: Catalog,
-    definitions: Vec<Call>,
     edits: Vec<Edit>,
-    /// By name, since a table that is not yet committed may still be given another id.
-    inserts: BTreeMap<String, Inserts>,
-    row_count: usize,
-    share: Share,
+    definitions: Vec<Call>,
+    pub changes: Changes,
+    pub basis: Basis,
+    pub steps: Vec<Step>,
+    calls: usize,
+    /// Whether any statement has asked the cells for rows.
+    pub has_read: bool,
 }
 
-struct Inserts {
-    table: Arc<Table>,
-    /// In the order of their statements, with each copy of a row listed.
-    chunks: Vec<Chunk>,
+/// One statement, as it takes to run it again.
+pub(super) enum Step {
+    Define(Call),
+    Insert(Arc<Table>, Chunk),
+    /// It has read tables. `told` is a digest of its outcome, if the client is given that.
+    Read {
+        call: Call,
+        now: CommitTime,
+        told: Option<u64>,
+    },
 }
 
 impl Transaction {
@@ -48,13 +55,14 @@ impl Transaction {
     }
 
     fn empty(gateway: Gateway, caller: Caller, head: Position) -> Self {
-        let (catalog, share) = (Catalog::clone(&head.catalog), gateway.budget.empty_share());
-        let (definitions, edits, inserts) = Default::default();
-        Self { gateway, caller, head, catalog, definitions, edits, inserts, row_count: 0, share }
+        let (catalog, changes) = (Catalog::clone(&head.catalog), Changes::new(gateway.budget.empty_share()));
+        let (edits, definitions, basis, steps, calls, has_read) = Default::default();
+        Self { gateway, caller, head, catalog, edits, definitions, changes, basis, steps, calls, has_read }
     }
 
+    /// Whether a commit would change nothing.
     pub(super) fn is_empty(&self) -> bool {
-        self.definitions.is_empty() && self.inserts.is_empty()
+        self.definitions.is_empty() && self.changes.is_empty()
     }
 
     pub(super) fn head(&self) -> &Position {
@@ -65,15 +73,18 @@ impl Transaction {
         &self.catalog
     }
 
-    /// The rows that it has inserted into `table`, oldest first.
-    pub(super) fn inserted(&self, table: &Table) -> Option<Chunk> {
-        self.inserts.get(&table.name).map(|inserts| Chunk::concat(&inserts.chunks))
+    pub(super) fn edits(&self) -> &[Edit] {
+        &self.edits
+    }
+
+    pub(super) async fn bind(&self, call: &Call) -> Result<Statement> {
+        self.bind_at(call, self.head.time).await
     }
 
     /// The one way from a text to a statement, which is why the caller's rights are checked here.
-    pub(super) async fn bind(&self, call: &Call) -> Result<Statement> {
+    pub(super) async fn bind_at(&self, call: &Call, now: CommitTime) -> Result<Statement> {
         let rights = self.gateway.rights(&self.caller)?;
-        let (call, catalog, now) = (call.clone(), rights.visible(&self.catalog), self.head.time);
+        let (call, catalog) = (call.clone(), rights.visible(&self.catalog));
         offload(move || {
             let statement = call.parsed.bind(&catalog, &call.parameters, now)?;
             rights.check_statement(&statement, &catalog).map(|()| statement)
@@ -94,53 +105,49 @@ impl Transaction {
             };
             self.edit(edits)?;
         }
-        self.inserts.values_mut().try_for_each(|inserts| inserts.follow(&self.catalog))
+        self.changes.follow(&self.catalog)
     }
 
     pub(super) fn define(&mut self, definition: Call, edits: Vec<Edit>) -> Result<()> {
         for edit in &edits {
             if let Edit::Drop(name) = edit {
-                self.inserts.remove(name);
+                self.changes.forget(name);
             }
         }
-        self.definitions.push(definition);
-        if self.definitions.len() > MOST_DEFINITIONS {
-            let message = format!("a transaction may hold at most {MOST_DEFINITIONS} CREATE and DROP statements");
-            return Err(Error::new(Code::TooLarge, message).with_hint("Commit more often."));
-        }
+        self.definitions.push(definition.clone());
+        self.note(Step::Define(definition))?;
         self.edit(edits)
     }
 
-    /// Returns the number of rows.
-    pub(super) fn insert(&mut self, table: Arc<Table>, rows: &Answer) -> Result<usize> {
-        let listing: Vec<u32> = rows.listing().take(MOST_ROWS + 1).map(|row| row as u32).collect();
-        let copied_bytes = |&row: &u32| rows.rows.row(row as usize).map(stored_bytes).sum::<usize>();
-        let bytes = listing.iter().map(copied_bytes).sum();
-        self.row_count += listing.len();
-        if self.row_count > MOST_ROWS || self.share.bytes() + bytes > MOST_BYTES {
-            return Err(too_large());
-        }
-        self.share.grow(bytes)?;
-        let chunk = Chunk::new(rows.rows.gather_columns(&listing), vec![1; listing.len()]);
-        refuse_nulls(&table, &chunk)?;
-        if !chunk.is_empty() {
-            self.inserts.entry(table.name.clone()).or_insert(Inserts { table, chunks: Vec::new() }).chunks.push(chunk);
-        }
-        Ok(listing.len())
+    /// Adds rows that depend on nothing in any table.
+    pub(super) fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
+        self.basis.aim_at(&table.name);
+        self.changes.add(table.clone(), &rows)?;
+        if rows.is_empty() { Ok(()) } else { self.note(Step::Insert(table, rows)) }
     }
 
-    /// Leaves the transaction empty, whatever comes of it.
-    pub(super) async fn commit(&mut self) -> Result<()> {
-        if self.is_empty() {
-            return Ok(());
+    pub(super) fn note(&mut self, step: Step) -> Result<()> {
+        self.calls += usize::from(!matches!(step, Step::Insert(..)));
+        self.steps.push(step);
+        if self.calls > MOST_CALLS {
+            let message =
+                format!("a transaction may hold at most {MOST_CALLS} statements other than INSERT ... VALUES");
+            return Err(Error::new(Code::TooLarge, message).with_hint("Commit more often."));
         }
-        let outcome = async {
-            self.commit_definitions().await?;
-            self.commit_rows().await
-        };
-        let outcome = outcome.await;
-        self.discard();
-        outcome
+        Ok(())
+    }
+
+    /// Says whether it could. If not, what it has read is outdated, and nothing has been applied.
+    pub(super) async fn commit(&mut self, turn: Option<Turn>) -> Result<bool> {
+        if !self.commit_definitions().await? {
+            return Ok(false);
+        }
+        match self.commit_rows(turn).await {
+            outcome if self.edits.is_empty() => outcome,
+            Ok(true) => Ok(true),
+            failure => Err(failure.err().unwrap_or_else(super::commit::conflict))
+                .map_err(|error| error.with_detail("The CREATE and DROP statements beside these rows did commit.")),
+        }
     }
 
     pub(super) fn discard(&mut self) {
@@ -153,70 +160,40 @@ impl Transaction {
         Ok(())
     }
 
-    async fn commit_definitions(&mut self) -> Result<()> {
-        if self.definitions.is_empty() {
-            return Ok(());
-        }
+    /// Whether the names that it has read have changed their meaning, for all that it can tell.
+    fn is_outdated(&self) -> bool {
+        !self.basis.is_of(&self.catalog) && self.basis.reading(&self.catalog).is_some()
+    }
+
+    async fn commit_definitions(&mut self) -> Result<bool> {
         for _ in 0..MOST_RACES {
-            self.refresh().await?;
-            if self.edits.is_empty() {
-                return Ok(());
+            if !self.definitions.is_empty() {
+                self.refresh().await?;
+            }
+            if self.edits.is_empty() || self.is_outdated() {
+                return Ok(!self.is_outdated());
             }
             let mut draft = self.catalog.clone();
             let plans = offload(move || choose_plans(&mut draft)).await;
             let change = CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), plans].concat() };
             if let Some(after) = self.gateway.writer.change_catalog(change).await? {
                 self.head = after;
-                return Ok(());
+                return Ok(true);
             }
         }
         Err(Error::new(Code::Overloaded, "others keep changing the tables and views").with_hint("Send it again."))
     }
 
-    async fn commit_rows(&mut self) -> Result<()> {
-        if self.inserts.is_empty() {
-            return Ok(());
-        }
-        let write = |inserts: &Inserts| (inserts.table.id, Op::Upsert, Chunk::concat(&inserts.chunks));
-        match self.gateway.writer.transact(self.inserts.values().map(write).collect()).await {
-            Ok(stamp) => self.head.time = stamp,
-            Err(error) if self.edits.is_empty() => return Err(error),
-            Err(error) => return Err(error.with_detail("The CREATE and DROP statements beside these rows did commit.")),
-        }
-        Ok(())
-    }
-}
-
-impl Inserts {
-    fn follow(&mut self, catalog: &Catalog) -> Result<()> {
-        let is_same = |table: &&Arc<Table>| ***table == Table { id: table.id, ..Table::clone(&self.table) };
-        let Some(table) = catalog.get(&self.table.name).and_then(Item::as_table).filter(is_same) else {
-            let message = format!("table \"{}\" was dropped during this transaction", self.table.name);
-            return Err(Error::new(Code::UndefinedTable, message));
+    async fn commit_rows(&mut self, turn: Option<Turn>) -> Result<bool> {
+        let writes = self.changes.writes();
+        let stamp = match self.basis.reading(&self.catalog) {
+            Some(reading) if !writes.is_empty() || self.basis.spans_time() => {
+                self.gateway.writer.transact_if(writes, reading, turn).await?
+            }
+            _ if writes.is_empty() => Some(self.head.time),
+            _ => Some(self.gateway.writer.transact(writes).await?),
         };
-        self.table = table.clone();
-        Ok(())
+        self.head.time = stamp.unwrap_or(self.head.time);
+        Ok(stamp.is_some())
     }
-}
-
-fn stored_bytes(value: ValueRef<'_>) -> usize {
-    match value {
-        ValueRef::Bytes(bytes) => size_of::<i64>() + bytes.len(),
-        _ => size_of::<i64>(),
-    }
-}
-
-fn refuse_nulls(table: &Table, rows: &Chunk) -> Result<()> {
-    let mut columns = table.fields.iter().zip(rows.columns());
-    let Some((field, _)) = columns.find(|(field, column)| !field.nullable && column.nulls().is_some()) else {
-        return Ok(());
-    };
-    let (column, table) = (&field.name, &table.name);
-    let message = format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
-    Err(Error::new(Code::NotNull, message))
-}
-
-fn too_large() -> Error {
-    let message = format!("a transaction may insert at most {MOST_ROWS} rows and {} MiB", MOST_BYTES >> 20);
-    Error::new(Code::TooLarge, message).with_hint("Commit more often.")
 }

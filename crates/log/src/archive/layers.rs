@@ -16,6 +16,7 @@ use super::Manifest;
 use crate::log::unreadable;
 use crate::sequencer::Ledger;
 use crate::sequencer::ledger::Memory;
+use crate::sequencer::traffic::Traffic;
 use crate::tasks::offload;
 use crate::{BlobName, Log};
 
@@ -59,7 +60,8 @@ impl Log {
 
     /// The ledger at a manifest's position.
     pub(super) async fn ledger(&self, manifest: &Manifest) -> Result<Ledger> {
-        let mut ledger = Ledger { position: manifest.position.clone(), ..Ledger::default() };
+        let traffic = Traffic::unknown_through(manifest.position.time);
+        let mut ledger = Ledger { position: manifest.position.clone(), traffic, ..Ledger::default() };
         for Layer { blob, .. } in &manifest.memory {
             let bytes = self.fetch(blob, manifest.position.next).await?;
             let extend = move || {

@@ -7,7 +7,8 @@ use deltaflow_model::CommitTime;
 use serde::{Deserialize, Serialize};
 
 use super::receipts::Receipts;
-use crate::entry::{Archive, Entry, Stamp};
+use super::traffic::Traffic;
+use crate::entry::{Archive, Entry, PassedOver, Stamp};
 use crate::segment::Header;
 use crate::{BlobName, Position};
 
@@ -18,6 +19,7 @@ pub(crate) struct Ledger {
     pub position: Position,
     pub archive: Archive,
     pub memory: Memory,
+    pub traffic: Traffic,
 }
 
 /// What keeps anything from being applied twice. It is saved before the ticks that it came from are trimmed.
@@ -45,6 +47,10 @@ impl Ledger {
         self.position.advance(entry, headers.last().and_then(|header| header.change()).map(Arc::as_ref));
         self.archive.clone_from(&entry.archive);
         for (admission, header) in entry.admitted.iter().zip(headers) {
+            let is_applied = admission.passed_over(0) != Some(PassedOver::Outdated);
+            let is_wrong = is_applied && header.guard().is_some_and(|guard| self.traffic.contradicts(guard));
+            assert!(!is_wrong, "{} was applied to tables that had changed", admission.segment);
+            self.traffic.record(header, is_applied, entry.time);
             for (place, batch) in
                 (0..).zip(header.batches()).filter(|&(place, _)| admission.passed_over(place).is_none())
             {
@@ -55,6 +61,7 @@ impl Ledger {
         }
         if entry.index.is_multiple_of(TIDY_EVERY_TICKS) {
             receipts.tidy(&self.position);
+            self.traffic.tidy(&self.position.catalog);
         }
     }
 }

@@ -10,6 +10,7 @@ pub(crate) mod ledger;
 mod pace;
 mod proposer;
 mod receipts;
+pub(crate) mod traffic;
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -16,12 +16,13 @@ use super::receipts::Receipts;
 use crate::archive::Outlook;
 use crate::entry::{Admission, Archive, Entry, PassedOver, Stamp};
 use crate::link::Message;
-use crate::segment::{Header, Notice};
+use crate::segment::{Cargo, Header, Notice};
 use crate::{BlobName, Bookmark};
 
 /// The usual time between ticks. Each costs a cell something however few rows it has: see `journal/tick-length.md`.
 pub const TICK: Duration = Duration::from_millis(50);
-/// A change to the catalog needn't wait its turn, or a client that creates views one by one would make 40 a second.
+/// A change to the catalog needn't wait its turn, or a client that creates views one by one would make 40 a second. Nor
+/// need the end of a claim, which others wait for.
 const PROMPT: Duration = Duration::from_millis(2);
 /// A standby steps in when a tick is this late, plus a little for each rank so that two seldom race.
 const OVERDUE: Duration = Duration::from_millis(60);
@@ -92,12 +93,14 @@ impl Proposer {
     pub(super) fn due(&self, now: Instant) -> Instant {
         let position = &self.ledger.position;
         let is_overlooked = self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= self.tick + OVERLOOKED);
+        let is_urgent = |Notice { header, .. }: &Notice| {
+            header.change().is_some() || self.ledger.traffic.is_awaited(header, position.time.next())
+        };
         let wait = if is_overlooked && !self.proposed {
             PROMPT
         } else if !self.leading {
             self.tick + OVERDUE + OVERDUE_A_RANK * self.rank
-        } else if !self.proposed && self.admissible(position.time.next()).any(|notice| notice.header.change().is_some())
-        {
+        } else if !self.proposed && self.admissible(position.time.next()).any(is_urgent) {
             PROMPT
         } else {
             self.tick
@@ -114,7 +117,7 @@ impl Proposer {
         let budget = self.pace.budget(position.next, now);
         let throttled = budget.live_rows == 0;
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| notice.header.change().is_none()).collect();
-        rows.sort_by_key(|notice| notice.header.is_backlog());
+        rows.sort_by_key(|notice| precedence(&notice.header));
 
         let offer = self.offer.as_ref().filter(|offer| offer.generation == archive.generation + 1);
         let mut bookmarks = Vec::new();
@@ -140,7 +143,8 @@ impl Proposer {
         if !self.leading {
             self.quiet_since = now;
         }
-        let first_live = self.admissible(entry.time.next()).find(|notice| !notice.header.is_backlog());
+        let may_wait = |header: &Header| header.is_backlog() || self.ledger.traffic.holds_back(header, entry.time);
+        let first_live = self.admissible(entry.time.next()).find(|notice| !may_wait(&notice.header));
         let segment = first_live.filter(|_| !self.leading && !entry.throttled).map(|notice| notice.segment.clone());
         let earlier = self.overlooked.take();
         self.overlooked =
@@ -177,9 +181,12 @@ impl Proposer {
         mut budget: Budget,
         placed: &mut Vec<Arc<Bookmark>>,
     ) -> Vec<Admission> {
-        let (mut this_tick, mut next_order) = (Receipts::default(), 0);
+        let (mut this_tick, mut traffic, mut next_order) = (Receipts::default(), self.ledger.traffic.clone(), 0);
         let admit = |&Notice { segment, header }: &&Notice| {
-            let left = Some(budget.left_for(header)).filter(|left| **left > 0)?;
+            let left = budget.left_for(header);
+            if traffic.holds_back(header, time) || *left == 0 && !traffic.is_awaited(header, time) {
+                return None;
+            }
             let (first_order, judged_at, mut passed_over) = (next_order, header.judged_at, Vec::new());
             for (place, batch) in (0..).zip(header.batches()) {
                 next_order += 1;
@@ -196,6 +203,9 @@ impl Proposer {
                     None => this_tick.record(batch, stamp, Duration::ZERO),
                 }
             }
+            let is_outdated = traffic.is_outdated(header, &self.ledger.position.catalog);
+            passed_over.extend(is_outdated.then_some((0, PassedOver::Outdated)));
+            traffic.record(header, !is_outdated, time);
             let admission = Admission { segment: segment.clone(), first_order, passed_over };
             *left = left.saturating_sub(header.applied_rows(&admission));
             Some(admission)
@@ -212,5 +222,15 @@ impl Proposer {
     /// Never throttled, since dropping a view may be the very cure.
     fn choose_change(&self, time: CommitTime) -> Option<BlobName> {
         self.admissible(time).find(|notice| notice.header.change().is_some()).map(|notice| notice.segment.clone())
+    }
+}
+
+/// Guarded rows go before those that would outdate them. A claim goes last, so that all that the one before it held back
+/// gets in between the two.
+fn precedence(header: &Header) -> u8 {
+    match &header.cargo {
+        Cargo::Guarded { guard, .. } => guard.ends.is_none().into(),
+        Cargo::Batches { backlog, .. } => 2 + u8::from(*backlog),
+        Cargo::Claim(_) | Cargo::Change(_) => 4,
     }
 }

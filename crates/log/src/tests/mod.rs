@@ -8,6 +8,7 @@ mod memory;
 mod model;
 mod receipts;
 mod shares;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -40,7 +40,7 @@ const MAX_HELD_BYTES: usize = 384 << 20;
 const SHED_AFTER: Duration = Duration::from_secs(1);
 /// A request is refused when this many of its segments have gone unadmitted.
 const MAX_ATTEMPTS: u32 = 3;
-const LANES: [Lane; 3] = [Lane::Live, Lane::Backlog, Lane::Catalog];
+const LANES: [Lane; 3] = [Lane::Live, Lane::Backlog, Lane::Solo];
 
 pub(super) type Caller = oneshot::Sender<Result<Outcome>>;
 
@@ -83,7 +83,7 @@ pub(super) enum Effect {
 pub(super) enum Outcome {
     /// The position is that after the tick which said so.
     Applied { stamp: Stamp, duplicate: bool, position: Position },
-    /// The catalog is no longer at the version that a change was bound against, or a bookmark has been overtaken.
+    /// What it rests on has changed: the version of the catalog, a bookmark, or a table that its guard names.
     Outdated,
 }
 
@@ -143,7 +143,7 @@ impl Desk {
     fn enqueue(&mut self, request: Arc<Request>, caller: Caller, now: Instant) {
         let rows = request.rows();
         let (lane, late_rows) = match request.is_late(&self.position) {
-            _ if matches!(*request, Request::Change(_)) => (Lane::Catalog, 0),
+            _ if request.goes_solo() => (Lane::Solo, 0),
             Some(true) if self.late_rows_in_live + 2 * rows < LATE_ROWS_IN_LIVE => (Lane::Live, rows),
             Some(true) => (Lane::Backlog, 0),
             None if rows >= BULK_ROWS => (Lane::Backlog, 0),
@@ -157,7 +157,7 @@ impl Desk {
         let is_refused = match lane {
             Lane::Live => cells_lag || self.held_bytes > MAX_HELD_BYTES,
             Lane::Backlog => cells_lag || self.held_bytes > MAX_HELD_BYTES / 4 * 3,
-            Lane::Catalog => self.held_bytes > 2 * MAX_HELD_BYTES,
+            Lane::Solo => self.held_bytes > 2 * MAX_HELD_BYTES,
         };
         self.held_bytes += ticket.request.bytes();
         if is_refused { self.answer(ticket, Err(overloaded())) } else { self.queues[lane as usize].push_back(ticket) }
@@ -173,7 +173,7 @@ impl Desk {
     fn draft(&mut self, lane: Lane, now: Instant) {
         while self.gather_until[lane as usize] <= now && self.can_draft(lane) {
             let tickets = self.gather(lane);
-            if lane != Lane::Catalog {
+            if lane != Lane::Solo {
                 self.gather_until[lane as usize] = now + self.cadence.gather_for();
             }
             if !tickets.is_empty() {
@@ -259,7 +259,7 @@ impl Desk {
                 Some(PassedOver::Duplicate(stamp)) => self.answer(ticket, applied(stamp, true)),
                 Some(PassedOver::SequenceConflict) => self.answer(ticket, Err(sequence_conflict())),
                 Some(PassedOver::AlreadyApplied) => self.answer(ticket, Err(already_applied())),
-                Some(PassedOver::Overtaken) => self.answer(ticket, Ok(Outcome::Outdated)),
+                Some(PassedOver::Overtaken | PassedOver::Outdated) => self.answer(ticket, Ok(Outcome::Outdated)),
                 Some(PassedOver::JudgeAgain) => self.retry(lane, ticket),
             }
         }

@@ -9,6 +9,7 @@ mod errors;
 mod head;
 mod request;
 mod shell;
+mod turn;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,9 +26,10 @@ use self::head::Head;
 pub use self::request::Divert;
 use self::request::{Request, table};
 use self::shell::{SILENCE_LIMIT, Shell};
-use crate::entry::Stamp;
+pub use self::turn::{Reading, Turn};
 use crate::lateness::Cutoffs;
 use crate::segment::{Origin, Write};
+use crate::sequencer::traffic::Guard;
 use crate::tasks::{Task, spawn};
 use crate::{Bookmark, Link, Log, Position};
 
@@ -94,8 +96,11 @@ impl Writer {
         let target = [id.0, op as u64].map(u64::to_le_bytes);
         let origin =
             origin.map(|origin| Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin });
-        let request = Request::Rows { writes: vec![(id, op, rows.clone())], origin, all_or_nothing: false };
-        let (stamp, duplicate) = self.apply(request).await?;
+        let request =
+            Request::Rows { writes: vec![(id, op, rows.clone())], origin, all_or_nothing: false, guard: None };
+        let Outcome::Applied { stamp, duplicate, .. } = self.ask(request).await? else {
+            unreachable!("rows with no guard are never outdated")
+        };
 
         let untimely: Vec<(usize, Error)> = Cutoffs::new(&table, stamp.judged_at).refusals(&rows).collect();
         let accepted = rows.len() - untimely.len();
@@ -110,18 +115,7 @@ impl Writer {
 
     /// Applies every row at one stamp, or none, as SQL must: a late or early row is an error.
     pub async fn transact(&self, writes: Vec<Write>) -> Result<CommitTime> {
-        let mut tables = Vec::new();
-        for (id, ..) in &writes {
-            tables.push(self.table(*id).await?);
-        }
-        let (stamp, _) =
-            self.apply(Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true }).await?;
-        for (table, (.., rows)) in tables.iter().zip(&writes) {
-            if let Some((_, error)) = Cutoffs::new(table, stamp.judged_at).refusals(rows).next() {
-                return Err(error);
-            }
-        }
-        Ok(stamp.time)
+        Ok(self.all_or_nothing(writes, None).await?.expect("rows with no guard are never outdated"))
     }
 
     /// Applies `change` if the catalog is still at its version, and returns the position after it. `None`: bind again.
@@ -168,12 +162,20 @@ impl Writer {
         }
     }
 
-    /// The stamp of some rows, and whether an earlier request was given it.
-    async fn apply(&self, rows: Request) -> Result<(Stamp, bool)> {
-        match self.ask(rows).await? {
-            Outcome::Applied { stamp, duplicate, .. } => Ok((stamp, duplicate)),
-            Outcome::Outdated => unreachable!("rows are bound to no version of the catalog"),
+    /// `None` if the guard is broken.
+    async fn all_or_nothing(&self, writes: Vec<Write>, guard: Option<Guard>) -> Result<Option<CommitTime>> {
+        let mut tables = Vec::new();
+        for (id, ..) in &writes {
+            tables.push(self.table(*id).await?);
         }
+        let request = Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard };
+        let Outcome::Applied { stamp, .. } = self.ask(request).await? else { return Ok(None) };
+        for (table, (.., rows)) in tables.iter().zip(&writes) {
+            if let Some((_, error)) = Cutoffs::new(table, stamp.judged_at).refusals(rows).next() {
+                return Err(error);
+            }
+        }
+        Ok(Some(stamp.time))
     }
 
     async fn attempt(&self, request: Request) -> Result<Option<Position>> {

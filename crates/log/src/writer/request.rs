@@ -8,6 +8,7 @@ use deltaflow_plan::{Catalog, CatalogChange, Cut};
 
 use crate::lateness::Cutoffs;
 use crate::segment::{BatchHeader, Cargo, Header, Origin, Segment, Write};
+use crate::sequencer::traffic::{Claim, Guard};
 use crate::share::Accepted;
 use crate::{Bookmark, Position};
 
@@ -22,6 +23,7 @@ pub(super) enum Request {
         origin: Option<Origin>,
         /// Applies nothing if any row is refused.
         all_or_nothing: bool,
+        guard: Option<Guard>,
     },
     Marked {
         writes: Vec<Write>,
@@ -29,6 +31,7 @@ pub(super) enum Request {
         divert: Divert,
     },
     Change(Arc<CatalogChange>),
+    Claim(Claim),
 }
 
 /// Makes what is to be written in place of rows that are late or early. Each is given by its write, its row in that, and
@@ -41,7 +44,8 @@ pub(super) enum Lane {
     Live,
     /// In segments of their own, so that the sequencer can hold them back alone.
     Backlog,
-    Catalog,
+    /// Each request in a segment of its own, so that the sequencer can decide on it alone.
+    Solo,
 }
 
 /// The makings of a segment. Packing it is slow, so that is left to another thread.
@@ -58,12 +62,16 @@ impl Lane {
         match self {
             Self::Live => 200_000,
             Self::Backlog => 50_000,
-            Self::Catalog => 0,
+            Self::Solo => 0,
         }
     }
 }
 
 impl Request {
+    pub(super) fn goes_solo(&self) -> bool {
+        matches!(self, Self::Change(_) | Self::Claim(_) | Self::Rows { guard: Some(_), .. })
+    }
+
     /// Whether most of its rows are late. `None` if they have no event time to tell by.
     pub(super) fn is_late(&self, now: &Position) -> Option<bool> {
         let fresh_from = now.time.saturating_sub(LATE_AFTER).as_event_time().0;
@@ -91,6 +99,7 @@ impl Request {
     pub(super) fn check(&self, catalog: &Catalog) -> Result<()> {
         match self {
             Self::Change(change) => catalog.clone().apply(change),
+            Self::Claim(_) => Ok(()),
             Self::Rows { writes, .. } | Self::Marked { writes, .. } => writes.iter().try_for_each(|(id, _, rows)| {
                 let (fields, columns) = (&table(catalog, *id)?.fields, rows.columns());
                 let layouts = fields.iter().map(|field| field.ty.layout());
@@ -110,7 +119,10 @@ impl Draft {
                 Request::Change(change) => {
                     return Segment::new(Header { judged_at, cargo: Cargo::Change(change.clone()) }, &[], cut);
                 }
-                Request::Rows { writes, origin, all_or_nothing } => {
+                Request::Claim(claim) => {
+                    return Segment::new(Header { judged_at, cargo: Cargo::Claim(claim.clone()) }, &[], cut);
+                }
+                Request::Rows { writes, origin, all_or_nothing, .. } => {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
                     let rows = judged.iter().map(|(.., rows)| rows.len()).sum();
                     let rows = if *all_or_nothing && rows < request.rows() { 0 } else { rows };
@@ -128,7 +140,12 @@ impl Draft {
         }
         let mut tables: Vec<TableId> = accepted.iter().map(|write| write.table.id).collect();
         tables.dedup();
-        let cargo = Cargo::Batches { tables, batches, backlog: self.lane == Lane::Backlog };
+        let cargo = match &*self.requests[0] {
+            Request::Rows { guard: Some(guard), .. } => {
+                Cargo::Guarded { tables, batch: batches.remove(0), guard: guard.clone() }
+            }
+            _ => Cargo::Batches { tables, batches, backlog: self.lane == Lane::Backlog },
+        };
         Segment::new(Header { judged_at, cargo }, &accepted, cut)
     }
 

@@ -28,6 +28,7 @@ mod subquery;
 mod time_windows;
 mod values;
 mod window;
+mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +36,7 @@ use deltaflow_model::{Result, Type, Value};
 use deltaflow_plan::{Aggregate, Catalog};
 use deltaflow_scalar::Expr;
 pub(crate) use query::Query;
+pub(crate) use write::Writing;
 
 use self::scope::Scope;
 use self::subquery::Subquery;
@@ -54,6 +56,8 @@ pub(crate) struct Binder<'a> {
     pub now: Expr,
     /// The tables and views that have been mentioned.
     pub dependencies: BTreeSet<String>,
+    /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
+    pub locks: bool,
     /// The queries being bound, outermost first.
     levels: Vec<Level>,
     /// The `WITH` queries in scope, outermost first. Under `RECURSIVE` a name comes before its query.
@@ -100,6 +104,8 @@ enum Clause {
     Window,
     Values,
     Limit,
+    Set,
+    Returning,
 }
 
 /// What is known about a variable.
@@ -118,6 +124,7 @@ impl<'a> Binder<'a> {
             parameters,
             now: Expr::Now,
             dependencies: BTreeSet::new(),
+            locks: false,
             levels: Vec::new(),
             named_queries: Vec::new(),
             variables: Vec::new(),
@@ -194,6 +201,8 @@ impl Clause {
             Self::Window => "window definitions",
             Self::Values => "VALUES",
             Self::Limit => "LIMIT",
+            Self::Set => "UPDATE",
+            Self::Returning => "RETURNING",
         }
     }
 }

@@ -39,9 +39,10 @@ impl Query {
 impl Binder<'_> {
     pub(crate) fn query(&mut self, query: &ast::Query) -> Result<Query> {
         refuse_any(&[
-            (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE"),
+            (query.locks.iter().any(|lock| lock.nonblock.is_some()), "NOWAIT or SKIP LOCKED"),
             (query.for_clause.is_some(), "FOR XML or FOR JSON"),
         ])?;
+        self.locks |= !query.locks.is_empty();
         self.deeper(|binder| {
             let enclosing = binder.named_queries.len();
             query.with.iter().try_for_each(|with| binder.with(with))?;
@@ -94,7 +95,7 @@ impl Binder<'_> {
         })
     }
 
-    fn with(&mut self, with: &ast::With) -> Result<()> {
+    pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {
         let enclosing = self.named_queries.len();
         let names: Vec<String> = with.cte_tables.iter().map(|cte| names::folded(&cte.alias.name)).collect();
         if let Some(name) = names.iter().duplicates().next() {

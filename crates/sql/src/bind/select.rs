@@ -82,7 +82,7 @@ impl Binder<'_> {
         self.finish(rows, finish)
     }
 
-    fn optional_condition(&mut self, condition: Option<&ast::Expr>, clause: Clause) -> Result<Option<Expr>> {
+    pub(super) fn optional_condition(&mut self, condition: Option<&ast::Expr>, clause: Clause) -> Result<Option<Expr>> {
         self.in_clause(clause, |binder| condition.map(|syntax| binder.condition(syntax, clause.name())).transpose())
     }
 

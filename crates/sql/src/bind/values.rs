@@ -33,7 +33,7 @@ impl Binder<'_> {
     }
 
     /// Rows for `table`, of which `source` gives the `targets` columns, or else the first few.
-    pub(crate) fn inserted(
+    pub(super) fn inserted(
         &mut self,
         table: &Table,
         targets: Option<&[usize]>,
@@ -60,7 +60,7 @@ impl Binder<'_> {
     }
 
     /// Every column's default is null.
-    fn value_or_default(&mut self, value: &ast::Expr) -> Result<Operand> {
+    pub(super) fn value_or_default(&mut self, value: &ast::Expr) -> Result<Operand> {
         match value {
             ast::Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") => {
                 Ok(Operand::Null)
@@ -78,16 +78,20 @@ impl Binder<'_> {
         let mut row: Vec<Expr> = table.fields.iter().map(|field| Expr::null(field.ty)).collect();
         for (index, value) in values.into_iter().enumerate() {
             let column = targets.map_or(index, |targets| targets[index]);
-            let (Field { name, ty, .. }, given) = (&table.fields[column], value.ty());
-            row[column] = self.coerce(value, *ty, Coercion::Assignment).map_err(|error| match given {
-                Some(given) if error.code == Code::TypeMismatch => {
-                    let message = format!("column \"{name}\" is of type {ty} but expression is of type {given}");
-                    Error::new(error.code, message).with_hint("You will need to rewrite or cast the expression.")
-                }
-                _ => error,
-            })?;
+            row[column] = self.assign(value, &table.fields[column])?;
         }
         Ok(row)
+    }
+
+    pub(super) fn assign(&mut self, value: Operand, Field { name, ty, .. }: &Field) -> Result<Expr> {
+        let given = value.ty();
+        self.coerce(value, *ty, Coercion::Assignment).map_err(|error| match given {
+            Some(given) if error.code == Code::TypeMismatch => {
+                let message = format!("column \"{name}\" is of type {ty} but expression is of type {given}");
+                Error::new(error.code, message).with_hint("You will need to rewrite or cast the expression.")
+            }
+            _ => error,
+        })
     }
 
     /// The constant rows are computed now, and are one operator however many there are.

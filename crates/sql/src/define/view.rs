@@ -33,6 +33,7 @@ fn view(catalog: &Catalog, name: &str, statement: &ast::CreateView, is_final: bo
     let mut binder = Binder::new(catalog, Parameters::Given(&[]));
     let Query { relation, mut fields, order } =
         if is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
+    refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
     if statement.columns.len() > fields.len() {
         return Err(syntax("CREATE VIEW specifies more column names than columns"));
     }

@@ -78,6 +78,16 @@ impl Parsed {
     pub fn is_subscription(&self) -> bool {
         matches!(self.syntax, Syntax::Subscribe { .. })
     }
+
+    /// Whether it binds to a [`Statement::Write`](crate::Statement::Write).
+    pub fn writes(&self) -> bool {
+        use ast::{SetExpr, Statement::*};
+        let Syntax::Standard(statement) = &self.syntax else { return false };
+        match &**statement {
+            Query(query) => matches!(*query.body, SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_)),
+            other => matches!(other, Insert(_) | Update(_) | Delete(_)),
+        }
+    }
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {

@@ -37,8 +37,9 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Session>, ParserEr
 
 fn set(parser: &mut Parser<'_>) -> Result<Session, ParserError> {
     let local = !take_words(parser, &["session"]) && take_words(parser, &["local"]);
-    take_words(parser, &["characteristics", "as"]);
-    let name = setting(parser)?;
+    let is_default = take_words(parser, &["characteristics", "as"]);
+    let name = if is_default { "default_" } else { "" }.to_owned() + &setting(parser)?;
+    let local = local || name == "transaction_isolation";
     take_any(parser, &["to", "="]);
     let value = (!take_words(parser, &["default"])).then(|| remaining_text(parser));
     Ok(Session::Set { name, value, local })

@@ -1,0 +1,120 @@
+//! The statements that read and change rows, and what the transaction must remember of each.
+
+use std::collections::BTreeSet;
+
+use deltaflow_cluster::Content;
+use deltaflow_model::{CommitTime, Field, Result};
+use deltaflow_plan::Relation;
+use deltaflow_sql::{Effect, Source, Statement, Write};
+
+use super::transaction::Step;
+use super::{Call, Outcome, Session, overlay};
+use crate::offload::{QUICK_ROWS, offload_if};
+use crate::read::Answer;
+
+impl Session {
+    /// Carries out a `SELECT` or a write, which was bound at `now`. `is_told` says whether the client gets the outcome.
+    pub(super) async fn touch_rows(
+        &mut self,
+        call: &Call,
+        statement: Statement,
+        now: CommitTime,
+        is_told: bool,
+    ) -> Result<Outcome> {
+        let (outcome, matters) = match statement {
+            Statement::Select { fields, source, locks } => {
+                let matters = self.note_read(&source, locks, false);
+                (Outcome::Rows(self.read(fields, source).await?), matters)
+            }
+            Statement::Write(write) => {
+                self.transaction.basis.aim_at(&write.table.name);
+                let matters = self.note_read(&write.source, false, true);
+                (self.write(write, matters).await?, matters)
+            }
+            _ => unreachable!("the statement touches no rows"),
+        };
+        if matters {
+            self.transaction.note(Step::Read { call: call.clone(), now, told: is_told.then(|| outcome.digest()) })?;
+        }
+        Ok(outcome)
+    }
+
+    /// Says whether the read is one to make again if the transaction is run again. A plain `SELECT` is only if it may
+    /// see rows that the transaction has worked out, since the client would otherwise act on ones that never stand.
+    fn note_read(&mut self, source: &Source, locks: bool, writes: bool) -> bool {
+        let (catalog, locks) = (self.transaction.catalog(), locks || self.settings.is_serializable());
+        let is_plain = !(locks || writes);
+        let tables: BTreeSet<String> = match source {
+            Source::Rows(_) => return false,
+            _ if is_plain && self.transaction.is_empty() => BTreeSet::new(),
+            Source::View(id) => catalog.tables_under(&self.view(*id).relation),
+            Source::Query { relation, .. } => catalog.tables_under(relation),
+        };
+        let (head, transaction) = (self.transaction.head().clone(), &mut self.transaction);
+        transaction.has_read = true;
+        let sees_own_rows = |table: &String| transaction.basis.rests_on(table) && transaction.changes.touches(table);
+        if is_plain {
+            return tables.iter().any(sees_own_rows);
+        }
+        transaction.basis.read(&head, tables, locks);
+        true
+    }
+
+    async fn write(&mut self, write: Write, has_read: bool) -> Result<Outcome> {
+        let (time, rows) = match &write.source {
+            Source::Rows(rows) => (self.time(), rows.clone()),
+            Source::Query { relation, .. } => {
+                // In an order that doesn't depend on the workers.
+                let Content { time, rows, .. } = self.query(relation).await?;
+                (time, offload_if(rows.len() > QUICK_ROWS, move || rows.sort(&[])).await)
+            }
+            Source::View(_) => unreachable!("a write has its own columns"),
+        };
+        let Effect { changes, returned } = write.effect(&rows)?;
+        match has_read {
+            true => self.transaction.changes.add(write.table, &changes)?,
+            false => self.transaction.insert(write.table, changes)?,
+        }
+        let verb = write.verb.tag();
+        Ok(match write.returning {
+            Some(fields) => Outcome::Returned(Answer { time, fields, rows: returned }, verb),
+            None => Outcome::Done(format!("{verb} {}", returned.diffs().iter().sum::<i64>())),
+        })
+    }
+
+    async fn read(&self, fields: Vec<Field>, source: Source) -> Result<Answer> {
+        let head = self.transaction.head();
+        let (relation, order) = match source {
+            Source::Rows(rows) => return Ok(Answer { time: head.time, fields, rows }),
+            Source::Query { relation, order } => (relation, order),
+            Source::View(id) => {
+                let view = self.view(id);
+                if self.transaction.is_empty() {
+                    let answer = self.interruptible(self.gateway.read_view(head, &view, None)).await?;
+                    return Ok(Answer { fields, ..answer });
+                }
+                (view.relation.clone(), view.order.clone())
+            }
+        };
+        Ok(Answer::sorted(self.query(&relation).await?, fields, order).await)
+    }
+
+    async fn query(&self, relation: &Relation) -> Result<Content> {
+        // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
+        let relation = overlay::apply(relation, &self.transaction);
+        let rights = self.gateway.rights(&self.caller)?;
+        rights.check_query(&relation, self.transaction.catalog())?;
+        self.interruptible(self.gateway.query(self.transaction.head(), relation, &rights)).await
+    }
+}
+
+impl Outcome {
+    /// Equal if the client would be told the same.
+    pub(super) fn digest(&self) -> u64 {
+        match self {
+            Self::Done(tag) => xxhash_rust::xxh3::xxh3_64(tag.as_bytes()),
+            Self::Rows(answer) | Self::Returned(answer, _) => answer.rows.checksum(),
+            _ => unreachable!("no other outcome depends on rows"),
+        }
+    }
+}

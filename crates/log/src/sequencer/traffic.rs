@@ -1,0 +1,96 @@
+//! Lets a writer change rows on the strength of what it has read, though others write to the same tables.
+//!
+//! Such rows come with a [`Guard`], and are passed over if a table that it names has been written to since it was read.
+//! That alone keeps them right, but under a steady stream of writes they would never get in. So a writer that has lost
+//! makes a [`Claim`], and for a moment nobody else's rows are admitted to those tables.
+//!
+//! Invariant: none of this is saved, and none need be. A forgotten write counts as a conflict, and a forgotten claim
+//! only causes one. See `journal/changing-rows-that-were-read.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deltaflow_model::{CommitTime, TableId};
+use deltaflow_plan::Catalog;
+use serde::{Deserialize, Serialize};
+
+use crate::segment::{Cargo, Header};
+
+/// Its rows apply only if these tables have had no others with a stamp later than `since`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Guard {
+    pub tables: Vec<TableId>,
+    pub since: CommitTime,
+    /// The claim that ends with it, whether or not its rows apply.
+    pub ends: Option<u64>,
+}
+
+/// Keeps others' rows out of these tables, for at most `length` from the tick that admits it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub id: u64,
+    pub tables: Vec<TableId>,
+    pub length: Duration,
+}
+
+/// Which tables have been written to when, and which are claimed.
+#[derive(Clone, Default)]
+pub(crate) struct Traffic {
+    /// Up to this time, any table may have been.
+    forgotten_through: CommitTime,
+    written: BTreeMap<TableId, CommitTime>,
+    /// Each with the time at which it lapses.
+    claims: Vec<(Claim, CommitTime)>,
+}
+
+impl Traffic {
+    pub(crate) fn unknown_through(time: CommitTime) -> Self {
+        Self { forgotten_through: time, ..Self::default() }
+    }
+
+    /// Whether a tick at `time` must leave the segment for a later one.
+    pub(super) fn holds_back(&self, header: &Header, time: CommitTime) -> bool {
+        let wanted = if let Cargo::Claim(claim) = &header.cargo { &claim.tables } else { header.tables() };
+        let mut of_others = self.claims_at(time).filter(|claim| Some(claim.id) != ended_by(header));
+        of_others.any(|claim| claim.tables.iter().any(|table| wanted.contains(table)))
+    }
+
+    /// Whether others may be waiting for this segment.
+    pub(super) fn is_awaited(&self, header: &Header, time: CommitTime) -> bool {
+        self.claims_at(time).any(|claim| Some(claim.id) == ended_by(header))
+    }
+
+    /// Whether the segment's rows rest on something that may no longer be so.
+    pub(super) fn is_outdated(&self, header: &Header, catalog: &Catalog) -> bool {
+        let Some(guard) = header.guard() else { return false };
+        let last_write = |table| self.written.get(table).copied().unwrap_or(self.forgotten_through);
+        guard.tables.iter().any(|table| catalog.table(*table).is_none() || last_write(table) > guard.since)
+    }
+
+    /// Takes in a segment that a tick at `time` admits.
+    pub(super) fn record(&mut self, header: &Header, is_applied: bool, time: CommitTime) {
+        self.claims.retain(|(claim, lapses)| time < *lapses && Some(claim.id) != ended_by(header));
+        if let Cargo::Claim(claim) = &header.cargo {
+            self.claims.push((claim.clone(), time.saturating_add(claim.length)));
+        } else if is_applied {
+            self.written.extend(header.tables().iter().map(|&table| (table, time)));
+        }
+    }
+
+    /// Whether a write that it knows of has broken the guard. Those that it has forgotten, another sequencer may know.
+    pub(super) fn contradicts(&self, guard: &Guard) -> bool {
+        guard.tables.iter().any(|table| self.written.get(table).is_some_and(|&time| time > guard.since))
+    }
+
+    pub(super) fn tidy(&mut self, catalog: &Catalog) {
+        self.written.retain(|&table, _| catalog.table(table).is_some());
+    }
+
+    fn claims_at(&self, time: CommitTime) -> impl Iterator<Item = &Claim> {
+        self.claims.iter().filter(move |(_, lapses)| time < *lapses).map(|(claim, _)| claim)
+    }
+}
+
+fn ended_by(header: &Header) -> Option<u64> {
+    header.guard()?.ends
+}

@@ -1,0 +1,69 @@
+//! Guarded rows and turns. The runtime's clock is paused, so the times here are exact.
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::*;
+use crate::tasks::{Task, spawn};
+use crate::{Reading, TICK, Turn};
+
+const TURN: Duration = Duration::from_millis(500);
+
+impl Server {
+    /// Reads the table, thinks for a tick or two, and writes a row if the table is still the same.
+    async fn update(&self, id: i64, turn: Option<Turn>) -> bool {
+        let time = self.writer.head().await.unwrap().time;
+        sleep(2 * TICK).await;
+        let writes = vec![(SCANS, Op::Upsert, rows([(id, time)]))];
+        self.writer.transact_if(writes, Reading { tables: vec![SCANS], time }, turn).await.unwrap().is_some()
+    }
+
+    async fn turn(&self) -> Turn {
+        self.writer.take_turn(vec![SCANS], TURN).await.unwrap()
+    }
+
+    /// How long it takes to stamp a row.
+    async fn wait(&self) -> Duration {
+        let sent = Instant::now();
+        self.writer.submit(batch(rows([(0, self.writer.latest().time)]))).await.unwrap();
+        sent.elapsed()
+    }
+
+    fn stream(self: &Arc<Self>, longest_wait: Duration) -> Task {
+        let server = self.clone();
+        spawn(async move {
+            loop {
+                assert!(server.wait().await <= longest_wait);
+            }
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_those_who_read_the_same_table_only_one_may_write() {
+    let server = Server::with(scans()).await;
+    assert_eq!(join_all((1..4).map(|id| server.update(id, None))).await, [true, false, false]);
+    assert_eq!(server.ids().await.unwrap(), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_stream_each_gets_in_by_a_turn_and_the_stream_between_any_two() {
+    let server = Arc::new(Server::with(scans()).await);
+    let stream = server.stream(4 * TICK);
+    assert!(!server.update(1, None).await);
+    let server = &server;
+    let updates = join_all((2..12).map(async |id| server.update(id, Some(server.turn().await)).await));
+    assert_eq!(updates.await, [true; 10]);
+    assert!(!stream.is_finished());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_turn_ends_when_it_is_dropped_or_else_lapses() {
+    let server = Server::with(scans()).await;
+    drop(server.turn().await);
+    assert!(server.wait().await <= TICK);
+
+    let turn = server.turn().await;
+    assert!((TURN..=TURN + TICK).contains(&server.wait().await));
+    assert!(server.update(1, Some(turn)).await, "rows that come after their turn need only their guard");
+}

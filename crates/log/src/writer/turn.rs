@@ -1,0 +1,58 @@
+//! Rows that apply only if some tables are as they were read, and the turn that makes sure that they will be.
+
+use std::time::Duration;
+
+use deltaflow_model::{CommitTime, Result, TableId};
+
+use super::Writer;
+use super::request::Request;
+use crate::segment::Write;
+use crate::sequencer::traffic::{Claim, Guard};
+use crate::tasks::unique_id;
+
+/// Some tables were read at `time` or later.
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub tables: Vec<TableId>,
+    pub time: CommitTime,
+}
+
+/// While it lasts, nobody else's rows reach some tables. It ends when it is used or dropped, or when its time is up.
+pub struct Turn {
+    writer: Writer,
+    /// Until it is used.
+    claim: Option<u64>,
+}
+
+impl Writer {
+    /// Like [`transact`](Self::transact), unless a table of the `reading` has been written to since: that gives `None`.
+    /// So may a change of sequencer.
+    pub async fn transact_if(
+        &self,
+        writes: Vec<Write>,
+        Reading { tables, time }: Reading,
+        mut turn: Option<Turn>,
+    ) -> Result<Option<CommitTime>> {
+        let ends = turn.as_ref().and_then(|turn| turn.claim);
+        let stamp = self.all_or_nothing(writes, Some(Guard { tables, since: time, ends })).await?;
+        turn.iter_mut().for_each(|turn| turn.claim = None);
+        Ok(stamp)
+    }
+
+    /// Waits for the turns that others have asked for. Every write before this one's is then at the head of the log.
+    pub async fn take_turn(&self, tables: Vec<TableId>, length: Duration) -> Result<Turn> {
+        let id = unique_id();
+        self.ask(Request::Claim(Claim { id, tables, length })).await?;
+        Ok(Turn { writer: self.clone(), claim: Some(id) })
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if self.claim.is_some() {
+            let (writer, guard) = (self.writer.clone(), Guard { ends: self.claim, ..Guard::default() });
+            // If this fails, the turn lapses.
+            tokio::spawn(async move { writer.all_or_nothing(Vec::new(), Some(guard)).await });
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! `INSERT`, and what `ON CONFLICT` makes of the rows that it proposes.
+
+use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_plan::{JoinType, Operator, Relation};
+use deltaflow_scalar::Expr;
+use itertools::Itertools;
+use sqlparser::ast::{self, ConflictTarget, OnConflictAction};
+
+use super::{Target, Writing, exprs_of, one_of_each, same_key};
+use crate::algebra::decorrelate::join;
+use crate::bind::{Binder, Clause};
+use crate::errors::{syntax, unsupported};
+use crate::{Verb, names};
+
+impl Binder<'_> {
+    pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<Writing> {
+        let (ast::TableObject::TableName(name), Some(source), None, false) =
+            (&insert.table, &insert.source, &insert.or, insert.ignore || insert.overwrite || insert.replace_into)
+        else {
+            return Err(unsupported("this form of INSERT"));
+        };
+        let target = self.target(name, insert.table_alias.as_ref().map(|alias| &alias.alias))?;
+        let listed = insert.columns.iter().map(|column| names::parts(column).join(".")).collect_vec();
+        let columns = names::columns_of(&target.table, &listed)?;
+        let proposed = self.inserted(&target.table, (!columns.is_empty()).then_some(&columns), source)?;
+        let (verb, relation) = match action(&target.table, insert.on.as_ref())? {
+            Some(action) => {
+                let verb = Verb::Merge { updates: *action != OnConflictAction::DoNothing };
+                (verb, self.in_new_level(Clause::From, |binder| binder.merged(&target, proposed, action))?)
+            }
+            None => (Verb::Insert, proposed),
+        };
+        self.in_new_level(Clause::From, |binder| {
+            let (rows, scope) = binder.rows_named(&target, &target.name, relation)?;
+            let row = exprs_of(&scope.columns);
+            binder.level().scope = scope;
+            binder.returning((target, verb), rows, [row, Vec::new()], insert.returning.as_deref())
+        })
+    }
+
+    /// The `proposed` rows whose keys are free, and what `action` makes of the others.
+    fn merged(&mut self, target: &Target, mut proposed: Relation, action: &OnConflictAction) -> Result<Relation> {
+        let table = &target.table;
+        if *action == OnConflictAction::DoNothing {
+            proposed = first_with_each_key(table, proposed);
+        }
+        let (proposed, excluded) = self.rows_named(target, "excluded", proposed)?;
+        let (held, mut scope) = self.rows_named(target, &target.name, Operator::Table(table.clone()).into())?;
+        let (old, offered) = (exprs_of(&scope.columns), exprs_of(&excluded.columns));
+        let meeting = |kind| join(&proposed, &proposed, &held, kind, same_key(table, &offered, &old));
+        let free = meeting(JoinType::Anti).relation;
+        let OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else { return Ok(free) };
+
+        scope.append(excluded)?;
+        self.level().scope = scope;
+        let new = self.set(table, old.clone(), assignments)?;
+        if table.key.iter().any(|&column| new[column] != old[column] && new[column] != offered[column]) {
+            return Err(unsupported("changing the key in ON CONFLICT DO UPDATE").with_hint("Use UPDATE."));
+        }
+        let condition = self.optional_condition(selection.as_ref(), Clause::Where)?;
+        let conflicts = self.filter(meeting(JoinType::Inner), Expr::and(condition))?;
+        let updated = self.with_subqueries(conflicts, &new)?.project(new);
+        Ok(Operator::Union { inputs: vec![free, updated] }.into())
+    }
+}
+
+/// What to do about a conflict, if one is possible and the statement says.
+fn action<'a>(table: &Table, on: Option<&'a ast::OnInsert>) -> Result<Option<&'a OnConflictAction>> {
+    let Some(on) = on else { return Ok(None) };
+    let ast::OnInsert::OnConflict(ast::OnConflict { conflict_target, action }) = on else {
+        return Err(unsupported("ON DUPLICATE KEY").with_hint("Write ON CONFLICT."));
+    };
+    let names_the_key = match conflict_target {
+        None if *action == OnConflictAction::DoNothing => return Ok((!table.key.is_empty()).then_some(action)),
+        None => return Err(syntax("ON CONFLICT DO UPDATE requires inference specification or constraint name")),
+        Some(ConflictTarget::OnConstraint(name)) => names::relation(name)? == format!("{}_pkey", table.name),
+        Some(ConflictTarget::Columns(listed)) => {
+            let columns = names::columns_of(table, &listed.iter().map(names::folded).unique().collect_vec())?;
+            columns.iter().sorted().eq(table.key.iter().sorted())
+        }
+    };
+    if names_the_key && !table.key.is_empty() {
+        return Ok(Some(action));
+    }
+    let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+    Err(Error::new(Code::InvalidReference, message).with_hint("Name the columns of the table's primary key."))
+}
+
+/// The rows of a query have no order, so there any one will do.
+fn first_with_each_key(table: &Table, proposed: Relation) -> Relation {
+    let Operator::Constant { types, rows } = proposed.operator() else {
+        return one_of_each(proposed, table.key.clone());
+    };
+    let firsts = rows.iter().unique_by(|&row| table.key.iter().map(|&column| &row[column]).collect_vec());
+    Operator::Constant { types: types.clone(), rows: firsts.cloned().collect() }.into()
+}

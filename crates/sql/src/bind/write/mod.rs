@@ -1,0 +1,126 @@
+//! `INSERT`, `UPDATE` and `DELETE`, each as a query for the rows that it affects. [`Write`](crate::Write) says what
+//! the columns of that are.
+
+mod insert;
+mod update;
+
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Field, Result, Table};
+use deltaflow_plan::{Operator, Ranking, Relation, Window};
+use deltaflow_scalar::{Comparison, Expr};
+use itertools::Itertools;
+use sqlparser::ast::{self, SetExpr};
+
+use super::scope::{Column, Scope};
+use super::{Binder, Clause, Query};
+use crate::algebra::{Rows, check_size};
+use crate::errors::{syntax, unsupported};
+use crate::{Verb, names};
+
+pub(crate) struct Writing {
+    pub table: Arc<Table>,
+    pub verb: Verb,
+    pub relation: Relation,
+    pub returning: Option<Vec<Field>>,
+}
+
+/// The table that a statement changes, and what its expressions call it.
+struct Target {
+    table: Arc<Table>,
+    name: String,
+}
+
+impl Binder<'_> {
+    /// `None` if the statement changes no rows.
+    pub(crate) fn writing(&mut self, statement: &ast::Statement) -> Result<Option<Writing>> {
+        let writing = match statement {
+            ast::Statement::Insert(insert) => self.insert(insert)?,
+            ast::Statement::Update(update) => self.in_new_level(Clause::From, |binder| binder.update(update))?,
+            ast::Statement::Delete(delete) => self.in_new_level(Clause::From, |binder| binder.delete(delete))?,
+            ast::Statement::Query(query) => {
+                let (SetExpr::Insert(inner) | SetExpr::Update(inner) | SetExpr::Delete(inner)) = &*query.body else {
+                    return Ok(None);
+                };
+                query.with.iter().try_for_each(|with| self.with(with))?;
+                return self.deeper(|binder| binder.writing(inner));
+            }
+            _ => return Ok(None),
+        };
+        check_size(&writing.relation)?;
+        Ok(Some(writing))
+    }
+
+    fn target(&self, name: &ast::ObjectName, alias: Option<&ast::Ident>) -> Result<Target> {
+        let table = names::table(self.catalog, name)?.clone();
+        Ok(Target { name: alias.map_or_else(|| table.name.clone(), names::folded), table })
+    }
+
+    /// Rows that have the target's columns, under this `name`.
+    fn rows_named(&mut self, target: &Target, name: &str, relation: Relation) -> Result<(Rows, Scope)> {
+        // Rows on their way in have yet to be checked for nulls.
+        let is_stored = matches!(relation.operator(), Operator::Table(_));
+        let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
+        let query = Query::unordered(relation, target.table.fields.iter().map(field).collect());
+        self.name_columns(&query, Some(name.into()), None)
+    }
+
+    /// The `row` as `SET` leaves it.
+    fn set(&mut self, table: &Table, mut row: Vec<Expr>, assignments: &[ast::Assignment]) -> Result<Vec<Expr>> {
+        let mut pairs = Vec::new();
+        for ast::Assignment { target, value } in assignments {
+            match (target, value) {
+                (ast::AssignmentTarget::ColumnName(name), _) => pairs.push((name, value)),
+                (ast::AssignmentTarget::Tuple(names), ast::Expr::Tuple(values)) if names.len() == values.len() => {
+                    pairs.extend(names.iter().zip(values));
+                }
+                (_, ast::Expr::Tuple(_)) => return Err(syntax("number of columns does not match number of values")),
+                _ => return Err(unsupported("setting several columns from anything but a list of values")),
+            }
+        }
+        let listed = pairs.iter().map(|(name, _)| names::parts(name).join(".")).collect_vec();
+        if let Some(name) = listed.iter().duplicates().next() {
+            return Err(syntax(format!("multiple assignments to same column \"{name}\"")));
+        }
+        for (column, (_, value)) in names::columns_of(table, &listed)?.into_iter().zip(pairs) {
+            let value = self.in_clause(Clause::Set, |binder| binder.value_or_default(value))?;
+            row[column] = self.assign(value, &table.fields[column])?;
+        }
+        Ok(row)
+    }
+
+    /// Puts the columns of `RETURNING`, which see the present scope, between `row` and `rest`.
+    fn returning(
+        &mut self,
+        (Target { table, .. }, verb): (Target, Verb),
+        rows: Rows,
+        [row, rest]: [Vec<Expr>; 2],
+        items: Option<&[ast::SelectItem]>,
+    ) -> Result<Writing> {
+        let outputs =
+            items.map(|items| self.in_clause(Clause::Returning, |binder| binder.outputs(items))).transpose()?;
+        let field = |Column { name, expr }: &Column| Field { name: name.clone(), ty: expr.ty(), nullable: true };
+        let returning = outputs.as_ref().map(|outputs| outputs.iter().map(field).collect());
+        let returned = exprs_of(&outputs.unwrap_or_default());
+        let relation = self.with_subqueries(rows, &returned)?.project([row, returned, rest].concat());
+        Ok(Writing { table, verb, relation, returning })
+    }
+}
+
+fn exprs_of(columns: &[Column]) -> Vec<Expr> {
+    columns.iter().map(|column| column.expr.clone()).collect()
+}
+
+fn same_key(table: &Table, this: &[Expr], that: &[Expr]) -> Expr {
+    Expr::and(table.key.iter().map(|&column| this[column].clone().compare(Comparison::Eq, that[column].clone())))
+}
+
+/// One of the rows that agree on `group`.
+fn one_of_each(input: Relation, group: Vec<usize>) -> Relation {
+    let window = Window { group, order: Vec::new(), ranking: Ranking::RowNumber };
+    Operator::Top { input, window, offset: 0, limit: Some(1) }.into()
+}
+
+fn append_only(table: &Table, what: &str) -> Error {
+    Error::new(Code::WrongObjectType, format!("table \"{}\" is append-only, so {what}", table.name))
+}

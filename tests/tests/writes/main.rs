@@ -1,0 +1,5 @@
+//! The statements that change rows, held against PostgreSQL, and against each other when they race.
+
+mod pair;
+mod races;
+mod random;
