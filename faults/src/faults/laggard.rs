@@ -1,5 +1,7 @@
-//! A view that is over a minute behind when everything crashes. Its subscriber must still be able to resume.
+//! A view that is over a minute behind when everything crashes. Its subscriber must still be able to resume,
+//! and nobody else may be made to wait for it.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -7,12 +9,12 @@ use itertools::Itertools;
 
 use super::Nemesis;
 use super::clients::execute;
-use crate::load::{Client, Stream};
-use crate::record::{Millis, Promise, Protocol, Violation, clock};
+use crate::load::{Client, Load, Stream};
+use crate::record::{Event, Millis, Promise, Protocol, Violation, clock};
 use crate::{PATIENCE, stalled};
 
 /// Past the 70 s for which the log keeps its folds, and short of the 100 s after which a view is suspended.
-const LAG: Duration = Duration::from_secs(82);
+const LAG: Duration = Duration::from_secs(95);
 /// How many rows each new row joins. At 1,000 the view would count as exploding.
 const PARTNERS: i64 = 400;
 
@@ -28,11 +30,12 @@ pub(super) fn crash_behind(nemesis: &mut Nemesis) -> Result<()> {
     }
     nemesis.note(format!("{} is complete to {:?}, and then comes the crash", laggard.view, laggard.complete));
     nemesis.crash(&victims)?;
-    nemesis.recover()?;
 
-    // It has all that work to do again, which alone may take as long as anything else is given.
-    let is_settled = (0..4).map(|_| laggard.follow(nemesis, PATIENCE / 4 * 3)).find(|done| !matches!(done, Ok(false)));
-    is_settled.ok_or_else(|| stalled("a slow view to catch up, or be suspended"))??;
+    // The subscriber keeps trying throughout, since its time goes out of date once the view has caught up.
+    let load = nemesis.load;
+    let (is_settled, recovery) = meanwhile(|| laggard.follow(load, 3 * PATIENCE), || timed(|| nemesis.recover()));
+    check_unhindered(nemesis, "recovery", recovery?);
+    ensure!(is_settled?, stalled("a slow view to catch up, or be suspended"));
     execute(nemesis, &format!("DROP TABLE IF EXISTS {0}_rows, {0}_partners CASCADE", laggard.view)).map(drop)
 }
 
@@ -59,7 +62,7 @@ impl Laggard {
         let partners = (0..PARTNERS).map(|n| format!("(1, {})", n + 1_000_000)).join(", ");
         let stamp = execute(nemesis, &format!("INSERT INTO {view}_partners VALUES {partners}"))?;
         let mut laggard = Self { view, rows: 0, stamp, complete: None, pairs: 0 };
-        ensure!(laggard.follow(nemesis, LAG)?, stalled("a new view to begin"));
+        ensure!(laggard.follow(nemesis.load, LAG)?, stalled("a new view to begin"));
         Ok(laggard)
     }
 
@@ -69,14 +72,19 @@ impl Laggard {
         self.stamp = execute(nemesis, &format!("INSERT INTO {}_rows VALUES {values}", self.view))?;
         self.rows += rows;
         let began = Instant::now();
-        nemesis.load.await_progress("while a view lags")?;
-        Ok(self.follow(nemesis, LAG.saturating_sub(began.elapsed()))?.then(|| began.elapsed()))
+        let load = nemesis.load;
+        let (took, waits) = meanwhile(
+            || anyhow::Ok(self.follow(load, LAG)?.then(|| began.elapsed())),
+            || (0..5).map(|_| timed(|| Ok(load.await_progress("while a view lags")?))).try_collect::<_, Vec<_>, _>(),
+        );
+        check_unhindered(nemesis, "a new batch", waits?.into_iter().max().unwrap_or_default());
+        took
     }
 
     /// Tells whether, within the limit, it caught up or was suspended.
-    fn follow(&mut self, nemesis: &Nemesis, limit: Duration) -> Result<bool> {
-        let follow = async |mut client| tokio::time::timeout(limit, self.catch_up(&mut client)).await;
-        nemesis.load.within_patience("a slow view", follow)?.map_or(Ok(false), |ended| ended.map(|()| true))
+    fn follow(&mut self, load: &Load, limit: Duration) -> Result<bool> {
+        let ended = load.within(limit, async |mut client| self.catch_up(&mut client).await);
+        ended.map_or(Ok(false), |ended| ended.map(|()| true))
     }
 
     async fn catch_up(&mut self, client: &mut Client) -> Result<()> {
@@ -116,4 +124,24 @@ impl Laggard {
             }
         }
     }
+}
+
+/// The view's work is sized to outlast `LAG`, so whatever takes half of that was waiting for the view.
+fn check_unhindered(nemesis: &Nemesis, what: &str, took: Duration) {
+    if took > LAG / 2 {
+        let what = format!("a slow view held back {what} for {} s", took.as_secs());
+        nemesis.recorder.add(Event::Breach(Violation { promise: Promise::Progress, what }));
+    }
+}
+
+fn timed(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
+    let began = Instant::now();
+    work().map(|()| began.elapsed())
+}
+
+fn meanwhile<A: Send, B>(aside: impl FnOnce() -> A + Send, here: impl FnOnce() -> B) -> (A, B) {
+    thread::scope(|scope| {
+        let (aside, here) = (scope.spawn(aside), here());
+        (aside.join().expect("a subscriber doesn't panic"), here)
+    })
 }

@@ -54,8 +54,8 @@ pub(super) fn cut_at_random(nemesis: &mut Nemesis) -> Result<()> {
     mend(nemesis)
 }
 
-/// A sequencer is cut off while the log goes on, and etcd then forgets all that it missed. It is let through to etcd
-/// alone, where it can win places that are taken. Then it is the only sequencer, for long enough to fold the log.
+/// A sequencer is cut off while the log goes on, and etcd then forgets all that it missed. So once it is back
+/// it can win places that are taken. It is then the only sequencer, for long enough to fold the log.
 pub(super) fn stale_sequencer(nemesis: &mut Nemesis) -> Result<()> {
     let stale = nemesis.victim(&["sequencer"]);
     let mut members = nemesis.system.with_role("etcd");
@@ -71,9 +71,13 @@ pub(super) fn stale_sequencer(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.kill(&[&rivals[..], &[forgetful, knowing]].concat());
     disk::copy(&backup, &nemesis.node(forgetful).data)?;
     [forgetful, lagging].into_iter().try_for_each(|node| nemesis.system.launch(node))?;
-    members.iter().try_for_each(|&member| network::mend(nemesis.node(member)))?;
-    network::mend(nemesis.node(stale))?;
-    nemesis.sleep(4_000..8_000);
+    nemesis.sleep(1_500..3_000);
+    // Answers that are slow in coming make it ask twice, and find a place taken by its own tick.
+    members.iter().try_for_each(|&member| network::throttle(nemesis.node(member), 100))?;
+    mend(nemesis)?;
+    network::lose(nemesis.node(stale), 20)?;
+    nemesis.sleep(3_000..5_000);
+    members.iter().try_for_each(|&member| network::unthrottle(nemesis.node(member)))?;
     mend(nemesis)?;
     nemesis.sleep(11_000..13_000);
     Ok(())

@@ -132,8 +132,12 @@ impl Load {
 
     /// Runs one more client to its end.
     pub(crate) fn within_patience<T>(&self, what: &str, work: impl AsyncFnOnce(Client) -> T) -> Result<T, Violation> {
+        self.within(PATIENCE, work).ok_or_else(|| stalled(what))
+    }
+
+    pub(crate) fn within<T>(&self, limit: Duration, work: impl AsyncFnOnce(Client) -> T) -> Option<T> {
         let client = self.client();
-        self.runtime.block_on(async { tokio::time::timeout(PATIENCE, work(client)).await }).map_err(|_| stalled(what))
+        self.runtime.block_on(async { tokio::time::timeout(limit, work(client)).await }).ok()
     }
 
     /// Learns the fate of every batch, and reads everything once more from every gateway.

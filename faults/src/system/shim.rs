@@ -41,7 +41,7 @@ impl Shim {
         fs::create_dir(&folder)?;
         fs::write(folder.join("shim.so"), LIBRARY)?;
         let roles = ["gateway", "store", "sequencer", "worker"];
-        let names = roles.iter().flat_map(|role| (0..12).map(move |place| format!("{role}-{place}")));
+        let names = roles.iter().flat_map(|role| (0..32).map(move |place| format!("{role}-{place}")));
         for name in names.chain(["serve".to_owned()]) {
             fs::write(folder.join(name), [0; 6 * size_of::<i64>()])?;
         }
