@@ -91,7 +91,7 @@ pub struct TraceId {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerStats {
     pub worker: usize,
-    /// The processor time that it has used.
+    /// The processor time that it and its merger have used.
     pub busy: Duration,
     /// The updates that its operators have taken in, including those of nodes that are gone.
     pub updates: u64,

@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Unpacker};
@@ -22,7 +21,7 @@ const PIECES_AHEAD: usize = 3;
 ///
 /// All the updates to a row fall in one piece, where retractions have been applied.
 pub(crate) struct Cursor {
-    format: Rc<Format>,
+    format: Arc<Format>,
     lanes: Vec<Lane>,
 }
 
@@ -35,12 +34,12 @@ struct Lane {
 }
 
 impl Cursor {
-    pub(super) fn new(format: &Rc<Format>, runs: &[Arc<Run>], positions: impl Fn(&Run) -> Range<usize>) -> Self {
+    pub(super) fn new(format: &Arc<Format>, runs: &[Arc<Run>], positions: impl Fn(&Run) -> Range<usize>) -> Self {
         let lane = |run: &Arc<Run>| {
             let Range { start, end } = positions(run);
             (start < end).then(|| Lane { run: Arc::clone(run), start, passed: start, end })
         };
-        Self { format: Rc::clone(format), lanes: runs.iter().filter_map(lane).collect() }
+        Self { format: Arc::clone(format), lanes: runs.iter().filter_map(lane).collect() }
     }
 
     /// The next piece, made of at most `rows` rows of each run. It may be empty, if they all cancel.

@@ -3,6 +3,7 @@
 //! An arrangement is a differential trace. Its batches are our own: [`Run`]s of bit-packed rows, in the order of a rank
 //! of the key, and read many keys at a time. `journal/arrangements.md` says why.
 
+mod batch;
 mod cache;
 mod cursor;
 mod disk;
@@ -11,6 +12,7 @@ mod index;
 mod mark;
 mod memory;
 mod merge;
+mod merger;
 mod nearby;
 mod page;
 mod rank;
@@ -31,6 +33,7 @@ pub(crate) use self::format::{Format, Groups, Picks, Sorted};
 pub(crate) use self::mark::Mark;
 use self::memory::Charge;
 pub use self::memory::Memory;
+pub(crate) use self::merger::merger_busy;
 pub use self::page::Page;
 pub use self::run::Run;
 pub(crate) use self::snapshot::{Found, Snapshot};
@@ -44,7 +47,7 @@ const MOST_DEFERRED: usize = 32;
 /// The writing end. Clones are the same arrangement.
 #[derive(Clone)]
 pub(crate) struct Arrangement {
-    format: Rc<Format>,
+    format: Arc<Format>,
     memory: Arc<Memory>,
     head: Rc<RefCell<Head>>,
 }
@@ -81,7 +84,7 @@ impl Size {
 impl Arrangement {
     /// An arrangement that holds `runs`, oldest first, as of `time`.
     pub(crate) fn new(format: Format, memory: &Arc<Memory>, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
-        let (format, cache_charge) = (Rc::new(format), Charge::new(memory));
+        let (format, cache_charge) = (Arc::new(format), Charge::new(memory));
         let (mut trace, cache) = (Trace::new(&format), Cache::new(&format, runs.is_empty()));
         runs.into_iter().for_each(|run| trace.append(time, run));
         let (deferred, deferred_size, released_before) = Default::default();
@@ -89,7 +92,7 @@ impl Arrangement {
         Self { format, memory: Arc::clone(memory), head: Rc::new(RefCell::new(head)) }
     }
 
-    pub(crate) fn format(&self) -> &Rc<Format> {
+    pub(crate) fn format(&self) -> &Arc<Format> {
         &self.format
     }
 
@@ -180,16 +183,17 @@ impl Arrangement {
         self.head.borrow_mut().released_before = time;
     }
 
-    /// Merges a little if much of a large arrangement is dead, and says whether it did. Left to itself the spine merges
-    /// its largest batch only when the rest is as large, and never once a table has gone quiet.
-    pub(crate) fn tidy(&self) -> bool {
+    /// Has all of a large arrangement merged if much of it is dead. Left to itself the spine merges its largest batch
+    /// only when the rest is as large, and never once a table has gone quiet.
+    pub(crate) fn tidy(&self) {
         const PRICE: usize = 2;
         let Head { trace, released_before, .. } = &mut *self.head.borrow_mut();
-        if trace.size().rows < 8 * PIECE_ROWS {
-            return false;
+        if trace.size().rows >= 8 * PIECE_ROWS && !trace.is_merging_most() {
+            trace.forget_before(*released_before);
+            if waste::is_worth_merging(&self.format, &trace.latest().runs, *released_before, PRICE) {
+                while trace.exert() {}
+            }
         }
-        trace.forget_before(*released_before);
-        waste::is_worth_merging(&self.format, &trace.latest().runs, *released_before, PRICE) && trace.exert()
     }
 
     fn write_back(&self) {

@@ -23,7 +23,7 @@ const PAGES_AT_ONCE: usize = 32;
 /// The runs that sum to an arrangement's rows at one time. Holding it keeps them alive, but holds back no merge.
 #[derive(Clone)]
 pub(crate) struct Snapshot {
-    pub(super) format: Rc<Format>,
+    pub(super) format: Arc<Format>,
     pub(crate) runs: Vec<Arc<Run>>,
 }
 
@@ -44,10 +44,10 @@ struct Hit<'a> {
 impl Snapshot {
     /// `runs` are oldest first.
     pub(crate) fn new(format: Format, runs: Vec<Arc<Run>>) -> Self {
-        Self { format: Rc::new(format), runs }
+        Self { format: Arc::new(format), runs }
     }
 
-    pub(crate) fn format(&self) -> &Rc<Format> {
+    pub(crate) fn format(&self) -> &Arc<Format> {
         &self.format
     }
 

@@ -120,8 +120,15 @@ fn rows_that_cancel_are_merged_away_without_further_input() {
         Arrangement::new(Format::new(&[Layout::Word], &[0], &[]), &Memory::unbounded(), CommitTime(0), vec![]);
     arrangement.apply(CommitTime(1), &serial_numbers(0..300_000));
     arrangement.apply(CommitTime(2), &serial_numbers(0..200_000).negate());
-    while arrangement.tidy() {}
+    tidy_fully(&arrangement);
     assert_eq!(arrangement.size().rows, 100_000);
+}
+
+fn tidy_fully(arrangement: &Arrangement) {
+    arrangement.tidy();
+    while arrangement.head.borrow().trace.is_merging_most() {
+        std::thread::yield_now();
+    }
 }
 
 fn serial_numbers(keys: std::ops::Range<i64>) -> Chunk {
@@ -136,7 +143,7 @@ fn old_keys_leave_early_and_the_pages_between_are_not_written_again() {
     let middle = Arc::clone(&arrangement.latest().runs[0].pages()[250]);
     let turnover = [serial_numbers(0..100_000).negate(), serial_numbers(1_000_000..1_100_000)];
     arrangement.apply(CommitTime(2), &Chunk::concat(&turnover));
-    while arrangement.tidy() {}
+    tidy_fully(&arrangement);
     assert_eq!(arrangement.size().rows, 1_000_000);
     assert!(arrangement.latest().runs[0].pages().iter().any(|page| Arc::ptr_eq(page, &middle)));
 }
@@ -147,7 +154,7 @@ fn a_schedule_is_rid_of_what_it_has_released() {
     schedule.apply(CommitTime(1), &serial_numbers(10..200_010));
     schedule.apply(CommitTime(2), &serial_numbers(200_010..201_010));
     schedule.forget_before(CommitTime(50_010));
-    while schedule.tidy() {}
+    tidy_fully(&schedule);
     assert_eq!(schedule.size().rows, 151_000);
 }
 

@@ -1,7 +1,7 @@
 //! An arrangement's runs through time, in a differential trace.
 //!
-//! Differential's spine decides when batches merge and meters out the work, and its agents let any number of readers
-//! hold compaction back to what they still need.
+//! Differential's spine decides when batches meet, and its agents let any number of readers hold compaction back to
+//! what they still need.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -16,11 +16,10 @@ use timely::dataflow::operators::generic::OperatorInfo;
 use timely::progress::{Antichain, Stamp};
 
 use super::Size;
+use super::batch::{Batch, Pile};
 use super::format::Format;
-use super::merge::{Batch, ROWS_IN_UNIT};
 use super::run::Run;
 use super::snapshot::Snapshot;
-use crate::PIECE_ROWS;
 
 /// A commit time, and how many runs came before at that time: a node's opening content arrives in many.
 pub(super) type Moment = (u64, u64);
@@ -35,7 +34,7 @@ pub(super) struct Trace {
 
 /// The right to read an arrangement from some time on. Until it advances or is dropped, later runs are not merged.
 pub(crate) struct Reader {
-    format: Rc<Format>,
+    format: Arc<Format>,
     agent: TraceAgent<Spine<Batch>>,
     /// What the agent was last told.
     holds: Moment,
@@ -44,7 +43,7 @@ pub(crate) struct Reader {
 }
 
 impl Trace {
-    pub(super) fn new(format: &Rc<Format>) -> Self {
+    pub(super) fn new(format: &Arc<Format>) -> Self {
         // It only labels log events, which are off.
         let operator = OperatorInfo::new(0, 0, Rc::from([]));
         let (mut spine, exerted) = (Spine::new(operator.clone(), None, None), Arc::new(AtomicBool::new(false)));
@@ -55,7 +54,7 @@ impl Trace {
             effort
         }));
         let (agent, writer) = TraceAgent::new(spine, operator, None);
-        Self { writer, own: Reader { format: Rc::clone(format), agent, holds: (0, 0), upper: Rc::default() }, exerted }
+        Self { writer, own: Reader { format: Arc::clone(format), agent, holds: (0, 0), upper: Rc::default() }, exerted }
     }
 
     /// Adds the changes of `time`, which is no earlier than any before.
@@ -65,7 +64,7 @@ impl Trace {
         let upper = (time.0, lower.max(start_of(time)).1 + 1);
         self.own.upper.set(upper);
         let [from, until, since] = [lower, upper, (0, 0)].map(Antichain::from_elem);
-        let batch = Batch::new([run].into(), Rc::clone(&self.own.format));
+        let batch = Batch::new(run, &self.own.format);
         self.writer.insert(Span::new(Description::new(from, until, since), Some(batch)), Stamp::new());
         self.own.hold(upper);
     }
@@ -79,7 +78,7 @@ impl Trace {
         let Reader { format, agent, holds, upper } = &self.own;
         assert!(upper.get() <= start_of(time.next()), "a reader at {time} came after changes at {}", upper.get().0);
         let mut reader =
-            Reader { format: Rc::clone(format), agent: agent.clone(), holds: *holds, upper: Rc::clone(upper) };
+            Reader { format: Arc::clone(format), agent: agent.clone(), holds: *holds, upper: Rc::clone(upper) };
         // A new node's content is yet to come, at `time`. Held back, its thousands of runs would all merge at once.
         reader.hold(start_of(time.next()));
         reader
@@ -91,8 +90,15 @@ impl Trace {
 
     pub(super) fn size(&self) -> Size {
         let mut size = Size::default();
-        self.own.agent.map_spans(|span| size += span.inner.as_ref().map(|batch| batch.size).unwrap_or_default());
+        self.for_each_pile(|pile| size += pile.size);
         size
+    }
+
+    /// Whether a merge that is under way could change its size by much.
+    pub(super) fn is_merging_most(&self) -> bool {
+        let mut merging_rows = 0;
+        self.for_each_pile(|pile| merging_rows += if pile.is_merging() { pile.size.rows } else { 0 });
+        4 * merging_rows > self.size().rows
     }
 
     /// No reader that comes later will ask for the changes of a schedule that were due before `time`.
@@ -100,10 +106,14 @@ impl Trace {
         self.own.agent.set_logical_compaction(Antichain::from_elem(start_of(time)).borrow());
     }
 
-    /// Merges a little with no new input, and says whether there was anything to merge.
+    /// Takes a step towards having all runs in one batch, and says whether there was one to take.
     pub(super) fn exert(&mut self) -> bool {
         self.writer.exert();
         self.exerted.load(Ordering::Relaxed)
+    }
+
+    fn for_each_pile(&self, mut visit: impl FnMut(&Pile)) {
+        self.own.agent.map_spans(|span| span.inner.iter().for_each(|batch| visit(&batch.pile())));
     }
 }
 
@@ -127,10 +137,10 @@ impl Reader {
         let mut runs = Vec::with_capacity(16);
         self.agent.map_spans(|span| {
             if let Some(batch) = span.inner.as_ref().filter(|_| span.upper().less_equal(&until)) {
-                runs.extend_from_slice(&batch.runs);
+                runs.extend_from_slice(&batch.pile().runs);
             }
         });
-        Snapshot { format: Rc::clone(&self.format), runs }
+        Snapshot { format: Arc::clone(&self.format), runs }
     }
 
     fn hold(&mut self, moment: Moment) {
@@ -144,14 +154,14 @@ impl Reader {
     }
 }
 
-/// What the spine is to do when it has no input, given each level's number, batches and size, from the top. If it is
-/// merging, this is fuel. If not, it is the size of an empty batch, which sends the lowest one a level up.
+/// What the spine is to do when it has no input, given each level's number, batches and size, from the top. If two
+/// batches have met, this is fuel. If not, it is the size of an empty batch, which sends the lowest one a level up.
 fn effort(levels: &[(usize, usize, usize)]) -> Option<usize> {
     let held = || levels.iter().filter(|(_, _, size)| *size > 0);
     let (lowest, ..) = held().next_back()?;
     let is_merging = levels.iter().any(|&(_, batches, _)| batches > 1);
     let batches: usize = held().map(|(_, batches, _)| batches).sum();
-    (batches > 1).then(|| if is_merging { PIECE_ROWS / ROWS_IN_UNIT } else { 1 << lowest })
+    (batches > 1).then(|| if is_merging { 1 } else { 1 << lowest })
 }
 
 fn start_of(time: CommitTime) -> Moment {

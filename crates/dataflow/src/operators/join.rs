@@ -4,6 +4,7 @@
 //! pair once. However many rows a change meets, they are found and emitted a piece at a time.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime, Diff};
 use deltaflow_plan::JoinKind;
@@ -30,7 +31,7 @@ impl Operator for Join {
         let (left_then, right_now, kind) = (self.left.before(time), self.right.before(time.next()), self.kind);
         // A node that a join can read emits its changes just as it inserts them.
         let grouped = |side: &Snapshot| {
-            let format = Rc::clone(side.format());
+            let format = Arc::clone(side.format());
             move |rows| format.groups(format.as_sorted(rows))
         };
         let (left, right) = (left.into_iter().map(grouped(&left_then)), right.into_iter().map(grouped(&right_now)));
@@ -50,7 +51,7 @@ impl Operator for Join {
 }
 
 pub(super) fn content(left: &Snapshot, right: Snapshot, kind: JoinKind) -> Pieces {
-    let format = Rc::clone(left.format());
+    let format = Arc::clone(left.format());
     Box::new(left.scan().flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind)))
 }
 

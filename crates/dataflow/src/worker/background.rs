@@ -1,6 +1,6 @@
-//! Work that no tick waits for: reading out a node's content for a new view, gathering a checkpoint, and tidying.
+//! Work that no tick waits for: reading out a node's content for a new view, and gathering a checkpoint.
 //!
-//! The first two begin by waiting until some nodes have completed a time, and taking hold of their runs as of then. Runs are
+//! Both begin by waiting until some nodes have completed a time, and taking hold of their runs as of then. Runs are
 //! immutable, so from there on the dataflow goes ahead, and merges them away, as if no one were reading.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +11,7 @@ use deltaflow_model::CommitTime;
 use deltaflow_plan::{Graph, NodeId};
 
 use super::Installed;
-use crate::arrangement::{Arrangement, Reader, Snapshot};
+use crate::arrangement::{Reader, Snapshot};
 use crate::operators::{self, Pieces};
 use crate::wiring::{Outlet, Subscription};
 use crate::{Report, TraceId, WorkerState};
@@ -26,7 +26,6 @@ pub(super) struct Background {
     waiting: Vec<(Gathering, NodeId, Delivery)>,
     /// Served in turn, so that a small query doesn't wait for a large view.
     reading: VecDeque<(Pieces, Delivery)>,
-    untidy: Vec<Arrangement>,
 }
 
 /// Collects snapshots of some arrangements, all as of one time.
@@ -72,11 +71,6 @@ impl Background {
         self.reading.push_back((rows, Delivery { time, outlet, recipient }));
     }
 
-    /// Has these `arrangements` looked at, in place of any that are still waiting to be.
-    pub(super) fn tidy<'a>(&mut self, arrangements: impl Iterator<Item = &'a Arrangement>) {
-        self.untidy = arrangements.cloned().collect();
-    }
-
     /// Works for a moment, and says whether it could do more at once.
     pub(super) fn work(&mut self, graph: &Graph, worker: usize, report: &dyn Fn(Report)) -> bool {
         self.checkpoints.retain_mut(|gathering| {
@@ -111,10 +105,7 @@ impl Background {
                 break;
             }
         }
-        while self.untidy.last().is_some_and(|arrangement| !arrangement.tidy()) {
-            self.untidy.pop();
-        }
-        !(self.reading.is_empty() && self.untidy.is_empty())
+        !self.reading.is_empty()
     }
 }
 

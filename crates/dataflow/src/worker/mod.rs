@@ -124,7 +124,7 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
         if Instant::now() >= next_rounds {
             next_rounds = Instant::now() + ROUNDS_EVERY;
             shared.publish(stats::gather(&worker));
-            worker.background.tidy(worker.nodes.values().flat_map(|node| &node.arrangements));
+            worker.nodes.values().flat_map(|node| &node.arrangements).for_each(Arrangement::tidy);
         }
         network.turn(if has_more { Duration::ZERO } else { ROUNDS_EVERY });
     }

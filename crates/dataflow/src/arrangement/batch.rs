@@ -1,0 +1,140 @@
+//! What differential's spine holds at each level: a list of runs, some of which may be merging.
+//!
+//! The spine joins batches by twos, and merging at each step would copy a row a dozen times. So a join only lists the
+//! runs of both, and they are merged once there are several or much would cancel. A large merge goes on aside, and its
+//! runs are read as they are until it is over. So as far as the spine can tell, every merge is instant.
+
+use std::cell::{Ref, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use deltaflow_model::CommitTime;
+use differential_dataflow::trace::implementations::spine_fueled::{Merger, SpineBatch};
+use timely::progress::frontier::AntichainRef;
+
+use super::Size;
+use super::format::Format;
+use super::merge::Merge;
+use super::merger;
+use super::run::Run;
+use super::trace::Moment;
+use super::waste::is_worth_merging;
+
+/// The spine counts sizes in so many rows, since it visits a level for each power of two at every insertion.
+const ROWS_IN_UNIT: usize = 32;
+/// Runs are merged early if that is rid of one row for so many that it rewrites.
+const PRICE: usize = 4;
+/// A merge of fewer rows takes about a millisecond, and they are still in the worker's cache.
+const FEWEST_ROWS_ASIDE: usize = 16_384;
+/// With more runs than this the merger is not keeping up, and the worker lends a hand.
+const MOST_RUNS: usize = 64;
+
+#[derive(Clone)]
+pub(super) struct Batch(Rc<RefCell<Pile>>);
+
+pub(super) struct Pile {
+    /// Oldest first.
+    pub(super) runs: Vec<Arc<Run>>,
+    pub(super) size: Size,
+    /// Each with the runs that it will replace.
+    merging: Vec<(Range<usize>, Arc<Merge>)>,
+    format: Arc<Format>,
+    /// A schedule's changes that were due before this may be left out.
+    since: CommitTime,
+}
+
+impl Batch {
+    pub(super) fn new(run: Arc<Run>, format: &Arc<Format>) -> Self {
+        let (size, format) = (run.size(), Arc::clone(format));
+        Pile { runs: vec![run], size, merging: Vec::new(), format, since: CommitTime::default() }.into()
+    }
+
+    /// Its runs, once those of any merge that is over have been replaced.
+    #[inline]
+    pub(super) fn pile(&self) -> Ref<'_, Pile> {
+        if self.0.borrow().merging.iter().any(|(_, merge)| merge.is_over()) {
+            self.0.borrow_mut().settle();
+        }
+        self.0.borrow()
+    }
+}
+
+impl From<Pile> for Batch {
+    fn from(pile: Pile) -> Self {
+        Self(Rc::new(RefCell::new(pile)))
+    }
+}
+
+impl SpineBatch for Batch {
+    type Time = Moment;
+    type Merger = Joined;
+
+    /// The spine passes over a batch of length zero, so this one would never be let go of.
+    fn len(&self) -> usize {
+        self.0.borrow().size.rows.div_ceil(ROWS_IN_UNIT).max(1)
+    }
+}
+
+impl Pile {
+    pub(super) fn is_merging(&self) -> bool {
+        !self.merging.is_empty()
+    }
+
+    fn settle(&mut self) {
+        while let Some(at) = self.merging.iter().position(|(_, merge)| merge.is_over()) {
+            self.finish(at);
+        }
+        self.merge_if_due();
+    }
+
+    fn merge_if_due(&mut self) {
+        let Self { runs, format, since, .. } = self;
+        let is_due = || runs.len() >= format.fan_in || is_worth_merging(format, runs, *since, PRICE);
+        if self.merging.is_empty() && runs.len() > 1 && is_due() {
+            let merge = Arc::new(Merge::new(format, runs, *since));
+            self.merging.push((0..runs.len(), Arc::clone(&merge)));
+            if merge.rows < FEWEST_ROWS_ASIDE { self.finish(0) } else { merger::hand_over(&merge) }
+        }
+    }
+
+    fn finish(&mut self, at: usize) {
+        let ((inputs, merge), before) = (self.merging.remove(at), self.runs.len());
+        self.runs.splice(inputs, merge.finish());
+        let fewer = before - self.runs.len();
+        self.merging[at..].iter_mut().for_each(|(later, _)| *later = later.start - fewer..later.end - fewer);
+        self.size = self.runs.iter().map(|run| run.size()).sum();
+    }
+}
+
+/// Two batches, on their way to the next level as one.
+pub(super) struct Joined(CommitTime, Option<Pile>);
+
+impl Merger<Batch> for Joined {
+    fn new(_: &Batch, _: &Batch, since: AntichainRef<Moment>) -> Self {
+        Self(CommitTime(since.first().map_or(0, |&(time, _)| time)), None)
+    }
+
+    /// This leaves the fuel as it is, which the spine takes to mean that the work is done.
+    fn work(&mut self, older: &Batch, newer: &Batch, _: &mut isize) {
+        let (older, newer) = (older.pile(), newer.pile());
+        let after_older = |(runs, merge): &(Range<usize>, Arc<Merge>)| {
+            (older.runs.len() + runs.start..older.runs.len() + runs.end, Arc::clone(merge))
+        };
+        let pile = self.1.insert(Pile {
+            runs: [&older.runs[..], &newer.runs].concat(),
+            size: older.size + newer.size,
+            merging: older.merging.iter().cloned().chain(newer.merging.iter().map(after_older)).collect(),
+            format: Arc::clone(&older.format),
+            since: self.0,
+        });
+        while pile.runs.len() > MOST_RUNS && pile.is_merging() {
+            pile.finish(pile.merging.len() - 1);
+        }
+        pile.merge_if_due();
+    }
+
+    fn done(self) -> Option<Batch> {
+        self.1.filter(|pile| !pile.runs.is_empty()).map(Batch::from)
+    }
+}
