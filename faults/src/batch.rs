@@ -41,13 +41,14 @@ pub(crate) struct Batch {
 impl Batch {
     /// Keys are few, so that batches of one stamp often touch the same one and their order matters.
     pub(crate) fn draw(name: BatchName, rng: &mut Rng) -> Self {
-        let (table, is_delete, most_rows) = match rng.u8(..100) {
+        let (table, is_delete, most_rows) = match rng.u8(..106) {
             0..22 => (Table::Members, false, 4),
             22..28 => (Table::Members, true, 3),
             28..40 => (Table::Stock, false, 4),
             40..58 => (Table::Stock, true, 6),
             58..88 => (Table::Sales, false, 10),
-            _ => (Table::Takings, false, 2),
+            88..100 => (Table::Takings, false, 2),
+            _ => (Table::Inbox, false, 2),
         };
         let rows = (0..rng.usize(1..=most_rows)).map(|_| draw_row(table, is_delete, rng)).collect();
         Self { name, table, is_delete, rows }
@@ -139,7 +140,9 @@ fn draw_row(table: Table, is_delete: bool, rng: &mut Rng) -> Vec<Value> {
         }
         Table::Stock => vec![item, json!(Some(rng.u8(..5)).filter(|&shelf| shelf > 0))],
         Table::Sales => vec![member, item, json!(rng.u8(..100)), json!(clock() - draw_age(rng))],
-        Table::Takings | Table::Flood | Table::Backlog => vec![json!(rng.u8(..8)), json!(rng.u32(..1_000_000))],
+        Table::Takings | Table::Inbox | Table::Flood | Table::Backlog => {
+            vec![json!(rng.u8(..8)), json!(rng.u32(..1_000_000))]
+        }
     }
 }
 

@@ -76,7 +76,7 @@ pub(crate) enum Event {
     Listed(Exchange),
     Transferred {
         number: u64,
-        is_by_postgres: bool,
+        manner: Manner,
         outcome: Outcome,
     },
     /// The numbers of all the transfers that took effect.
@@ -112,6 +112,23 @@ pub(crate) enum Protocol {
     /// Server-sent events.
     Events,
     Postgres,
+}
+
+/// What a transaction does, besides recording its number.
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Manner {
+    /// Nothing.
+    Insert,
+    /// These two have the engine add to a balance.
+    Update,
+    OnConflict,
+    /// Moves all the rows of a table, to which batches keep adding, into another.
+    Move,
+    /// In these three the client reads a balance, and writes back a sum of its own.
+    ForUpdate,
+    Serializable,
+    Returning,
 }
 
 /// What a client was told of its transaction.

@@ -26,16 +26,26 @@ pub(crate) const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS backlog (n int NOT NULL, wave bigint NOT NULL, at timestamptz)
       WITH (append_only = true, event_time = 'at', retention = '60 seconds');
     CREATE TABLE IF NOT EXISTS debits (transfer bigint NOT NULL);
-    CREATE TABLE IF NOT EXISTS refunds (transfer bigint NOT NULL);";
+    CREATE TABLE IF NOT EXISTS refunds (transfer bigint NOT NULL);
+    CREATE TABLE IF NOT EXISTS accounts (id int PRIMARY KEY, balance bigint NOT NULL);
+    CREATE TABLE IF NOT EXISTS postings (id int NOT NULL, amount bigint NOT NULL) WITH (append_only = true);
+    CREATE TABLE IF NOT EXISTS inbox (till int NOT NULL, amount int NOT NULL);
+    CREATE TABLE IF NOT EXISTS filed (till int NOT NULL, amount int NOT NULL);
+    INSERT INTO accounts VALUES (0, 0), (1, 0), (2, 0) ON CONFLICT DO NOTHING;";
 
-pub(crate) const DROP_TABLES: &str =
-    "DROP TABLE IF EXISTS members, stock, sales, takings, flood, backlog, debits, refunds CASCADE";
+/// Few, so that transactions collide.
+pub(crate) const ACCOUNTS: u32 = 3;
+
+pub(crate) const DROP_TABLES: &str = "
+    DROP TABLE IF EXISTS members, stock, sales, takings, flood, backlog, debits, refunds, accounts, postings, inbox, filed
+    CASCADE";
 
 pub(crate) const SQLITE_TABLES: &str = "
     CREATE TABLE members (name text PRIMARY KEY, club text, credit int);
     CREATE TABLE stock (item text, shelf int);
     CREATE TABLE sales (member text, item text, amount int, at int);
     CREATE TABLE takings (till int, amount int);
+    CREATE TABLE inbox (till int, amount int);
     CREATE TABLE flood (wave int, at int);
     CREATE TABLE backlog (wave int, at int);
     CREATE TABLE clock (now int);
@@ -43,6 +53,7 @@ pub(crate) const SQLITE_TABLES: &str = "
     CREATE INDEX sales_by_member ON sales (member, at, amount);
     CREATE INDEX sales_by_time ON sales (at, amount);
     CREATE INDEX takings_by_till ON takings (till, amount);
+    CREATE INDEX inbox_by_till ON inbox (till, amount);
     INSERT INTO clock VALUES (0);";
 
 #[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,6 +67,8 @@ pub(crate) enum Table {
     Sales,
     /// Never forgets a row, so a batch that is lost stays missed.
     Takings,
+    /// Transactions move its rows to another table, of which SQLite knows nothing.
+    Inbox,
     /// Bulk, for load.
     Flood,
     /// Bulk that comes late, and all at once.
@@ -71,6 +84,7 @@ impl Table {
             Self::Stock => "stock",
             Self::Sales => "sales",
             Self::Takings => "takings",
+            Self::Inbox => "inbox",
             Self::Flood => "flood",
             Self::Backlog => "backlog",
         }
@@ -81,7 +95,7 @@ impl Table {
             Self::Members => &["name", "club", "credit"],
             Self::Stock => &["item", "shelf"],
             Self::Sales => &["member", "item", "amount", "at"],
-            Self::Takings => &["till", "amount"],
+            Self::Takings | Self::Inbox => &["till", "amount"],
             Self::Flood | Self::Backlog => &["wave", "at"],
         }
     }
@@ -115,7 +129,7 @@ const fn portable(name: &'static str, sql: &'static str) -> View {
 }
 
 /// The views that exist throughout. The others exist only as short-lived copies, which need operators of their own.
-pub(crate) const STANDING: &[View] = VIEWS.split_at(16).0;
+pub(crate) const STANDING: &[View] = VIEWS.split_at(18).0;
 
 /// The view that a row can break.
 pub(crate) const FALLIBLE: &str = "shares";
@@ -196,6 +210,19 @@ pub(crate) const VIEWS: &[View] = &[
         name: "torn",
         sql: "(TABLE debits EXCEPT ALL TABLE refunds) UNION ALL (TABLE refunds EXCEPT ALL TABLE debits)",
         sqlite: "SELECT 1 WHERE false",
+    },
+    // Each transaction that changes a balance posts the same amount.
+    View {
+        name: "unbalanced",
+        sql: "SELECT id FROM (SELECT id, balance AS amount FROM accounts UNION ALL SELECT id, -amount FROM postings) both_sides
+              GROUP BY id HAVING sum(amount) <> 0",
+        sqlite: "SELECT 1 WHERE false",
+    },
+    View {
+        name: "mail",
+        sql: "SELECT till, count(*) AS held, sum(amount) AS total
+              FROM (SELECT till, amount FROM inbox UNION ALL SELECT till, amount FROM filed) everywhere GROUP BY till",
+        sqlite: "SELECT till, count(*), sum(amount) FROM inbox GROUP BY till",
     },
     portable("unsold", "SELECT item FROM stock EXCEPT SELECT item FROM sales WHERE amount > 95"),
     portable(

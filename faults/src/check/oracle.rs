@@ -131,6 +131,7 @@ fn statement(table: Table, is_delete: bool) -> &'static str {
         Table::Stock => "INSERT INTO stock VALUES (?, ?)",
         Table::Sales => "INSERT INTO sales VALUES (?, ?, ?, ?)",
         Table::Takings => "INSERT INTO takings VALUES (?, ?)",
+        Table::Inbox => "INSERT INTO inbox VALUES (?, ?)",
         Table::Flood => "INSERT INTO flood VALUES (?, ?)",
         Table::Backlog => "INSERT INTO backlog VALUES (?, ?)",
     }

@@ -36,7 +36,7 @@ fn honest() -> Vec<Value> {
         wrote(2, exchange(10, 200, json!({"time": NOW + 100, "order": 0, "refused": [], "duplicate": false}))),
         json!({"began": {"is_cluster": true}}),
         json!({"read": {"view": "spenders", "how": "latest", "exchange": exchange(12, 503, json!({}))}}),
-        json!({"transferred": {"number": 7, "is_by_postgres": true, "outcome": "committed"}}),
+        json!({"transferred": {"number": 7, "manner": "insert", "outcome": "committed"}}),
         json!({"audited": exchange(14, 200, json!({"rows": [[7]]}))}),
         json!({"read": {"view": "spenders", "how": "postgres", "exchange": exchange(15, 200, json!({"rows": both}))}}),
     ]
@@ -81,7 +81,8 @@ fn each_lie_is_caught() {
             json!([["Ann", 5]]),
             Promise::RightAnswer,
         ),
-        ("a refused commit counts", 14, "/transferred/outcome", json!({"refused": ""}), Promise::KeptOnce),
+        ("a refused commit counts", 14, "/transferred/outcome", json!({"refused": "40001"}), Promise::KeptOnce),
+        ("a good commit is refused", 14, "/transferred/outcome", json!({"refused": "42601"}), Promise::Progress),
     ];
     for (lie, line, field, value, promise) in lies {
         let mut events = honest();

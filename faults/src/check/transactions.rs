@@ -5,15 +5,23 @@ use itertools::Itertools;
 use super::Place;
 use crate::record::{Event, Exchange, Line, Outcome, Promise};
 
+/// A collision, by either protocol's name for it, or the class of errors for a lack of resources.
+const EXCUSES: [&str; 3] = ["serialization_failure", "40001", "53"];
+
 #[derive(Default)]
 pub(super) struct Transactions(Vec<(Line, u64, Outcome)>);
 
 impl Transactions {
     pub(super) fn see(&mut self, event: &Event, here: &mut Place) {
         match event {
-            Event::Transferred { number, is_by_postgres, outcome } => {
-                if matches!(outcome, Outcome::Committed) {
-                    here.count(if *is_by_postgres { "commits by Postgres" } else { "commits by HTTP" });
+            Event::Transferred { number, manner, outcome } => {
+                match outcome {
+                    Outcome::Committed => here.count(&format!("commits by {manner:?}")),
+                    Outcome::Refused(code) if EXCUSES.iter().any(|excuse| code.starts_with(excuse)) => {
+                        here.count("commits refused");
+                    }
+                    Outcome::Refused(code) => here.violated(Promise::Progress, format!("a good commit got {code}")),
+                    Outcome::InDoubt => {}
                 }
                 self.0.push((here.line, *number, outcome.clone()));
             }

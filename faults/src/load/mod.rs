@@ -25,7 +25,7 @@ use tokio_util::task::TaskTracker;
 pub(crate) use self::client::Client;
 pub(crate) use self::stream::Stream;
 use self::subscriber::Habit;
-use crate::record::{Event, Millis, Protocol, Reading, Recorder, Violation, clock};
+use crate::record::{Event, Manner, Millis, Protocol, Reading, Recorder, Violation, clock};
 use crate::schema::Table;
 use crate::{PATIENCE, stalled, wait_until};
 
@@ -81,7 +81,7 @@ impl Load {
             load.finishing.spawn_on(producer::produce(load.client()), load.runtime.handle());
         }
         load.finishing.spawn_on(producer::pour(load.client(), rows_per_second), load.runtime.handle());
-        load.runtime.spawn(teller::transfer_by_http(load.client()));
+        load.runtime.spawn(teller::transfer_by_http(load.client(), &[Manner::Insert]));
         load.runtime.spawn(catalog::churn(load.client()));
         load.runtime.spawn(catalog::list(load.client()));
         for _ in 0..3 {
@@ -90,7 +90,14 @@ impl Load {
         for habit in [Habit::Faithful, Habit::Faithful, Habit::Fresh, Habit::Rewinding, Habit::Sleepy] {
             load.runtime.spawn(subscriber::subscribe(load.client(), habit, &[Protocol::Ndjson]));
         }
-        load.runtime.spawn(teller::transfer_by_postgres(load.client()));
+        load.runtime.spawn(teller::transfer_by_postgres(load.client(), &[Manner::Insert]));
+        load.runtime
+            .spawn(teller::transfer_by_http(load.client(), &[Manner::Update, Manner::OnConflict, Manner::Move]));
+        for _ in 0..2 {
+            use Manner::{ForUpdate, Move, Returning, Serializable, Update};
+            let manners = &[Update, Move, ForUpdate, Serializable, Returning];
+            load.runtime.spawn(teller::transfer_by_postgres(load.client(), manners));
+        }
         load.runtime.spawn(reader::read_by_postgres(load.client()));
         for habit in [Habit::Faithful, Habit::Fresh, Habit::Rewinding, Habit::Sleepy] {
             load.runtime.spawn(subscriber::subscribe(load.client(), habit, &[Protocol::Postgres, Protocol::Events]));

@@ -1,29 +1,33 @@
 //! The clients that commit transactions, each of which puts its number into two tables. None is ever sent twice.
+//!
+//! Most also read what they change. If one of those loses another's write, or a batch's, `unbalanced` or `mail` shows it.
 
+use fastrand::Rng;
 use tokio::time::timeout;
-use tokio_postgres::error::SqlState;
+use tokio_postgres::SimpleQueryMessage;
 
-use super::postgres::Session;
+use super::postgres::{self, Session};
 use super::{Client, nap};
-use crate::record::{Event, Outcome};
+use crate::record::{Event, Manner, Outcome};
+use crate::schema::ACCOUNTS;
 
-pub(super) async fn transfer_by_http(mut client: Client) {
+pub(super) async fn transfer_by_http(mut client: Client, manners: &[Manner]) {
     loop {
-        let number = client.shared.fresh_number();
-        let outcome = match client.sql(&inserts(number)).await {
+        let Transfer { number, manner, script, .. } = Transfer::draw(&mut client, manners);
+        let outcome = match client.sql(&script).await {
             exchange if exchange.is_in_doubt() => Outcome::InDoubt,
             exchange if exchange.succeeded() => Outcome::Committed,
-            exchange => Outcome::Refused(exchange.body.to_string()),
+            exchange => Outcome::Refused(exchange.code().to_owned()),
         };
-        client.shared.record(Event::Transferred { number, is_by_postgres: false, outcome });
-        nap(50).await;
+        client.shared.record(Event::Transferred { number, manner, outcome });
+        rest(manner, &mut client.rng).await;
     }
 }
 
-pub(super) async fn transfer_by_postgres(mut client: Client) {
+pub(super) async fn transfer_by_postgres(mut client: Client, manners: &[Manner]) {
     loop {
         if let Some(session) = Session::open(&client).await {
-            transfer_until_failure(&client, &session.statements).await;
+            transfer_until_failure(&mut client, &session, manners).await;
         }
         client.move_on();
         nap(50).await;
@@ -36,27 +40,74 @@ pub(super) async fn audit(mut client: Client) {
     client.shared.record(Event::Audited(exchange));
 }
 
-async fn transfer_until_failure(client: &Client, session: &tokio_postgres::Client) {
+async fn transfer_until_failure(client: &mut Client, session: &Session, manners: &[Manner]) {
     loop {
-        let number = client.shared.fresh_number();
-        let script = format!("BEGIN; {}; COMMIT", inserts(number));
-        let outcome = match timeout(client.time_limit(), session.batch_execute(&script)).await {
+        let transfer = Transfer::draw(client, manners);
+        let outcome = match timeout(client.time_limit() * 3, transfer.commit(session)).await {
             Ok(Ok(())) => Outcome::Committed,
-            Ok(Err(error)) => match error.as_db_error() {
-                Some(error) if *error.code() != SqlState::CANNOT_CONNECT_NOW => Outcome::Refused(error.to_string()),
-                _ => Outcome::InDoubt,
+            Ok(Err(error)) => match postgres::failed(client.begin(), &error) {
+                exchange if matches!(exchange.status, None | Some(503)) => Outcome::InDoubt,
+                exchange => Outcome::Refused(exchange.code().to_owned()),
             },
             Err(_) => Outcome::InDoubt,
         };
         let has_failed = !matches!(outcome, Outcome::Committed);
-        client.shared.record(Event::Transferred { number, is_by_postgres: true, outcome });
+        client.shared.record(Event::Transferred { number: transfer.number, manner: transfer.manner, outcome });
         if has_failed {
             return;
         }
-        nap(50).await;
+        rest(transfer.manner, &mut client.rng).await;
     }
 }
 
-fn inserts(number: u64) -> String {
-    format!("INSERT INTO debits VALUES ({number}); INSERT INTO refunds VALUES ({number})")
+/// Those that read hold up other rows when they collide, so they come less often.
+async fn rest(manner: Manner, rng: &mut Rng) {
+    nap(if manner == Manner::Insert { 50 } else { rng.u64(..400) }).await;
+}
+
+struct Transfer {
+    number: u64,
+    manner: Manner,
+    /// Begins the transaction, and yields the balance that stands for `$balance` in the script.
+    opening: String,
+    script: String,
+}
+
+impl Transfer {
+    fn draw(client: &mut Client, manners: &[Manner]) -> Self {
+        let (number, manner) = (client.shared.fresh_number(), manners[client.rng.usize(..manners.len())]);
+        let (id, amount) = (client.rng.u32(..ACCOUNTS), client.rng.u32(1..1_000));
+        let account = format!("accounts WHERE id = {id}");
+        let opening = match manner {
+            Manner::ForUpdate => format!("BEGIN; SELECT balance FROM {account} FOR UPDATE"),
+            Manner::Serializable => format!("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT balance FROM {account}"),
+            Manner::Returning => format!("BEGIN; DELETE FROM {account} RETURNING balance"),
+            _ => "BEGIN".to_owned(),
+        };
+        let post = format!("INSERT INTO postings VALUES ({id}, {amount});");
+        let change = match manner {
+            Manner::Insert => String::new(),
+            Manner::Update => format!("UPDATE accounts SET balance = balance + {amount} WHERE id = {id}; {post}"),
+            Manner::OnConflict => format!(
+                "INSERT INTO accounts VALUES ({id}, {amount})
+                 ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + excluded.balance; {post}"
+            ),
+            Manner::Move => "INSERT INTO filed SELECT till, amount FROM inbox; DELETE FROM inbox;".to_owned(),
+            Manner::ForUpdate | Manner::Serializable | Manner::Returning => {
+                format!("INSERT INTO accounts VALUES ({id}, $balance + {amount}); {post}")
+            }
+        };
+        let script = format!("{change} INSERT INTO debits VALUES ({number}); INSERT INTO refunds VALUES ({number})");
+        Self { number, manner, opening, script }
+    }
+
+    async fn commit(&self, session: &Session) -> Result<(), tokio_postgres::Error> {
+        let answer = session.statements.simple_query(&self.opening).await?;
+        let balance = answer.iter().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0),
+            _ => None,
+        });
+        let script = self.script.replace("$balance", balance.unwrap_or("0"));
+        session.statements.batch_execute(&format!("{script}; COMMIT")).await
+    }
 }
