@@ -3,6 +3,7 @@
 # System packages are installed on Debian and its relatives, as root or through sudo. Elsewhere they are only named.
 
 RUST_VERSION=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+TOOLS=${XDG_CACHE_HOME:-$HOME/.cache}/deltaflow/tools
 
 say() { echo "==> $*" >&2; }
 
@@ -73,13 +74,40 @@ need_test_servers() {
     local clients=(openssl postgresql-client python3-psycopg chromium prometheus)
     need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"
     need_s3_server
+    need_drivers
 }
 
 # Debian has none, and this one takes nothing to build but the Rust that we have.
 need_s3_server() {
-    local tools=${XDG_CACHE_HOME:-$HOME/.cache}/deltaflow/tools
-    PATH=$tools/bin:$PATH
-    [ ! -x "$tools/bin/s3s-fs" ] || return 0
-    say "building an S3 server in $tools"
-    cargo install --quiet --locked --debug --features binary --root "$tools" s3s-fs@0.14.1
+    PATH=$TOOLS/bin:$PATH
+    [ ! -x "$TOOLS/bin/s3s-fs" ] || return 0
+    say "building an S3 server in $TOOLS"
+    cargo install --quiet --locked --debug --features binary --root "$TOOLS" s3s-fs@0.14.1
 }
+
+# Debian's are years behind those that people use.
+need_drivers() {
+    need_packages python3-venv
+    command -v javac >/dev/null || need_packages default-jdk-headless
+    command -v mvn >/dev/null || need_packages maven
+    need_tool python install_from_pypi psycopg==3.3.11 psycopg2-binary==2.9.13 sqlalchemy==2.1.10 pandas==3.1.2 \
+        openapi-core==0.23.1
+    need_tool node install_from_npm pg@8.23.1
+    need_tool java install_from_maven org.postgresql:postgresql:42.7.15
+}
+
+# Takes a folder's name, a way to install into it, and the packages. It is filled anew when those change.
+need_tool() {
+    local folder=$TOOLS/$1 install=$2
+    shift 2
+    [ "$(cat "$folder/installed" 2>/dev/null)" != "$*" ] || return 0
+    say "installing $* in $folder"
+    rm -rf "$folder"
+    mkdir -p "$folder"
+    (cd "$folder" && "$install" "$@" >&2)
+    echo "$*" >"$folder/installed"
+}
+
+install_from_pypi() { /usr/bin/python3 -m venv . && bin/pip install --quiet "$@"; }
+install_from_npm() { npm install --silent --prefix . "$@"; }
+install_from_maven() { mvn --quiet --batch-mode dependency:copy -Dartifact="$1" -DoutputDirectory=.; }

@@ -5,3 +5,4 @@ pub mod postgres;
 pub mod rig;
 pub mod server;
 pub mod suites;
+pub mod tools;

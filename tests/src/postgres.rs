@@ -1,4 +1,4 @@
-//! A real PostgreSQL to compare answers with, which lives in a temporary folder and listens only on a socket there.
+//! A real PostgreSQL to compare answers with, which lives in a temporary folder and listens on a socket there.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -25,6 +25,21 @@ pub struct Postgres {
 
 impl Postgres {
     pub fn start() -> Self {
+        Self::start_with("")
+    }
+
+    /// One that listens on loopback too, and has a user and a database of this `name`.
+    pub fn serve(port: u16, name: &str) -> Self {
+        let postgres = Self::start_with(&format!("-c listen_addresses=127.0.0.1 -p {port}"));
+        let mut config = Config::new();
+        let mut client = config.host_path(&postgres.folder).port(port).user("oracle").dbname("postgres").connect(NoTls);
+        for statement in [format!("CREATE USER {name}"), format!("CREATE DATABASE {name} OWNER {name}")] {
+            client.as_mut().expect("PostgreSQL is listening").batch_execute(&statement).expect("it is new");
+        }
+        postgres
+    }
+
+    fn start_with(flags: &str) -> Self {
         let folder = tempfile::tempdir().expect("a temporary folder");
         if rustix::process::getuid().is_root() {
             std::os::unix::fs::chown(&folder, Some(NOBODY), Some(NOBODY)).expect("root may give a folder away");
@@ -34,8 +49,9 @@ impl Postgres {
         let made = command(programs.join("initdb"), &folder).args(options).output().expect("initdb runs");
         assert!(made.status.success(), "initdb failed: {}", String::from_utf8_lossy(&made.stderr));
 
-        let script =
-            format!(r#""$0" -D data -k "$PWD" {SETTINGS} & exec 2>&-; read _; kill -QUIT $!; wait; rm -r data"#);
+        let script = format!(
+            r#""$0" -D data -k "$PWD" {SETTINGS} {flags} & exec 2>&-; read _; kill -QUIT $!; wait; rm -r data"#
+        );
         let mut keeper = command("sh".into(), &folder);
         keeper.arg("-c").arg(script).arg(programs.join("postgres")).stdin(Stdio::piped()).stderr(Stdio::piped());
         let mut keeper = keeper.spawn().expect("a shell runs");

@@ -204,10 +204,10 @@ SELECT hub, count(*) FROM parcels GROUP BY ROLLUP (hub)
 ERROR:  the expression ROLLUP (hub) is not supported [not_supported]
 HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
 
-SELECT array_agg(region) FROM hubs
+SELECT array_agg(1.5) FROM hubs
 ---
-ERROR:  function array_agg(text) does not exist [undefined_function]
-HINT:   Check its spelling.
+ERROR:  an array of numeric(11,1) is not supported [not_supported]
+HINT:   Cast the elements to text or float8, or use jsonb.
 
 SELECT * FROM string_to_table('a b', ' ')
 ---

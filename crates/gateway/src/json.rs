@@ -54,6 +54,9 @@ impl RowWriter<'_> {
             }
             (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_)) => string(bytes, out),
             (ValueRef::Bytes(json), Type::Jsonb) => out.extend_from_slice(json),
+            (ValueRef::Bytes(bytes), _) if let Some(element) = ty.element() => {
+                array(deltaflow_scalar::array::elements(bytes, ty), out, |value, out| self.value(value, element, out));
+            }
             _ => quoted(out, |out| text::print(value, ty, out)),
         }
     }

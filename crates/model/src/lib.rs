@@ -23,7 +23,7 @@ pub use packed::{Packed, PackedWords, Unpacker, bounds};
 pub use strings::Strings;
 pub use table::{Op, Table, TableId, ViewId};
 pub use time::{ADMISSION_WINDOW, CommitTime, EventTime};
-pub use types::{Field, Layout, Type};
+pub use types::{Element, Field, Layout, Type};
 pub use value::{Value, ValueRef, float_to_word, word_to_float};
 
 #[cfg(test)]

@@ -33,7 +33,39 @@ pub enum Type {
     /// Bytes: the text that PostgreSQL prints. Alone among the types it is not stored in its SQL order, so whoever sorts or
     /// compares it first asks for a canonical form.
     Jsonb,
+    /// Bytes, in an order-preserving encoding. It has one dimension, counted from 1. No table holds one.
+    Array(Element),
+    /// As an array of [`Type::Int2`], but counted from 0. PostgreSQL's catalog lists an index's columns so.
+    Int2Vector,
 }
+
+/// What an array can hold: the types whose values are equal only when their representations are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Element {
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Float4,
+    Float8,
+    Text,
+    Date,
+    Timestamp,
+    TimestampTz,
+}
+
+const ELEMENTS: [(Element, Type); 10] = [
+    (Element::Bool, Type::Bool),
+    (Element::Int2, Type::Int2),
+    (Element::Int4, Type::Int4),
+    (Element::Int8, Type::Int8),
+    (Element::Float4, Type::Float4),
+    (Element::Float8, Type::Float8),
+    (Element::Text, Type::Text),
+    (Element::Date, Type::Date),
+    (Element::Timestamp, Type::Timestamp),
+    (Element::TimestampTz, Type::TimestampTz),
+];
 
 /// How values are stored. Either way, their natural order is their SQL order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,9 +88,25 @@ impl Type {
     pub fn layout(self) -> Layout {
         match self {
             Self::Numeric(_) | Self::Text | Self::Varchar(_) | Self::Interval | Self::Jsonb => Layout::Bytes,
+            Self::Array(_) | Self::Int2Vector => Layout::Bytes,
             Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Float4 | Self::Float8 => Layout::Word,
             Self::Date | Self::Timestamp | Self::TimestampTz => Layout::Word,
         }
+    }
+
+    /// The type of its elements, if it is an array.
+    pub fn element(self) -> Option<Self> {
+        match self {
+            Self::Array(element) => Some(ELEMENTS[element as usize].1),
+            Self::Int2Vector => Some(Self::Int2),
+            _ => None,
+        }
+    }
+
+    /// The type of an array of it, if there is one.
+    pub fn array(self) -> Option<Self> {
+        let wanted = if matches!(self, Self::Varchar(_)) { Self::Text } else { self };
+        ELEMENTS.into_iter().find(|&(_, ty)| ty == wanted).map(|(element, _)| Self::Array(element))
     }
 }
 
@@ -82,6 +130,8 @@ impl fmt::Display for Type {
             Self::TimestampTz => f.write_str("timestamp with time zone"),
             Self::Interval => f.write_str("interval"),
             Self::Jsonb => f.write_str("jsonb"),
+            Self::Array(element) => write!(f, "{}[]", ELEMENTS[*element as usize].1),
+            Self::Int2Vector => f.write_str("int2vector"),
         }
     }
 }

@@ -4,7 +4,7 @@ use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef, float_to_word,
 
 use crate::calendar::DAY;
 use crate::numeric::{self, Numeric};
-use crate::{Interval, check_range, text};
+use crate::{Interval, array, check_range, text};
 
 const DAYS_TO_2000: i64 = 10_957;
 const JSONB_VERSION: u8 = 1;
@@ -31,6 +31,7 @@ pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
             let json = bytes.strip_prefix(&[JSONB_VERSION]).and_then(|json| str::from_utf8(json).ok());
             return Ok(text::parse(json.ok_or_else(|| malformed(ty))?, ty, &mut Vec::new())?.to_value());
         }
+        Type::Array(_) | Type::Int2Vector => return array::parse_binary(bytes, ty).ok_or_else(|| malformed(ty))?,
         Type::Numeric(_) => return parse_numeric(bytes, ty),
         Type::Interval => return Ok(parse_interval(exactly(bytes, ty)?)),
     };
@@ -57,6 +58,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
             out.extend(micros.to_be_bytes().into_iter().chain(days.to_be_bytes()).chain(months.to_be_bytes()));
         }
         (ValueRef::Bytes(json), Type::Jsonb) => out.extend([JSONB_VERSION].iter().chain(json)),
+        (ValueRef::Bytes(bytes), Type::Array(_) | Type::Int2Vector) => array::print_binary(bytes, ty, out),
         (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }
 }

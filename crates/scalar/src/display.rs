@@ -97,7 +97,9 @@ fn literal(value: &Value, ty: Type, f: &mut Formatter<'_>) -> fmt::Result {
         Family::Bool => (*value == Value::Word(1)).fmt(f),
         Family::Integer | Family::Float | Family::Numeric => f.write_str(&text),
         Family::Text => write!(f, "'{}'", text.replace('\'', "''").replace('\0', "")),
-        Family::Date | Family::Timestamp | Family::Interval | Family::Json => write!(f, "{} '{text}'", type_name(ty)),
+        Family::Date | Family::Timestamp | Family::Interval | Family::Json | Family::Array => {
+            write!(f, "{} '{text}'", type_name(ty))
+        }
     }
 }
 

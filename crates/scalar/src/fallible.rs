@@ -8,7 +8,10 @@ use deltaflow_model::{Layout, Type, Value};
 use crate::calendar::{self, Unit};
 use crate::numeric::{Numeric, scale_of, whole_digits_of};
 use crate::types::{Family, is_subtype, range};
-use crate::{Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction, TimeFunction, eval};
+use crate::{
+    ArrayFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction, TimeFunction,
+    eval,
+};
 
 impl Expr {
     /// Whether some row might make it fail.
@@ -36,6 +39,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
             use JsonFunction::*;
             matches!(function, Member | Step | AsText | Contains | HasKey | Typeof)
         }
+        Array(function) => matches!(function, ArrayFunction::Subscript | ArrayFunction::Cardinality),
         List(function) => function != ListFunction::Join,
         Sum(function) => function != SumFunction::JoinInterval,
     }

@@ -43,6 +43,17 @@ pub enum Function {
     Sum(SumFunction),
     Json(JsonFunction),
     List(ListFunction),
+    Array(ArrayFunction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ArrayFunction {
+    /// `ARRAY[...]`.
+    MakeArray,
+    Subscript,
+    Cardinality,
+    ArrayCat,
+    ArrayToString,
 }
 
 /// See [`Expr::list_entry`](crate::Expr::list_entry).

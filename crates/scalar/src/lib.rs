@@ -5,6 +5,7 @@
 //! carry on. Values enter and leave through [`text`] and [`binary`].
 
 mod aggregate;
+pub mod array;
 pub mod binary;
 mod calendar;
 mod display;
@@ -20,6 +21,7 @@ mod list;
 mod map;
 mod nulls;
 mod numeric;
+pub mod postgres;
 pub mod text;
 mod types;
 mod typing;
@@ -28,7 +30,8 @@ pub use aggregate::{sum_numeric_ranges, sum_numerics};
 pub use calendar::Unit;
 pub use expr::Expr;
 pub use function::{
-    Comparison, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction, TimeFunction,
+    ArrayFunction, Comparison, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction,
+    TimeFunction,
 };
 pub use interval::Interval;
 pub use list::list;

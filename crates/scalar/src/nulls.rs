@@ -2,7 +2,7 @@
 
 use deltaflow_model::Value;
 
-use crate::{Expr, Function, JsonFunction, ListFunction, SumFunction, TextFunction, TimeFunction};
+use crate::{ArrayFunction, Expr, Function, JsonFunction, ListFunction, SumFunction, TextFunction, TimeFunction};
 
 impl Expr {
     /// Whether it might be null, given which columns might.
@@ -19,6 +19,7 @@ impl Expr {
             }
             Self::Call(Function::IsNull | Function::Same, ..) => false,
             Self::Call(Function::Json(JsonFunction::Member | JsonFunction::Step | JsonFunction::AsText), ..)
+            | Self::Call(Function::Array(ArrayFunction::Subscript), ..)
             | Self::Call(Function::Text(TextFunction::Matched), ..) => true,
             Self::Call(Function::Text(TextFunction::ConcatWs), arguments, _) => nullable(&arguments[0]),
             Self::Call(Function::NullIf | Function::Time(TimeFunction::ToChar), ..)
@@ -35,7 +36,8 @@ impl Expr {
             Self::Literal(value, _) => *value == Value::Null,
             Self::Now
             | Self::Call(Function::IsNull | Function::Same | Function::List(ListFunction::Key { .. }), ..) => false,
-            Self::Call(Function::Json(JsonFunction::BuildArray | JsonFunction::BuildObject), ..) => false,
+            Self::Call(Function::Json(JsonFunction::BuildArray | JsonFunction::BuildObject), ..)
+            | Self::Call(Function::Array(ArrayFunction::MakeArray | ArrayFunction::ArrayCat), ..) => false,
             Self::Case(branches, otherwise) => {
                 propagates(otherwise) && branches.iter().all(|(_, result)| propagates(result))
             }

@@ -19,6 +19,7 @@ pub(crate) enum Family {
     Timestamp,
     Interval,
     Json,
+    Array,
 }
 
 impl Family {
@@ -33,6 +34,7 @@ impl Family {
             Type::Timestamp | Type::TimestampTz => Self::Timestamp,
             Type::Interval => Self::Interval,
             Type::Jsonb => Self::Json,
+            Type::Array(_) | Type::Int2Vector => Self::Array,
         }
     }
 }
@@ -68,6 +70,7 @@ pub(crate) fn is_subtype(from: Type, to: Type) -> bool {
         | (Type::Int4, Type::Int8)
         | (Type::Float4, Type::Float8)
         | (Type::Timestamp | Type::TimestampTz, Type::Timestamp | Type::TimestampTz) => true,
+        (_, Type::Array(_)) if let (Some(from), Some(to)) = (from.element(), to.element()) => is_subtype(from, to),
         _ => from == to,
     }
 }

@@ -9,12 +9,13 @@ use sqlparser::ast;
 use crate::bind::{Binder, Parameters, Query, Writing};
 use crate::errors::unsupported;
 use crate::parse::{AccessSyntax, Syntax};
-use crate::{Description, Issue, Parsed, Session, Source, Statement, Write, define, names, show};
+use crate::{Description, Issue, Parsed, Session, Settings, Source, Statement, Write, define, names, show};
 
 impl Parsed {
     /// Infers the types of the answer, and of the parameters that `declared` leaves open. Computes nothing.
     pub fn describe(&self, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
-        let mut binder = Binder::new(catalog, Parameters::Open(declared.to_vec()));
+        let (mut binder, settings) = (Binder::new(catalog, Parameters::Open(declared.to_vec())), Settings::default());
+        binder.settings = Some(&settings);
         let one_line = |name: &str| Some(vec![Field { name: name.into(), ty: Type::Text, nullable: false }]);
         let fields = match &self.syntax {
             Syntax::Standard(statement) => match (binder.writing(statement)?, &**statement) {
@@ -33,9 +34,21 @@ impl Parsed {
         Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields })
     }
 
-    /// `now` is what `now()` means to a statement that writes, and to a query that is answered without a dataflow.
+    /// As [`Self::bind_in`], for a session that has set nothing.
     pub fn bind(&self, catalog: &Catalog, parameters: &[(Value, Type)], now: CommitTime) -> Result<Statement> {
+        self.bind_in(&Settings::default(), catalog, parameters, now)
+    }
+
+    /// `now` is what `now()` means to a statement that writes, and to a query that is answered without a dataflow.
+    pub fn bind_in(
+        &self,
+        settings: &Settings,
+        catalog: &Catalog,
+        parameters: &[(Value, Type)],
+        now: CommitTime,
+    ) -> Result<Statement> {
         let mut binder = Binder::new(catalog, Parameters::Given(parameters));
+        binder.settings = Some(settings);
         let now = Expr::Literal(now.as_event_time().0.into(), Type::TimestampTz);
         let select = |query: Query, locks| {
             Ok(Statement::Select { source: Source::of(&query, catalog, &now)?, fields: query.fields, locks })

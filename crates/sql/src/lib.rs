@@ -12,12 +12,15 @@ mod dispatch;
 mod errors;
 mod names;
 mod parse;
+mod settings;
 mod show;
 mod source;
 mod statement;
+mod system;
 mod types;
 mod write;
 
 pub use parse::{Parsed, parse};
+pub use settings::Settings;
 pub use statement::{Description, Issue, Session, Source, Statement};
 pub use write::{Effect, Verb, Write};

@@ -60,7 +60,10 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
     })
 }
 
-fn answer<const WIDTH: usize>(columns: [(&str, Type); WIDTH], rows: impl Iterator<Item = [Value; WIDTH]>) -> Query {
+pub(crate) fn answer<const WIDTH: usize>(
+    columns: [(&str, Type); WIDTH],
+    rows: impl Iterator<Item = [Value; WIDTH]>,
+) -> Query {
     let constant = Operator::Constant { types: columns.map(|(_, ty)| ty).into(), rows: rows.map(Vec::from).collect() };
     let fields = columns.map(|(name, ty)| Field { name: name.into(), ty, nullable: false });
     Query::unordered(constant.into(), fields.into())

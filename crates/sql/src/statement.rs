@@ -70,6 +70,9 @@ pub enum Session {
     Begin(Vec<(&'static str, String)>),
     Commit,
     Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     /// No name means `ALL`.
     Deallocate(Option<String>),
     Discard,

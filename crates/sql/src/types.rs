@@ -1,13 +1,18 @@
 //! The names of types.
 
 use deltaflow_model::{Code, Error, Result, Type};
-use sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+use deltaflow_scalar::array;
+use deltaflow_scalar::postgres::{About, TYPES};
+use itertools::Itertools;
+use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 
+use crate::errors::unsupported;
 use crate::names;
 
 const MAX_PRECISION: u64 = 1_000;
 const MAX_LENGTH: u64 = 10_485_760;
 
+/// What a table's column may be declared as.
 pub(crate) fn named(name: &DataType) -> Result<Type> {
     use DataType::*;
     Ok(match name {
@@ -25,62 +30,32 @@ pub(crate) fn named(name: &DataType) -> Result<Type> {
         Timestamp(None | Some(6), TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TimestampTz,
         Interval { fields: None, precision: None } => Type::Interval,
         JSONB => Type::Jsonb,
+        Array(_) => return Err(unsupported("a column that is an array").with_hint("Store it as jsonb.")),
         Custom(custom, modifiers) if modifiers.is_empty() => {
             let spelling = names::builtin(custom);
-            ALL.into_iter().find(|&ty| short_name(ty) == spelling).ok_or_else(|| unknown(name))?
+            of_columns().find(|known| known.name == spelling).ok_or_else(|| unknown(name))?.ty
         }
         _ => return Err(unknown(name)),
     })
 }
 
-/// Without a length, precision or scale.
-pub(crate) fn unconstrained(ty: Type) -> Type {
-    match ty {
-        Type::Numeric(_) => Type::Numeric(None),
-        Type::Varchar(_) => Type::Varchar(None),
-        _ => ty,
+/// What a value may be cast to: any of a column's types, an array, or one of the names that the catalog has for them.
+pub(crate) fn of_value(name: &DataType) -> Result<Type> {
+    match name {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => array::type_of(of_value(element)?),
+        DataType::Custom(custom, modifiers) if modifiers.is_empty() => match &*names::builtin(custom) {
+            "oid" => Ok(Type::Int8),
+            "name" | "char" | "regproc" => Ok(Type::Text),
+            "int2vector" => Ok(Type::Int2Vector),
+            _ => named(name),
+        },
+        _ => named(name),
     }
 }
 
-/// Its name in PostgreSQL's catalog, which is also the name of a column that is just a cast to it.
-pub(crate) fn short_name(ty: Type) -> &'static str {
-    match ty {
-        Type::Bool => "bool",
-        Type::Int2 => "int2",
-        Type::Int4 => "int4",
-        Type::Int8 => "int8",
-        Type::Float4 => "float4",
-        Type::Float8 => "float8",
-        Type::Numeric(_) => "numeric",
-        Type::Text => "text",
-        Type::Varchar(_) => "varchar",
-        Type::Date => "date",
-        Type::Timestamp => "timestamp",
-        Type::TimestampTz => "timestamptz",
-        Type::Interval => "interval",
-        Type::Jsonb => "jsonb",
-    }
+fn of_columns() -> impl Iterator<Item = About> {
+    TYPES.into_iter().filter(|known| known.ty.element().is_none())
 }
-
-const ALL: [Type; 14] = {
-    use Type::*;
-    [
-        Bool,
-        Int2,
-        Int4,
-        Int8,
-        Float4,
-        Float8,
-        Numeric(None),
-        Text,
-        Varchar(None),
-        Date,
-        Timestamp,
-        TimestampTz,
-        Interval,
-        Jsonb,
-    ]
-};
 
 fn numeric(bounds: &ExactNumberInfo) -> Result<Type> {
     let (precision, scale) = match *bounds {
@@ -113,5 +88,6 @@ fn invalid(message: String) -> Error {
 
 fn unknown(name: &DataType) -> Error {
     let message = format!("type \"{}\" does not exist", name.to_string().to_lowercase());
-    Error::new(Code::UndefinedObject, message).with_hint(format!("The types are {}.", ALL.map(short_name).join(", ")))
+    Error::new(Code::UndefinedObject, message)
+        .with_hint(format!("The types are {}.", of_columns().map(|known| known.name).join(", ")))
 }

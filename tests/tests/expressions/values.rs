@@ -23,6 +23,7 @@ pub(crate) const TYPES: [Type; 15] = [
 /// Values that `ty` holds.
 pub(crate) fn of(ty: Type) -> Vec<&'static str> {
     let list = match ty {
+        Type::Array(_) | Type::Int2Vector => unreachable!("no table holds an array"),
         Type::Bool => "t|false| YES |of|1|0",
         Type::Int2 => "0|1|-1|2|3|7|-2|16|181|182|32767|-32768",
         Type::Int4 => "0|1|-1|2|3|-3|5|12|31|32|97|233|-100|2024|46341|2147483647|-2147483648",

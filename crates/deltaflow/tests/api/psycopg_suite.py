@@ -34,6 +34,13 @@ class Values(Case):
         for binary in False, True:
             self.assertEqual(self.other.execute("SELECT * FROM kinds", binary=binary).fetchall(), [row] * 3)
 
+    def test_arrays_make_it_too(self):
+        row = ([1, None, 2**40], ["é", "", "NULL", 'a"\\,'], [0.5], [date(2030, 1, 2)], [True])
+        for placeholder, binary in ("%t", False), ("%b", True):
+            query = f"SELECT {placeholder}, {placeholder}::text[], {placeholder}, {placeholder}, {placeholder}"
+            self.assertEqual(self.other.execute(query, row, binary=binary).fetchall(), [row])
+        self.assertEqual(self.other.execute("SELECT n FROM t WHERE id = ANY (%s)", [[1, 2]]).fetchall(), [(10,)])
+
     def test_a_prepared_statement_follows_the_data_but_not_a_change_of_type(self):
         select = lambda: self.other.execute("SELECT n FROM t WHERE id = %s", [1], prepare=True).fetchall()
         self.assertEqual(select(), [(10,)])
@@ -96,10 +103,15 @@ class Transactions(Case):
         self.assertRows(self.other, "SELECT * FROM total", [(1010,)])
 
     def test_what_cannot_be_honoured_is_refused(self):
-        for statement in "BEGIN ISOLATION LEVEL REPEATABLE READ", "SAVEPOINT s":
+        for statement in "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE VIEW stale AS SELECT * FROM pg_class":
             self.assertRaises(errors.FeatureNotSupported, self.other.execute, statement)
         self.connection.execute("INSERT INTO t VALUES (2, 2)")
         self.assertRaises(errors.FeatureNotSupported, self.connection.execute, "SUBSCRIBE total")
+
+    def test_a_savepoint_between_changes_can_be_released_but_not_returned_to(self):
+        self.connection.execute("INSERT INTO t VALUES (2, 2); SAVEPOINT a; RELEASE a; SAVEPOINT b")
+        self.assertRaises(errors.FeatureNotSupported, self.connection.execute, "ROLLBACK TO b")
+        self.assertEqual(self.connection.execute("COMMIT").statusmessage, "ROLLBACK")
 
 
 class Subscriptions(Case):

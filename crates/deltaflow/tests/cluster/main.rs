@@ -3,6 +3,7 @@
 //! Each test ends by checking that every acknowledged batch counts exactly once.
 
 mod counters;
+mod drivers;
 mod load;
 mod rig;
 mod secure;

@@ -108,7 +108,9 @@ impl Connection {
             Outcome::Rows(answer) => return Ok(Some(Cursor::new(answer, formats, "SELECT"))),
             Outcome::Returned(answer, tag) => return Ok(Some(Cursor::new(answer, formats, tag))),
             Outcome::Done(tag) => self.complete(tag).await?,
-            Outcome::Subscribe(subscribe) => match self.subscribe(subscribe, formats).await? {},
+            Outcome::Subscribe(subscribe) => {
+                return Ok(Some(Cursor::Changes(self.subscribe(subscribe, formats).await?.into())));
+            }
             Outcome::Deallocate { name, tag } => {
                 self.statements.retain(|held, _| name.as_ref().is_some_and(|name| name != held));
                 self.complete(tag.into()).await?;

@@ -81,7 +81,7 @@ impl Connection {
                 Ok((types::parse(bytes.as_deref(), ty, formats.is_binary(position))?, ty))
             });
         let parameters = parameters.collect::<Result<_>>()?;
-        let stage = statement.parsed.clone().map_or(Stage::Empty, |parsed| Stage::Bound(Call { parsed, parameters }));
+        let stage = statement.parsed.clone().map_or(Stage::Empty, |parsed| Stage::Bound(Call::new(parsed, parameters)));
         let columns = statement.columns.clone();
         let formats = Formats::new(&message.result_column_format_codes, columns.as_deref().map_or(0, <[_]>::len))?;
         keep(&mut self.portals, message.portal_name, Portal { columns, formats, stage })?;

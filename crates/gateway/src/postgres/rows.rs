@@ -1,6 +1,7 @@
 //! Writes rows as the protocol's messages.
 
 use deltaflow_model::{Code, Error, Field, Result, Type, ValueRef};
+use deltaflow_scalar::postgres::{self, About};
 use deltaflow_scalar::{binary, text};
 use futures::FutureExt;
 use pgwire::messages::PgWireBackendMessage as Backend;
@@ -8,8 +9,8 @@ use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDe
 use pgwire::messages::extendedquery::PortalSuspended;
 
 use super::connection::Connection;
-use super::{Stop, subscribe, types};
-use crate::read::{Answer, outward};
+use super::{Stop, subscribe};
+use crate::read::Answer;
 use crate::session::Outcome;
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -22,12 +23,15 @@ pub(super) enum Formats {
 }
 
 /// An answer, of which some rows may have been sent.
-pub(super) struct Cursor {
-    answer: Answer,
-    listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
-    formats: Formats,
-    /// What the number of rows follows, at the end.
-    tag: &'static str,
+pub(super) enum Cursor {
+    Rows {
+        answer: Answer,
+        listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
+        formats: Formats,
+        /// What the number of rows follows, at the end.
+        tag: &'static str,
+    },
+    Changes(Box<subscribe::Following>),
 }
 
 /// The columns that a statement answers with, unless it has none.
@@ -42,7 +46,10 @@ pub(super) fn columns(outcome: &Outcome) -> Option<Vec<Field>> {
 impl Connection {
     /// Sends the rest of the answer, or at `most` so many rows of it.
     pub(super) async fn send_rows(&mut self, cursor: &mut Cursor, most: Option<usize>) -> Result<(), Stop> {
-        let Cursor { answer: Answer { rows, fields, .. }, listing, formats, tag } = cursor;
+        let (Answer { rows, fields, .. }, listing, formats, tag) = match cursor {
+            Cursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
+            Cursor::Changes(following) => return self.send_changes(following, most).await,
+        };
         let (mut piece, mut count) = (Vec::new(), 0);
         for row in listing.take(most.unwrap_or(usize::MAX)) {
             formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &mut piece);
@@ -63,7 +70,7 @@ impl Connection {
 
 impl Cursor {
     pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str) -> Self {
-        Self { listing: Box::new(answer.listing()), answer, formats, tag }
+        Self::Rows { listing: Box::new(answer.listing()), answer, formats, tag }
     }
 }
 
@@ -95,7 +102,7 @@ impl Formats {
 
     pub(super) fn describe(&self, fields: &[Field]) -> Backend {
         let describe = |(position, &Field { ref name, ty, .. }): (usize, &Field)| {
-            let (oid, size, modifier) = (types::oid(ty), types::size(ty), types::modifier(outward(ty)));
+            let (About { oid, size, .. }, modifier) = (postgres::about(ty), postgres::modifier(ty));
             FieldDescription::new(name.clone(), 0, 0, oid, size, modifier, self.is_binary(position).into())
         };
         Backend::RowDescription(RowDescription::new(fields.iter().enumerate().map(describe).collect()))

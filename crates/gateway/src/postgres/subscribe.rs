@@ -1,14 +1,15 @@
 //! `SUBSCRIBE`, and `COPY (SUBSCRIBE ...) TO STDOUT`: a row for each change, each error and each completed time.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::{Buf, Bytes};
 use deltaflow_cluster::Changes;
 use deltaflow_model::{CommitTime, Field, Type, ValueRef};
 use deltaflow_plan::View;
 use deltaflow_scalar::text;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::copy::{CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA};
+use pgwire::messages::extendedquery::PortalSuspended;
 
 use super::Stop;
 use super::connection::Connection;
@@ -39,29 +40,57 @@ fn fields(views: &[Arc<View>]) -> Vec<Field> {
     LEADING.map(field).into_iter().chain(own).collect()
 }
 
+/// A subscription that is under way, and the messages that have come of it but not been asked for.
+pub(super) struct Following {
+    follower: Follower,
+    unsent: Bytes,
+    copy: bool,
+}
+
 impl Connection {
-    /// Goes on until it is cancelled, the client leaves, or a view ends.
-    pub(super) async fn subscribe(&mut self, subscribe: Subscribe, formats: Formats) -> Result<Infallible, Stop> {
+    pub(super) async fn subscribe(&mut self, subscribe: Subscribe, formats: Formats) -> Result<Following, Stop> {
         let Subscribe { head, views, after, copy } = subscribe;
         let types: Vec<Type> = fields(&views).iter().map(|field| field.ty).collect();
         let copy_header = CopyOutResponse::new(0, types.len() as i16, vec![0; types.len()]);
         let rows = Rows { types, is_mixed: views.len() != 1, formats: (!copy).then_some(formats) };
         let opening = Follower::open(&self.gateway, &self.session.caller, &head, views, after, Arc::new(rows));
-        let mut follower = self.session.interruptible(opening).await?;
+        let follower = self.session.interruptible(opening).await?;
         if copy {
             self.queue(Backend::CopyOutResponse(copy_header)).await?;
         }
+        Ok(Following { follower, unsent: Bytes::new(), copy })
+    }
+
+    /// Goes on until it is cancelled, the client leaves, a view ends, or it has sent the `most` rows that were asked for.
+    pub(super) async fn send_changes(&mut self, following: &mut Following, most: Option<usize>) -> Result<(), Stop> {
+        let Following { follower, unsent, copy } = following;
+        let mut wanted = most.filter(|_| !*copy);
         // One wait for the whole subscription, but never in the middle of a piece, which would tear a message.
         let mut interrupted = std::pin::pin!(self.session.interruptible(std::future::pending()));
-        loop {
-            let piece = tokio::select! {
-                biased;
-                stop = &mut interrupted => stop,
-                piece = follower.next() => piece,
-            };
-            self.send_encoded(&piece?).await?;
+        while wanted != Some(0) {
+            if unsent.is_empty() {
+                *unsent = tokio::select! {
+                    biased;
+                    stop = &mut interrupted => stop,
+                    piece = follower.next() => piece,
+                }?;
+            }
+            let length = wanted.as_mut().map_or(unsent.len(), |wanted| length_of_first(wanted, unsent));
+            self.send_encoded(&unsent.split_to(length)).await?;
         }
+        self.queue(Backend::PortalSuspended(PortalSuspended::new())).await
     }
+}
+
+/// The bytes that up to `wanted` of these messages take. It is lessened by as many as there are.
+fn length_of_first(wanted: &mut usize, messages: &[u8]) -> usize {
+    let mut end = 0;
+    while *wanted > 0
+        && let Some((_kind, mut rest)) = messages[end..].split_first()
+    {
+        (end, *wanted) = (end + 1 + rest.get_u32() as usize, *wanted - 1);
+    }
+    end
 }
 
 struct Rows {
@@ -123,7 +152,8 @@ fn copy_row<'a>(values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Ve
         for (value, ty) in values {
             match (value, ty) {
                 (ValueRef::Null, _) => out.extend_from_slice(br"\N"),
-                (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_)) => escape(bytes, out),
+                (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_) | Type::Jsonb) => escape(bytes, out),
+                (_, Type::Array(_)) => escape(text::to_string(value, ty).as_bytes(), out),
                 _ => text::print(value, ty, out),
             }
             out.push(b'\t');

@@ -10,7 +10,7 @@ mod changes;
 mod commit;
 mod overlay;
 mod rows;
-mod settings;
+mod savepoints;
 mod tokens;
 mod transaction;
 
@@ -19,10 +19,11 @@ use std::sync::Arc;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value, ViewId};
 use deltaflow_plan::{View, explain};
+pub(crate) use deltaflow_sql::Settings;
 use deltaflow_sql::{Description, Parsed, Session as Control, Source, Statement, Write};
 use tokio::sync::watch;
 
-pub(crate) use self::settings::Settings;
+use self::savepoints::Savepoint;
 use self::transaction::{Step, Transaction};
 use crate::Gateway;
 use crate::access::Caller;
@@ -41,6 +42,8 @@ pub(crate) struct Session {
     /// What the settings become when the transaction ends, one way or the other.
     settings_on_commit: Settings,
     settings_on_rollback: Settings,
+    /// Oldest first.
+    savepoints: Vec<Savepoint>,
     /// Set to cancel the statement that is running.
     pub cancelled: watch::Sender<bool>,
 }
@@ -59,6 +62,8 @@ pub(crate) enum Block {
 pub(crate) struct Call {
     pub parsed: Arc<Parsed>,
     pub parameters: Vec<(Value, Type)>,
+    /// The session's, once it is running.
+    settings: Settings,
 }
 
 pub(crate) enum Outcome {
@@ -85,7 +90,13 @@ pub(crate) struct Subscribe {
 /// Splits a script into its statements, none of which may have parameters.
 pub(crate) async fn parse(script: String) -> Result<Vec<Call>> {
     let statements = offload(move || deltaflow_sql::parse(&script)).await?;
-    Ok(statements.into_iter().map(|parsed| Call { parsed: Arc::new(parsed), parameters: Vec::new() }).collect())
+    Ok(statements.into_iter().map(|parsed| Call::new(Arc::new(parsed), Vec::new())).collect())
+}
+
+impl Call {
+    pub(crate) fn new(parsed: Arc<Parsed>, parameters: Vec<(Value, Type)>) -> Self {
+        Self { parsed, parameters, settings: Settings::default() }
+    }
 }
 
 impl Session {
@@ -98,6 +109,7 @@ impl Session {
             settings_on_commit: settings.clone(),
             settings_on_rollback: settings.clone(),
             settings,
+            savepoints: Vec::new(),
             cancelled: watch::Sender::new(false),
         }
     }
@@ -134,6 +146,7 @@ impl Session {
     }
 
     async fn perform(&mut self, call: &Call, is_told: bool) -> Result<Outcome> {
+        let call = &Call { settings: self.settings.clone(), ..call.clone() };
         match self.bind(call).await? {
             Statement::Session(control) => self.control(control).await,
             Statement::Define { tag, edits } => {
@@ -220,7 +233,9 @@ impl Session {
     async fn bind(&mut self, call: &Call) -> Result<Statement> {
         if self.block != Block::Outside || !self.transaction.is_empty() {
             match self.transaction.bind(call).await {
-                ending @ Ok(Statement::Session(Control::Commit | Control::Rollback)) => return ending,
+                ending @ Ok(Statement::Session(Control::Commit | Control::Rollback | Control::RollbackTo(_))) => {
+                    return ending;
+                }
                 _ if self.block == Block::Failed => return Err(aborted()),
                 held @ Ok(Statement::Session(_) | Statement::Define { .. }) => return held,
                 held @ Ok(Statement::Write(Write { source: Source::Rows(_), .. })) => return held,
@@ -258,12 +273,15 @@ impl Session {
                 self.block = Block::Open;
                 "BEGIN"
             }
+            Control::Savepoint(name) => self.save(name).map(|()| "SAVEPOINT")?,
+            Control::Release(name) => self.release(&name).map(|()| "RELEASE")?,
+            Control::RollbackTo(name) => self.roll_back_to(&name).map(|()| "ROLLBACK")?,
             Control::Commit if self.block != Block::Failed => {
-                self.block = Block::Outside;
+                (self.block, self.savepoints) = (Block::Outside, Vec::new());
                 self.finish().await.map(|()| "COMMIT")?
             }
             Control::Commit | Control::Rollback => {
-                self.block = Block::Outside;
+                (self.block, self.savepoints) = (Block::Outside, Vec::new());
                 self.fail();
                 "ROLLBACK"
             }

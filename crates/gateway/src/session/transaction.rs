@@ -86,7 +86,7 @@ impl Transaction {
         let rights = self.gateway.rights(&self.caller)?;
         let (call, catalog) = (call.clone(), rights.visible(&self.catalog));
         offload(move || {
-            let statement = call.parsed.bind(&catalog, &call.parameters, now)?;
+            let statement = call.parsed.bind_in(&call.settings, &catalog, &call.parameters, now)?;
             rights.check_statement(&statement, &catalog).map(|()| statement)
         })
         .await

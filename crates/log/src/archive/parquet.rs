@@ -64,6 +64,7 @@ fn types(ty: Type) -> (Physical, Option<LogicalType>) {
         Type::Date => (Physical::INT32, Some(LogicalType::Date)),
         Type::Timestamp => (Physical::INT64, Some(LogicalType::timestamp(false, TimeUnit::MICROS))),
         Type::TimestampTz => (Physical::INT64, Some(LogicalType::timestamp(true, TimeUnit::MICROS))),
+        Type::Array(_) | Type::Int2Vector => (Physical::BYTE_ARRAY, None),
         Type::Jsonb => (Physical::BYTE_ARRAY, Some(LogicalType::Json)),
         Type::Text | Type::Varchar(_) | Type::Numeric(_) | Type::Interval => {
             (Physical::BYTE_ARRAY, Some(LogicalType::String))

@@ -42,7 +42,7 @@ fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Ca
 fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
     match Family::of(ty) {
-        Family::Text => {
+        Family::Text | Family::Array => {
             let (these, those) = (left.column.strings(), right.column.strings());
             call.strictly(move |row| comparison.holds(these.compare(left.index(row), those, right.index(row))))
         }

@@ -87,6 +87,10 @@ pub(super) fn to_json(value: ValueRef<'_>, ty: Type) -> String {
         Family::Bool => (text == "t").to_string(),
         Family::Json | Family::Integer | Family::Numeric => text,
         Family::Float if text.ends_with(|last: char| last.is_ascii_digit()) => text,
+        Family::Array if let ValueRef::Bytes(array) = value => {
+            let item = |element| to_json(element, crate::array::element_type(ty));
+            format!("[{}]", crate::array::elements(array, ty).map(item).join(","))
+        }
         Family::Timestamp => quote(&text.replacen(' ', "T", 1).replace("+00", "+00:00")),
         _ => quote(&text),
     }

@@ -4,6 +4,7 @@
 //! the like guard their parts is that failures are values: [`logic`] forgets those that the answer didn't need.
 
 mod arithmetic;
+mod array;
 mod call;
 mod cast;
 mod compare;
@@ -174,6 +175,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Text(function) => text::apply(function, call),
         Function::Time(function) => time::apply(function, call),
         Function::Json(function) => json::apply(function, call),
+        Function::Array(function) => array::apply(function, call),
         Function::List(function) => list::apply(function, call),
         Function::Sum(function) => sum::apply(function, call),
     }

@@ -14,7 +14,7 @@ pub(crate) use scan::scan_timestamp;
 pub(crate) use template::format_timestamp;
 
 use crate::numeric::Numeric;
-use crate::{Interval, check_range, errors, json};
+use crate::{Interval, array, check_range, errors, json};
 
 /// Reads `text` for a column of type `ty`, rounding or refusing to fit it. RFC 3339 timestamps are understood too.
 /// Text is borrowed, and a numeric or an interval is encoded in `scratch`, so nothing is allocated.
@@ -29,6 +29,7 @@ pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<Va
         Type::Numeric(_) => Numeric::parse(text)?.fit(ty)?.encode(scratch),
         Type::Interval => text.parse::<Interval>()?.encode(scratch),
         Type::Jsonb => json::normalise(text, scratch)?,
+        Type::Array(_) | Type::Int2Vector => array::parse_text(text, ty, scratch)?,
     }
     Ok(ValueRef::Bytes(scratch))
 }
@@ -43,6 +44,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         (ValueRef::Word(word), _) => print_integer(word, 1, out),
         (ValueRef::Bytes(bytes), Type::Numeric(_)) => Numeric::decode(bytes).print(out),
         (ValueRef::Bytes(bytes), Type::Interval) => interval::print(Interval::decode(bytes), out),
+        (ValueRef::Bytes(bytes), Type::Array(_) | Type::Int2Vector) => array::print_text(bytes, ty, out),
         (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }
 }

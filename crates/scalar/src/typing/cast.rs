@@ -3,6 +3,7 @@
 use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
 
 use crate::numeric::{Numeric, numeric_type, scale_of, whole_digits_of};
+pub(super) use crate::postgres::unconstrained as base;
 use crate::types::{Family, is_subtype, range};
 use crate::{Expr, Function, text};
 
@@ -26,6 +27,7 @@ pub(super) enum Category {
     Instant,
     Span,
     Json,
+    Array,
 }
 
 impl Category {
@@ -37,6 +39,7 @@ impl Category {
             Family::Date | Family::Timestamp => Self::Instant,
             Family::Interval => Self::Span,
             Family::Json => Self::Json,
+            Family::Array => Self::Array,
         }
     }
 }
@@ -120,7 +123,7 @@ pub fn common_type(construct: &str, types: &[Option<Type>]) -> Result<Type> {
     let mut known = types.iter().flatten().copied();
     let Some(first) = known.next() else { return Ok(Type::Text) };
     let common = known.try_fold(first, |common, next| {
-        if Category::of(common) != Category::of(next) {
+        if Category::of(common) != Category::of(next) || required(common, next).or(required(next, common)).is_none() {
             let message = format!("{construct} types {} and {} cannot be matched", base(common), base(next));
             return Err(Error::new(Code::TypeMismatch, message));
         }
@@ -143,20 +146,12 @@ fn wider(this: Type, that: Type) -> Type {
 /// The least coercion that allows a cast, if any does.
 pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
     match (Category::of(from), Category::of(to)) {
+        (Category::Array, Category::Array) => is_subtype(from, to).then_some(Coercion::Implicit),
         (this, that) if this == that && rank(from) <= rank(to) => Some(Coercion::Implicit),
         (this, that) if this == that => Some(Coercion::Assignment),
         (_, Category::String) => Some(Coercion::Assignment),
         (Category::String, _) | (Category::Json, Category::Number | Category::Boolean) => Some(Coercion::Explicit),
         _ => matches!((from, to), (Type::Bool, Type::Int4) | (Type::Int4, Type::Bool)).then_some(Coercion::Explicit),
-    }
-}
-
-/// The type without its length, or its precision and scale.
-pub(super) fn base(ty: Type) -> Type {
-    match ty {
-        Type::Numeric(_) => Type::Numeric(None),
-        Type::Varchar(_) => Type::Varchar(None),
-        _ => ty,
     }
 }
 
@@ -169,5 +164,7 @@ fn rank(ty: Type) -> u8 {
         Type::Numeric(_) => 3,
         Type::Float4 => 4,
         Type::Float8 => 5,
+        Type::Int2Vector => 0,
+        Type::Array(_) => 1 + ty.element().map_or(0, rank),
     }
 }

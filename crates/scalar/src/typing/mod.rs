@@ -1,5 +1,6 @@
 //! Gives calls, casts and literals their types, by the rules in the "Type Conversion" chapter of PostgreSQL's manual.
 
+mod array;
 mod cast;
 mod format;
 mod forms;

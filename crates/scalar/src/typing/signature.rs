@@ -4,8 +4,8 @@ use deltaflow_model::{Code, Error, Result, Type};
 use itertools::Itertools;
 
 use super::cast::{Category, base, common_type};
-use super::forms::{self, Builder, Meaning};
-use super::{format, json, numeric, overload};
+use super::forms::{self, Builder, Form, Meaning};
+use super::{array, format, json, numeric, overload};
 use crate::types::Family;
 use crate::{Comparison, Expr, Function, JsonFunction, TextFunction};
 
@@ -23,6 +23,9 @@ impl Signature {
     /// (text, pattern, and perhaps an escape), `is not distinct from`, `in` (value, items), `extract` (field as text,
     /// source), `timezone` (zone, value), `substring`, `strpos`, `btrim`, `ltrim` and `rtrim`.
     pub fn resolve(name: &str, arguments: &[Option<Type>]) -> Result<Self> {
+        if let Some(Form { parameters, meaning }) = array::form(name, arguments) {
+            return Ok(Self { parameters, meaning });
+        }
         let as_given = || arguments.iter().map(|argument| argument.unwrap_or(Type::Text)).collect();
         let alike = || common_type(&name.to_uppercase(), arguments).map(|ty| vec![ty; arguments.len()]);
         let is_text = |argument: &Option<Type>| argument.is_none_or(|ty| Category::of(ty) == Category::String);
@@ -55,6 +58,7 @@ impl Signature {
             ("concat_ws", [separator, _, ..]) if is_text(separator) => (as_given(), |parts| Ok(concat(parts))),
             ("||", [left, right])
                 if is_text(left) != is_text(right)
+                    && arguments.iter().flatten().all(|ty| ty.element().is_none())
                     && !matches!(arguments, [Some(Type::Jsonb), None] | [None, Some(Type::Jsonb)]) =>
             {
                 (as_given(), |sides| Expr::call("||", sides.into_iter().map(|side| side.convert(Type::Text)).collect()))

@@ -9,10 +9,11 @@ use sqlparser::ast::{
 use super::Binder;
 use super::aggregate::aggregate_named;
 use super::operand::Operand;
+use super::series::gives_values;
 use super::spread::Spread;
 use super::window::WINDOW_FUNCTIONS;
 use crate::errors::{refuse_any, unsupported};
-use crate::names;
+use crate::{names, system};
 
 /// Drivers read PostgreSQL's version out of this, to learn what they may send.
 const VERSION: &str = concat!("PostgreSQL 15.0 (DeltaFlow ", env!("CARGO_PKG_VERSION"), ")");
@@ -38,8 +39,14 @@ impl Binder<'_> {
         {
             return self.make_interval(&list.args);
         }
+        if let ("array", FunctionArguments::Subquery(query)) = (&*name, &call.args) {
+            return self.array_of_rows(query);
+        }
+        if gives_values(&call.name) {
+            return Ok(self.each_row_of(call)?.remove(0).1);
+        }
         let arguments = arguments(call)?;
-        if matches!(&*name, "string_agg" | "jsonb_agg") {
+        if matches!(&*name, "string_agg" | "jsonb_agg" | "array_agg") {
             return self.list(&name, &arguments, call);
         }
         if let Some(spread) = Spread::named(&name) {
@@ -60,6 +67,13 @@ impl Binder<'_> {
         }
         let expr = match self.about_the_system(&name) {
             Some(value) if arguments.values.is_empty() => value?,
+            _ if name == "current_setting" => self.current_setting(&arguments.values)?,
+            _ if let Some(function) = system::function(&name, arguments.values.len()) => {
+                let arguments = self.operands(arguments.values)?;
+                self.system_function(function, arguments)?
+            }
+            // Having no `json`, we give `jsonb`.
+            _ if name == "json_build_object" => self.call("jsonb_build_object", arguments.values)?,
             _ => self.call(&name, arguments.values)?,
         };
         let modifiers = [(arguments.star, "*"), (arguments.distinct, "DISTINCT"), (call.filter.is_some(), "FILTER")];

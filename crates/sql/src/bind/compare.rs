@@ -116,7 +116,7 @@ impl Binder<'_> {
         match candidates {
             ast::Expr::Subquery(query) => self.any_row(value, how, query),
             ast::Expr::Array(array) => self.any_item(value, how, &array.elem),
-            _ => Err(unsupported("ANY or ALL over anything but a subquery or ARRAY[...]")),
+            _ => self.any_element(value, how, candidates),
         }
     }
 

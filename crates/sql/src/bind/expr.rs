@@ -7,6 +7,7 @@ use sqlparser::ast::{self, BinaryOperator, CeilFloorKind, DateTimeField, TrimWhe
 use super::Binder;
 use super::compare::comparison;
 use super::operand::Operand;
+use super::system::Registry;
 use crate::errors::unsupported;
 use crate::{names, types};
 
@@ -24,6 +25,15 @@ impl Binder<'_> {
                 "C" | "POSIX" | "default" => binder.operand(expr),
                 _ => Err(unsupported("a collation other than \"C\"")),
             },
+            ast::Expr::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                expr,
+                data_type,
+                format: None,
+            } => binder.cast(expr, data_type),
+            ast::Expr::Function(call) if let Some(registry) = Registry::searched_by(&call.name) => {
+                binder.search(registry, call)
+            }
             _ => binder.typed(syntax).map(Operand::Typed),
         })
     }
@@ -59,10 +69,8 @@ impl Binder<'_> {
             UnaryOp { op, expr } => self.unary(op, expr),
             BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.connective(op, syntax),
             BinaryOp { left, op, right } => self.binary(left, op, right),
-            Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => {
-                let operand = self.operand(expr)?;
-                self.coerce(operand, types::named(data_type)?, Coercion::Explicit)
-            }
+            Array(array) => self.array(&array.elem, None),
+            CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             TypedString(typed) => {
                 let operand = self.literal(&typed.value.value)?;
                 self.coerce(operand, types::named(&typed.data_type)?, Coercion::Explicit)
@@ -75,6 +83,19 @@ impl Binder<'_> {
             Subquery(query) => Ok(self.row_subquery(query, 1)?.remove(0)),
             _ => self.special_form(syntax),
         }
+    }
+
+    fn cast(&mut self, value: &ast::Expr, to: &ast::DataType) -> Result<Operand> {
+        if let Some(registry) = Registry::named(to) {
+            let value = self.operand(value)?;
+            return self.object(registry, value);
+        }
+        let to = types::of_value(to)?;
+        let value = match (value, to.element()) {
+            (ast::Expr::Array(array), element @ Some(_)) => self.array(&array.elem, element)?.into(),
+            _ => self.operand(value)?,
+        };
+        self.coerce(value, to, Coercion::Explicit).map(Operand::Typed)
     }
 
     /// The functions that SQL spells with keywords.

@@ -11,7 +11,7 @@ use super::{Binder, Clause};
 use crate::algebra::window::{Bound, Frame, Over};
 use crate::errors::{syntax, unsupported};
 use crate::names;
-use crate::types::unconstrained;
+use deltaflow_scalar::postgres::unconstrained;
 
 impl Binder<'_> {
     pub(super) fn over(&mut self, window: &WindowType) -> Result<(Over, Frame)> {

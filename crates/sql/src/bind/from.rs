@@ -13,7 +13,7 @@ use super::{Binder, Clause, Query};
 use crate::algebra::decorrelate::join;
 use crate::algebra::{Rows, Variable, check_size, free_variables};
 use crate::errors::{syntax, unsupported};
-use crate::names;
+use crate::{names, system};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -74,7 +74,7 @@ impl Binder<'_> {
         match factor {
             TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } => {
                 let (query, key) = self.named(name)?;
-                let (rows, mut scope) = self.name_columns(&query, Some(names::relation(name)?), alias.as_ref())?;
+                let (rows, mut scope) = self.name_columns(&query, names::parts(name).pop(), alias.as_ref())?;
                 scope.ranges[0].key = key;
                 Ok((rows, scope))
             }
@@ -91,8 +91,15 @@ impl Binder<'_> {
                 if matches!(&*name, "tumble" | "hop" | "session") && !with_ordinality {
                     return self.time_windows(&name, &arguments, alias.as_ref());
                 }
+                if name == "pg_get_keywords" && arguments.is_empty() && !with_ordinality {
+                    return self.name_columns(&system::keywords(), Some(name), alias.as_ref());
+                }
                 let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.operands(arguments))?;
                 self.table_function(&name, arguments, *with_ordinality, alias.as_ref())
+            }
+            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => {
+                let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.operands(array_exprs))?;
+                self.table_function("unnest", arguments, *with_ordinality, alias.as_ref())
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let visible = Scope::of_all(if *lateral { before } else { &[] })?;

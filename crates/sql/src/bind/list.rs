@@ -1,4 +1,5 @@
-//! `string_agg` and `jsonb_agg`, the aggregates that have an order. Without one, theirs is that of their values.
+//! `string_agg`, `jsonb_agg` and `array_agg`, the aggregates that have an order. Without one, theirs is that of their
+//! values.
 
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_plan::{Aggregate, AggregateFunction};
@@ -7,13 +8,13 @@ use sqlparser::ast;
 
 use super::call::Arguments;
 use super::order::Ordering;
-use super::{Binder, Clause};
+use super::{Binder, Clause, array};
 use crate::algebra::equality::is_canonical;
 use crate::errors::{refuse_any, unsupported};
 
 impl Binder<'_> {
     pub(super) fn list(&mut self, name: &str, arguments: &Arguments<'_>, call: &ast::Function) -> Result<Expr> {
-        refuse_any(&[(call.over.is_some(), "string_agg or jsonb_agg as a window function")])?;
+        refuse_any(&[(call.over.is_some(), &format!("{name} as a window function"))])?;
         let (text, literal) =
             (|expr: Expr| expr.cast(Type::Text, Coercion::Explicit), |text| Expr::parse(text, Type::Text));
         let (value, written, separator) = match (name, &arguments.values[..]) {
@@ -28,6 +29,10 @@ impl Binder<'_> {
                 let value = self.expr(value)?;
                 let json = text(Expr::call("to_jsonb", vec![value.clone()])?)?;
                 (value, Expr::Coalesce(vec![json, literal("null")?]), literal(",")?)
+            }
+            ("array_agg", [value]) => {
+                let value = self.expr(value)?;
+                (value.clone(), array::written(value)?, literal(",")?)
             }
             _ => {
                 return Err(Error::new(
@@ -47,7 +52,7 @@ impl Binder<'_> {
             }
             keys.push(expr.list_key(key.descending, key.nulls_first));
         }
-        keys.extend((keys.is_empty() && name == "jsonb_agg").then(|| value.list_key(false, false)));
+        keys.extend((keys.is_empty() && name != "string_agg").then(|| value.clone().list_key(false, false)));
         let filter = call
             .filter
             .as_ref()
@@ -57,6 +62,8 @@ impl Binder<'_> {
         let joined = self.note_aggregate(name, list)?.list_join(separator);
         if name == "string_agg" {
             return Ok(joined);
+        } else if name == "array_agg" {
+            return array::read(joined, value.ty());
         }
         Expr::call("||", vec![Expr::call("||", vec![literal("[")?, joined])?, literal("]")?])?
             .cast(Type::Jsonb, Coercion::Explicit)

@@ -6,6 +6,7 @@
 //! See `journal/a-binder-of-our-own.md`.
 
 mod aggregate;
+mod array;
 mod attach;
 mod call;
 mod compare;
@@ -25,6 +26,7 @@ mod series;
 mod sets;
 mod spread;
 mod subquery;
+mod system;
 mod time_windows;
 mod values;
 mod window;
@@ -42,6 +44,7 @@ use self::scope::Scope;
 use self::subquery::Subquery;
 use self::time_windows::TimeWindows;
 use self::window::WindowCall;
+use crate::Settings;
 use crate::algebra::Variable;
 use crate::errors::too_deep;
 
@@ -58,6 +61,10 @@ pub(crate) struct Binder<'a> {
     pub dependencies: BTreeSet<String>,
     /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
     pub locks: bool,
+    /// The session's. Without them this is a view, which would outlive whatever it read of the session or the catalog.
+    pub settings: Option<&'a Settings>,
+    /// The relations of the system catalog that have been bound.
+    system: BTreeMap<&'static str, Query>,
     /// The queries being bound, outermost first.
     levels: Vec<Level>,
     /// The `WITH` queries in scope, outermost first. Under `RECURSIVE` a name comes before its query.
@@ -75,6 +82,8 @@ pub(crate) enum Parameters<'a> {
     /// Their types are being inferred, and they have no values yet.
     Open(Vec<Option<Type>>),
     Given(&'a [(Value, Type)]),
+    /// Those of the system function whose body is being bound.
+    Arguments(Vec<Expr>),
 }
 
 /// One query among those that enclose an expression.
@@ -84,6 +93,8 @@ struct Level {
     clause: Clause,
     aggregates: Vec<(Variable, Aggregate)>,
     windows: Vec<WindowCall>,
+    /// If its select list has functions that give several rows: how many rows came before, and how many each gives.
+    series: Option<(Variable, Vec<Expr>)>,
     /// Those that its `FROM` made last.
     time_windows: Option<TimeWindows>,
     named_windows: Vec<(String, sqlparser::ast::WindowSpec)>,
@@ -125,6 +136,8 @@ impl<'a> Binder<'a> {
             now: Expr::Now,
             dependencies: BTreeSet::new(),
             locks: false,
+            settings: None,
+            system: BTreeMap::new(),
             levels: Vec::new(),
             named_queries: Vec::new(),
             variables: Vec::new(),

@@ -4,10 +4,11 @@ use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Coercion, Expr, Signature, common_type};
 use sqlparser::ast;
 
+use super::system::Registry;
 use super::{Binder, Parameters};
 use crate::algebra::size;
 use crate::errors::{syntax, too_deep, unsupported};
-use crate::types::unconstrained;
+use deltaflow_scalar::postgres::unconstrained;
 
 /// The Postgres protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = 65_535;
@@ -21,6 +22,8 @@ pub(super) enum Operand {
     Null,
     /// Counted from 0.
     Parameter(usize),
+    /// Such as `'hubs'::regclass`, which is a number among numbers, and otherwise a name.
+    Object(Registry, Expr),
 }
 
 impl Operand {
@@ -56,6 +59,10 @@ impl Binder<'_> {
             Operand::Typed(expr) => expr,
             Operand::Quoted(text) => Expr::parse(&text, unconstrained(ty))?,
             Operand::Null => Expr::null(ty),
+            Operand::Object(registry, oid) if matches!(ty, Type::Text | Type::Varchar(_)) => {
+                self.name_of(registry, oid)?
+            }
+            Operand::Object(_, oid) => oid,
             Operand::Parameter(index) => {
                 let Parameters::Open(types) = &mut self.parameters else { unreachable!("given values have types") };
                 Expr::null(*types[index].get_or_insert(unconstrained(ty)))
@@ -89,7 +96,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn copy(&mut self, operand: &Operand) -> Result<Operand> {
-        if let Operand::Typed(expr) = operand {
+        if let Operand::Typed(expr) | Operand::Object(_, expr) = operand {
             self.parts_copied += size(expr);
         }
         if self.parts_copied > MAX_PARTS_COPIED { Err(too_deep()) } else { Ok(operand.clone()) }
@@ -103,6 +110,10 @@ impl Binder<'_> {
         match &mut self.parameters {
             Parameters::Given(values) => {
                 values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty).into()).ok_or_else(missing)
+            }
+            Parameters::Arguments(arguments) => {
+                let argument = arguments.get(index).ok_or_else(missing)?.clone();
+                self.copy(&argument.into())
             }
             Parameters::Open(types) => {
                 types.resize(types.len().max(number), None);

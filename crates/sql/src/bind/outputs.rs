@@ -1,10 +1,12 @@
 //! The select list: its columns, their names, and references to them.
 
 use deltaflow_model::{Code, Error, Result};
+use deltaflow_scalar::postgres;
 use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::Binder;
 use super::scope::Column;
+use super::series::gives_records;
 use crate::errors::{syntax, too_complex, unsupported};
 use crate::{names, types};
 
@@ -22,6 +24,11 @@ impl Binder<'_> {
                 }
                 SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
                     return Err(syntax(format!("syntax error at or near {alias}")));
+                }
+                // There is no type for a record, so each of its fields is a column.
+                SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), alias } if gives_records(&call.name) => {
+                    let column = |(field, expr)| Column { name: format!("{}.{field}", names::folded(alias)), expr };
+                    outputs.extend(self.each_row_of(call)?.into_iter().map(column));
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     outputs.push(Column { name: names::folded(alias), expr: self.expr(expr)? });
@@ -61,7 +68,7 @@ pub(super) fn output_by_position<'a>(
 }
 
 /// The name that PostgreSQL takes from a column or function, and keeps through casts.
-fn title(value: &ast::Expr) -> Option<String> {
+fn title<'a>(value: &'a ast::Expr) -> Option<String> {
     use ast::Expr::*;
     let name = match value {
         Identifier(name) => return Some(names::folded(name)),
@@ -76,6 +83,11 @@ fn title(value: &ast::Expr) -> Option<String> {
                 _ => None,
             };
         }
+        CompoundFieldAccess { root, access_chain } => {
+            let field = |step: &'a _| if let ast::AccessExpr::Dot(field) = step { Some(field) } else { None };
+            return title(access_chain.iter().rev().find_map(field).unwrap_or(root));
+        }
+        Array(_) => "array",
         Exists { negated: false, .. } => "exists",
         Extract { .. } => "extract",
         AtTimeZone { .. } => "timezone",
@@ -98,8 +110,10 @@ fn weak_title(value: &ast::Expr) -> String {
     use ast::Expr::*;
     match value {
         Nested(inner) => weak_title(inner),
+        Cast { data_type: ast::DataType::Custom(name, _), .. } => names::builtin(name),
+        Cast { data_type: ast::DataType::Regclass, .. } => "regclass".into(),
         Cast { data_type, .. } | TypedString(ast::TypedString { data_type, .. }) => {
-            types::named(data_type).map_or("?column?", types::short_name).into()
+            types::of_value(data_type).map_or("?column?", |ty| postgres::about(ty.element().unwrap_or(ty)).name).into()
         }
         Interval(_) => "interval".into(),
         Case { .. } => "case".into(),

@@ -9,7 +9,7 @@ use super::Binder;
 use super::from::renamed;
 use crate::algebra::{check_size, project};
 use crate::errors::{refuse_any, unsupported};
-use crate::names;
+use crate::{names, system};
 
 #[derive(Clone)]
 pub(crate) struct Query {
@@ -79,6 +79,9 @@ impl Binder<'_> {
                 )
             };
             return Ok((query.clone().ok_or_else(too_soon)?, Vec::new()));
+        }
+        if let Some(relation) = system::relation(&path) {
+            return Ok((self.system_relation(relation)?, Vec::new()));
         }
         let item = names::look_up(self.catalog, names::unqualified(&path)?)?;
         self.dependencies.insert(item.name().into());

@@ -9,7 +9,7 @@ use super::{Binder, Clause, Query};
 use crate::algebra::decorrelate::recursion;
 use crate::algebra::{Rows, equality, free_variables};
 use crate::errors::syntax;
-use crate::types::unconstrained;
+use deltaflow_scalar::postgres::unconstrained;
 
 impl Binder<'_> {
     /// It is `slot` among the named queries, and need not mention itself at all.

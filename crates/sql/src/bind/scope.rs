@@ -5,7 +5,7 @@ use deltaflow_scalar::Expr;
 use itertools::Itertools;
 
 use super::Binder;
-use crate::names;
+use crate::{names, system};
 
 /// What some part of a `FROM` clause offers.
 #[derive(Clone, Default)]
@@ -93,7 +93,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn range(&self, qualifier: &[String]) -> Result<&Range> {
-        let name = names::unqualified(qualifier)?;
+        let name = match qualifier {
+            [schema, name] if system::SCHEMAS.contains(&&**schema) => name,
+            _ => names::unqualified(qualifier)?,
+        };
         self.scopes().find_map(|scope| scope.range(name)).ok_or_else(|| {
             let error = Error::new(Code::UndefinedTable, format!("missing FROM-clause entry for table \"{name}\""));
             names::suggest(error, name, self.scopes().flat_map(|scope| &scope.ranges).map(|range| &*range.name))

@@ -1,7 +1,7 @@
 //! One `SELECT`. Its clauses are all bound first, and then applied in the order that gives them their meaning:
 //!
 //! ```text
-//! FROM ─▶ WHERE ─▶ GROUP BY ─▶ HAVING ─▶ window functions ─▶ select list ─▶ DISTINCT
+//! FROM ─▶ WHERE ─▶ GROUP BY ─▶ HAVING ─▶ window functions ─▶ series ─▶ select list ─▶ DISTINCT
 //! ```
 
 use deltaflow_model::{Code, Error, Field, Result, SortKey};
@@ -65,11 +65,13 @@ impl Binder<'_> {
         let order = self.order_by(order_by, &outputs)?;
         let distinct = self.distinct(select.distinct.as_ref(), &outputs)?;
         let mut finish = Finish { outputs, order, distinct };
+        let mut series = self.take_series(keys.as_deref().unwrap_or_default())?;
         let mut windows = std::mem::take(&mut self.level().windows);
 
         if keys.is_some() || having.is_some() || !self.level().aggregates.is_empty() {
             let in_windows = windows.iter_mut().flat_map(|(_, over, call)| over.exprs_mut().chain(call.exprs_mut()));
-            let later = finish.exprs_mut().chain(&mut having).chain(in_windows).collect();
+            let counts = series.iter_mut().flat_map(|(_, counts)| counts);
+            let later = finish.exprs_mut().chain(&mut having).chain(in_windows).chain(counts).collect();
             rows = self.group(rows, keys.unwrap_or_default(), later)?;
         }
         if let Some(predicate) = having {
@@ -78,7 +80,10 @@ impl Binder<'_> {
         if self.levels.len() == 1 && std::mem::take(&mut self.emits_final) {
             rows = self.only_final(rows, !windows.is_empty())?;
         }
-        let rows = self.with_windows(rows, windows)?;
+        rows = self.with_windows(rows, windows)?;
+        if let Some(series) = series {
+            rows = self.with_series(rows, series)?;
+        }
         self.finish(rows, finish)
     }
 

@@ -1,15 +1,16 @@
-//! Functions in `FROM`, which may read the items before them.
+//! Functions that give several rows: in `FROM`, where they may read the items before them, or in the select list.
 
 use deltaflow_model::{Code, Error, Field, Result, Type};
 use deltaflow_plan::{Operator, Relation};
-use deltaflow_scalar::{Coercion, Expr};
+use deltaflow_scalar::{Coercion, Expr, array};
 use sqlparser::ast;
 
+use super::call::arguments;
 use super::operand::Operand;
 use super::scope::{Column, Scope};
-use super::{Binder, Query};
-use crate::algebra::Rows;
-use crate::errors::unsupported;
+use super::{Binder, Clause, Query};
+use crate::algebra::{Rows, Variable};
+use crate::errors::{refuse_any, unsupported};
 use crate::names;
 
 /// How many rows a function gives, and its named columns, which read as column 0 how many rows came before.
@@ -20,6 +21,25 @@ struct Series {
 
 const BEFORE: Expr = Expr::Column(0, Type::Int8);
 
+const OF_VALUES: [&str; 6] = [
+    "generate_series",
+    "generate_subscripts",
+    "unnest",
+    "jsonb_array_elements",
+    "jsonb_array_elements_text",
+    "jsonb_object_keys",
+];
+/// The last is how JDBC numbers the elements of an array.
+const OF_RECORDS: [&str; 3] = ["jsonb_each", "jsonb_each_text", "information_schema._pg_expandarray"];
+
+pub(super) fn gives_values(function: &ast::ObjectName) -> bool {
+    OF_VALUES.contains(&&*names::builtin(function))
+}
+
+pub(super) fn gives_records(function: &ast::ObjectName) -> bool {
+    OF_RECORDS.contains(&&*names::builtin(function))
+}
+
 impl Binder<'_> {
     pub(super) fn table_function(
         &mut self,
@@ -28,29 +48,13 @@ impl Binder<'_> {
         ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Rows, Scope)> {
-        let Series { count, mut columns } = match (name, arguments.len()) {
-            ("generate_series", 2 | 3) => self.generate_series(arguments)?,
-            (
-                "jsonb_array_elements"
-                | "jsonb_array_elements_text"
-                | "jsonb_each"
-                | "jsonb_each_text"
-                | "jsonb_object_keys",
-                1,
-            ) => {
-                let json = self.coerce(arguments[0].clone(), Type::Jsonb, Coercion::Implicit)?;
-                parts_of_json(name, json)?
-            }
-            _ => return Err(unsupported(format_args!("FROM {name}(...)"))),
-        };
+        let Series { count, mut columns } = self.series(name, arguments)?;
         columns.extend(ordinality.then(|| (Some("ordinality"), BEFORE.shift_count(1))));
         let exprs = || columns.iter().map(|(_, expr)| expr);
         let source = self.with_subqueries(Rows::unit(), exprs().chain([&count]))?;
         let (input, count) = source.with([count.clone()]);
         let before = Expr::Column(input.width(), Type::Int8).shift_count(-1);
-        let place = |expr: &Expr| {
-            source.place(expr.clone().substitute(|at, ty| if at == 0 { before.clone() } else { Expr::Column(at, ty) }))
-        };
+        let place = |expr: &Expr| source.place(with_before(expr.clone(), &before));
         let relation =
             Relation::from(Operator::Series { input, count: count[0] }).project(exprs().map(place).collect());
         // A lone column goes by the function's alias.
@@ -69,6 +73,70 @@ impl Binder<'_> {
             scope.synonyms.push(Column { name: own, expr: only.expr.clone() });
         }
         Ok((rows, scope))
+    }
+
+    /// The columns of a function in the select list. Several such run side by side, and the shorter end with nulls.
+    pub(super) fn each_row_of(&mut self, call: &ast::Function) -> Result<Vec<(&'static str, Expr)>> {
+        let (arguments, clause) = (arguments(call)?, self.level().clause);
+        if clause != Clause::Output {
+            return Err(unsupported(format_args!("a set-returning function in {}", clause.name())));
+        }
+        let is_modified = arguments.distinct || call.filter.is_some() || call.over.is_some();
+        refuse_any(&[(is_modified, "DISTINCT, FILTER or OVER on a set-returning function")])?;
+        let arguments = self.operands(arguments.values)?;
+        let Series { count, columns } = self.series(&names::builtin(&call.name), arguments)?;
+        let (before, mut counts) =
+            self.level().series.take().unwrap_or_else(|| (self.new_variable("?column?", false), Vec::new()));
+        let count = count.cast(Type::Int8, Coercion::Implicit)?;
+        counts.push(count.clone());
+        self.level().series = Some((before, counts));
+        let before = before.read(Type::Int8);
+        let has_more = Expr::call("<", vec![before.clone(), count])?;
+        let column = |(name, expr): (Option<&'static str>, Expr)| {
+            let value = with_before(expr, &before);
+            let null = Box::new(Expr::null(value.ty()));
+            (name.unwrap_or_default(), Expr::Case(vec![(has_more.clone(), value)], null))
+        };
+        Ok(columns.into_iter().map(column).collect())
+    }
+
+    /// Takes the select list's series, which must not be needed by anything that is computed before them.
+    pub(super) fn take_series(&mut self, keys: &[Expr]) -> Result<Option<(Variable, Vec<Expr>)>> {
+        let Some((before, counts)) = self.level().series.take() else { return Ok(None) };
+        let level = self.level();
+        let mut earlier = [keys, &counts].concat();
+        earlier.extend(level.aggregates.iter_mut().flat_map(|(_, call)| call.exprs_mut()).map(|expr| expr.clone()));
+        for (_, over, call) in &mut level.windows {
+            earlier.extend(over.exprs_mut().chain(call.exprs_mut()).map(|expr| expr.clone()));
+        }
+        let is_nested = earlier.iter().any(|expr| self.variables_behind(expr).contains(&before));
+        refuse_any(&[(is_nested, "a set-returning function inside another, an aggregate, a window or GROUP BY")])?;
+        Ok(Some((before, counts)))
+    }
+
+    /// Each row as many times as the longest of the series.
+    pub(super) fn with_series(&self, rows: Rows, (before, counts): (Variable, Vec<Expr>)) -> Result<Rows> {
+        let source = self.with_subqueries(rows.clone(), &counts)?;
+        let (input, longest) = source.with([Expr::call("greatest", counts)?]);
+        let columns = [rows.relation.columns(), vec![Expr::Column(input.width(), Type::Int8).shift_count(-1)]].concat();
+        let relation = Relation::from(Operator::Series { input, count: longest[0] }).project(columns);
+        Ok(Rows { relation, variables: [rows.variables, vec![before]].concat() })
+    }
+
+    fn series(&mut self, name: &str, mut arguments: Vec<Operand>) -> Result<Series> {
+        match (name, arguments.len()) {
+            ("generate_series", 2 | 3) => self.generate_series(arguments),
+            ("unnest" | "information_schema._pg_expandarray", 1) | ("generate_subscripts", 2) => {
+                arguments.resize(2, Expr::number("1")?.into());
+                let array = self.settle(arguments[0].clone())?;
+                let count = self.apply("array_length", arguments)?;
+                parts_of_array(name, array, count)
+            }
+            (_, 1) if name.starts_with("jsonb") && (OF_VALUES.contains(&name) || OF_RECORDS.contains(&name)) => {
+                parts_of_json(name, self.coerce(arguments.remove(0), Type::Jsonb, Coercion::Implicit)?)
+            }
+            _ => Err(unsupported(format_args!("FROM {name}(...)"))),
+        }
     }
 
     fn generate_series(&mut self, mut arguments: Vec<Operand>) -> Result<Series> {
@@ -115,6 +183,22 @@ impl Binder<'_> {
             columns: vec![(None, first.shift(call("*", &BEFORE, &micros)?).cast(ty, Coercion::Explicit)?)],
         })
     }
+}
+
+fn with_before(column: Expr, before: &Expr) -> Expr {
+    column.substitute(|at, ty| if at == 0 { before.clone() } else { Expr::Column(at, ty) })
+}
+
+fn parts_of_array(function: &str, array: Expr, count: Expr) -> Result<Series> {
+    let counted_from = |first| BEFORE.shift_count(first).cast(Type::Int4, Coercion::Explicit);
+    let subscript = counted_from(array::first_subscript(array.ty()))?;
+    let element = Expr::call("subscript", vec![array, subscript.clone()])?;
+    let columns = match function {
+        "unnest" => vec![(None, element)],
+        "generate_subscripts" => vec![(None, subscript)],
+        _ => vec![(Some("x"), element), (Some("n"), counted_from(1)?)],
+    };
+    Ok(Series { count, columns })
 }
 
 fn parts_of_json(function: &str, json: Expr) -> Result<Series> {

@@ -64,7 +64,11 @@ impl Binder<'_> {
     pub(super) fn any_row(&mut self, value: &ast::Expr, how: Comparison, query: &ast::Query) -> Result<Expr> {
         let value = self.row(value)?;
         let query = self.query_of_width(query, value.len())?;
-        let (candidates, scope) = self.name_columns(&query, None, None)?;
+        self.any_of(value, how, &query)
+    }
+
+    pub(super) fn any_of(&mut self, value: Vec<Operand>, how: Comparison, query: &Query) -> Result<Expr> {
+        let (candidates, scope) = self.name_columns(query, None, None)?;
         let row = scope.columns.into_iter().map(|column| Operand::Typed(column.expr)).collect();
         let test = self.compare_rows(value, how, row)?;
         // Testing the two sides apart spares us a join of every row with every other.
@@ -92,7 +96,7 @@ impl Binder<'_> {
         Variable::all_in(expr).any(|variable| self.subqueries.contains_key(&variable))
     }
 
-    fn query_of_width(&mut self, query: &ast::Query, width: usize) -> Result<Query> {
+    pub(super) fn query_of_width(&mut self, query: &ast::Query, width: usize) -> Result<Query> {
         let query = self.query(query)?;
         match query.fields.len() {
             found if found == width => Ok(query),
@@ -101,7 +105,7 @@ impl Binder<'_> {
         }
     }
 
-    fn note_subquery(&mut self, kind: Kind, relation: Relation) -> &Subquery {
+    pub(super) fn note_subquery(&mut self, kind: Kind, relation: Relation) -> &Subquery {
         let known = self.subqueries.values().find(|known| known.kind == kind && known.relation == relation);
         let value = known.map(|known| known.value).unwrap_or_else(|| {
             let count =

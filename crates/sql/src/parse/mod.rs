@@ -169,6 +169,14 @@ fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
     })
 }
 
+/// What `read` makes of `text`, if that is the whole of it.
+pub(crate) fn phrase<T>(text: &str, read: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>) -> Option<T> {
+    const LONGEST: usize = 256;
+    let mut parser =
+        Parser::new(&PostgreSqlDialect {}).try_with_sql(Some(text).filter(|text| text.len() <= LONGEST)?).ok()?;
+    read(&mut parser).ok().filter(|_| parser.consume_token(&Token::EOF))
+}
+
 /// Consumes these unquoted words or signs, if all of them come next.
 fn take_words(parser: &mut Parser<'_>, words: &[&str]) -> bool {
     let found = words.iter().enumerate().all(|(ahead, word)| is_word(&parser.peek_nth_token_ref(ahead).token, word));

@@ -3,11 +3,12 @@
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::keyword;
+use super::{is_word, keyword};
 
 pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     let mut spelled: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
-    for token in tokens {
+    let mut rest = tokens;
+    while let Some(token) = take_operator(&mut rest).or_else(|| rest.split_off_first()) {
         match respelling(&token.token, spelled.last().map(|before| &before.token)) {
             Some(others) => spelled.extend(others.into_iter().map(|other| TokenWithSpan::new(other, token.span))),
             None => spelled.push(token.clone()),
@@ -17,6 +18,19 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         open_quantified_query(&mut spelled, at);
     }
     spelled
+}
+
+/// It makes little of `OPERATOR(pg_catalog.=)`, which tools write to be sure which `=` they get. Here there is only one.
+/// Arithmetic is left alone, since written so it has another precedence.
+fn take_operator<'a>(tokens: &mut &'a [TokenWithSpan]) -> Option<&'a TokenWithSpan> {
+    let [word, open, schema, dot, operator, close, rest @ ..] = *tokens else { return None };
+    let frame = [(word, "operator"), (open, "("), (schema, "pg_catalog"), (dot, "."), (close, ")")];
+    let is_framed = || frame.iter().all(|(token, word)| is_word(&token.token, word));
+    let is_arithmetic = || ["+", "-", "*", "/", "%", "^"].iter().any(|sign| is_word(&operator.token, sign));
+    (keyword(&word.token) == Keyword::OPERATOR && is_framed() && !is_arithmetic()).then(|| {
+        *tokens = rest;
+        operator
+    })
 }
 
 /// After `= ANY (` it knows a query only by its first word, so `(a) UNION b` becomes `SELECT * FROM (a) AS q UNION b`.

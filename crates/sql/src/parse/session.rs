@@ -23,7 +23,11 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Session>, ParserEr
         Session::Commit
     } else if take_any(parser, &["rollback", "abort"]) {
         take_any(parser, &["work", "transaction"]);
-        Session::Rollback
+        if take_words(parser, &["to"]) { Session::RollbackTo(savepoint(parser)?) } else { Session::Rollback }
+    } else if take_words(parser, &["savepoint"]) {
+        Session::Savepoint(names::folded(&parser.parse_identifier()?))
+    } else if take_words(parser, &["release"]) {
+        Session::Release(savepoint(parser)?)
     } else if take_words(parser, &["deallocate"]) {
         take_words(parser, &["prepare"]);
         let name = (!take_words(parser, &["all"])).then(|| parser.parse_identifier()).transpose()?;
@@ -43,6 +47,11 @@ fn set(parser: &mut Parser<'_>) -> Result<Session, ParserError> {
     take_any(parser, &["to", "="]);
     let value = (!take_words(parser, &["default"])).then(|| remaining_text(parser));
     Ok(Session::Set { name, value, local })
+}
+
+fn savepoint(parser: &mut Parser<'_>) -> Result<String, ParserError> {
+    take_words(parser, &["savepoint"]);
+    Ok(names::folded(&parser.parse_identifier()?))
 }
 
 fn mode_as_setting(mode: TransactionMode) -> (&'static str, String) {

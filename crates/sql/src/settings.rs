@@ -16,7 +16,7 @@ const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 
 #[derive(Clone, Default)]
-pub(crate) struct Settings {
+pub struct Settings {
     /// By lower-case name.
     changed: BTreeMap<String, String>,
 }
@@ -35,6 +35,7 @@ const SETTINGS: &[Setting] = &[
     fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]).reported(),
     free("client_min_messages", "notice"),
     fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy"]).reported(),
+    fixed("default_table_access_method", "heap", &[]),
     free(DEFAULT_ISOLATION, "read committed"),
     fixed("default_transaction_read_only", "off", &["false"]).reported(),
     fixed("extra_float_digits", "1", &["2", "3"]),
@@ -42,6 +43,7 @@ const SETTINGS: &[Setting] = &[
     fixed("integer_datetimes", "on", &[]).reported(),
     fixed("IntervalStyle", "postgres", &[]).reported(),
     fixed("max_identifier_length", "63", &[]),
+    fixed("max_index_keys", "32", &[]),
     fixed("search_path", "public", &["\"$user\", public", "$user, public"]),
     fixed("server_encoding", "UTF8", &[]).reported(),
     fixed("server_version", concat!("15.0 (DeltaFlow ", env!("CARGO_PKG_VERSION"), ")"), &[]).reported(),
@@ -55,18 +57,23 @@ const SETTINGS: &[Setting] = &[
 
 impl Settings {
     /// The names and values that a client is told when it connects.
-    pub(crate) fn reported() -> impl Iterator<Item = (&'static str, &'static str)> {
+    pub fn reported() -> impl Iterator<Item = (&'static str, &'static str)> {
         SETTINGS.iter().filter(|setting| setting.reported).map(|setting| (setting.name, setting.default))
     }
 
-    pub(crate) fn get(&self, name: &str) -> Result<&str> {
+    /// Every setting that is built in, and its value.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (&str, &str)> {
+        SETTINGS.iter().map(|setting| (setting.name, self.get(setting.name).unwrap_or(setting.default)))
+    }
+
+    pub fn get(&self, name: &str) -> Result<&str> {
         let inherited = || self.changed.get(DEFAULT_ISOLATION).filter(|_| name == ISOLATION);
         let changed = self.changed.get(name).or_else(inherited).map(String::as_str);
         changed.or_else(|| find(name).map(|setting| setting.default)).ok_or_else(|| unrecognized(name))
     }
 
     /// As in PostgreSQL, a name with a dot is the application's own. No `value` restores the default.
-    pub(crate) fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         match (find(name), value) {
             (None, None) if name == "all" => self.changed.clear(),
             (None, _) if !name.contains('.') => return Err(unrecognized(name)),
@@ -95,11 +102,11 @@ impl Settings {
         Ok(())
     }
 
-    pub(crate) fn is_serializable(&self) -> bool {
+    pub fn is_serializable(&self) -> bool {
         self.get(ISOLATION) == Ok("serializable")
     }
 
-    pub(crate) fn statement_timeout(&self) -> Option<Duration> {
+    pub fn statement_timeout(&self) -> Option<Duration> {
         timeout(self.changed.get(STATEMENT_TIMEOUT)?).filter(|limit| !limit.is_zero())
     }
 }

@@ -1,0 +1,122 @@
+//! Arrays: making them from values or from rows, and looking into them. Also the fields of a record.
+
+use deltaflow_model::{Code, Error, Field, Result, SortKey, Type, Value};
+use deltaflow_plan::{Aggregate, AggregateFunction};
+use deltaflow_scalar::{Coercion, Comparison, Expr, array};
+use itertools::Itertools;
+use sqlparser::ast::{self, AccessExpr, Subscript};
+
+use super::operand::Operand;
+use super::series::gives_records;
+use super::subquery::Kind;
+use super::{Binder, Query};
+use crate::errors::unsupported;
+use crate::names;
+
+impl Binder<'_> {
+    /// `ARRAY[...]`. If it is being cast, that says what its `element` is.
+    pub(super) fn array(&mut self, items: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
+        let items = self.operands(items)?;
+        let items: Vec<Expr> = match element {
+            Some(ty) => items.into_iter().map(|item| self.coerce(item, ty, Coercion::Explicit)).try_collect()?,
+            None => self.unify("ARRAY", items)?,
+        };
+        let untyped = || Error::new(Code::TypeMismatch, "cannot determine type of empty array");
+        Expr::array(element.or(items.first().map(Expr::ty)).ok_or_else(untyped)?, items)
+    }
+
+    /// `ARRAY(SELECT ...)`, which is `array_agg` in the query's order, except that no rows make an empty array.
+    pub(super) fn array_of_rows(&mut self, query: &ast::Query) -> Result<Expr> {
+        let Query { relation, fields, order } = self.query_of_width(query, 1)?;
+        let key = |key: &SortKey| relation.column(key.column).list_key(key.descending, key.nulls_first);
+        let keys = order.iter().map(key).chain([relation.column(0).list_key(false, false)]).collect();
+        let list = Aggregate::new(AggregateFunction::List, written(relation.column(0))?.list_entry(keys));
+        let list = self.note_subquery(Kind::Value, relation.aggregate(Vec::new(), vec![list])).value.read(Type::Text);
+        let joined = list.list_join(Expr::parse(",", Type::Text)?);
+        read(Expr::Coalesce(vec![joined, Expr::parse("", Type::Text)?]), fields[0].ty)
+    }
+
+    /// `value = ANY (array)`. A constant array, such as a parameter, is a list of constants to the planner.
+    pub(super) fn any_element(&mut self, value: &ast::Expr, how: Comparison, list: &ast::Expr) -> Result<Expr> {
+        let (value, list) = (self.operand(value)?, self.operand(list)?);
+        let ty = list.ty().map_or_else(|| array::type_of(value.ty().unwrap_or(Type::Text)), Ok)?;
+        let not_one = || Error::new(Code::WrongObjectType, "op ANY/ALL (array) requires array on right side");
+        let element = ty.element().ok_or_else(not_one)?;
+        let constants: Vec<Operand> = match self.coerce(list, ty, Coercion::Implicit)?.fold() {
+            Expr::Literal(Value::Bytes(list), _) => {
+                array::elements(&list, ty).map(|item| Expr::Literal(item.to_value(), element).into()).collect()
+            }
+            Expr::Literal(..) => vec![Expr::null(element).into()],
+            list => {
+                let (rows, scope) = self.table_function("unnest", vec![list.clone().into()], false, None)?;
+                let field = Field { name: scope.columns[0].name.clone(), ty: element, nullable: true };
+                let found = self.any_of(vec![value], how, &Query::unordered(rows.relation, vec![field]))?;
+                return Ok(Expr::Case(vec![(!list.test_null(), found)], Box::new(Expr::null(Type::Bool))));
+            }
+        };
+        match how {
+            _ if constants.is_empty() => self.coerce(value, element, Coercion::Explicit).map(|_| Expr::boolean(false)),
+            Comparison::Eq => self.apply("in", [vec![value], constants].concat()),
+            _ => {
+                let tests = constants.into_iter().map(|item| {
+                    let value = self.copy(&value)?;
+                    self.compare_rows(vec![value], how, vec![item])
+                });
+                tests.collect::<Result<Vec<_>>>().map(Expr::or)
+            }
+        }
+    }
+
+    /// `a[i]`, `t.a[i]` or `(record).field`.
+    pub(super) fn access(&mut self, root: &ast::Expr, steps: &[AccessExpr]) -> Result<Expr> {
+        match (root, steps) {
+            (_, []) => self.expr(root),
+            (_, [earlier @ .., AccessExpr::Subscript(Subscript::Index { index })]) => {
+                let arguments = vec![self.deeper(|binder| binder.access(root, earlier))?.into(), self.operand(index)?];
+                self.apply("subscript", arguments)
+            }
+            (ast::Expr::Nested(record), [AccessExpr::Dot(ast::Expr::Identifier(field))]) => {
+                self.field(record, &names::folded(field))
+            }
+            (ast::Expr::Identifier(first), _) => {
+                let name = |step: &AccessExpr| match step {
+                    AccessExpr::Dot(ast::Expr::Identifier(name)) => Ok(name.clone()),
+                    other => Err(unsupported(format_args!("{other} after a name"))),
+                };
+                let path = std::iter::once(Ok(first.clone())).chain(steps.iter().map(name)).try_collect()?;
+                self.expr(&ast::Expr::CompoundIdentifier(path))
+            }
+            _ => Err(unsupported(format_args!("the expression {root}{}", steps.iter().join("")))),
+        }
+    }
+
+    /// A record that a subquery selected has been spread over a column for each field.
+    fn field(&mut self, record: &ast::Expr, field: &str) -> Result<Expr> {
+        match record {
+            ast::Expr::Function(call) if gives_records(&call.name) => {
+                let missing =
+                    || Error::new(Code::UndefinedColumn, format!("{} gives no column \"{field}\"", call.name));
+                let found = self.each_row_of(call)?.into_iter().find(|(name, _)| *name == field);
+                found.map(|(_, expr)| expr).ok_or_else(missing)
+            }
+            ast::Expr::Identifier(name) => self.column(&format!("{}.{field}", names::folded(name))),
+            ast::Expr::CompoundIdentifier(path) if let [range, name] = &path[..] => {
+                self.qualified_column(&[names::folded(range)], &format!("{}.{field}", names::folded(name)))
+            }
+            _ => Err(unsupported(format_args!("a field of {record}"))),
+        }
+    }
+}
+
+/// A value as it stands between the braces of an array's text. Rows become an array by way of that.
+pub(super) fn written(value: Expr) -> Result<Expr> {
+    let text = Expr::array(value.ty(), vec![value])?.cast(Type::Text, Coercion::Explicit)?;
+    Expr::call("left", vec![Expr::call("substr", vec![text, Expr::number("2")?])?, Expr::number("-1")?])
+}
+
+/// The array of what was [`written`] and joined by commas.
+pub(super) fn read(joined: Expr, element: Type) -> Result<Expr> {
+    let [open, close] = [Expr::parse("{", Type::Text)?, Expr::parse("}", Type::Text)?];
+    let text = Expr::call("||", vec![Expr::call("||", vec![open, joined])?, close])?;
+    text.cast(array::type_of(element)?, Coercion::Explicit)
+}

@@ -1,0 +1,155 @@
+//! Binds the relations and functions of [the system catalog](crate::system), and names such as `'hubs'::regclass`.
+
+use deltaflow_model::{Code, Error, Result, Type, Value};
+use deltaflow_scalar::{Coercion, Expr};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::call::arguments;
+use super::operand::Operand;
+use super::{Binder, Parameters, Query};
+use crate::errors::unsupported;
+use crate::system::{self, Definition, Function, Relation};
+use crate::{Settings, names};
+
+/// A kind of object that has both a name and an OID.
+#[derive(Clone, Copy)]
+pub(super) struct Registry {
+    /// Of the type that stands for one. `system/functions.sql` has a `NAME_in` and a `NAME_out` for each.
+    name: &'static str,
+    noun: &'static str,
+    undefined: Code,
+    find: system::Find,
+}
+
+const REGISTRIES: [Registry; 3] = [
+    Registry { name: "regclass", noun: "relation", undefined: Code::UndefinedTable, find: system::find_relation },
+    Registry { name: "regtype", noun: "type", undefined: Code::UndefinedObject, find: system::find_type },
+    Registry { name: "regnamespace", noun: "schema", undefined: Code::UndefinedObject, find: system::find_schema },
+];
+
+impl Registry {
+    pub(super) fn named(ty: &ast::DataType) -> Option<Self> {
+        match ty {
+            ast::DataType::Regclass => Self::called("regclass"),
+            ast::DataType::Custom(name, _) => Self::called(&names::builtin(name)),
+            _ => None,
+        }
+    }
+
+    pub(super) fn searched_by(function: &ast::ObjectName) -> Option<Self> {
+        Self::called(names::builtin(function).strip_prefix("to_")?)
+    }
+
+    fn called(name: &str) -> Option<Self> {
+        REGISTRIES.into_iter().find(|registry| registry.name == name)
+    }
+
+    fn function(self, direction: &str) -> &'static Function {
+        system::function(&format!("{}_{direction}", self.name), 1).expect("each registry has both")
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub(super) fn system_relation(&mut self, relation: &'static Relation) -> Result<Query> {
+        let settings = self.session()?;
+        if let Some(query) = self.system.get(&*relation.name) {
+            return Ok(query.clone());
+        }
+        let query = match &relation.definition {
+            Definition::Table(fields) => system::table(&relation.name, fields, self.catalog, settings),
+            Definition::View(query) => {
+                let system = std::mem::take(&mut self.system);
+                let mut inner =
+                    Self { settings: self.settings, system, ..Self::new(self.catalog, Parameters::Given(&[])) };
+                let query = inner.query(query)?;
+                self.system = inner.system;
+                query
+            }
+        };
+        self.system.insert(&relation.name, query.clone());
+        Ok(query)
+    }
+
+    /// Its body, with the arguments in place of its parameters.
+    pub(super) fn system_function(&mut self, function: &Function, arguments: Vec<Operand>) -> Result<Expr> {
+        let arguments = arguments.into_iter().zip(&function.parameters);
+        let arguments = arguments.map(|(argument, &ty)| self.coerce(argument, ty, Coercion::Implicit)).try_collect()?;
+        let parameters = std::mem::replace(&mut self.parameters, Parameters::Arguments(arguments));
+        let named_queries = std::mem::take(&mut self.named_queries);
+        let body = self.expr(&function.body);
+        (self.parameters, self.named_queries) = (parameters, named_queries);
+        body
+    }
+
+    pub(super) fn current_setting(&mut self, arguments: &[&ast::Expr]) -> Result<Expr> {
+        let mut constant = |argument: &ast::Expr, ty| {
+            let operand = self.operand(argument)?;
+            self.coerce(operand, ty, Coercion::Implicit).map(Expr::fold)
+        };
+        let (name, may_be_missing) = match arguments {
+            [name] => (constant(name, Type::Text)?, Expr::boolean(false)),
+            [name, may_be_missing] => (constant(name, Type::Text)?, constant(may_be_missing, Type::Bool)?),
+            _ => {
+                return Err(Error::new(Code::UndefinedFunction, "current_setting takes a name, and perhaps a boolean"));
+            }
+        };
+        let is_only_described = matches!(self.parameters, Parameters::Open(_));
+        let value = match (name.as_text(), is_only_described || name == Expr::null(Type::Text)) {
+            (_, true) => Value::Null,
+            (Some(name), _) => match self.session()?.get(&name.to_lowercase()) {
+                Err(_) if may_be_missing != Expr::boolean(false) => Value::Null,
+                value => value?.into(),
+            },
+            _ => return Err(unsupported("current_setting of anything but a constant").with_hint("Read pg_settings.")),
+        };
+        Ok(Expr::Literal(value, Type::Text))
+    }
+
+    /// A cast, such as to `regclass`, of an object's OID or of its name.
+    pub(super) fn object(&mut self, registry: Registry, value: Operand) -> Result<Operand> {
+        let oid = match value {
+            Operand::Object(_, oid) => oid,
+            Operand::Typed(oid) if matches!(oid.ty(), Type::Int2 | Type::Int4 | Type::Int8) => oid,
+            name => self.oid_of(registry, name, true)?,
+        };
+        Ok(Operand::Object(registry, oid.cast(Type::Int8, Coercion::Implicit)?))
+    }
+
+    /// Such as `to_regclass(name)`, which is null if there is no such object.
+    pub(super) fn search(&mut self, registry: Registry, call: &ast::Function) -> Result<Operand> {
+        let [name] = arguments(call)?.values[..] else {
+            return Err(Error::new(Code::UndefinedFunction, format!("{} takes one argument", call.name)));
+        };
+        let name = self.operand(name)?;
+        Ok(Operand::Object(registry, self.oid_of(registry, name, false)?))
+    }
+
+    pub(super) fn name_of(&mut self, registry: Registry, oid: Expr) -> Result<Expr> {
+        self.system_function(registry.function("out"), vec![oid.into()])
+    }
+
+    /// A constant is read as SQL would read it. Any other name must be spelled as the catalog prints it.
+    fn oid_of(&mut self, registry: Registry, name: Operand, must_exist: bool) -> Result<Expr> {
+        self.session()?;
+        let name = self.coerce(name, Type::Text, Coercion::Implicit)?.fold();
+        let Some(text) = name.as_text() else {
+            return self.system_function(registry.function("in"), vec![name.into()]);
+        };
+        match text.parse().ok().or_else(|| (registry.find)(self.catalog, text)) {
+            Some(oid) => Ok(Expr::bigint(oid)),
+            None if must_exist => {
+                Err(Error::new(registry.undefined, format!("{} \"{text}\" does not exist", registry.noun)))
+            }
+            None => Ok(Expr::null(Type::Int8)),
+        }
+    }
+
+    fn session(&self) -> Result<&'a Settings> {
+        self.settings.ok_or_else(|| {
+            Error::new(Code::NotMaintainable, "a view cannot read the system catalog or a session's settings")
+                .with_detail("They are not in the log's tables, so the view would not follow them as they change.")
+                .with_hint("Ask in a plain SELECT.")
+        })
+    }
+}

@@ -1,0 +1,22 @@
+-- What there is, in few columns. rows.rs fills these, in this order of columns. A name that is `spelled` has its quotes.
+
+CREATE TABLE pg_df_namespaces (oid oid, name text);
+
+CREATE TABLE pg_df_classes (
+  oid oid, namespace oid, name text, spelled text, kind text, width int2, has_key bool, options text[], query text
+);
+
+CREATE TABLE pg_df_columns (
+  class oid, position int2, type oid, size int2, modifier int4, name text, spelled text, is_required bool, collation_oid oid
+);
+
+CREATE TABLE pg_df_keys (
+  table_oid oid, index_oid oid, constraint_oid oid, name text, spelled text, spelled_table text, spelled_columns text,
+  positions int2vector, zeros int2vector
+);
+
+CREATE TABLE pg_df_types (
+  oid oid, size int2, element oid, array_oid oid, name text, spelled text, category text, collation_oid oid
+);
+
+CREATE TABLE pg_df_settings (name text, value text);

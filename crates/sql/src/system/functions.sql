@@ -1,0 +1,67 @@
+-- The functions that tools call on the catalog. A call is replaced by the body, with the arguments in it.
+-- Each `max` is of one row, and says so to the planner, which then need not check.
+
+CREATE FUNCTION quote_ident(text) RETURN CASE
+  WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND NOT EXISTS (SELECT 1 FROM pg_get_keywords() WHERE word = $1) THEN $1
+  ELSE '"' || replace($1, '"', '""') || '"' END;
+
+CREATE FUNCTION regclass_in(text) RETURN (SELECT max(oid) FROM pg_df_classes WHERE spelled = $1);
+CREATE FUNCTION regclass_out(oid) RETURN coalesce((SELECT max(spelled) FROM pg_df_classes WHERE oid = $1), $1::text);
+CREATE FUNCTION regtype_in(text) RETURN (SELECT max(oid) FROM pg_df_types WHERE spelled = $1);
+CREATE FUNCTION regtype_out(oid) RETURN coalesce((SELECT max(spelled) FROM pg_df_types WHERE oid = $1), $1::text);
+CREATE FUNCTION regnamespace_in(text) RETURN (SELECT max(oid) FROM pg_df_namespaces WHERE name = $1);
+CREATE FUNCTION regnamespace_out(oid) RETURN coalesce((SELECT max(name) FROM pg_df_namespaces WHERE oid = $1), $1::text);
+
+CREATE FUNCTION format_type(oid, int4) RETURN regtype_out($1) || CASE
+  WHEN $2 >= 4 AND $1 = 'varchar'::regtype THEN format('(%s)', $2 - 4)
+  WHEN $2 >= 4 AND $1 = 'numeric'::regtype THEN format('(%s,%s)', ($2 - 4) >> 16, ($2 - 4) & 65535)
+  ELSE '' END;
+
+CREATE FUNCTION current_schemas(bool) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
+CREATE FUNCTION pg_table_is_visible(oid) RETURN
+  (SELECT bool_or(namespace <> 'information_schema'::regnamespace) FROM pg_df_classes WHERE oid = $1);
+CREATE FUNCTION pg_type_is_visible(oid) RETURN $1 > 0;
+CREATE FUNCTION pg_function_is_visible(oid) RETURN $1 > 0;
+CREATE FUNCTION pg_collation_is_visible(oid) RETURN $1 > 0;
+CREATE FUNCTION pg_get_userbyid(oid) RETURN (SELECT max(rolname) FROM pg_roles WHERE oid = $1);
+CREATE FUNCTION pg_encoding_to_char(int4) RETURN CASE $1 WHEN 6 THEN 'UTF8' END;
+CREATE FUNCTION pg_is_in_recovery() RETURN false;
+CREATE FUNCTION pg_relation_is_publishable(oid) RETURN false;
+
+CREATE FUNCTION pg_get_viewdef(oid) RETURN (SELECT max(query) FROM pg_df_classes WHERE oid = $1);
+CREATE FUNCTION pg_get_viewdef(oid, bool) RETURN pg_get_viewdef($1);
+CREATE FUNCTION pg_get_constraintdef(oid) RETURN
+  (SELECT 'PRIMARY KEY (' || max(spelled_columns) || ')' FROM pg_df_keys WHERE constraint_oid = $1);
+CREATE FUNCTION pg_get_constraintdef(oid, bool) RETURN pg_get_constraintdef($1);
+CREATE FUNCTION pg_get_indexdef(oid) RETURN (
+  SELECT max(format('CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)', spelled, spelled_table, spelled_columns))
+  FROM pg_df_keys WHERE index_oid = $1);
+CREATE FUNCTION pg_get_indexdef(oid, int4, bool) RETURN CASE $2
+  WHEN 0 THEN pg_get_indexdef($1)
+  ELSE (SELECT max(spelled) FROM pg_df_columns WHERE class = $1 AND position = $2) END;
+
+CREATE FUNCTION pg_size_pretty(int8) RETURN CASE
+  WHEN abs($1) < 10240 THEN $1 || ' bytes'
+  WHEN abs($1) < 10240 << 10 THEN round($1 / 1024.0) || ' kB'
+  WHEN abs($1) < 10240::int8 << 20 THEN round($1 / 1048576.0) || ' MB'
+  ELSE round($1 / 1073741824.0) || ' GB' END;
+
+-- Sizes are known to the workers and not to the catalog: /metrics has them.
+
+CREATE FUNCTION pg_table_size(oid) RETURN NULL::int8;
+CREATE FUNCTION pg_relation_size(oid) RETURN NULL::int8;
+CREATE FUNCTION pg_total_relation_size(oid) RETURN NULL::int8;
+
+-- These tell of things that we don't have.
+
+CREATE FUNCTION obj_description(oid) RETURN NULL::text;
+CREATE FUNCTION obj_description(oid, text) RETURN NULL::text;
+CREATE FUNCTION shobj_description(oid, text) RETURN NULL::text;
+CREATE FUNCTION col_description(oid, int4) RETURN NULL::text;
+CREATE FUNCTION pg_get_expr(text, oid) RETURN $1;
+CREATE FUNCTION pg_get_expr(text, oid, bool) RETURN $1;
+CREATE FUNCTION pg_get_function_arguments(oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_function_result(oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_ruledef(oid, bool) RETURN NULL::text;
+CREATE FUNCTION pg_get_serial_sequence(text, text) RETURN NULL::text;
+CREATE FUNCTION pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;

@@ -1,0 +1,150 @@
+//! The system catalog: `pg_catalog` and `information_schema`, through which PostgreSQL's tools learn what there is.
+//!
+//! It is written in SQL, in the files beside this one, and bound and run like any other query. A few tables there are
+//! filled from the [`Catalog`] each time a statement reads them, and any other table is of something that we don't have,
+//! and so is empty. See `journal/a-catalog-in-sql.md`.
+//!
+//! Invariant: a statement sees the catalog that it is bound against, so its own transaction's definitions too.
+
+mod keywords;
+mod rows;
+
+use std::sync::LazyLock;
+
+use deltaflow_model::{Field, Type};
+use deltaflow_plan::Catalog;
+use deltaflow_scalar::postgres;
+use itertools::Itertools;
+pub(crate) use keywords::keywords;
+pub(crate) use rows::table;
+use sqlparser::ast;
+
+use crate::parse::{Syntax, phrase};
+use crate::{names, parse, types};
+
+/// Only the first is searched for a name that has no schema.
+pub(crate) const SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
+
+const SOURCES: [&str; 4] = [
+    include_str!("facts.sql"),
+    include_str!("pg_catalog.sql"),
+    include_str!("information_schema.sql"),
+    include_str!("functions.sql"),
+];
+
+static SYSTEM: LazyLock<System> = LazyLock::new(System::read);
+
+#[derive(Default)]
+struct System {
+    relations: Vec<Relation>,
+    functions: Vec<Function>,
+}
+
+pub(crate) struct Relation {
+    schema: &'static str,
+    pub name: String,
+    pub definition: Definition,
+}
+
+pub(crate) enum Definition {
+    Table(Vec<Field>),
+    View(Box<ast::Query>),
+}
+
+pub(crate) struct Function {
+    name: String,
+    pub parameters: Vec<Type>,
+    pub body: ast::Expr,
+}
+
+/// The OID of the object that some text names.
+pub(crate) type Find = fn(&Catalog, &str) -> Option<i64>;
+
+pub(crate) fn relation(path: &[String]) -> Option<&'static Relation> {
+    let (schema, name) = match path {
+        [name] if name.starts_with("pg_") => (SCHEMAS[0], name),
+        [schema, name] => (&**schema, name),
+        [database, schema, name] if database == names::DATABASE => (&**schema, name),
+        _ => return None,
+    };
+    SYSTEM.relations.iter().find(|relation| relation.schema == schema && relation.name == *name)
+}
+
+pub(crate) fn function(name: &str, arguments: usize) -> Option<&'static Function> {
+    SYSTEM.functions.iter().find(|function| function.name == name && function.parameters.len() == arguments)
+}
+
+pub(crate) fn find_relation(catalog: &Catalog, text: &str) -> Option<i64> {
+    let path = names::parts(&phrase(text, |parser| parser.parse_object_name(false))?);
+    let (schema, name) = match relation(&path) {
+        Some(relation) => (relation.schema, &*relation.name),
+        None => (names::SCHEMA, names::unqualified(&path).ok()?),
+    };
+    rows::classes(catalog).into_iter().find(|class| class.schema == schema && class.name == name).map(|class| class.oid)
+}
+
+pub(crate) fn find_type(_: &Catalog, text: &str) -> Option<i64> {
+    let ty = types::of_value(&phrase(text, |parser| parser.parse_data_type())?).ok()?;
+    Some(postgres::about(ty).oid.into())
+}
+
+pub(crate) fn find_schema(_: &Catalog, text: &str) -> Option<i64> {
+    let name = names::folded(&phrase(text, |parser| parser.parse_identifier())?);
+    rows::NAMESPACES.into_iter().find(|(_, known)| *known == name).map(|(oid, _)| oid)
+}
+
+impl System {
+    fn read() -> Self {
+        const OURS: &str = "the system catalog is well written";
+        let (mut system, type_of) = (Self::default(), |name: &_| types::of_value(name).expect(OURS));
+        for parsed in SOURCES.into_iter().flat_map(|source| parse(source).expect(OURS)) {
+            let Syntax::Standard(statement) = parsed.syntax else { unreachable!("{OURS}") };
+            match *statement {
+                ast::Statement::CreateTable(table) => {
+                    let field = |column: &ast::ColumnDef| Field {
+                        name: names::folded(&column.name),
+                        ty: type_of(&column.data_type),
+                        nullable: true,
+                    };
+                    system.add(&table.name, Definition::Table(table.columns.iter().map(field).collect()));
+                }
+                ast::Statement::CreateView(view) => system.add(&view.name, Definition::View(view.query)),
+                ast::Statement::CreateFunction(ast::CreateFunction {
+                    name,
+                    args,
+                    function_body: Some(ast::CreateFunctionBody::Return(body)),
+                    ..
+                }) => {
+                    let parameters = args.iter().flatten().map(|argument| type_of(&argument.data_type)).collect_vec();
+                    system.functions.push(Function { name: names::builtin(&name), parameters, body });
+                }
+                _ => unreachable!("{OURS}"),
+            }
+        }
+        system
+    }
+
+    fn add(&mut self, name: &ast::ObjectName, definition: Definition) {
+        let mut path = names::parts(name);
+        let schema = SCHEMAS.into_iter().find(|schema| path[0] == *schema).unwrap_or(SCHEMAS[0]);
+        self.relations.push(Relation { schema, name: path.pop().expect("a name has a part"), definition });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::CommitTime;
+
+    use super::*;
+
+    #[test]
+    fn every_relation_and_function_binds() {
+        let nulls = |function: &Function| vec!["NULL"; function.parameters.len()].join(", ");
+        let reads = SYSTEM.relations.iter().map(|relation| format!("TABLE {}.{}", relation.schema, relation.name));
+        let calls = SYSTEM.functions.iter().map(|function| format!("SELECT {}({})", function.name, nulls(function)));
+        for query in reads.chain(calls) {
+            let bound = parse(&query).unwrap()[0].bind(&Catalog::default(), &[], CommitTime(0));
+            assert!(bound.is_ok(), "{query}: {bound:?}");
+        }
+    }
+}
