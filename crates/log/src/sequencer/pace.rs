@@ -22,10 +22,12 @@ use crate::segment::Header;
 const MAX_LAG: Duration = Duration::from_secs(2);
 const MAX_LAG_TICKS: u64 = 40;
 const MAX_LAG_ROWS: usize = 1_000_000;
-/// While it is further behind than this, ticks are spaced out by a step more for each tick beyond, up to a limit. While
-/// it is less far behind, they close up by half a step. See `journal/tick-length.md`.
+/// While it is further behind than this, the strain grows by a step for each tick beyond. While it is less far behind,
+/// the strain eases by half a step. See `journal/tick-length.md`.
 const EASY_LAG_TICKS: u64 = 2;
-const RESPITE_STEP: Duration = Duration::from_millis(10);
+const STRAIN_STEP: Duration = Duration::from_millis(10);
+/// A stall of a quarter of a second comes to no more than this. Ticks are spaced out by the rest, up to a limit.
+const PASSING_STRAIN: Duration = Duration::from_millis(100);
 const MAX_RESPITE: Duration = Duration::from_millis(150);
 /// What one tick may admit. The segment that crosses a limit still gets in.
 const LIVE_ROWS_A_TICK: usize = 250_000;
@@ -45,7 +47,7 @@ pub(super) struct Pace {
     /// The latest ticks, oldest first.
     loads: VecDeque<Load>,
     helping_rows: usize,
-    respite: Duration,
+    strain: Duration,
     /// Every count of rows above is for each of them.
     squads: usize,
 }
@@ -71,7 +73,7 @@ impl Pace {
             cells: BTreeMap::new(),
             loads: VecDeque::new(),
             helping_rows: LEAST_HELPING_ROWS,
-            respite: Duration::ZERO,
+            strain: Duration::ZERO,
             squads: 1,
         }
     }
@@ -86,7 +88,7 @@ impl Pace {
         self.squads = self.cells.values().map(|(report, _)| report.squad + 1).max().unwrap_or(1);
         self.helping_rows =
             self.next_helping_rows(index, now).clamp(LEAST_HELPING_ROWS * self.squads, MOST_HELPING_ROWS * self.squads);
-        self.respite = self.next_respite(index, now);
+        self.strain = self.next_strain(index, now).min(PASSING_STRAIN + MAX_RESPITE);
         let mut load = Load { index, at: now, rows: 0, backlog_rows: 0 };
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let rows = header.applied_rows(admission);
@@ -117,16 +119,16 @@ impl Pace {
     /// How much later than usual the next tick should come. Even an empty tick costs a cell something, so holding back
     /// rows is not enough. And twins must see the same ticks, so this is the only place where two can become one.
     pub(super) fn respite(&self) -> Duration {
-        self.respite
+        self.strain.saturating_sub(PASSING_STRAIN)
     }
 
-    fn next_respite(&self, next: TickIndex, now: Instant) -> Duration {
+    fn next_strain(&self, next: TickIndex, now: Instant) -> Duration {
         let lag = self.lag(next, now);
         match lag.checked_sub(EASY_LAG_TICKS) {
-            None => self.respite.saturating_sub(RESPITE_STEP / 2),
+            None => self.strain.saturating_sub(STRAIN_STEP / 2),
             // A backlog stalls a cell by design, and then the ticks that queued behind it, but for a moment only.
-            Some(_) if self.undigested(next, 2 * lag).any(Load::has_backlog) => self.respite,
-            Some(beyond) => (self.respite + RESPITE_STEP * beyond.min(MAX_LAG_TICKS) as u32).min(MAX_RESPITE),
+            Some(_) if self.undigested(next, 2 * lag).any(Load::has_backlog) => self.strain,
+            Some(beyond) => self.strain + STRAIN_STEP * beyond.min(MAX_LAG_TICKS) as u32,
         }
     }
 

@@ -135,6 +135,17 @@ async fn a_cell_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_inp
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_slow_tick_does_not_put_off_those_that_follow() {
+    let server = Server::with(scans()).await;
+    let _cell = server.cell(Duration::from_millis(240));
+    sleep(Duration::from_secs(1)).await;
+    server.stamp(1000, Duration::ZERO).await.unwrap();
+    for _ in 0..20 {
+        assert!(server.stamp(1, Duration::ZERO).await.unwrap() <= crate::TICK);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_steps_in_at_once_and_not_before() {
     let (log, clock) = (Memory::default().log(), RuntimeClock::from(START));
     let (leader, _standby) = (Sequencer::start(log.clone(), clock.clone(), 0), Sequencer::start(log.clone(), clock, 1));
