@@ -35,6 +35,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Over 1% of rows are refused" }
+      - alert: ConnectorStalled
+        expr: max by (connector) (deltaflow_connector_stalled) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.connector }} is not running" }
       - alert: WorkerSaturated
         expr: max by (node) (rate(deltaflow_worker_busy_seconds_total[2m])) > 0.85
         for: 10m

@@ -43,7 +43,7 @@ debian_has_our_rust() {
 }
 
 need_rust() {
-    need_packages gcc libc6-dev make ca-certificates
+    need_packages gcc g++ libc6-dev make ca-certificates pkgconf libssl-dev zlib1g-dev
     PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin
     if is_new_enough "$(cargo --version 2>/dev/null | cut -d ' ' -f 2)"; then
         return
@@ -75,6 +75,19 @@ need_test_servers() {
     need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"
     need_s3_server
     need_drivers
+    need_kafka
+}
+
+# Debian has none, but its jars are all that a broker is.
+need_kafka() {
+    export KAFKA_JARS=${XDG_CACHE_HOME:-$HOME/.cache}/deltaflow/tools/kafka
+    need_packages default-jre-headless openssl
+    ! cmp -s scripts/kafka.pom.xml "$KAFKA_JARS/pom.xml" || return 0
+    say "fetching a Kafka broker into $KAFKA_JARS"
+    need_packages maven
+    rm -rf "$KAFKA_JARS"
+    mvn --quiet --batch-mode -f scripts/kafka.pom.xml dependency:copy-dependencies -DoutputDirectory="$KAFKA_JARS" >&2
+    cp scripts/kafka.pom.xml "$KAFKA_JARS/pom.xml"
 }
 
 # Debian has none, and this one takes nothing to build but the Rust that we have.

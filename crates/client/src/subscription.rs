@@ -98,6 +98,14 @@ impl Subscription {
 }
 
 impl Changes {
+    pub fn time(&self) -> Result<u64> {
+        #[derive(Deserialize)]
+        struct Timed {
+            time: u64,
+        }
+        Ok(serde_json::from_slice::<Timed>(&self.line)?.time)
+    }
+
     /// Each row, with how many copies of it came, or went if negative.
     pub fn rows<'a, Row: Deserialize<'a>>(&'a self) -> Result<Vec<(i64, Row)>> {
         #[derive(Deserialize)]

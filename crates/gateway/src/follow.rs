@@ -214,7 +214,7 @@ impl Drop for Follower {
 }
 
 /// Without the columns that only order the view, some changes may cancel out.
-fn visible(view: &View, Changes { rows, errors }: &Changes) -> Changes {
+pub(crate) fn visible(view: &View, Changes { rows, errors }: &Changes) -> Changes {
     let width = view.fields.len();
     let rows = if rows.width() == width { rows.clone() } else { rows.project(0..width).consolidate() };
     Changes { rows, errors: errors.clone() }

@@ -13,7 +13,7 @@ use deltaflow_model::{Code, Error, Result};
 use crate::access::Locks;
 use crate::budget::Budget;
 use crate::intake::Intake;
-use crate::{Listener, http, postgres};
+use crate::{Listener, http, kafka, postgres};
 
 /// For bodies that are arriving, and rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
@@ -69,9 +69,11 @@ impl Gateway {
         }))
     }
 
-    /// Serves both protocols until it is dropped, which also closes every connection.
+    /// Serves both protocols, and takes its share of the sources and sinks, until it is dropped, which also closes every connection.
     pub async fn serve(self, http: Listener, postgres: Listener) -> Infallible {
-        tokio::join!(http::serve(self.clone(), http), postgres::serve(self.clone(), postgres), self.watch_access()).0
+        let address = http.address().map(|address| address.to_string()).unwrap_or_default();
+        let (http, postgres) = (http::serve(self.clone(), http), postgres::serve(self.clone(), postgres));
+        tokio::join!(http, postgres, kafka::serve(self.clone(), address), self.watch_access()).0
     }
 
     /// See [`Neighbours::call_the_roll`].

@@ -38,6 +38,15 @@ impl RowWriter<'_> {
         array(chunk.row(row).zip(self.fields), out, |(value, field), out| self.value(value, field.ty, out));
     }
 
+    /// Writes `{"name": value, ...}`, of some of the row's columns.
+    pub(crate) fn object(self, chunk: &Chunk, row: usize, columns: impl Iterator<Item = usize>, out: &mut Vec<u8>) {
+        list(*b"{}", columns, out, |column, out| {
+            string(self.fields[column].name.as_bytes(), out);
+            out.push(b':');
+            self.value(chunk.column(column).get(row), self.fields[column].ty, out);
+        });
+    }
+
     fn value(self, value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         match (value, ty) {
             (ValueRef::Null, _) => out.extend_from_slice(b"null"),
@@ -67,15 +76,24 @@ pub(crate) fn any(value: &(impl Serialize + ?Sized), out: &mut Vec<u8>) {
     serde_json::to_writer(out, value).expect("our own types serialise, and a vector takes any bytes");
 }
 
-fn array<T>(items: impl Iterator<Item = T>, out: &mut Vec<u8>, mut write: impl FnMut(T, &mut Vec<u8>)) {
-    out.push(b'[');
+fn array<T>(items: impl Iterator<Item = T>, out: &mut Vec<u8>, write: impl FnMut(T, &mut Vec<u8>)) {
+    list(*b"[]", items, out, write);
+}
+
+fn list<T>(
+    [open, close]: [u8; 2],
+    items: impl Iterator<Item = T>,
+    out: &mut Vec<u8>,
+    mut write: impl FnMut(T, &mut Vec<u8>),
+) {
+    out.push(open);
     for (position, item) in items.enumerate() {
         if position > 0 {
             out.push(b',');
         }
         write(item, out);
     }
-    out.push(b']');
+    out.push(close);
 }
 
 fn string(utf8: &[u8], out: &mut Vec<u8>) {

@@ -5,6 +5,8 @@
 //!            ├─ session ─┬─ commit ───▶ log
 //!  postgres ─┤           └─ read ◀───── cells
 //!            └─ follow ◀─────────────── cells
+//!  kafka ────┬─ source ───────────────▶ log
+//!            └─ sink ◀───────────────── cells
 //! ```
 //!
 //! Invariant: a gateway keeps nothing that matters. Any gateway serves any client, and one that can't reach the log
@@ -20,6 +22,7 @@ mod gateway;
 mod http;
 mod intake;
 mod json;
+mod kafka;
 mod listener;
 mod offload;
 mod postgres;

@@ -25,6 +25,8 @@ impl Parsed {
             },
             Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
+            Syntax::Connector(_) => None,
+            Syntax::ListConnectors(kind) => Some(show::connector_fields(*kind)),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
             Syntax::Session(Session::Show(name)) => one_line(name),
             Syntax::Access(access) => matches!(access, AccessSyntax::CreateTokens { .. }).then(Issue::fields),
@@ -77,6 +79,10 @@ impl Parsed {
                 Ok(Statement::Explain { relation: definition_of(catalog, name)?, verbose: *verbose })
             }
             Syntax::Access(access) => define::access(catalog, access),
+            Syntax::Connector(statement) => define::connector(catalog, statement),
+            &Syntax::ListConnectors(kind) => {
+                Ok(Statement::ListConnectors { kind, fields: show::connector_fields(kind) })
+            }
             Syntax::List(listing) => select(show::list(catalog, listing)?, false),
             Syntax::Session(session) => Ok(Statement::Session(session.clone())),
         }

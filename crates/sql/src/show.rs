@@ -1,7 +1,7 @@
 //! `SHOW TABLES` and its kin, which are answered from the catalog.
 
 use deltaflow_model::{Field, Result, Type, Value};
-use deltaflow_plan::{Catalog, Item, Limits, Operator};
+use deltaflow_plan::{Catalog, ConnectorKind, Item, Limits, Operator};
 use itertools::Itertools;
 
 use crate::bind::Query;
@@ -58,6 +58,18 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
             )
         }
     })
+}
+
+/// The rows are the gateway's to make, since how a connector fares is not in the catalog.
+pub(crate) fn connector_fields(kind: ConnectorKind) -> Vec<Field> {
+    let (relation, lag, position) = match kind {
+        ConnectorKind::Source => ("table", "lag_records", ("offsets", Type::Jsonb)),
+        ConnectorKind::Sink => ("view", "lag_ms", ("complete", Type::Int8)),
+    };
+    let described = ["name", relation, "topic", "brokers", "status"].map(|name| (name, Type::Text, false));
+    let progress = [(lag, Type::Int8), position, ("gateway", Type::Text), ("error", Type::Text)];
+    let columns = described.into_iter().chain(progress.map(|(name, ty)| (name, ty, true)));
+    columns.map(|(name, ty, nullable)| Field { name: name.into(), ty, nullable }).collect()
 }
 
 pub(crate) fn answer<const WIDTH: usize>(

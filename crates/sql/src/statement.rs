@@ -1,7 +1,7 @@
 //! What a statement asks for, once every name in it is resolved and every type is known.
 
 use deltaflow_model::{Chunk, CommitTime, Field, SortKey, Type, ViewId};
-use deltaflow_plan::{Edit, Relation};
+use deltaflow_plan::{ConnectorKind, Edit, Relation};
 
 use crate::Write;
 
@@ -33,6 +33,11 @@ pub enum Statement {
         verbose: bool,
     },
     Issue(Issue),
+    /// `SHOW SOURCES` or `SHOW SINKS`.
+    ListConnectors {
+        kind: ConnectorKind,
+        fields: Vec<Field>,
+    },
     Session(Session),
 }
 

@@ -4,6 +4,7 @@
 
 mod counters;
 mod drivers;
+mod kafka;
 mod load;
 mod rig;
 mod secure;

@@ -125,6 +125,6 @@ impl Ports {
             let ports = Self { first: sentinel + 1, _sentinel: bind(sentinel)? };
             (ports.first..sentinel + Self::COUNT).all(|port| bind(port).is_some()).then_some(ports)
         };
-        (26_000..27_000).step_by(Self::COUNT.into()).find_map(reserve).expect("some ports are free")
+        (26_000..28_000).step_by(Self::COUNT.into()).find_map(reserve).expect("some ports are free")
     }
 }

@@ -27,6 +27,7 @@ impl Rights {
                 privileges.iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
                 self.check_source(source, catalog)
             }
+            Statement::ListConnectors { .. } => self.check_admin(),
             // A plan shows what it shares with other views.
             Statement::Explain { .. } | Statement::Define { .. } | Statement::Issue(_) => self.check_admin(),
         }

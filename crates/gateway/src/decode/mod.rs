@@ -6,11 +6,15 @@
 mod arrow;
 mod csv;
 mod ndjson;
+mod notation;
+mod objects;
 mod sheet;
 
 use bytes::Bytes;
 use deltaflow_model::{Chunk, Code, Error, Op, Result, Table};
 
+pub(crate) use self::notation::{Notation, Notations};
+pub(crate) use self::objects::Objects;
 use self::sheet::Sheet;
 
 pub(crate) const MOST_ROWS: usize = 100_000;

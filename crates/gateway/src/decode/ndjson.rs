@@ -36,7 +36,7 @@ fn lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits, so that none is rounded on the way.
-fn value<'a>(json: &'a str, ty: Type, scratch: &'a mut Scratch) -> Result<ValueRef<'a>> {
+pub(super) fn value<'a>(json: &'a str, ty: Type, scratch: &'a mut Scratch) -> Result<ValueRef<'a>> {
     let is_number = matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_));
     let text = match json.as_bytes() {
         b"null" => return Ok(ValueRef::Null),
@@ -55,7 +55,7 @@ fn value<'a>(json: &'a str, ty: Type, scratch: &'a mut Scratch) -> Result<ValueR
 }
 
 #[derive(Default)]
-struct Scratch {
+pub(super) struct Scratch {
     unescaped: String,
     encoded: Vec<u8>,
 }
@@ -78,16 +78,16 @@ impl<'a> Order<'a> {
 
 /// Members in their order, repeats included, with their values not yet interpreted.
 #[derive(Default)]
-struct Object<'a> {
-    names: Vec<Cow<'a, str>>,
-    values: Vec<&'a RawValue>,
+pub(super) struct Object<'a> {
+    pub names: Vec<Cow<'a, str>>,
+    pub values: Vec<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl<'a> Object<'a> {
-    fn read(&mut self, line: &'a [u8]) -> serde_json::Result<()> {
+    pub(super) fn read(&mut self, line: &'a [u8]) -> serde_json::Result<()> {
         self.names.clear();
         self.values.clear();
         // Checking the whole line at once saves checking each name and value.

@@ -10,9 +10,10 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
 use deltaflow_log::Position;
-use deltaflow_plan::Catalog;
+use deltaflow_plan::{Catalog, ConnectorKind};
 
 use crate::Gateway;
+use crate::kafka::{self, Standing};
 
 const MOST_NODES_BY_OPERATOR: usize = 32;
 
@@ -24,6 +25,7 @@ pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse 
     views(&mut page, &gateway);
     nodes(&mut page, &gateway, &processes).await;
     clients(&mut page, &gateway);
+    connectors(&mut page, &gateway.writer.latest());
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0)
 }
 
@@ -115,6 +117,21 @@ fn clients(page: &mut Page, gateway: &Gateway) {
     single("subscribers_dropped_total", "Subscribers that fell behind.", counters.subscribers_dropped.load(Relaxed));
     single("subscription_bytes_total", "Bytes sent to subscribers.", counters.subscription_bytes.load(Relaxed));
     single("commit_time_milliseconds", "The latest time heard from the log.", gateway.writer.latest().time.0);
+}
+
+fn connectors(page: &mut Page, position: &Position) {
+    let standings = Vec::from_iter(position.catalog.connectors().map(|it| (it, Standing::of(it, position))));
+    let lags = |kind: ConnectorKind, unit: f64| {
+        let of_kind = standings.iter().filter(move |(connector, _)| connector.kind() == kind);
+        of_kind.filter_map(move |(it, standing)| Some((labels([("connector", &it.name)]), standing.lag? as f64 * unit)))
+    };
+    page.family("source_lag_records", "Records that a source has yet to commit.", lags(ConnectorKind::Source, 1.0));
+    page.family("sink_lag_seconds", "How far a sink's topic trails the log.", lags(ConnectorKind::Sink, 0.001));
+    let stalled = standings.iter().map(|(connector, standing)| {
+        let is_stalled = !matches!(standing.state, kafka::State::Running | kafka::State::Paused);
+        (labels([("connector", &connector.name)]), f64::from(is_stalled))
+    });
+    page.family("connector_stalled", "A source or sink that is neither running nor paused.", stalled);
 }
 
 #[derive(Default)]

@@ -25,10 +25,10 @@ use tokio::sync::watch;
 
 use self::savepoints::Savepoint;
 use self::transaction::{Step, Transaction};
-use crate::Gateway;
 use crate::access::Caller;
 use crate::offload::offload;
 use crate::read::Answer;
+use crate::{Gateway, kafka};
 
 /// Parsing takes many times a script's size in memory.
 pub(crate) const MOST_SCRIPT_BYTES: usize = 16 << 20;
@@ -158,6 +158,9 @@ impl Session {
             }
             Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
             Statement::Issue(issue) => self.issue(call, issue).await.map(Outcome::Rows),
+            Statement::ListConnectors { kind, fields } => {
+                Ok(Outcome::Rows(kafka::list(self.transaction.head(), self.transaction.catalog(), kind, fields)))
+            }
             Statement::Explain { relation, verbose } => {
                 let (catalog, cut) = (self.transaction.catalog().clone(), self.gateway.cells.cut());
                 let plan = offload(move || explain(&catalog, &relation, cut, verbose)).await?;

@@ -45,5 +45,10 @@ pub(crate) fn drop(
         }
     }
     let newest_first = catalog.items().rev().map(Item::name).filter(|name| doomed.contains(name));
-    Ok(Statement::Define { tag, edits: newest_first.map(|name| Edit::Drop(name.into())).collect() })
+    // Without `CASCADE`, the catalog itself refuses to drop what a connector needs.
+    let stranded =
+        catalog.connectors().filter(|it| cascade && it.dependencies().iter().any(|name| doomed.contains(name)));
+    let edits =
+        stranded.map(|it| Edit::Disconnect(it.name.clone())).chain(newest_first.map(|name| Edit::Drop(name.into())));
+    Ok(Statement::Define { tag, edits: edits.collect() })
 }

@@ -1,6 +1,7 @@
 //! `CREATE` and `DROP`, as edits that are sure to apply to the catalog that they were bound against.
 
 mod access;
+mod connector;
 mod drop;
 mod options;
 mod table;
@@ -11,6 +12,7 @@ use deltaflow_plan::{Catalog, Edit, Item};
 use sqlparser::ast;
 
 pub(crate) use self::access::access;
+pub(crate) use self::connector::connector;
 pub(crate) use self::drop::drop;
 pub(crate) use self::table::create_table;
 pub(crate) use self::view::create_view;

@@ -72,13 +72,17 @@ fn flag(name: &str, text: &str) -> Result<bool> {
     }
 }
 
-/// A list such as `a, "B"`.
 fn columns(table: &Table, text: &str) -> Result<Vec<usize>> {
+    names::columns_of(table, &listed_names(text))
+}
+
+/// A list such as `a, "B"`.
+pub(super) fn listed_names(text: &str) -> Vec<String> {
     let folded = |name: &str| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(quoted) => quoted.to_owned(),
         None => name.to_ascii_lowercase(),
     };
-    names::columns_of(table, &text.split(',').map(str::trim).map(folded).collect_vec())
+    text.split(',').map(str::trim).map(folded).collect()
 }
 
 fn set_event_time(table: &mut Table, text: &str) -> Result<()> {

@@ -4,11 +4,13 @@
 //! are a few words each, and are read here.
 
 mod access;
+mod connector;
 mod height;
 mod respell;
 mod session;
 
 use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_plan::ConnectorKind;
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
@@ -16,6 +18,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 pub(crate) use self::access::{AccessSyntax, Grant, Limit, Targets};
+pub(crate) use self::connector::{Action, ConnectorStatement, Setting};
 use crate::Session;
 use crate::errors::too_deep;
 
@@ -48,6 +51,8 @@ pub(crate) enum Syntax {
         verbose: bool,
     },
     Access(AccessSyntax),
+    Connector(ConnectorStatement),
+    ListConnectors(ConnectorKind),
     List(Listing),
     Session(Session),
 }
@@ -119,6 +124,8 @@ fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
         explain(parser)
     } else if let Some(access) = access::parse(parser)? {
         Ok(Syntax::Access(access))
+    } else if let Some(syntax) = connector::parse(parser)? {
+        Ok(syntax)
     } else if let Some(listing) = listing(parser)? {
         Ok(Syntax::List(listing))
     } else if let Some(session) = session::parse(parser)? {

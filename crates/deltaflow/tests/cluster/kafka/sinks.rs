@@ -1,0 +1,94 @@
+//! What a sink leaves in its topic.
+
+use rdkafka::producer::Producer as _;
+use serde_json::json;
+
+use super::broker::Broker;
+use super::engine::Engine;
+use super::topic::Topic;
+use super::until;
+use crate::rig::PATIENCE;
+
+const SCHEMA: &str = "
+    CREATE TABLE parcels (id int PRIMARY KEY, hub int, weight int);
+    CREATE MATERIALIZED VIEW loads AS SELECT hub, count(*) AS parcels FROM parcels GROUP BY hub;
+    INSERT INTO parcels VALUES (1, 7, 1), (2, 7, 1), (3, 8, 1), (4, 9, 1)";
+
+fn load(copies: i64, hub: u32, parcels: u32) -> serde_json::Value {
+    json!([copies, {"hub": hub, "parcels": parcels}])
+}
+
+#[tokio::test]
+async fn a_sink_fences_a_rival_and_its_successor_carries_on_from_it() {
+    let broker = Broker::with(&["loads"]).await;
+    let mut engine = Engine::beside(&broker);
+    let sql = &engine.sql;
+    let create = |view| format!("CREATE SINK k FROM {view} INTO KAFKA ({}, key = 'hub')", broker.topic("loads"));
+    sql.run(SCHEMA).await;
+    sql.has_delivered("k", sql.run(&create("loads")).await).await;
+
+    println!("a zombie has a long transaction open");
+    sql.run("ALTER SINK k PAUSE").await;
+    engine.crash_and_restart().await;
+    let (sql, zombie) = (&engine.sql, broker.producer(&[("transactional.id", "deltaflow-sink-loads")]));
+    zombie.0.init_transactions(PATIENCE).and_then(|()| zombie.0.begin_transaction()).unwrap();
+    (0..200).for_each(|_| zombie.send("loads", 0, "", r#"{"complete": 1, "checksum": "0"}"#));
+    zombie.flush();
+    let moved_at = sql.run("INSERT INTO parcels VALUES (2, 8, 0)").await;
+    sql.has_delivered("k", sql.run("ALTER SINK k RESUME").await).await;
+    zombie.0.commit_transaction(PATIENCE).unwrap_err();
+    let topic = Topic::read(&broker, "loads");
+    assert_eq!(topic.history.keys().collect::<Vec<_>>(), [topic.resets.first().unwrap(), &moved_at]);
+    assert_eq!(topic.content(), json!([load(1, 7, 1), load(1, 8, 2), load(1, 9, 1)]));
+    assert_eq!(Vec::from_iter(topic.keys), [7, 8, 9].map(|hub| format!("{{\"hub\":{hub}}}")));
+
+    println!("another view takes the topic over, and a row breaks it");
+    let other = "CREATE MATERIALIZED VIEW other AS SELECT hub, 1 / weight AS parcels FROM parcels";
+    sql.has_delivered(
+        "k",
+        sql.run(&format!("DROP MATERIALIZED VIEW loads CASCADE; {other}; {}", create("other"))).await,
+    )
+    .await;
+    let topic = Topic::read(&broker, "loads");
+    assert_eq!(topic.content(), json!([[1, "division by zero"], load(1, 7, 1), load(1, 8, 1), load(1, 9, 1)]));
+    assert_eq!((topic.resets.len(), topic.history.last_key_value().unwrap().1.len()), (1, 3));
+}
+
+/// Nobody remembers what was delivered: the view has forgotten that time, and the process is a new one.
+#[tokio::test]
+async fn after_an_outage_longer_than_the_views_history_a_sink_sends_the_difference() {
+    let mut broker = Broker::with(&["whole", "trimmed"]).await;
+    let mut engine = Engine::beside(&broker);
+    engine.sql.run(SCHEMA).await;
+    for sink in ["whole", "trimmed"] {
+        let create = format!("CREATE SINK {sink} FROM loads INTO KAFKA ({})", broker.topic(sink));
+        engine.sql.has_delivered(sink, engine.sql.run(&create).await).await;
+    }
+    broker.kill().await;
+
+    engine.sql.run("INSERT INTO parcels VALUES (3, 6, 1), (5, 5, 1)").await;
+    let changed_at = engine.sql.run("INSERT INTO parcels VALUES (5, 7, 1)").await;
+    engine.sql.fails_with("whole", "cannot write to topic").await;
+    engine.crash_and_restart().await;
+    until("the view has forgotten", async || {
+        let answer = engine.sql.0.read("loads", Some(changed_at)).await;
+        answer.err().filter(|error| format!("{error:#}").contains("too long ago"))
+    })
+    .await;
+    engine.sql.run("ALTER SINK trimmed PAUSE").await;
+    broker.start().await;
+    // Not before the kill, which would undo it: a broker saves where its partitions start only once a minute.
+    broker.trim("trimmed", 0..3, 2).await;
+    engine.sql.run("ALTER SINK trimmed RESUME").await;
+
+    let content = json!([load(1, 6, 1), load(1, 7, 3), load(1, 9, 1)]);
+    engine.sql.has_delivered("whole", changed_at).await;
+    let whole = Topic::read(&broker, "whole");
+    assert_eq!((whole.content(), whole.resets.len(), whole.history.len()), (content.clone(), 1, 2));
+    assert_eq!(whole.history.last_key_value().unwrap().1.len(), 4, "hub 9 is not sent again, nor hub 5 at all");
+
+    engine.sql.has_delivered("trimmed", changed_at).await;
+    let trimmed = Topic::read(&broker, "trimmed");
+    assert_eq!(trimmed.content(), content);
+    assert!(trimmed.resets.last() > Some(&changed_at), "what the topic had said can't be known, so it starts again");
+}

@@ -1,0 +1,103 @@
+//! What a source makes of a topic.
+
+use std::process::Command;
+
+use rdkafka::producer::Producer as _;
+use serde_json::json;
+
+use super::broker::{Broker, PASSWORD};
+use super::engine::{Engine, WRONG_PASSWORD};
+use super::until;
+use crate::rig::PATIENCE;
+
+#[tokio::test]
+async fn every_record_ends_up_in_the_table_or_among_the_refused() {
+    let broker = Broker::with(&["scans"]).await;
+    let (mut engine, producer) = (Engine::beside(&broker), broker.producer(&[("compression.type", "zstd")]));
+    let scan = |id: u32| json!({"id": id, "at": deltaflow_client::now_ms()}).to_string();
+    let (ids, refusals) =
+        ("SELECT id FROM scans ORDER BY id", "SELECT kafka_offset, value, code FROM s_refused ORDER BY 1");
+    let create = format!(
+        "CREATE TABLE scans (id int NOT NULL, at timestamptz) WITH (event_time = 'at', lateness = '1 hour');
+         CREATE SOURCE s INTO scans FROM KAFKA ({}, epoch_unit = 'milliseconds')",
+        broker.topic("scans")
+    );
+    let late = r#"{"id": 2, "at": "2020-01-01"}"#;
+    for value in [scan(1).as_bytes(), late.as_bytes(), b"{\"id\": null}", b"\xff\0", scan(3).as_bytes()] {
+        producer.send("scans", 0, "", value);
+    }
+    engine.sql.run(&create).await;
+    engine.sql.comes_to(ids, json!([[1], [3]])).await;
+    let refused = json!([[1, late, "too_late"], [2, "{\"id\": null}", "bad_row"], [3, "\\xff00", "bad_row"]]);
+    assert_eq!(engine.sql.rows(refusals).await, refused);
+
+    println!("only a transaction that commits counts");
+    let transactor = broker.producer(&[("transactional.id", "upstream")]);
+    transactor.0.init_transactions(PATIENCE).unwrap();
+    for (id, commits) in [(4, true), (5, false)] {
+        transactor.0.begin_transaction().unwrap();
+        transactor.send("scans", 1, "", scan(id));
+        transactor.flush();
+        if commits { transactor.0.commit_transaction(PATIENCE) } else { transactor.0.abort_transaction(PATIENCE) }
+            .unwrap();
+    }
+    engine.sql.shows("s", |line| line["offsets"] == json!([5, 4, 0]) && line["lag_records"] == 0).await;
+
+    println!("a new partition is read from its start");
+    broker.widen("scans", 4).await;
+    let producer = broker.producer(&[("compression.type", "gzip")]);
+    producer.send("scans", 3, "", scan(6));
+    engine.sql.comes_to(ids, json!([[1], [3], [4], [6]])).await;
+
+    println!("records that the broker deletes unread are reported");
+    engine.sql.run("ALTER SOURCE s PAUSE").await;
+    engine.crash_and_restart().await;
+    engine.sql.shows("s", |line| line["status"] == "paused").await;
+    (7..=9).for_each(|id| producer.send("scans", 2, "", scan(id)));
+    producer.flush();
+    broker.trim("scans", [2], 2).await;
+    engine.sql.run("ALTER SOURCE s RESUME").await;
+    engine.sql.comes_to(ids, json!([[1], [3], [4], [6], [9]])).await;
+    let gaps = engine.sql.rows("SELECT kafka_partition, message FROM s_refused WHERE code = 'history_gone'").await;
+    assert_eq!(gaps, json!([[2, "offsets 0 to 1 left the topic before they were read"]]));
+
+    println!("one that starts at the end takes only what comes later");
+    let again = format!("CREATE SOURCE s INTO scans FROM KAFKA ({}, start = 'latest')", broker.topic("scans"));
+    engine.sql.run(&format!("DROP SOURCE s; {again}")).await;
+    engine.sql.shows("s", |line| line["status"] == "running").await;
+    producer.send("scans", 0, "", r#"{"id": 10, "at": "2999-01-01"}"#);
+    engine.sql.comes_to(ids, json!([[1], [3], [4], [6], [9], [10]])).await;
+    assert_eq!(engine.sql.rows("SELECT count(*) FROM s_refused").await, json!([[4]]));
+}
+
+#[tokio::test]
+async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() {
+    let broker = Broker::with(&["routes"]).await;
+    let (engine, producer) = (Engine::beside(&broker), broker.producer(&[]));
+    let event = |op, id, hub| json!({"op": op, "before": {"id": id}, "after": {"id": id, "hub": hub}}).to_string();
+    for (op, id, hub) in [("r", 1, "a"), ("c", 2, "b"), ("c", 3, "c"), ("u", 1, "d"), ("d", 2, ""), ("d", 3, "")] {
+        producer.send("routes", 0, &json!({"id": id}).to_string(), event(op, id, hub));
+    }
+    producer.send("routes", 0, r#"{"id": 3}"#, "");
+    producer.send("routes", 0, r#"{"id": 3}"#, event("c", 3, "e"));
+
+    let create = format!(
+        "CREATE TABLE routes (id int PRIMARY KEY, hub text NOT NULL);
+         CREATE SOURCE s INTO routes FROM KAFKA ({}, format = 'debezium',
+             sasl_mechanism = 'SCRAM-SHA-256', username = 'marrow', password = SECRET unset)",
+        broker.locked_topic("routes")
+    );
+    engine.sql.run(&create).await;
+    engine.sql.fails_with("s", "without DELTAFLOW_SECRET_UNSET").await;
+    engine.sql.run("ALTER SOURCE s SET (password = SECRET wrong)").await;
+    engine.sql.fails_with("s", "Authentication failed").await;
+    engine.sql.run("ALTER SOURCE s SET (password = SECRET right)").await;
+    engine.sql.comes_to("SELECT * FROM routes ORDER BY id", json!([[1, "d"], [3, "e"]])).await;
+    assert_eq!(engine.sql.rows("SELECT * FROM s_refused").await, json!([]));
+
+    // What `SHOW` says is in the ticks, and the log is at its most talkative.
+    let mut grep = Command::new("grep");
+    grep.args(["-r", "-e", PASSWORD, "-e", WRONG_PASSWORD]).arg(engine.folder.path());
+    let found = until("no file goes while it is searched", async || grep.status().unwrap().code().filter(|&it| it < 2));
+    assert_eq!(found.await, 1, "a password is on the disk");
+}

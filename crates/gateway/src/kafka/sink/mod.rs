@@ -1,0 +1,137 @@
+//! Copies a view's changes to a topic.
+//!
+//! Invariant: up to each `complete` mark, the topic's committed changes sum to the view at that time. The topic is the
+//! only record of what was delivered: an instance first fences all others at the broker, then reads the last mark, and
+//! goes on from there. If the view no longer remembers that time, it reads the whole topic and sends the difference.
+
+mod outlet;
+mod records;
+mod replay;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltaflow_cluster::{Changes, Content, Subscription};
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_plan::{Connector, Outflow};
+
+use self::outlet::Outlet;
+use self::records::{Delivery, Encoder, Mark};
+use self::replay::Replay;
+use super::aside::Aside;
+use super::status::Gauge;
+use crate::Gateway;
+use crate::read::materialized_view;
+
+/// Changes go at once, with their mark. Without any, a mark goes this often.
+const IDLE_MARK_EVERY: Duration = Duration::from_secs(1);
+
+struct Sink<'a> {
+    gateway: &'a Gateway,
+    connector: &'a Connector,
+    feed: Arc<deltaflow_cluster::View>,
+    encoder: Arc<Encoder>,
+    outlet: Aside<Outlet>,
+}
+
+pub(super) async fn run(gateway: &Gateway, sink: &Connector, outflow: &Outflow, gauge: &Gauge) -> Result<Infallible> {
+    let connector = sink.clone();
+    let outlet = Aside::start(move || Outlet::seize(&connector)).await?;
+    let connector = sink.clone();
+    let last = outlet.call(move |_| replay::last_mark(&connector)).await?;
+
+    let head = gateway.writer.head().await?;
+    if let Some(Mark { complete, .. }) = last.filter(|last| last.complete > head.time) {
+        return Err(Error::new(
+            Code::Unavailable,
+            format!("the topic is complete at {complete}, which has not come yet"),
+        ));
+    }
+    let view = materialized_view(&head.catalog, &outflow.view)?;
+    let feed = gateway.while_cells_live(gateway.cells.view(view.id, head.time)).await?;
+    let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key, head.catalog.lateness(view))?);
+    let sink = Sink { gateway, connector: sink, feed, encoder, outlet };
+
+    let (subscription, mark) = match sink.resume(last).await? {
+        Some(resumed) => resumed,
+        None => {
+            gauge.recovering();
+            sink.reconcile(last).await?
+        }
+    };
+    sink.follow(subscription, mark, gauge).await
+}
+
+impl Sink<'_> {
+    /// The checksum tells if the mark is another view's, or one of a history that a restored backup has undone.
+    async fn resume(&self, last: Option<Mark>) -> Result<Option<(Subscription, Mark)>> {
+        let Some(last) = last else { return Ok(None) };
+        let resumed = async {
+            let subscription = Subscription::resume(vec![self.feed.clone()], last.complete).await?;
+            Ok((subscription, self.content(last.complete).await?))
+        };
+        let (subscription, content) = match self.gateway.while_cells_live(resumed).await {
+            Err(error) if error.code == Code::HistoryGone => return Ok(None),
+            outcome => outcome?,
+        };
+        let encoder = self.encoder.clone();
+        let checksum = self.outlet.call(move |_| Ok(records::checksum(encoder.encode(&content)))).await?;
+        Ok((checksum == last.checksum).then_some((subscription, last)))
+    }
+
+    /// Brings the topic to the view's present content in one step.
+    async fn reconcile(&self, last: Option<Mark>) -> Result<(Subscription, Mark)> {
+        let held = match last {
+            Some(last) => {
+                tracing::info!(
+                    "sink \"{}\" can't resume after {}, and reads its topic",
+                    self.connector.name,
+                    last.complete
+                );
+                Replay::whole_topic(self.connector).await?.if_it_has(last.checksum)
+            }
+            None => None,
+        };
+        let at_least = self.gateway.writer.head().await?.time.max(last.map_or(CommitTime(0), |it| it.complete.next()));
+        let subscription = self.gateway.while_cells_live(Subscription::open(vec![self.feed.clone()], at_least)).await?;
+        let (time, encoder) = (subscription.position(), self.encoder.clone());
+        let content = self.content(time).await?;
+        let deliver = move |outlet: &mut Outlet| {
+            let mark = encoder.mark(time, records::checksum(encoder.encode(&content)));
+            let Some(held) = held else {
+                let changes = encoder.encode(&content).map(|change| (time, change));
+                return outlet.deliver(Delivery { resets: true, changes, mark });
+            };
+            let changes = held.difference(encoder.encode(&content)).map(|change| (time, change));
+            outlet.deliver(Delivery { resets: false, changes, mark })
+        };
+        Ok((subscription, self.outlet.call(deliver).await?))
+    }
+
+    async fn follow(&self, mut subscription: Subscription, mut mark: Mark, gauge: &Gauge) -> Result<Infallible> {
+        let mut marked_at = Instant::now();
+        loop {
+            let advance = self.gateway.while_cells_live(subscription.next()).await?;
+            if advance.updates.is_empty() && marked_at.elapsed() < IDLE_MARK_EVERY {
+                continue;
+            }
+            let encoder = self.encoder.clone();
+            let deliver = move |outlet: &mut Outlet| {
+                let mut changes = Vec::new();
+                for (_, update) in &advance.updates {
+                    changes.extend(encoder.encode(&update.changes()).map(|change| (update.time(), change)));
+                }
+                let checksum = mark.checksum.wrapping_add(records::checksum(changes.iter().map(|(_, change)| change)));
+                let mark = encoder.mark(advance.complete, checksum);
+                outlet.deliver(Delivery { resets: false, changes: changes.into_iter(), mark })
+            };
+            (mark, marked_at) = (self.outlet.call(deliver).await?, Instant::now());
+            gauge.delivered(mark.complete);
+        }
+    }
+
+    async fn content(&self, time: CommitTime) -> Result<Changes> {
+        self.feed.read_as_of(time).await.map(|Content { rows, errors, .. }| Changes { rows, errors })
+    }
+}

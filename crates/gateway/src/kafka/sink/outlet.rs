@@ -1,0 +1,105 @@
+//! Writes to a topic in transactions, as the only one that may.
+//!
+//! Invariant: once [`Outlet::seize`] returns, the transaction that any earlier outlet had open has been settled, and the
+//! broker refuses whatever more that one sends. After an error, an outlet is of no further use.
+
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+use deltaflow_model::{CommitTime, Error, Result};
+use deltaflow_plan::Connector;
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+
+use super::records::{Change, Delivery, Mark};
+use crate::kafka::client::{Context, PATIENCE, connect, count_partitions};
+
+const COUNT_PARTITIONS_EVERY: Duration = Duration::from_secs(10);
+/// The client's own `flush` sleeps for 100 ms at a time.
+const POLL: Duration = Duration::from_millis(1);
+
+pub(super) struct Outlet {
+    producer: BaseProducer<Context>,
+    topic: String,
+    partitions: usize,
+    counted_at: Instant,
+}
+
+impl Outlet {
+    pub(super) fn seize(Connector { brokers, topic, .. }: &Connector) -> Result<Self> {
+        // Named for the topic, so that a sink that was dropped is fenced by the one that takes its place.
+        let id = format!("deltaflow-sink-{topic}");
+        let settings = [
+            ("transactional.id", &*id),
+            // A large view's whole content goes in one transaction. A dead instance's is ended by its successor.
+            ("transaction.timeout.ms", "600000"),
+            ("message.max.bytes", "1000000000"),
+            ("queue.buffering.max.kbytes", "65536"),
+            ("compression.type", "lz4"),
+            ("linger.ms", "2"),
+            ("retry.backoff.ms", "20"),
+        ];
+        let (producer, topic) = (connect(brokers, &settings)?, topic.clone());
+        let mut outlet = Self { producer, topic, partitions: 0, counted_at: Instant::now() };
+        let seized = outlet.count_partitions().and_then(|()| outlet.producer.init_transactions(PATIENCE));
+        seized.map_err(|error| outlet.failure(error)).map(|()| outlet)
+    }
+
+    /// Returns the mark once it is committed.
+    pub(super) fn deliver(&mut self, delivery: Delivery<impl Iterator<Item = (CommitTime, Change)>>) -> Result<Mark> {
+        let Delivery { resets, changes, mark } = delivery;
+        let transact = || {
+            if self.counted_at.elapsed() > COUNT_PARTITIONS_EVERY {
+                self.count_partitions()?;
+            }
+            self.producer.begin_transaction()?;
+            if resets {
+                self.broadcast(&mark.reset_value())?;
+            }
+            for (time, (subject, diff)) in changes {
+                self.send(subject.partition(self.partitions), subject.key.as_deref(), &subject.value(time, diff))?;
+            }
+            self.broadcast(&mark.value())?;
+            self.drain()?;
+            self.producer.commit_transaction(PATIENCE)
+        };
+        transact().map(|()| mark).map_err(|error| self.failure(error))
+    }
+
+    fn count_partitions(&mut self) -> KafkaResult<()> {
+        (self.partitions, self.counted_at) = (count_partitions(self.producer.client(), &self.topic)?, Instant::now());
+        Ok(())
+    }
+
+    fn broadcast(&self, value: &str) -> KafkaResult<()> {
+        (0..self.partitions).try_for_each(|partition| self.send(partition, None, value.as_bytes()))
+    }
+
+    fn send(&self, partition: usize, key: Option<&[u8]>, value: &[u8]) -> KafkaResult<()> {
+        let record = || BaseRecord { key, ..BaseRecord::to(&self.topic).partition(partition as i32).payload(value) };
+        let attempt = || self.producer.send(record()).map_err(|(error, _)| error);
+        match attempt() {
+            Err(KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull)) => self.drain().and_then(|()| attempt()),
+            outcome => outcome,
+        }
+    }
+
+    /// Waits until the broker has answered for every record, for as long as it keeps answering.
+    fn drain(&self) -> KafkaResult<()> {
+        let (mut fewest, mut since) = (i32::MAX, Instant::now());
+        while let waiting @ 1.. = self.producer.in_flight_count() {
+            if waiting < fewest {
+                (fewest, since) = (waiting, Instant::now());
+            } else if since.elapsed() > PATIENCE {
+                return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
+            }
+            self.producer.poll(POLL);
+        }
+        Ok(())
+    }
+
+    fn failure(&self, why: impl Display) -> Error {
+        self.producer.poll(POLL);
+        self.producer.context().failure(format_args!("write to topic \"{}\"", self.topic), why)
+    }
+}

@@ -1,0 +1,120 @@
+//! Reads the statements about sources and sinks.
+
+use deltaflow_plan::ConnectorKind;
+use sqlparser::ast::ObjectName;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
+
+use super::{Syntax, take_words};
+use crate::names;
+
+const WORDS: [(ConnectorKind, [&str; 4]); 2] = [
+    (ConnectorKind::Source, ["source", "sources", "into", "from"]),
+    (ConnectorKind::Sink, ["sink", "sinks", "from", "into"]),
+];
+
+#[derive(Debug)]
+pub(crate) struct ConnectorStatement {
+    pub kind: ConnectorKind,
+    pub name: ObjectName,
+    pub action: Action,
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    /// `relation` is the table to write, or the view to read.
+    Create {
+        if_not_exists: bool,
+        relation: ObjectName,
+        options: Vec<(String, Setting)>,
+    },
+    Set(Vec<(String, Setting)>),
+    Pause(bool),
+    Drop {
+        if_exists: bool,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) enum Setting {
+    Text(String),
+    Secret(String),
+    Default,
+}
+
+/// `None`, with nothing consumed, if the statement is of another kind.
+pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError> {
+    for (kind, [noun, nouns, near, far]) in WORDS {
+        let (name, action) = if take_words(parser, &["create", noun]) {
+            let if_not_exists = take_words(parser, &["if", "not", "exists"]);
+            let name = parser.parse_object_name(false)?;
+            expect_words(parser, &[near])?;
+            let relation = parser.parse_object_name(false)?;
+            expect_words(parser, &[far, "kafka"])?;
+            (name, Action::Create { if_not_exists, relation, options: options(parser)? })
+        } else if take_words(parser, &["alter", noun]) {
+            (parser.parse_object_name(false)?, alteration(parser)?)
+        } else if take_words(parser, &["drop", noun]) {
+            let if_exists = take_words(parser, &["if", "exists"]);
+            (parser.parse_object_name(false)?, Action::Drop { if_exists })
+        } else if take_words(parser, &["show", nouns]) {
+            return Ok(Some(Syntax::ListConnectors(kind)));
+        } else {
+            continue;
+        };
+        return Ok(Some(Syntax::Connector(ConnectorStatement { kind, name, action })));
+    }
+    Ok(None)
+}
+
+fn alteration(parser: &mut Parser<'_>) -> Result<Action, ParserError> {
+    if take_words(parser, &["pause"]) {
+        Ok(Action::Pause(true))
+    } else if take_words(parser, &["resume"]) {
+        Ok(Action::Pause(false))
+    } else if take_words(parser, &["set"]) {
+        options(parser).map(Action::Set)
+    } else {
+        expected(parser, "PAUSE, RESUME or SET")
+    }
+}
+
+fn options(parser: &mut Parser<'_>) -> Result<Vec<(String, Setting)>, ParserError> {
+    expect_words(parser, &["("])?;
+    let mut options = Vec::new();
+    while options.is_empty() || take_words(parser, &[","]) {
+        let name = word(parser)?;
+        expect_words(parser, &["="])?;
+        options.push((name, setting(parser)?));
+    }
+    expect_words(parser, &[")"]).map(|()| options)
+}
+
+fn setting(parser: &mut Parser<'_>) -> Result<Setting, ParserError> {
+    if take_words(parser, &["secret"]) {
+        word(parser).map(Setting::Secret)
+    } else if take_words(parser, &["default"]) {
+        Ok(Setting::Default)
+    } else if let Token::SingleQuotedString(text) = parser.peek_token().token {
+        parser.advance_token();
+        Ok(Setting::Text(text))
+    } else {
+        word(parser).map(Setting::Text)
+    }
+}
+
+fn word(parser: &mut Parser<'_>) -> Result<String, ParserError> {
+    match parser.peek_token_ref().token {
+        Token::Word(_) => parser.parse_identifier().map(|word| names::folded(&word)),
+        _ => expected(parser, "a word"),
+    }
+}
+
+fn expect_words(parser: &mut Parser<'_>, words: &[&str]) -> Result<(), ParserError> {
+    if take_words(parser, words) { Ok(()) } else { expected(parser, &words.join(" ").to_uppercase()) }
+}
+
+/// It doesn't say what it found instead, which might be a password.
+fn expected<T>(parser: &Parser<'_>, what: &str) -> Result<T, ParserError> {
+    Err(ParserError::ParserError(format!("Expected: {what}{}", parser.peek_token_ref().span.start)))
+}

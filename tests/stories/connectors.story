@@ -1,0 +1,120 @@
+# Declaring sources and sinks. They are paused at birth, so that no broker is needed.
+CREATE TABLE scans (parcel bigint, hub int);
+CREATE MATERIALIZED VIEW hubs AS SELECT DISTINCT hub FROM scans;
+CREATE SOURCE trucks INTO scans FROM KAFKA (brokers = 'kafka:9092', topic = 'scans');
+CREATE SINK boards FROM hubs INTO KAFKA (brokers = 'kafka:9092', topic = 'hubs', key = 'hub');
+ALTER SOURCE trucks PAUSE;
+ALTER SINK boards PAUSE
+---
+ok
+
+SHOW SOURCES
+---
+name text, table text, topic text, brokers text, status text, lag_records bigint, offsets jsonb, gateway text, error text
+(trucks, scans, scans, kafka:9092, paused, null, null, null, null)
+
+SHOW COLUMNS FROM trucks_refused
+---
+name text, type text, nullable boolean
+(kafka_partition, integer, false)
+(kafka_offset, bigint, false)
+(key, text, true)
+(value, text, true)
+(code, text, false)
+(message, text, false)
+(refused_at, timestamp with time zone, false)
+
+ALTER SINK boards SET (brokers = 'kafka-1:9093,kafka-2:9093', tls = true)
+---
+ok
+
+restart
+---
+ok
+
+SHOW SINKS
+---
+name text, view text, topic text, brokers text, status text, lag_ms bigint, complete bigint, gateway text, error text
+(boards, hubs, hubs, kafka-1:9093,kafka-2:9093, paused, null, null, null, null)
+
+# A password is neither kept nor repeated.
+ALTER SOURCE trucks SET (sasl_mechanism = 'plain', username = 'marrow', password = 'hunter2')
+---
+ERROR:  option "password" must be the name of a secret [invalid_definition]
+DETAIL: The catalog holds no credentials.
+HINT:   Write password = SECRET kafka, and start the gateways with DELTAFLOW_SECRET_KAFKA set.
+
+ALTER SOURCE trucks SET (password 'hunter2')
+---
+ERROR:  syntax error: Expected: = at Line: 1, Column: 35 [syntax_error]
+
+ALTER SOURCE trucks SET (password = SECRET kafka)
+---
+ERROR:  options "sasl_mechanism", "username" and "password" go together [invalid_definition]
+
+# Nothing reaches the client library but what is listed.
+CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', "plugin.library.paths" = '/tmp/evil.so')
+---
+ERROR:  unrecognized option "plugin.library.paths" [invalid_definition]
+HINT:   The options are topic, format, start, epoch_unit, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password.
+
+CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', tls = true, tls_authority = '/etc/passwd')
+---
+ERROR:  option "tls_authority" must be the text of certificates in PEM, with no private key [invalid_definition]
+
+# Other mistakes.
+ALTER SOURCE trucks SET (topic = 'other')
+---
+ERROR:  option "topic" cannot be altered [invalid_definition]
+HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, and a source's epoch_unit.
+
+CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', format = 'debezium')
+---
+ERROR:  table "scans" can't take Debezium's updates and deletes [invalid_definition]
+HINT:   Give it a primary key, and don't make it append_only.
+
+CREATE SOURCE s INTO hubs FROM KAFKA (brokers = 'b', topic = 't')
+---
+ERROR:  "hubs" is a materialized view, not a table [wrong_object_type]
+
+CREATE SOURCE s INTO trucks_refused FROM KAFKA (brokers = 'b', topic = 't', refused = 'scans')
+---
+ERROR:  table "scans" exists, and is not one for refused records [invalid_definition]
+HINT:   Name another with refused = 'name', and it will be created.
+
+CREATE SOURCE boards INTO scans FROM KAFKA (brokers = 'b', topic = 't')
+---
+ERROR:  sink "boards" already exists [duplicate_table]
+
+CREATE SINK k FROM hubs INTO KAFKA (brokers = 'kafka-1:9093,kafka-2:9093', topic = 'hubs')
+---
+ERROR:  sink "boards" already writes to topic "hubs" [invalid_definition]
+HINT:   Give each sink a topic of its own.
+
+CREATE SINK k FROM scans INTO KAFKA (brokers = 'b', topic = 't')
+---
+ERROR:  "scans" is a table, not a materialized view [wrong_object_type]
+HINT:   Create a materialized view that selects from it, and make a sink of that.
+
+DROP SOURCE boards
+---
+ERROR:  source "boards" does not exist [undefined_object]
+
+# What a connector needs can't be dropped from under it. Refused records outlive their source.
+DROP TABLE trucks_refused
+---
+ERROR:  cannot drop "trucks_refused" because other objects depend on it [dependent_objects]
+DETAIL: The source "trucks" depends on "trucks_refused".
+HINT:   Use DROP ... CASCADE to drop the dependent objects too.
+
+DROP TABLE scans CASCADE;
+DROP SINK IF EXISTS boards;
+SHOW SOURCES
+---
+name text, table text, topic text, brokers text, status text, lag_records bigint, offsets jsonb, gateway text, error text
+hubs ends: the view has been dropped
+
+SHOW TABLES
+---
+name text
+(trucks_refused)
