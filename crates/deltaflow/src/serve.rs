@@ -77,7 +77,7 @@ impl Options {
     }
 
     fn listen(&self, address: SocketAddr) -> anyhow::Result<Listener> {
-        self.security.check_gateway(&address.ip().to_string(), self.token.is_some())?;
+        self.security.check_gateway(&address.ip().to_string(), self.token.as_deref())?;
         let host = if address.ip().is_unspecified() { "localhost".into() } else { address.ip().to_string() };
         let tls = self.security.certificates().map(|certificates| {
             if !certificates.for_clients(&host).exists() {

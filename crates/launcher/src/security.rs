@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Certificates;
 
+/// Nothing slows down those who guess, so a token must be beyond guessing.
+const SHORTEST_TOKEN: usize = 16;
+
 /// How an engine's traffic is kept safe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
@@ -31,8 +34,9 @@ impl Security {
     }
 
     /// Whether clients may be served at this host.
-    pub fn check_gateway(&self, host: &str, has_token: bool) -> Result<()> {
-        self.check(host, self.tls.is_some() && has_token, "both --tls DIR and a token in DELTAFLOW_TOKEN")
+    pub fn check_gateway(&self, host: &str, token: Option<&str>) -> Result<()> {
+        let is_safe = self.tls.is_some() && token.is_some_and(|token| token.len() >= SHORTEST_TOKEN);
+        self.check(host, is_safe, &format!("--tls DIR, and {SHORTEST_TOKEN} or more characters in DELTAFLOW_TOKEN"))
     }
 
     /// Whether etcd may be reached at this URL.

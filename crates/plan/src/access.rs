@@ -90,6 +90,11 @@ impl Access {
         [ADMIN, MONITOR].contains(&name) || self.roles.contains_key(name)
     }
 
+    /// It takes any edit that the whole would.
+    pub(crate) fn without_tokens(&self) -> Self {
+        Self { roles: self.roles.clone(), tokens: Arc::default() }
+    }
+
     pub(crate) fn edit(&mut self, edit: &AccessEdit) -> Result<()> {
         match edit {
             AccessEdit::SetRole(name, role) => drop(self.roles.insert(name.clone(), role.clone())),

@@ -162,6 +162,11 @@ impl Catalog {
         &self.access
     }
 
+    /// For a cell's checkpoints, which have no use for them. A fleet's take megabytes.
+    pub fn without_tokens(&self) -> Self {
+        Self { access: self.access.without_tokens().into(), ..self.clone() }
+    }
+
     /// Only what the role has some grant on, and nothing of roles or plans. It is for binding names, not for editing.
     pub fn seen_by(&self, role: &Role) -> Self {
         let ids = role.grants.keys().filter_map(|name| self.ids.get_key_value(name.as_str()));

@@ -67,7 +67,8 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
     if let Some((workers, views)) = workers.zip(views) {
         cell.post.sent(time).await;
         let (place, build) = (cell.post.place(), cell.post.build().await);
-        let head = Head { place, build, position: position.clone(), views, letters: cell.post.kept() };
+        let position = Position { catalog: position.catalog.without_tokens().into(), ..position.clone() };
+        let head = Head { place, build, position, views, letters: cell.post.kept() };
         saved = saver.save(time, workers, Some(head)).await;
     }
     parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();

@@ -105,7 +105,7 @@ impl Node {
     }
 
     pub(super) async fn run_gateway(self, token: Option<String>) -> Result<()> {
-        self.roster.security.check_gateway(&self.address.host, token.is_some())?;
+        self.roster.security.check_gateway(&self.address.host, token.as_deref())?;
         let tls = self.roster.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
         let http = admit(self.address.first(), tls.clone()).await?;
         let postgres = admit(self.address.second(), tls).await?;

@@ -102,6 +102,47 @@ async fn a_transaction_does_not_open_the_tables_behind_a_view() {
 }
 
 #[tokio::test]
+async fn changing_rows_takes_its_own_privilege_and_the_right_to_read_them() {
+    let depot = Depot::open().await;
+    depot.owner.sql("CREATE TABLE t (k int PRIMARY KEY, n int); CREATE ROLE clerk LOGIN").await.expect(200);
+    let clerk = depot.client("clerk", "clerk").await;
+    for (statement, needs) in [
+        ("INSERT INTO t VALUES (1, 1) ON CONFLICT DO NOTHING", &["INSERT", "SELECT"][..]),
+        (
+            "INSERT INTO t VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET n = t.n RETURNING n",
+            &["INSERT", "UPDATE", "SELECT"],
+        ),
+        ("UPDATE t SET n = 2 RETURNING k", &["UPDATE", "SELECT"]),
+        ("DELETE FROM t RETURNING n", &["DELETE", "SELECT"]),
+    ] {
+        for lacking in needs {
+            depot.owner.sql(&format!("GRANT ALL ON t TO clerk; REVOKE {lacking} ON t FROM clerk")).await.expect(200);
+            clerk.sql(statement).await.fails(403, "forbidden");
+        }
+        let grant = format!("REVOKE ALL ON t FROM clerk; GRANT {} ON t TO clerk", needs.join(", "));
+        depot.owner.sql(&grant).await.expect(200);
+        clerk.sql(statement).await.expect(200);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_cannot_make_scanners_wait() {
+    let depot = Depot::open().await;
+    depot.owner.sql("CREATE TABLE notes (hub int); GRANT INSERT ON notes TO dashboard").await.expect(200);
+    let (token, port) = (depot.issue("wall", "dashboard").await, depot.engine.server.pg.port());
+    let address = format!("host=127.0.0.1 port={port} user=wall password={token}");
+    let (wall, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    scan(&depot.owner, "first").await.expect(200);
+    wall.batch_execute("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO notes SELECT hub FROM by_hub; TABLE by_hub")
+        .await
+        .unwrap();
+    scan(&depot.owner, "second").await.expect(200);
+    let refusal = wall.batch_execute("COMMIT").await.unwrap_err();
+    assert!(refusal.as_db_error().unwrap().detail().unwrap().contains("may not make them wait"), "{refusal:?}");
+}
+
+#[tokio::test]
 async fn a_role_without_login_gets_no_sql_read() {
     let depot = Depot::open().await;
     depot.owner.sql("CREATE ROLE device; GRANT INSERT ON scans TO device").await.expect(200);

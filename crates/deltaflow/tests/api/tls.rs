@@ -42,10 +42,10 @@ async fn clients_are_served_over_tls_and_not_without() {
 #[tokio::test]
 async fn going_beyond_loopback_takes_tls_and_a_token() {
     let folder = TempDir::new().unwrap();
-    for (tls, token) in [(false, false), (true, false), (false, true)] {
+    for (tls, token) in [(false, None), (true, None), (true, Some("short")), (false, Some("as long as it need be"))] {
         let options = Options {
             http: "0.0.0.0:0".parse().unwrap(),
-            token: token.then(|| "sesame".into()),
+            token: token.map(Into::into),
             security: Security { tls: tls.then(|| folder.path().join("tls")), insecure: false },
             ..Options::local(folder.path().join("data"), 1)
         };

@@ -24,6 +24,11 @@ impl Rights {
         }
     }
 
+    /// Whether it may keep other writers out of a table for a moment. PostgreSQL asks the same of those who lock one.
+    pub(crate) fn may_hold(&self, table: &str) -> bool {
+        self.may(Privilege::Update, table) || self.may(Privilege::Delete, table)
+    }
+
     /// The refusal is the same whether or not the relation exists.
     pub(crate) fn check(&self, privilege: Privilege, relation: &str) -> Result<()> {
         if self.may(privilege, relation) {

@@ -51,6 +51,13 @@ impl Session {
     async fn take_turn(&self, length: Duration) -> Result<Turn> {
         let reading = self.transaction.basis.reading(&self.transaction.head().catalog);
         let tables = reading.map(|reading| reading.tables).unwrap_or_default();
+        // Or whoever may read a view could hold up the input of all the tables behind it.
+        let (rights, catalog) = (self.gateway.rights(&self.caller)?, &self.transaction.head().catalog);
+        if !tables.iter().filter_map(|&id| catalog.table(id)).all(|table| rights.may_hold(&table.name)) {
+            return Err(
+                conflict().with_detail("Others have written to a table that this role may not make them wait for.")
+            );
+        }
         self.interruptible(self.gateway.writer.take_turn(tables, length)).await
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use deltaflow_cluster::Content;
 use deltaflow_model::{CommitTime, Field, Result};
-use deltaflow_plan::Relation;
+use deltaflow_plan::{Operator, Relation};
 use deltaflow_sql::{Effect, Source, Statement, Write};
 
 use super::transaction::Step;
@@ -93,7 +93,7 @@ impl Session {
                     let answer = self.interruptible(self.gateway.read_view(head, &view, None)).await?;
                     return Ok(Answer { fields, ..answer });
                 }
-                (view.relation.clone(), view.order.clone())
+                (Operator::View { id, types: view.relation.types().to_vec() }.into(), view.order.clone())
             }
         };
         Ok(Answer::sorted(self.query(&relation).await?, fields, order).await)

@@ -118,7 +118,7 @@ impl LocalCluster {
         }
         self.roster.check_exposure()?;
         for &gateway in names.iter().filter(|name| name.role == Role::Gateway) {
-            self.roster.security.check_gateway(&self.roster.address(gateway)?.host, listing.token.is_some())?;
+            self.roster.security.check_gateway(&self.roster.address(gateway)?.host, listing.token.as_deref())?;
         }
         self.certify()?;
         listing.authority = self.roster.security.certificates().map(|certificates| certificates.authority());
