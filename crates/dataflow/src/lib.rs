@@ -18,7 +18,7 @@ mod protocol;
 mod wiring;
 mod worker;
 
-pub use arrangement::{Memory, Page, Run};
+pub use arrangement::{Contents, Lease, Memory, Page, Run, Sheaf};
 pub use crossing::{Inbox, Parcel};
 pub use engine::{Engine, Shape};
 pub use protocol::{Changes, Command, NodeStats, Opening, Report, STATE_VERSION, TraceId, WorkerState, WorkerStats};

@@ -29,6 +29,9 @@ pub enum FormatError {
 }
 
 impl Format {
+    /// How much of an envelope follows its payload.
+    pub const TRAILER_BYTES: usize = size_of::<u64>();
+
     pub const fn new(kind: &'static str, version: u16) -> Self {
         assert!(kind.len() <= u8::MAX as usize);
         Self { kind, version }
@@ -45,7 +48,7 @@ impl Format {
     /// Wraps a payload that has an encoding of its own.
     pub fn seal(self, payload: &[u8]) -> Bytes {
         let mut bytes = self.header();
-        bytes.reserve(payload.len() + size_of::<u64>());
+        bytes.reserve(payload.len() + Self::TRAILER_BYTES);
         bytes.extend_from_slice(payload);
         close(bytes)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 
-use deltaflow_dataflow::{Command, Engine, Memory, Opening, Page, Report, Run, Shape, WorkerState};
+use deltaflow_dataflow::{Command, Engine, Memory, Opening, Report, Run, Shape, Sheaf, WorkerState};
 use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::{Migration, Place};
 use deltaflow_wire::Duplex;
@@ -122,11 +122,11 @@ fn mesh(processes: usize) -> Vec<Vec<Option<Duplex>>> {
 
 /// A state as it would come back from a disk.
 fn through_bytes(mut state: WorkerState, memory: &Arc<Memory>) -> WorkerState {
-    let reread =
-        |page: &Arc<Page>| postcard::from_bytes(&postcard::to_stdvec(page).expect("it encodes")).expect("it decodes");
     for run in state.traces.iter_mut().flat_map(|(_, runs)| runs) {
         let mut copy = Run::new(memory);
-        run.pages().iter().for_each(|page| copy.push_page(reread(page)));
+        let bytes = postcard::to_stdvec(&Sheaf::new(run.pages().to_vec())).expect("it encodes");
+        let sheaf: Sheaf = postcard::from_bytes(&bytes).expect("it decodes");
+        sheaf.pages.into_iter().for_each(|page| copy.push_page(page));
         *run = Arc::new(copy);
     }
     state

@@ -66,7 +66,7 @@ async fn load(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
         Some((_, build, position)) => Some(hold_log(host, build, position.clone()).await?),
         None => None,
     };
-    let (part, ledger) = loading.finish(host.memory.clone()).await?;
+    let (part, ledger) = loading.finish(host.memory.clone(), host.folder.clone()).await?;
     Ok(Restored { part, ledger, progress })
 }
 

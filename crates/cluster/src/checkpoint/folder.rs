@@ -6,16 +6,19 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deltaflow_dataflow::Lease;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
+use rustix::fs::{Advice, fadvise};
 use tokio::sync::mpsc;
 
 use super::PartId;
+use super::leases::Leases;
 use super::manifest::{Extent, FileId, MANIFEST, Manifest};
 use crate::threads::blocking;
 
@@ -26,26 +29,32 @@ const PIECES_READ_AHEAD: usize = 16;
 /// A part's manifest, and then each piece that it points to, all still in their envelopes.
 pub(crate) type Pieces = BoxStream<'static, io::Result<Bytes>>;
 
-type OpenExtent = (Arc<File>, Extent);
+/// A part that can be read to the end, even if it is swept meanwhile.
+struct OpenPart {
+    manifest: Bytes,
+    extents: Vec<(Arc<File>, Extent)>,
+    _leases: Vec<Arc<Lease>>,
+}
 
 pub(crate) struct Folder {
     path: PathBuf,
     /// A cell's last save may outlive it, and overlap with the next cell's first.
     writer: Mutex<()>,
+    pub(super) leases: Leases,
 }
 
 /// A data file being written.
 pub(super) struct DataFile {
     id: FileId,
     folder: PathBuf,
-    file: File,
+    pub(super) file: Arc<File>,
     bytes: u64,
     synced_bytes: u64,
 }
 
 impl Folder {
     pub(crate) fn new(path: PathBuf) -> Arc<Self> {
-        Arc::new(Self { path, writer: Mutex::new(()) })
+        Arc::new(Self { path, writer: Mutex::new(()), leases: Leases::default() })
     }
 
     /// The parts that seem to be here.
@@ -54,46 +63,42 @@ impl Folder {
         blocking(move || folder.names().filter_map(|name| PartId::from_name(&name)).collect()).await
     }
 
-    /// Opens all of a part's files at once, so that it can be read to the end even if it is swept meanwhile.
     pub(crate) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<Pieces> {
         let folder = self.clone();
-        let (manifest, extents) = blocking(move || folder.open(part)).await?;
+        let part = blocking(move || folder.open(part)).await?;
         let (pass_on, mut pieces) = mpsc::channel(PIECES_READ_AHEAD);
-        tokio::task::spawn_blocking(move || {
-            let read = |(file, extent): OpenExtent| {
-                let mut bytes = vec![0; extent.bytes];
-                file.read_exact_at(&mut bytes, extent.offset).map(|()| bytes.into())
-            };
-            [Ok(manifest)]
-                .into_iter()
-                .chain(extents.into_iter().map(read))
-                .try_for_each(|piece| pass_on.blocking_send(piece))
-        });
+        tokio::task::spawn_blocking(move || part.pieces().try_for_each(|piece| pass_on.blocking_send(piece)));
         Ok(stream::poll_fn(move |context| pieces.poll_recv(context)).boxed())
     }
 
-    fn open(&self, part: PartId) -> io::Result<(Bytes, Vec<OpenExtent>)> {
+    fn open(&self, part: PartId) -> io::Result<OpenPart> {
         let sealed = fs::read(self.path.join(part.name()))?;
         let manifest: Manifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
         let ids: HashSet<FileId> = manifest.extents().map(|extent| extent.file).collect();
-        let open = |id: FileId| Ok((id, Arc::new(File::open(self.path.join(id.name()))?)));
+        let open = |id: FileId| Ok((id, for_pages(File::open(self.path.join(id.name()))?)));
         let files: HashMap<_, _> = ids.into_iter().map(open).collect::<io::Result<_>>()?;
-        Ok((sealed.into(), manifest.extents().map(|&extent| (files[&extent.file].clone(), extent)).collect()))
+        Ok(OpenPart {
+            manifest: sealed.into(),
+            extents: manifest.extents().map(|&extent| (files[&extent.file].clone(), extent)).collect(),
+            _leases: manifest.page_extents().map(|&extent| self.leases.grant(&files[&extent.file], extent)).collect(),
+        })
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, ()> {
         self.writer.lock()
     }
 
+    /// Not counting holes.
     pub(super) fn data_file_bytes(&self) -> HashMap<FileId, u64> {
-        let measure = |name: String| Some((FileId::from_name(&name)?, fs::metadata(self.path.join(name)).ok()?.len()));
+        let bytes = |name| fs::metadata(self.path.join(name)).ok().map(|file| file.len().min(512 * file.blocks()));
+        let measure = |name: String| Some((FileId::from_name(&name)?, bytes(name)?));
         self.names().filter_map(measure).collect()
     }
 
     pub(super) fn create(&self) -> io::Result<DataFile> {
         fs::create_dir_all(&self.path)?;
         let id = FileId(super::nonce());
-        let file = File::create_new(self.path.join(id.name()))?;
+        let file = for_pages(File::create_new(self.path.join(id.name()))?);
         Ok(DataFile { id, folder: self.path.clone(), file, bytes: 0, synced_bytes: 0 })
     }
 
@@ -118,6 +123,7 @@ impl Folder {
                 tracing::warn!("cannot delete {name}, of an old checkpoint: {error}");
             }
         }
+        self.leases.reclaim(&self.path, |file| kept.contains(&file.name()));
     }
 
     /// A folder that can't be listed holds no checkpoints.
@@ -127,6 +133,16 @@ impl Folder {
             .flatten()
             .flatten()
             .filter_map(|entry| entry.file_name().into_string().ok())
+    }
+}
+
+impl OpenPart {
+    fn pieces(&self) -> impl Iterator<Item = io::Result<Bytes>> {
+        let read = |(file, extent): &(Arc<File>, Extent)| {
+            let mut bytes = vec![0; extent.bytes];
+            file.read_exact_at(&mut bytes, extent.offset).map(|()| bytes.into())
+        };
+        [Ok(self.manifest.clone())].into_iter().chain(self.extents.iter().map(read))
     }
 }
 
@@ -147,4 +163,10 @@ impl DataFile {
     pub(super) fn finish(self) -> io::Result<()> {
         self.file.sync_data()
     }
+}
+
+/// To read one page, the system should not read its neighbours too.
+fn for_pages(file: File) -> Arc<File> {
+    let _ = fadvise(&file, 0, None, Advice::Random);
+    Arc::new(file)
 }

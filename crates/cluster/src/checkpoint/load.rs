@@ -5,14 +5,14 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_dataflow::{Memory, Run, STATE_VERSION, WorkerState};
+use deltaflow_dataflow::{Memory, Run, STATE_VERSION, Sheaf, WorkerState};
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
 use deltaflow_plan::{Build, Place};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
-use super::folder::Pieces;
+use super::folder::{Folder, Pieces};
 use super::manifest::{MANIFEST, Manifest, PIECE, Piece, Stored, StoredHead, StoredView};
 use super::{Head, Ledger, Part, PartId};
 use crate::feed::{History, Update};
@@ -37,6 +37,7 @@ struct Assembly {
     /// The first has the next piece.
     lanes: VecDeque<Lane>,
     memory: Arc<Memory>,
+    folder: Arc<Folder>,
     ledger: Ledger,
 }
 
@@ -59,8 +60,9 @@ impl Loading {
         self.manifest.head.as_ref().map(|head| (head.place, head.build, &head.position))
     }
 
-    /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there.
-    pub(crate) async fn finish(self, memory: Arc<Memory>) -> io::Result<(Part, Ledger)> {
+    /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there. If they
+    /// came from this node's own `folder`, it isn't written anywhere either.
+    pub(crate) async fn finish(self, memory: Arc<Memory>, folder: Arc<Folder>) -> io::Result<(Part, Ledger)> {
         let Self { manifest, mut pieces } = self;
         let (inlets, lanes): (Vec<_>, _) = (0..LANES).map(|_| open_lane()).unzip();
         let dealing = async move {
@@ -71,7 +73,7 @@ impl Loading {
                 }
             }
         };
-        let assembly = Assembly { lanes, memory, ledger: Ledger::default() };
+        let assembly = Assembly { lanes, memory, folder, ledger: Ledger::default() };
         tokio::join!(dealing, blocking(move || assembly.part(manifest))).1
     }
 }
@@ -107,9 +109,12 @@ impl Assembly {
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
         let mut run = Run::new(&self.memory);
         for &extent in stored {
-            let Piece::Pages(pages) = self.piece()? else { return Err(cut_short()) };
-            self.ledger.note_pages(&pages, extent);
-            pages.into_iter().for_each(|page| run.push_page(page));
+            let Piece::Pages(Sheaf { pages, contents, .. }) = self.piece()? else { return Err(cut_short()) };
+            pages.iter().for_each(|page| run.push_page(Arc::clone(page)));
+            if let Some(lease) = self.folder.leases.renew(extent) {
+                contents.refer_to(&lease);
+                self.ledger.note_pages(&pages, extent, lease);
+            }
         }
         Ok(Arc::new(run))
     }

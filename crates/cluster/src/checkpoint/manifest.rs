@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{Page, TraceId};
+use deltaflow_dataflow::{Sheaf, TraceId};
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::{Build, Place};
@@ -14,7 +14,7 @@ use super::{CheckpointId, Incarnation, PartId};
 use crate::feed::{Outline, Update};
 use crate::post::Sack;
 
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 3);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 4);
 pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 7);
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub(super) struct FileId(pub(super) u64);
 /// The unit that is checksummed, sent to another node, and decoded on a thread of its own.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Piece {
-    Pages(Vec<Arc<Page>>),
+    Pages(Sheaf),
     Updates(Vec<Arc<Update>>),
     Letters(Arc<Sack>),
 }
@@ -69,13 +69,16 @@ pub(crate) enum Piece {
 impl Manifest {
     /// In the order that loading wants them.
     pub(super) fn extents(&self) -> impl Iterator<Item = &Extent> {
-        let runs = self.workers.iter().flatten().flat_map(|(_, runs)| runs);
         let views = self
             .head
             .iter()
             .flat_map(|head| &head.views)
             .flat_map(|view| std::iter::once(&view.base).chain(&view.stretches));
-        runs.chain(views).chain(self.head.iter().flat_map(|head| &head.letters)).flatten()
+        self.page_extents().chain(views.chain(self.head.iter().flat_map(|head| &head.letters)).flatten())
+    }
+
+    pub(super) fn page_extents(&self) -> impl Iterator<Item = &Extent> {
+        self.workers.iter().flatten().flat_map(|(_, runs)| runs).flatten()
     }
 }
 

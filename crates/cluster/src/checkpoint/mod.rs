@@ -1,13 +1,15 @@
 //! Saves a cell's state as it runs, so that a restart replays seconds of the log and recomputes nothing.
 //!
 //! A checkpoint has one part for each process. A part is a manifest, which points into data files that it shares with
-//! the parts before it: state is immutable runs and updates, so only the new ones are written.
+//! the parts before it: state is immutable runs and updates, so only the new ones are written. Where memory is
+//! short, workers read their cold pages from these same files.
 //!
 //! Invariant: a checkpoint is only ever a short cut. Every byte is checked when it is read, and whatever is wrong with
 //! one, the answer is to pass it over. See `journal/checkpoints.md`.
 
 mod choice;
 mod folder;
+mod leases;
 mod load;
 pub(crate) mod manifest;
 mod save;

@@ -2,8 +2,8 @@
 //!
 //! State is reused by the stretch of pages, since a merge of large runs takes most of their pages over as they are.
 //! Things that die together share a file: a checkpoint's large runs have one, its small runs another, and its views'
-//! updates a third. Once half of a file is dead, what still lives in it is written again, so the folder stays within a
-//! small multiple of the state.
+//! updates a third. Dead pages are punched out, and if half of a file is dead all the same, what still lives in it is
+//! written again. So the folder is little larger than the state.
 
 use std::any::Any;
 use std::collections::hash_map::Entry;
@@ -11,7 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::{Arc, Weak};
 
-use deltaflow_dataflow::{Page, Run, STATE_VERSION, TraceId, WorkerState};
+use deltaflow_dataflow::{Contents, Lease, Page, Run, STATE_VERSION, Sheaf, TraceId, WorkerState};
 use deltaflow_model::ViewId;
 use itertools::Itertools;
 
@@ -35,12 +35,14 @@ pub(crate) struct Ledger {
     file_names: Vec<String>,
     /// Those of the part before, which is kept in case the last turns out to be damaged.
     older_file_names: Vec<String>,
+    _older_leases: Vec<Arc<Lease>>,
 }
 
 /// Some neighbouring pages that were written as one piece.
 struct Stretch {
     pages: Vec<Weak<Page>>,
     extent: Extent,
+    lease: Arc<Lease>,
 }
 
 struct Saving<'a> {
@@ -49,6 +51,8 @@ struct Saving<'a> {
     new: Ledger,
     reusable: HashSet<FileId>,
     bundles: HashMap<Bundle, DataFile>,
+    /// Pages may rely on these only once the part exists, or they would keep a failed one from being deleted.
+    sheaves: Vec<(Contents, Arc<Lease>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -64,9 +68,11 @@ impl Ledger {
     pub(crate) fn save(&mut self, folder: &Folder, id: PartId, part: Part) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
-        let saving = Saving { folder, old: self, new: Self::default(), reusable, bundles: HashMap::new() };
+        let (new, bundles, sheaves) = Default::default();
+        let saving = Saving { folder, old: self, new, reusable, bundles, sheaves };
         let saved = saving.write(id, part).map(|new| {
-            *self = Self { older_file_names: std::mem::take(&mut self.file_names), ..new };
+            let _older_leases = self.stretches.values().map(|stretch| Arc::clone(&stretch.lease)).collect();
+            *self = Self { older_file_names: std::mem::take(&mut self.file_names), _older_leases, ..new };
         });
         folder.sweep(&self.file_names.iter().chain(&self.older_file_names).collect());
         saved
@@ -76,8 +82,8 @@ impl Ledger {
         self.stored.insert(address(anchor), (Arc::downgrade(anchor) as _, stored.clone()));
     }
 
-    pub(super) fn note_pages(&mut self, pages: &[Arc<Page>], extent: Extent) {
-        let stretch = Stretch { pages: pages.iter().map(Arc::downgrade).collect(), extent };
+    pub(super) fn note_pages(&mut self, pages: &[Arc<Page>], extent: Extent, lease: Arc<Lease>) {
+        let stretch = Stretch { pages: pages.iter().map(Arc::downgrade).collect(), extent, lease };
         self.stretches.extend(pages.first().map(|first| (address(first), Arc::new(stretch))));
     }
 
@@ -110,6 +116,7 @@ impl Saving<'_> {
         self.bundles.into_values().try_for_each(DataFile::finish)?;
         self.folder.commit(&manifest)?;
         self.new.note_files(&manifest);
+        self.sheaves.into_iter().for_each(|(contents, lease)| contents.refer_to(&lease));
         Ok(self.new)
     }
 
@@ -135,14 +142,21 @@ impl Saving<'_> {
             } else {
                 let most = rest.len().min(PAGES_IN_PIECE);
                 let pages = &rest[..(1..most).find(|&at| self.written_already(&rest[at..]).is_some()).unwrap_or(most)];
-                let extent = self.append(Bundle::for_size(run.bytes()), &Piece::Pages(pages.to_vec()))?;
-                self.new.note_pages(pages, extent);
-                (pages.len(), extent)
+                (pages.len(), self.pages(pages, Bundle::for_size(run.bytes()))?)
             };
             stored.push(extent);
             rest = &rest[len..];
         }
         Ok(stored)
+    }
+
+    fn pages(&mut self, pages: &[Arc<Page>], bundle: Bundle) -> io::Result<Extent> {
+        let sheaf = Sheaf::new(pages.to_vec());
+        let (contents, extent) = (sheaf.contents.clone(), self.append(bundle, &Piece::Pages(sheaf))?);
+        let lease = self.folder.leases.grant(&self.bundles[&bundle].file, extent);
+        self.new.note_pages(pages, extent, Arc::clone(&lease));
+        self.sheaves.push((contents, lease));
+        Ok(extent)
     }
 
     /// The stretch that `pages` begin with, if it is in a file that is being kept.

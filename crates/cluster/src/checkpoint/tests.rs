@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use deltaflow_dataflow::{Command, Engine, Memory, Page, Report, Run, Shape, TraceId};
+use deltaflow_dataflow::{Command, Engine, Memory, Page, Report, Run, Shape, Sheaf, TraceId};
 use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
 use deltaflow_plan::{Graph, Node};
 use tempfile::TempDir;
@@ -48,7 +48,19 @@ impl Bench {
 
     async fn load(&self, id: PartId) -> io::Result<History> {
         let loading = Loading::begin(self.folder.read(id).await?, id).await?;
-        Ok(loading.finish(Memory::unbounded()).await?.0.head.unwrap().views.remove(0).1)
+        Ok(loading.finish(Memory::unbounded(), self.folder.clone()).await?.0.head.unwrap().views.remove(0).1)
+    }
+
+    fn save_pages(&mut self, time: u64, trace: TraceId, pages: &[Arc<Page>]) -> PartId {
+        let (mut run, id) = (Run::new(&Memory::unbounded()), part(time, CELL, 0));
+        pages.iter().for_each(|page| run.push_page(page.clone()));
+        let workers = vec![WorkerState { traces: vec![(trace, vec![Arc::new(run)])], ..WorkerState::default() }];
+        self.ledger.save(&self.folder, id, Part { workers, head: None }).unwrap();
+        id
+    }
+
+    fn data_bytes(&self) -> u64 {
+        self.folder.data_file_bytes().values().sum()
     }
 
     fn path(&self) -> PathBuf {
@@ -87,13 +99,13 @@ async fn each_checkpoint_writes_only_what_is_new_and_the_folder_levels_off() {
     }
 }
 
-/// Those of a table of many serial numbers.
+/// Those of a table of many serial numbers, each beside a random one.
 fn pages() -> (TraceId, Vec<Arc<Page>>) {
-    const ROWS: usize = 1_000_000;
+    const ROWS: usize = 4_000_000;
     let table = Table {
         id: TableId(1),
         name: String::new(),
-        fields: vec![Field { name: String::new(), ty: Type::Int8, nullable: false }],
+        fields: vec![Field { name: String::new(), ty: Type::Int8, nullable: false }; 2],
         key: vec![0],
         append_only: false,
         event_time: None,
@@ -108,7 +120,8 @@ fn pages() -> (TraceId, Vec<Arc<Page>>) {
     let mut engine = Engine::start(Shape::alone(1), Vec::new(), move |report| drop(sender.send(report)));
     engine.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
     engine.send(Command::Install { graph, tables, views: Vec::new() });
-    let batches = vec![(TableId(1), Op::Upsert, Chunk::new(vec![rows.into()], vec![1; ROWS]))];
+    let noise = Vec::from_iter(rows.iter().map(|row| row.wrapping_mul(0x5851_f42d_4c95_7f2d)));
+    let batches = vec![(TableId(1), Op::Upsert, Chunk::new(vec![rows.into(), noise.into()], vec![1; ROWS]))];
     engine.send(Command::Tick { time: CommitTime(2), batches });
     engine.send(Command::Checkpoint { views: Vec::new() });
     let state =
@@ -117,28 +130,69 @@ fn pages() -> (TraceId, Vec<Arc<Page>>) {
     (trace, runs.iter().flat_map(|run| run.pages()).cloned().collect())
 }
 
+fn encoded(pages: &[Arc<Page>]) -> Vec<u8> {
+    postcard::to_stdvec(&Sheaf::new(pages.to_vec())).unwrap()
+}
+
 #[tokio::test]
 async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_again() {
     let (mut bench, (trace, mut pages), mut first_bytes) = (Bench::new(), pages(), None);
     fs::create_dir(bench.path()).unwrap();
     for (time, left_out) in [(1, 0), (2, 100), (3, 0), (4, 300)] {
         pages.remove(left_out);
-        let (mut run, id, before) = (Run::new(&Memory::unbounded()), part(time, CELL, 0), bench.files());
-        pages.iter().for_each(|page| run.push_page(page.clone()));
-        let workers = vec![WorkerState { traces: vec![(trace, vec![Arc::new(run)])], ..WorkerState::default() }];
-        bench.ledger.save(&bench.folder, id, Part { workers, head: None }).unwrap();
+        let (before, id) = (bench.files(), bench.save_pages(time, trace, &pages));
         let written = bytes(bench.files().difference(&before));
         assert!(time == 1 || written < first_bytes.unwrap() / 5, "{written} bytes of {first_bytes:?}");
         first_bytes.get_or_insert(written);
 
         let loading = Loading::begin(bench.folder.read(id).await.unwrap(), id).await.unwrap();
-        let (loaded, ledger) = loading.finish(Memory::unbounded()).await.unwrap();
+        let (loaded, ledger) = loading.finish(Memory::unbounded(), bench.folder.clone()).await.unwrap();
         let loaded = loaded.workers[0].traces[0].1[0].pages().to_vec();
-        assert_eq!(postcard::to_stdvec(&loaded).unwrap(), postcard::to_stdvec(&pages).unwrap());
+        assert!(encoded(&loaded) == encoded(&pages));
         if time == 2 {
             (pages, bench.ledger) = (loaded, ledger);
         }
     }
+}
+
+/// There is nowhere to spill to, so whatever leaves memory can only be in the checkpoint.
+#[tokio::test]
+async fn cold_pages_are_read_from_the_checkpoint_even_after_it_is_swept() {
+    let (mut bench, (trace, pages)) = (Bench::new(), pages());
+    let saved = bench.save_pages(1, trace, &pages);
+    let memory = Memory::new(100_000, "/no/such/folder".into());
+    let loading = Loading::begin(bench.folder.read(saved).await.unwrap(), saved).await.unwrap();
+    let (loaded, ledger) = loading.finish(memory.clone(), bench.folder.clone()).await.unwrap();
+    let run = loaded.workers[0].traces[0].1[0].clone();
+    assert!(memory.used_bytes() < run.bytes() / 2, "{} of {} bytes are in memory", memory.used_bytes(), run.bytes());
+
+    let (expected, few) = (encoded(&pages), run.pages()[..64].to_vec());
+    drop(pages);
+    bench.ledger = ledger;
+    for (time, pages) in [(2, &run.pages()[..1500]), (3, &run.pages()[..1500]), (4, &few), (5, &few)] {
+        bench.save_pages(time, trace, pages);
+        assert!(encoded(run.pages()) == expected);
+    }
+}
+
+#[tokio::test]
+async fn pages_that_nobody_needs_are_punched_out_but_not_from_under_a_reader() {
+    let (mut bench, (trace, mut pages)) = (Bench::new(), pages());
+    let (first, expected) = (bench.save_pages(1, trace, &pages), encoded(&pages));
+    let (whole_bytes, pieces) = (bench.data_bytes(), bench.folder.read(first).await.unwrap());
+    pages.truncate(pages.len() / 5 * 3);
+    (2..5).for_each(|time| _ = bench.save_pages(time, trace, &pages));
+    let loading = Loading::begin(pieces, first).await.unwrap();
+    let (loaded, ledger) = loading.finish(Memory::unbounded(), bench.folder.clone()).await.unwrap();
+    assert!(encoded(loaded.workers[0].traces[0].1[0].pages()) == expected);
+
+    drop((loaded, ledger));
+    // The reader lets go on a thread of its own.
+    let is_punched = |time| {
+        bench.save_pages(time, trace, &pages);
+        bench.data_bytes() < whole_bytes / 4 * 3
+    };
+    assert!((5..1000).any(is_punched));
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
-//! Holds the rows of evicted pages.
+//! Holds the rows of evicted pages that no checkpoint has saved yet, and reads back those and the others.
 //!
 //! The blocks of a page that is gone are used for another of its size, or punched out of their file once too many lie
 //! unused. Files have no names and die with the process: it is checkpoints that make state durable. The system is told
-//! not to cache them, since what is worth having in memory is kept there within the budget.
+//! not to cache either kind, since what is worth having in memory is kept there within the budget.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -12,13 +12,14 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use deltaflow_model::Packed;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
-const BLOCK_BYTES: usize = 4096;
+use super::sheaf::Lease;
+
+const BLOCK_BYTES: u64 = 4096;
 const FILE_BYTES: u64 = 1 << 30;
 const MOST_UNUSED_BYTES: u64 = 128 << 20;
 
@@ -33,9 +34,10 @@ pub(super) struct Disk {
 /// What takes too long for a worker to do.
 #[derive(Debug, Default)]
 struct Chores {
+    /// Files that have been written to or read through, and so are in the system's cache.
     unsynced: Vec<Arc<File>>,
-    /// What has been read, and so is in the system's cache.
-    cached: Vec<(Arc<File>, u64, usize)>,
+    /// Likewise, the blocks of single pages.
+    cached: Vec<(Arc<File>, Range<u64>)>,
     /// Offsets, by the size of what is unused there.
     unused: BTreeMap<u64, Vec<(Arc<File>, u64)>>,
 }
@@ -47,7 +49,13 @@ pub(super) struct Spilled {
     offset: u64,
     bytes: usize,
     checksum: u64,
-    chores: Arc<Mutex<Chores>>,
+    owner: Owner,
+}
+
+#[derive(Debug)]
+enum Owner {
+    Disk(Arc<Mutex<Chores>>),
+    Checkpoint { _lease: Arc<Lease> },
 }
 
 impl Disk {
@@ -55,19 +63,23 @@ impl Disk {
         Self { folder, open: Mutex::new(None), chores: Arc::default() }
     }
 
-    pub(super) fn write(&self, rows: &Packed) -> Option<Spilled> {
-        let mut bytes = postcard::to_stdvec(rows).expect("rows are plain data");
+    pub(super) fn write(&self, mut rows: Vec<u8>) -> Option<Spilled> {
+        let (bytes, checksum) = (rows.len(), xxh3_64(&rows));
         // To write part of a block, the system would first read it.
-        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-        let (file, offset) = self.reserve(bytes.len() as u64)?;
-        let chores = Arc::clone(&self.chores);
-        let spilled = Spilled { file, offset, bytes: bytes.len(), checksum: xxh3_64(&bytes), chores };
-        spilled.file.write_all_at(&bytes, offset).ok()?;
+        rows.resize(bytes.next_multiple_of(BLOCK_BYTES as usize), 0);
+        let (file, offset) = self.reserve(rows.len() as u64)?;
+        let spilled = Spilled { file, offset, bytes, checksum, owner: Owner::Disk(Arc::clone(&self.chores)) };
+        spilled.file.write_all_at(&rows, offset).ok()?;
+        self.uncache(&spilled);
+        Some(spilled)
+    }
+
+    /// Sees that the system soon drops what it has cached of the file that holds `spilled`.
+    pub(super) fn uncache(&self, spilled: &Spilled) {
         let unsynced = &mut self.chores.lock().unsynced;
-        if !unsynced.iter().any(|file| Arc::ptr_eq(file, &spilled.file)) {
+        if !unsynced.iter().rev().any(|file| Arc::ptr_eq(file, &spilled.file)) {
             unsynced.push(Arc::clone(&spilled.file));
         }
-        Some(spilled)
     }
 
     /// Gives back to the system the memory and the blocks that the files no longer need. Nothing is lost if it won't
@@ -79,8 +91,8 @@ impl Disk {
             let _ = fadvise(&file, 0, None, Advice::DontNeed);
         }
         let cached = std::mem::take(&mut self.chores.lock().cached);
-        for (file, offset, bytes) in cached {
-            let _ = fadvise(&file, offset, NonZero::new(bytes as u64), Advice::DontNeed);
+        for (file, Range { start, end }) in cached {
+            let _ = fadvise(&file, start, NonZero::new(end - start), Advice::DontNeed);
         }
         let mut unused = self.chores.lock().take_surplus();
         unused.sort_by_key(|(file, blocks)| (Arc::as_ptr(file), blocks.start));
@@ -125,22 +137,33 @@ impl Chores {
 }
 
 impl Spilled {
-    /// If the disk has lost the rows, the worker fails, and its cell starts again from a checkpoint.
-    pub(super) fn read(&self) -> Packed {
-        let mut bytes = vec![0; self.bytes];
-        self.file.read_exact_at(&mut bytes, self.offset).expect("spilled state can be read back");
-        self.chores.lock().cached.push((Arc::clone(&self.file), self.offset, self.bytes));
-        assert!(xxh3_64(&bytes) == self.checksum, "spilled state was damaged on disk");
-        postcard::from_bytes(&bytes).expect("spilled rows are as they were written")
+    pub(super) fn leased(lease: &Arc<Lease>, offset: u64, bytes: usize, checksum: u64) -> Self {
+        let owner = Owner::Checkpoint { _lease: Arc::clone(lease) };
+        Self { file: Arc::clone(&lease.file), offset, bytes, checksum, owner }
+    }
+
+    /// If the disk has lost the rows, the worker fails, and its cell starts again from a checkpoint that is sound.
+    pub(super) fn read(&self, disk: &Disk) -> Vec<u8> {
+        let mut rows = vec![0; self.bytes];
+        self.file.read_exact_at(&mut rows, self.offset).expect("spilled state can be read back");
+        disk.chores.lock().cached.push((Arc::clone(&self.file), self.blocks()));
+        assert!(xxh3_64(&rows) == self.checksum, "spilled state was damaged on disk");
+        rows
     }
 
     pub(super) fn prefetch(&self) {
         let _ = fadvise(&self.file, self.offset, NonZero::new(self.bytes as u64), Advice::WillNeed);
     }
+
+    fn blocks(&self) -> Range<u64> {
+        self.offset / BLOCK_BYTES * BLOCK_BYTES..(self.offset + self.bytes as u64).next_multiple_of(BLOCK_BYTES)
+    }
 }
 
 impl Drop for Spilled {
     fn drop(&mut self) {
-        self.chores.lock().unused.entry(self.bytes as u64).or_default().push((Arc::clone(&self.file), self.offset));
+        if let (Owner::Disk(chores), Range { start, end }) = (&self.owner, self.blocks()) {
+            chores.lock().unused.entry(end - start).or_default().push((Arc::clone(&self.file), start));
+        }
     }
 }

@@ -65,6 +65,10 @@ impl Memory {
         self.used_bytes.load(Relaxed)
     }
 
+    pub(super) fn disk(&self) -> &Disk {
+        &self.disk
+    }
+
     pub(super) fn may_have_spilled(&self) -> bool {
         self.keeper.is_completed()
     }

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use deltaflow_model::{Chunk, Packed};
-use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use serde::{Deserialize, Serialize};
 
 use super::disk::{Disk, Spilled};
 use super::index::Index;
@@ -27,6 +27,8 @@ pub struct Page {
     /// How many of the rows have a negative diff, and how many have none.
     pub(super) retractions: usize,
     pub(super) replacements: usize,
+    /// A [`Sheaf`](super::Sheaf) encodes these apart.
+    #[serde(skip)]
     rows: Rows,
     /// What it is charged to, once it is in a run.
     #[serde(skip)]
@@ -37,11 +39,11 @@ pub struct Page {
 }
 
 /// In memory, on disk, or both.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Rows {
     bytes: usize,
     held: RwLock<Option<Packed>>,
-    spilled: OnceLock<Spilled>,
+    spilled: Mutex<Option<Arc<Spilled>>>,
 }
 
 impl Page {
@@ -60,6 +62,11 @@ impl Page {
         }
     }
 
+    pub(super) fn with_rows(mut self, rows: Packed) -> Self {
+        self.rows = rows.into();
+        self
+    }
+
     /// Charges the page to `memory`, unless it was charged before.
     pub(super) fn settle(self: &Arc<Self>, memory: &Arc<Memory>) {
         if self.memory.get().is_none() {
@@ -72,26 +79,42 @@ impl Page {
     /// The rows, which stay in memory for at least as long as they are borrowed.
     #[inline]
     pub(super) fn rows(self: &Arc<Self>) -> MappedRwLockReadGuard<'_, Packed> {
-        let memory = self.memory.get().expect("a page is read through its run");
+        let memory = self.memory();
         self.used_at.store(memory.clock(), Relaxed);
-        let held = RwLockReadGuard::try_map(self.rows.held.read(), Option::as_ref).ok();
+        // A lookup may borrow a page twice, while the merger waits to find that it has been brought back.
+        let held = RwLockReadGuard::try_map(self.rows.held.read_recursive(), Option::as_ref).ok();
         held.unwrap_or_else(|| self.bring_back(memory))
     }
 
     /// Has the disk start on the rows, if only it has them, so that many reads can overlap.
     #[inline]
     pub(super) fn prefetch(&self) {
-        if let Some(spilled) = self.rows.spilled.get().filter(|_| !self.is_in_memory()) {
-            spilled.prefetch();
+        if !self.is_in_memory() {
+            self.rows.on_disk().prefetch();
         }
+    }
+
+    /// The rows as a disk holds them.
+    pub(super) fn encoded_rows(&self) -> Vec<u8> {
+        let held = self.rows.held.read().as_ref().map(encode);
+        held.unwrap_or_else(|| self.rows.on_disk().read(self.memory().disk()))
+    }
+
+    /// Notes that the rows are in this `place`, and gives up any other that they had on disk.
+    pub(super) fn move_to(&self, place: Spilled) {
+        if let Some(memory) = self.memory.get().filter(|memory| memory.may_have_spilled()) {
+            memory.disk().uncache(&place);
+        }
+        *self.rows.spilled.lock() = Some(Arc::new(place));
     }
 
     /// Leaves the rows to the `disk`, and says how many bytes that freed. It fails if they are being read, or the disk
     /// won't have them.
     pub(super) fn evict(&self, disk: &Disk) -> Option<usize> {
-        if self.rows.spilled.get().is_none() {
-            let spilled = disk.write(self.rows.held.try_read()?.as_ref()?)?;
-            self.rows.spilled.get_or_init(|| spilled);
+        if self.rows.spilled.lock().is_none() {
+            let encoded = encode(self.rows.held.try_read()?.as_ref()?);
+            let spilled = disk.write(encoded)?;
+            self.rows.spilled.lock().get_or_insert(Arc::new(spilled));
         }
         self.rows.held.try_write()?.take().map(|_| self.rows.bytes)
     }
@@ -113,11 +136,17 @@ impl Page {
         self.rows.bytes
     }
 
+    #[inline]
+    fn memory(&self) -> &Arc<Memory> {
+        self.memory.get().expect("a page is read through its run")
+    }
+
     #[cold]
     fn bring_back(self: &Arc<Self>, memory: &Arc<Memory>) -> MappedRwLockReadGuard<'_, Packed> {
         let mut held = self.rows.held.write();
         if held.is_none() {
-            *held = Some(self.rows.read_back());
+            let encoded = self.rows.on_disk().read(memory.disk());
+            *held = Some(postcard::from_bytes(&encoded).expect("spilled rows are as they were written"));
             memory.admit(self, self.rows.bytes);
         }
         RwLockReadGuard::map(RwLockWriteGuard::downgrade(held), |held| held.as_ref().expect("they were just read"))
@@ -132,29 +161,17 @@ impl Drop for Page {
 }
 
 impl Rows {
-    fn read_back(&self) -> Packed {
-        self.spilled.get().expect("rows that are not in memory are on disk").read()
+    fn on_disk(&self) -> Arc<Spilled> {
+        self.spilled.lock().clone().expect("rows that are not in memory are on disk")
     }
 }
 
 impl From<Packed> for Rows {
     fn from(rows: Packed) -> Self {
-        Self { bytes: rows.heap_bytes(), held: RwLock::new(Some(rows)), spilled: OnceLock::new() }
+        Self { bytes: rows.heap_bytes(), held: RwLock::new(Some(rows)), spilled: Mutex::default() }
     }
 }
 
-/// Saving rows is no use of them, so it neither brings them back nor keeps them here.
-impl Serialize for Rows {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if let Some(rows) = &*self.held.read() {
-            return rows.serialize(serializer);
-        }
-        self.read_back().serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Rows {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Packed::deserialize(deserializer).map(Self::from)
-    }
+fn encode(rows: &Packed) -> Vec<u8> {
+    postcard::to_io(rows, Vec::with_capacity(rows.heap_bytes() + 256)).expect("rows are plain data")
 }

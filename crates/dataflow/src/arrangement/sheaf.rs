@@ -1,0 +1,101 @@
+//! Neighbouring pages in the form in which a checkpoint saves them.
+//!
+//! Each page's rows are encoded just as they would be to spill them. So once a sheaf is in a file, its pages can leave
+//! memory without being written again, and a cold page is saved without being decoded.
+
+use std::fs::File;
+use std::sync::{Arc, Weak};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::disk::Spilled;
+use super::page::Page;
+
+pub struct Sheaf {
+    pub pages: Vec<Arc<Page>>,
+    pub contents: Contents,
+    /// For each page, all but its rows, and then those. Empty in a sheaf that was decoded.
+    bytes: Vec<u8>,
+}
+
+/// Where each page's rows are in a sheaf's encoding. It doesn't keep the pages alive.
+#[derive(Clone, Default)]
+pub struct Contents(Vec<Entry>);
+
+#[derive(Clone)]
+struct Entry {
+    page: Weak<Page>,
+    /// How far before the end of the encoding they begin, since what comes ahead of a sheaf is not known here.
+    from_end: usize,
+    bytes: usize,
+    checksum: u64,
+}
+
+/// The right to read a sheaf from a file. Whoever grants it leaves those bytes alone until it is dropped.
+#[derive(Debug)]
+pub struct Lease {
+    pub file: Arc<File>,
+    /// Where the sheaf's encoding ends.
+    pub end: u64,
+}
+
+impl Sheaf {
+    /// Saving rows is no use of them, so it neither brings them back into memory nor keeps them there.
+    pub fn new(pages: Vec<Arc<Page>>) -> Self {
+        pages.iter().for_each(|page| page.prefetch());
+        let mut bytes = Vec::with_capacity(pages.iter().map(|page| page.index_bytes() + page.row_bytes()).sum());
+        let mut entries = Vec::with_capacity(pages.len());
+        for page in &pages {
+            let rows = page.encoded_rows();
+            bytes = postcard::to_io(&(page, rows.len()), bytes).expect("a page is plain data");
+            entries.push(Entry::new(page, bytes.len(), &rows));
+            bytes.extend(rows);
+        }
+        entries.iter_mut().for_each(|entry| entry.from_end = bytes.len() - entry.from_end);
+        Self { pages, contents: Contents(entries), bytes }
+    }
+
+    fn decode(mut rest: &[u8]) -> Option<Self> {
+        let (mut pages, mut entries) = (Vec::new(), Vec::new());
+        while !rest.is_empty() {
+            let ((page, row_bytes), after) = postcard::take_from_bytes::<(Page, usize)>(rest).ok()?;
+            let rows;
+            (rows, rest) = after.split_at_checked(row_bytes)?;
+            let page = Arc::new(page.with_rows(postcard::from_bytes(rows).ok()?));
+            entries.push(Entry::new(&page, after.len(), rows));
+            pages.push(page);
+        }
+        Some(Self { pages, contents: Contents(entries), bytes: Vec::new() })
+    }
+}
+
+impl Contents {
+    /// Has the pages read their rows from the `lease` from now on, whenever those are not in memory.
+    pub fn refer_to(&self, lease: &Arc<Lease>) {
+        for &Entry { ref page, from_end, bytes, checksum } in &self.0 {
+            if let Some(page) = page.upgrade() {
+                page.move_to(Spilled::leased(lease, lease.end - from_end as u64, bytes, checksum));
+            }
+        }
+    }
+}
+
+impl Entry {
+    fn new(page: &Arc<Page>, from_end: usize, rows: &[u8]) -> Self {
+        Self { page: Arc::downgrade(page), from_end, bytes: rows.len(), checksum: xxh3_64(rows) }
+    }
+}
+
+impl Serialize for Sheaf {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for Sheaf {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::decode(Deserialize::deserialize(deserializer)?)
+            .ok_or_else(|| serde::de::Error::custom("a page is malformed"))
+    }
+}
