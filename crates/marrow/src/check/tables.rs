@@ -28,14 +28,13 @@ pub(super) struct Joined<'a> {
 impl Tables {
     pub(super) fn replay(traffic: &Traffic, ledger: &[Applied], time: u64) -> Self {
         let mut tables = Self { now: micros(time), ..Self::default() };
+        let expired_by = |retention_s: u32| micros(time) - Micros::from(retention_s) * SECOND;
         let stamped = ledger.iter().filter(|entry| entry.receipt.stamp <= time);
         for entry in stamped.sorted_by_key(|entry| (entry.receipt.stamp, entry.receipt.order)) {
             let refused = entry.receipt.refused.iter().map(|refused| refused.row).collect();
-            tables.apply(traffic.rows(&entry.dispatch), &refused);
+            tables.apply(traffic.rows(&entry.dispatch), &refused, expired_by(traffic.schema.retention_s));
         }
 
-        let expired_by = |retention_s: u32| micros(time) - Micros::from(retention_s) * SECOND;
-        tables.scans.retain(|scan| scan.scanned_at > expired_by(traffic.schema.retention_s));
         tables.manifests.retain(|_, manifest| manifest.created_at > expired_by(traffic.schema.manifest_retention_s()));
 
         let recency = |scan: &Scan| (scan.scanned_at, scan.device_id, scan.hub_id, scan.kind.name());
@@ -56,7 +55,7 @@ impl Tables {
         Some(Joined { scan, manifest, route: self.routes.get(&manifest.route_id)? })
     }
 
-    fn apply(&mut self, rows: Rows, refused: &HashSet<usize>) {
+    fn apply(&mut self, rows: Rows, refused: &HashSet<usize>, scans_expired_by: Micros) {
         match rows {
             Rows::Hubs(hubs) => self.hubs.extend(accepted(hubs, refused).map(|hub| (hub.hub_id, hub))),
             Rows::Routes(routes) => self.routes.extend(accepted(routes, refused).map(|route| (route.route_id, route))),
@@ -66,7 +65,9 @@ impl Tables {
                     self.manifests.remove(&parcel);
                 }
             }
-            Rows::Scans(scans) => self.scans.extend(accepted(scans, refused)),
+            Rows::Scans(scans) => {
+                self.scans.extend(accepted(scans, refused).filter(|scan| scan.scanned_at > scans_expired_by))
+            }
         }
     }
 }
