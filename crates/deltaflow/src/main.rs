@@ -36,6 +36,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Until its size is known. Merely finding that out would take three of them, for good.
+    process::use_huge_pages(false);
     let command = Command::parse();
     // These two speak to the terminal themselves, and routine news would get in their way.
     let logging =

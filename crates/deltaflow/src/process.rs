@@ -39,9 +39,11 @@ pub fn run(logging: &str, size: Size, command: impl Future<Output = anyhow::Resu
     allow_many_connections();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     match size {
-        Size::Usual => runtime.worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS)),
+        Size::Usual => {
+            use_huge_pages(true);
+            runtime.worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS))
+        }
         Size::Small { is_crowded } => {
-            shun_huge_pages();
             if is_crowded {
                 // A tick wakes them all at once, and neither the log nor a client must queue behind them.
                 rustix::process::nice(NICEST).ok();
@@ -83,9 +85,9 @@ pub fn explain(Error { message, detail, hint, .. }: Error) -> anyhow::Error {
 
 /// The allocator gives every thread huge pages of its own. That pays in a worker, but not where many threads each hold
 /// a few bytes in passing. See `journal/cluster-faults.md`.
-pub fn shun_huge_pages() {
+pub fn use_huge_pages(is_wanted: bool) {
     #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(true).ok();
+    rustix::thread::disable_transparent_huge_pages(!is_wanted).ok();
 }
 
 fn start_logging(default: &str) {

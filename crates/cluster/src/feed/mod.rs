@@ -24,7 +24,7 @@ pub use self::subscription::{Advance, Subscription};
 pub use self::update::Update;
 pub(crate) use self::view::News;
 pub use self::view::View;
-use crate::threads::spawn_vital;
+use crate::threads::blocking;
 
 const TIDY_EVERY: Duration = Duration::from_millis(500);
 
@@ -47,11 +47,11 @@ impl Feed {
         Self::several(1).remove(0)
     }
 
-    /// One thread keeps them all tidy, for as long as they all last.
+    /// One task keeps them all tidy, for as long as they all last.
     pub(crate) fn several(count: usize) -> Vec<Self> {
         let feeds = Vec::from_iter((0..count).map(|_| Self(Arc::default())));
         let listings = Vec::from_iter(feeds.iter().map(|feed| Arc::downgrade(&feed.0)));
-        spawn_vital("feed-keeper", move || keep_tidy(&listings));
+        tokio::spawn(keep_tidy(listings));
         feeds
     }
 
@@ -108,14 +108,14 @@ impl Listing {
     }
 }
 
-/// Runs on a thread of its own, so that summing up a large view delays no tick.
-fn keep_tidy(listings: &[Weak<watch::Sender<Listing>>]) {
-    loop {
-        for listing in listings {
-            let Some(views) = listing.upgrade().map(|listing| listing.borrow().views.clone()) else { return };
-            views.values().for_each(|view| view.tidy());
+/// Each round runs on a thread of its own, so that summing up a large view delays no tick, and none is kept between.
+async fn keep_tidy(listings: Vec<Weak<watch::Sender<Listing>>>) {
+    let views_of = |listing: &Weak<watch::Sender<Listing>>| Some(listing.upgrade()?.borrow().views.clone());
+    while let Some(views) = listings.iter().map(views_of).collect::<Option<Vec<_>>>() {
+        if views.iter().any(|views| !views.is_empty()) {
+            blocking(move || views.iter().flat_map(|views| views.values()).for_each(|view| view.tidy())).await;
         }
-        std::thread::sleep(TIDY_EVERY);
+        tokio::time::sleep(TIDY_EVERY).await;
     }
 }
 

@@ -76,7 +76,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     tracing::info!("starting {name} of cluster {} at {address}", roster.name);
 
     if matches!(name.role, Role::Store | Role::Sequencer) {
-        process::shun_huge_pages();
+        process::use_huge_pages(false);
     }
 
     let node = Node { number: name.number, address, data, config, roster };
