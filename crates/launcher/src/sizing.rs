@@ -9,8 +9,8 @@ pub(crate) const PAIR: usize = 2;
 const MOST_SQUADS: usize = 50;
 /// A failure costs a whole cell its place, so cells are kept this small for as long as there may be more squads.
 const PROCESSES_PER_CELL: usize = 4;
-/// Timely takes two threads for each other process of the cell, so beyond this a worker has over twenty.
-const SMALL_CELL: usize = 8;
+/// For each other process of the cell, timely takes two threads and in time 4 MB. This keeps a leader within 20 and 64.
+const SMALL_CELL: usize = 7;
 /// Beyond so many squads, it pays to have a fifth of them merge for the others, who then write to those alone.
 const MOST_EQUAL_SQUADS: usize = 16;
 const SQUADS_A_MERGER: usize = 5;

@@ -45,8 +45,8 @@ fn a_thousand_nodes_make_few_enough_squads_that_each_may_talk_to_all() {
     let roster = roster("--nodes 1000").unwrap();
     let (squad, others) = (roster.workers.len().div_ceil(roster.squads()), 1000 - roster.workers.len());
     assert!(2 * (roster.squads() - 1) + squad + others <= 128);
-    assert_eq!(roster.processes_per_cell(), 8);
-    assert!(2 * roster.squads() * roster.processes_per_cell() >= 800, "most workers are in cells");
+    assert_eq!(roster.processes_per_cell(), 7);
+    assert!(2 * roster.squads() * roster.processes_per_cell() >= 700, "most workers are in cells");
 }
 
 #[test]
