@@ -27,11 +27,11 @@ use fastrand::Rng;
 
 pub use crate::check::{Verdict, check, expected_rows};
 use crate::faults::{FAULTS, Nemesis};
-use crate::load::Load;
+use crate::load::{Credentials, Load};
 use crate::record::{Event, Recorder};
 pub use crate::record::{Promise, Violation};
 pub use crate::system::Shape;
-use crate::system::System;
+use crate::system::{System, TOKEN};
 
 /// How long anything may take before it counts as never. Speed is the benchmark's business.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -48,6 +48,12 @@ pub struct Options {
     /// That engine's token
     #[arg(long, conflicts_with = "bin")]
     pub token: Option<String>,
+    /// The certificate of whoever signed its own, if it uses TLS
+    #[arg(long, value_name = "FILE", conflicts_with = "bin")]
+    pub authority: Option<PathBuf>,
+    /// Starts the engine with TLS and a token, and keeps issuing and revoking others
+    #[arg(long, conflicts_with = "http")]
+    pub secure: bool,
     #[arg(long, value_enum, default_value = "cluster")]
     pub shape: Shape,
     /// Adds the faults of the network. Needs root, `ip`, `nft` and `tc`
@@ -111,7 +117,11 @@ fn drive(options: &Options, folder: &Path, recorder: &Arc<Recorder>) -> Result<(
     let start = |binary| System::start(binary, folder, options);
     let mut system = options.bin.as_deref().map(start).transpose()?;
     let gateways = system.as_ref().map_or(&options.http, |system| &system.gateways).clone();
-    let load = Load::start(gateways, options.token.clone(), recorder.clone(), rng.fork(), options.rate)?;
+    let credentials = match &system {
+        Some(system) if options.secure => Credentials::new(Some(TOKEN.to_owned()), Some(&system.authority()))?,
+        _ => Credentials::new(options.token.clone(), options.authority.as_deref())?,
+    };
+    let load = Load::start(gateways, credentials, recorder.clone(), rng.fork(), options.rate)?;
     match &mut system {
         Some(system) => Nemesis::new(system, &load, recorder, rng).run(&options.faults, duration)?,
         None => thread::sleep(duration),

@@ -81,6 +81,11 @@ pub(crate) enum Event {
     },
     /// The numbers of all the transfers that took effect.
     Audited(Exchange),
+    /// A read with a token of the suite's own making.
+    Knocked {
+        has_right: bool,
+        exchange: Exchange,
+    },
     Fault {
         kind: String,
         nodes: Vec<String>,
@@ -181,7 +186,7 @@ pub struct Violation {
     pub what: String,
 }
 
-/// The six promises of `docs/promises.md`, and the two lesser ones that the other documents add up to.
+/// The promises of `docs/promises.md`, and the lesser ones that the other documents add up to.
 #[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Promise {
     KeptOnce,
@@ -192,6 +197,7 @@ pub enum Promise {
     History,
     Catalog,
     NoCrash,
+    Access,
 }
 
 impl std::fmt::Display for Violation {

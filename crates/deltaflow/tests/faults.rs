@@ -17,7 +17,7 @@ fn a_cluster_keeps_its_promises() {
 
 #[test]
 fn a_cluster_with_cells_of_several_processes_keeps_its_promises() {
-    keeps_its_promises(options(Shape::WideCluster, 3));
+    keeps_its_promises(Options { secure: true, ..options(Shape::WideCluster, 3) });
 }
 
 #[test]
@@ -49,6 +49,8 @@ fn options(shape: Shape, seed: u16) -> Options {
         bin: Some(env!("CARGO_BIN_EXE_deltaflow").into()),
         http: Vec::new(),
         token: None,
+        authority: None,
+        secure: false,
         shape,
         isolate: false,
         drives: false,

@@ -3,6 +3,7 @@
 //! One pass checks what can be told from the entries alone, and boils every answer down to a `Claim`. SQLite then
 //! works out the views at every time that any client was told of, and each claim is compared with that.
 
+mod access;
 mod answers;
 mod catalog;
 mod forward;
@@ -77,6 +78,7 @@ impl Checker {
         self.forward.see(&entry.event, &mut here);
         self.writes.see(&entry.event, &self.forward, self.is_cluster, &mut here);
         self.transactions.see(&entry.event, &mut here);
+        access::see(&entry.event, &mut here);
         self.catalog.see(&entry.event, &mut here);
         self.answers.see(&entry.event, &self.forward, &mut here);
         self.subscriptions.see(&entry.event, &mut self.forward, &mut self.answers, &mut here);

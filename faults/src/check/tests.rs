@@ -8,7 +8,7 @@ use crate::record::{Entry, Promise};
 const NOW: i64 = 1_800_000_000_000;
 
 /// A batch with one late row is acknowledged, resent, seen by a subscriber and read. Another follows. So do a
-/// read that fails for now, a transaction, and a read by the PostgreSQL protocol.
+/// read that fails for now, a transaction, a read by the PostgreSQL protocol, and one with a revoked token.
 fn honest() -> Vec<Value> {
     let name = |sequence| json!({"producer": "till", "sequence": sequence});
     let exchange =
@@ -39,6 +39,7 @@ fn honest() -> Vec<Value> {
         json!({"transferred": {"number": 7, "manner": "insert", "outcome": "committed"}}),
         json!({"audited": exchange(14, 200, json!({"rows": [[7]]}))}),
         json!({"read": {"view": "spenders", "how": "postgres", "exchange": exchange(15, 200, json!({"rows": both}))}}),
+        json!({"knocked": {"has_right": false, "exchange": exchange(16, 401, json!({}))}}),
     ]
 }
 
@@ -81,6 +82,7 @@ fn each_lie_is_caught() {
             json!([["Ann", 5]]),
             Promise::RightAnswer,
         ),
+        ("a revoked token is let in", 17, "/knocked/exchange/status", json!(200), Promise::Access),
         ("a refused commit counts", 14, "/transferred/outcome", json!({"refused": "40001"}), Promise::KeptOnce),
         ("a good commit is refused", 14, "/transferred/outcome", json!({"refused": "42601"}), Promise::Progress),
     ];

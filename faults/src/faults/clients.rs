@@ -1,14 +1,13 @@
 //! Faults that clients cause.
 
-use std::io::Write;
-use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
 
 use super::{ANY_ROLE, Nemesis};
-use crate::record::{Millis, Promise, Violation, clock};
+use crate::load::Stream;
+use crate::record::{Millis, Promise, Protocol, Violation, clock};
 use crate::schema::Table;
 use crate::{PATIENCE, stalled, wait_until};
 
@@ -35,12 +34,17 @@ pub(super) fn stop_reading(nemesis: &mut Nemesis) -> Result<()> {
     let view = format!("torrent_{}", clock());
     let query = "SELECT *, repeat('x', 100) AS padding FROM flood";
     execute(nemesis, &format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}"))?;
-    let mut connections = Vec::new();
-    for gateway in nemesis.load.gateways().iter().flat_map(|gateway| [gateway; 3]) {
-        let mut connection = TcpStream::connect(gateway)?;
-        write!(connection, "GET /v1/subscribe?views={view},roll,tills HTTP/1.1\r\nHost: {gateway}\r\n\r\n")?;
-        connections.push(connection);
-    }
+    let (views, wanted) = ([view.clone(), "roll".into(), "tills".into()], 3 * nemesis.load.gateways().len());
+    let _unread = nemesis.load.within_patience("subscriptions to open", async |mut client| {
+        let mut streams = Vec::new();
+        while streams.len() < wanted {
+            if let (_, Some(stream)) = Stream::open(&mut client, Protocol::Ndjson, &views, None).await {
+                streams.push(stream);
+                client.move_on();
+            }
+        }
+        streams
+    })?;
     nemesis.sleep(2_000..3_000);
     nemesis.load.await_progress("while a subscriber reads nothing")?;
     execute(nemesis, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}")).map(drop)

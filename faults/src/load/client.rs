@@ -24,7 +24,8 @@ pub(crate) struct Client {
 
 impl Client {
     pub(super) fn new(shared: Arc<Shared>, mut rng: Rng) -> Self {
-        let http = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs no set-up");
+        let http = reqwest::Client::builder().no_proxy().tls_backend_preconfigured(shared.credentials.tls.clone());
+        let http = http.build().expect("both use the same rustls");
         let least_wait = Duration::from_millis(700);
         Self { least_wait, gateway: rng.usize(..shared.gateways.len()), shared, rng, http, timeouts: 0 }
     }
@@ -46,8 +47,12 @@ impl Client {
     }
 
     pub(super) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("http://{}{path}", self.shared.gateways[self.gateway]));
-        self.shared.token.iter().fold(request, RequestBuilder::bearer_auth)
+        self.shared.credentials.token.iter().fold(self.anonymous_request(method, path), RequestBuilder::bearer_auth)
+    }
+
+    pub(super) fn anonymous_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let scheme = if self.shared.credentials.is_encrypted { "https" } else { "http" };
+        self.http.request(method, format!("{scheme}://{}{path}", self.shared.gateways[self.gateway]))
     }
 
     pub(crate) async fn get(&mut self, path: &str) -> Exchange {

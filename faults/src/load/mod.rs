@@ -2,12 +2,14 @@
 
 mod catalog;
 mod client;
+mod credentials;
 mod postgres;
 mod producer;
 mod reader;
 mod stream;
 mod subscriber;
 mod teller;
+mod warden;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::client::Client;
+pub(crate) use self::credentials::Credentials;
 pub(crate) use self::stream::Stream;
 use self::subscriber::Habit;
 use crate::record::{Event, Manner, Millis, Protocol, Reading, Recorder, Violation, clock};
@@ -43,7 +46,7 @@ pub(crate) struct Load {
 
 struct Shared {
     gateways: Vec<String>,
-    token: Option<String>,
+    credentials: Credentials,
     recorder: Arc<Recorder>,
     stop: CancellationToken,
     /// Starts at the clock, so that a second run on one cluster reuses no name.
@@ -59,14 +62,14 @@ impl Load {
     /// Makes the tables and views, then starts the clients.
     pub(crate) fn start(
         gateways: Vec<String>,
-        token: Option<String>,
+        credentials: Credentials,
         recorder: Arc<Recorder>,
         rng: Rng,
         rows_per_second: u32,
     ) -> Result<Self> {
         let shared = Arc::new(Shared {
             gateways,
-            token,
+            credentials,
             recorder,
             stop: CancellationToken::new(),
             next_number: AtomicU64::new(clock() as u64 * 1_000),
@@ -101,6 +104,9 @@ impl Load {
         load.runtime.spawn(reader::read_by_postgres(load.client()));
         for habit in [Habit::Faithful, Habit::Fresh, Habit::Rewinding, Habit::Sleepy] {
             load.runtime.spawn(subscriber::subscribe(load.client(), habit, &[Protocol::Postgres, Protocol::Events]));
+        }
+        if load.shared.credentials.token.is_some() {
+            load.runtime.spawn(warden::issue_and_revoke(load.client()));
         }
         Ok(load)
     }

@@ -2,11 +2,13 @@
 
 use serde_json::{Value, json};
 use tokio::time::timeout;
+use tokio_postgres::config::SslMode;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Config, Error, NoTls, Row};
+use tokio_postgres::{Config, Error, Row};
+use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Client;
+use super::{Client, Credentials};
 use crate::record::Exchange;
 
 /// Hangs up when it is dropped, even amid a statement.
@@ -21,8 +23,11 @@ impl Session {
         let (host, port) = client.shared.gateways[client.gateway].rsplit_once(':').expect("an address has a port");
         let mut config = Config::new();
         config.host(host).port(port.parse::<u16>().expect("a port is a number") + 1).user("deltaflow");
-        config.password(client.shared.token.as_deref().unwrap_or_default());
-        let (statements, connection) = timeout(client.time_limit(), config.connect(NoTls)).await.ok()?.ok()?;
+        let Credentials { token, is_encrypted, tls } = &client.shared.credentials;
+        config.password(token.as_deref().unwrap_or_default());
+        config.ssl_mode(if *is_encrypted { SslMode::Require } else { SslMode::Disable });
+        let connecting = config.connect(MakeRustlsConnect::new(tls.clone()));
+        let (statements, connection) = timeout(client.time_limit(), connecting).await.ok()?.ok()?;
         Some(Self { statements, _connection: AbortOnDropHandle::new(tokio::spawn(connection)) })
     }
 

@@ -26,6 +26,9 @@ pub use self::shape::Shape;
 use self::shim::Shim;
 use crate::{Options, PATIENCE, stalled, wait_until};
 
+/// The engine's own, if it is secured.
+pub(crate) const TOKEN: &str = "the-fault-suite-lets-itself-in";
+
 pub(crate) struct System {
     binary: PathBuf,
     folder: PathBuf,
@@ -35,6 +38,7 @@ pub(crate) struct System {
     server: Option<Child>,
     pub shape: Shape,
     pub is_isolated: bool,
+    is_secure: bool,
     pub shim: Shim,
     pub nodes: Vec<Node>,
     /// One for each node, or none at all.
@@ -60,11 +64,15 @@ impl System {
             server: None,
             shape: options.shape,
             is_isolated: options.isolate,
+            is_secure: options.secure,
             shim: Shim::install(folder)?,
             nodes: Vec::new(),
             drives: Vec::new(),
             gateways: Vec::new(),
         };
+        if options.secure {
+            run(system.command("launcher.log")?.arg("certify").arg(system.certificates()).arg("127.0.0.1"))?;
+        }
         ensure!(system.bring_up()?, "it did not start; see the logs in {}", folder.display());
         if options.drives {
             system.nodes.iter().for_each(Node::kill);
@@ -143,6 +151,18 @@ impl System {
         self.folder.join(name)
     }
 
+    pub(crate) fn authority(&self) -> PathBuf {
+        self.certificates().join("authority.pem")
+    }
+
+    fn certificates(&self) -> PathBuf {
+        self.folder.join("certificates")
+    }
+
+    fn tls_argument(&self) -> Option<String> {
+        self.is_secure.then(|| format!("--tls={}", self.certificates().display()))
+    }
+
     fn founding_arguments(&self) -> Vec<String> {
         let layout = self.shape.layout();
         let mut arguments = self.size_arguments(layout);
@@ -151,6 +171,7 @@ impl System {
         arguments.extend([format!("--memory={}", self.memory), format!("--base-port={}", self.base_port)]);
         arguments.extend(self.bucket.iter().map(|bucket| format!("--bucket={bucket}")));
         arguments.extend(self.is_isolated.then(|| "--isolate".to_owned()));
+        arguments.extend(self.tls_argument());
         arguments
     }
 
@@ -163,7 +184,7 @@ impl System {
         let mut serve = self.command("serve.log")?;
         let pg = format!("127.0.0.1:{}", self.base_port + 1);
         serve.args(["serve", "--workers", "3", "--http", &http, "--pg", &pg, "--data"]).arg(&data);
-        serve.args(["--memory", &self.memory]);
+        serve.args(["--memory", &self.memory]).args(self.tls_argument());
         let pid = self.server.insert(serve.spawn()?).id();
         (self.nodes, self.gateways) = (vec![Node::server(pid, data)], vec![http]);
         Ok(())
@@ -185,6 +206,7 @@ impl System {
         let log = File::options().create(true).append(true).open(self.folder.join(log))?;
         let mut command = Command::new(&self.binary);
         command.envs(self.shim.environment()).env_remove("DELTAFLOW_TOKEN").stdout(log.try_clone()?).stderr(log);
+        command.envs(self.is_secure.then_some(("DELTAFLOW_TOKEN", TOKEN)));
         Ok(command)
     }
 }
