@@ -65,6 +65,9 @@ pub struct Options {
     /// Has a cluster keep its rows under s3://BUCKET, in place of stores. The AWS_* variables say how to reach it
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
+    /// Adds a Kafka source and two sinks, with a broker that is run from the jars in this folder. Needs `java`
+    #[arg(long, value_name = "DIR", conflicts_with = "http")]
+    pub kafka: Option<PathBuf>,
     /// Only these faults [default: all that apply, but for lagging-view, lose-every-disk and lying-disks]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(FAULTS.iter().map(|fault| fault.name)))]
     pub faults: Vec<String>,
@@ -122,6 +125,9 @@ fn drive(options: &Options, folder: &Path, recorder: &Arc<Recorder>) -> Result<(
         _ => Credentials::new(options.token.clone(), options.authority.as_deref())?,
     };
     let load = Load::start(gateways, credentials, recorder.clone(), rng.fork(), options.rate)?;
+    if let Some(broker) = system.as_ref().and_then(|system| system.broker.as_ref()) {
+        load.connect(&broker.address)?;
+    }
     match &mut system {
         Some(system) => Nemesis::new(system, &load, recorder, rng).run(&options.faults, duration)?,
         None => thread::sleep(duration),

@@ -106,6 +106,8 @@ pub(crate) enum Reading {
     Query,
     /// `SELECT * FROM` the view by the PostgreSQL protocol, which doesn't say at what time it answers.
     Postgres,
+    /// The sum of what a sink has delivered, which may trail what others have been told.
+    Sunk,
 }
 
 /// What carries a subscription.

@@ -31,14 +31,15 @@ pub(crate) const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS postings (id int NOT NULL, amount bigint NOT NULL) WITH (append_only = true);
     CREATE TABLE IF NOT EXISTS inbox (till int NOT NULL, amount int NOT NULL);
     CREATE TABLE IF NOT EXISTS filed (till int NOT NULL, amount int NOT NULL);
+    CREATE TABLE IF NOT EXISTS records (lane int NOT NULL, n bigint NOT NULL);
     INSERT INTO accounts VALUES (0, 0), (1, 0), (2, 0) ON CONFLICT DO NOTHING;";
 
 /// Few, so that transactions collide.
 pub(crate) const ACCOUNTS: u32 = 3;
 
 pub(crate) const DROP_TABLES: &str = "
-    DROP TABLE IF EXISTS members, stock, sales, takings, flood, backlog, debits, refunds, accounts, postings, inbox, filed
-    CASCADE";
+    DROP TABLE IF EXISTS members, stock, sales, takings, flood, backlog, debits, refunds, accounts, postings, inbox, filed,
+      records CASCADE";
 
 pub(crate) const SQLITE_TABLES: &str = "
     CREATE TABLE members (name text PRIMARY KEY, club text, credit int);
@@ -129,7 +130,7 @@ const fn portable(name: &'static str, sql: &'static str) -> View {
 }
 
 /// The views that exist throughout. The others exist only as short-lived copies, which need operators of their own.
-pub(crate) const STANDING: &[View] = VIEWS.split_at(18).0;
+pub(crate) const STANDING: &[View] = VIEWS.split_at(19).0;
 
 /// The view that a row can break.
 pub(crate) const FALLIBLE: &str = "shares";
@@ -223,6 +224,12 @@ pub(crate) const VIEWS: &[View] = &[
         sql: "SELECT till, count(*) AS held, sum(amount) AS total
               FROM (SELECT till, amount FROM inbox UNION ALL SELECT till, amount FROM filed) everywhere GROUP BY till",
         sqlite: "SELECT till, count(*), sum(amount) FROM inbox GROUP BY till",
+    },
+    // A Kafka source fills this table, from partitions whose records count up from 0.
+    View {
+        name: "miscounted",
+        sql: "SELECT lane FROM records GROUP BY lane HAVING count(*) <> max(n) + 1 OR count(*) <> count(DISTINCT n)",
+        sqlite: "SELECT 1 WHERE false",
     },
     portable("unsold", "SELECT item FROM stock EXCEPT SELECT item FROM sales WHERE amount > 95"),
     portable(

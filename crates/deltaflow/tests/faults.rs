@@ -55,6 +55,7 @@ fn options(shape: Shape, seed: u16) -> Options {
         isolate: false,
         drives: false,
         bucket: None,
+        kafka: None,
         faults: Vec::new(),
         seed: seed.into(),
         seconds: 90,

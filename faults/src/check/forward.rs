@@ -18,6 +18,7 @@ impl Forward {
     pub(super) fn see(&mut self, event: &Event, here: &mut Place) {
         let (exchange, is_answer) = match event {
             Event::Read { how: Reading::AsOf(_), .. } => return,
+            Event::Read { how: Reading::Sunk, exchange, .. } => (exchange, false),
             Event::Read { exchange, .. } | Event::Listed(exchange) => (exchange, true),
             Event::Wrote { exchange, .. } | Event::Created { exchange, .. } | Event::Dropped { exchange, .. } => {
                 (exchange, false)

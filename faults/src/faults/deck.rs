@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{Nemesis, clients, disks, drives, laggard, networks, operators, processes};
+use super::{Nemesis, brokers, clients, disks, drives, laggard, networks, operators, processes};
 
 pub(crate) struct Fault {
     pub name: &'static str,
@@ -19,6 +19,7 @@ pub(super) enum Needs {
     DrivesInCluster,
     Cluster,
     Isolation,
+    Kafka,
     /// A cluster, and five minutes.
     LongRun,
 }
@@ -74,6 +75,9 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("blackout", Needs::Drives, 3, drives::black_out),
     fault("blackout-after-crash", Needs::Drives, 2, drives::black_out_after_crash),
     fault("blackout-after-repair", Needs::DrivesInCluster, 2, drives::black_out_after_repair),
+    fault("kill-broker", Needs::Kafka, 1, brokers::kill),
+    fault("pause-broker", Needs::Kafka, 1, brokers::pause),
+    fault("pause-connectors", Needs::Kafka, 2, brokers::pause_connectors),
     fault("rolling-restart", Needs::LongRun, 1, operators::restart_in_turn),
     fault("resize", Needs::Cluster, 1, operators::resize),
     fault("overload", Needs::Nothing, 1, clients::overload),

@@ -3,6 +3,7 @@
 //! Invariant: they stay within what `docs/faults.md` says is survived. Above all, a second disk is harmed only once
 //! the node that had the first says that it has caught up.
 
+mod brokers;
 mod clients;
 mod deck;
 mod disks;
@@ -93,6 +94,7 @@ impl<'a> Nemesis<'a> {
             Needs::Nothing => true,
             Needs::Drives => self.has_drives(),
             Needs::DrivesInCluster => self.has_drives() && self.is_cluster(),
+            Needs::Kafka => self.system.broker.is_some(),
             Needs::Cluster => self.is_cluster(),
             Needs::LongRun => self.is_cluster() && duration.as_secs() >= 300,
             Needs::Isolation => self.is_cluster() && self.system.is_isolated,

@@ -3,6 +3,7 @@
 mod catalog;
 mod client;
 mod credentials;
+mod kafka;
 mod postgres;
 mod producer;
 mod reader;
@@ -111,6 +112,16 @@ impl Load {
         Ok(load)
     }
 
+    /// Adds a source and sinks, and the clients at their other ends.
+    pub(crate) fn connect(&self, broker: &str) -> Result<()> {
+        self.within_patience("making the connectors", async |client| kafka::set_up(client, broker).await)??;
+        self.finishing.spawn_on(kafka::feed(self.client(), broker.to_owned()), self.runtime.handle());
+        for view in kafka::SUNK {
+            self.finishing.spawn_on(kafka::drain(self.client(), broker.to_owned(), view), self.runtime.handle());
+        }
+        Ok(())
+    }
+
     pub(crate) fn gateways(&self) -> &[String] {
         &self.shared.gateways
     }
@@ -157,7 +168,7 @@ impl Load {
     pub(crate) fn finish(&self) -> Result<(), Violation> {
         self.shared.stop.cancel();
         self.finishing.close();
-        self.within_patience("settling the last batches", async |_| self.finishing.wait().await)?;
+        self.within_patience("the last batches and records to be settled", async |_| self.finishing.wait().await)?;
         self.await_complete("at the end")?;
         self.within_patience("listing the transactions", teller::audit)?;
         self.within_patience("reading every view from every gateway", reader::read_everything)

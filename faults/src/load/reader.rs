@@ -59,6 +59,7 @@ pub(super) async fn read_once(client: &mut Client, view: &str, how: Reading) -> 
         Reading::AsOf(time) => client.get(&format!("/v1/views/{view}?as_of={time}")).await,
         Reading::Select => client.sql(&format!("SELECT * FROM {view}")).await,
         Reading::Query => client.sql(VIEWS[View::index_of(view)].sql).await,
+        Reading::Sunk => unreachable!("a sink is not asked"),
         Reading::Postgres => match Session::open(client).await {
             Some(session) => session.query(client, &format!("SELECT * FROM {view}")).await,
             None => client.begin(),

@@ -2,6 +2,7 @@
 //!
 //! Invariant: it signals only processes that it started, and they are all gone once it is dropped.
 
+mod broker;
 pub(crate) mod disk;
 mod drive;
 pub(crate) mod network;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 
+use self::broker::Broker;
 use self::drive::Drive;
 pub(crate) use self::process::{Node, Stray};
 pub(crate) use self::shape::Layout;
@@ -40,6 +42,7 @@ pub(crate) struct System {
     pub is_isolated: bool,
     is_secure: bool,
     pub shim: Shim,
+    pub broker: Option<Broker>,
     pub nodes: Vec<Node>,
     /// One for each node, or none at all.
     pub drives: Vec<Rc<Drive>>,
@@ -66,6 +69,7 @@ impl System {
             is_isolated: options.isolate,
             is_secure: options.secure,
             shim: Shim::install(folder)?,
+            broker: None,
             nodes: Vec::new(),
             drives: Vec::new(),
             gateways: Vec::new(),
@@ -79,6 +83,12 @@ impl System {
             let install = |node: &Node| Drive::install(&node.data).map(Rc::new);
             system.drives = system.nodes.iter().map(install).collect::<Result<_>>()?;
             ensure!(system.bring_up()?, "it did not start on its drives; see the logs in {}", folder.display());
+        }
+        if let Some(jars) = &options.kafka {
+            // Isolated nodes reach this machine at the first address of their network.
+            let network = system.nodes[0].address.rsplit_once('.').map_or("127.0.0", |(network, _)| network);
+            system.broker =
+                Some(Broker::install(jars, folder.join("broker"), &format!("{network}.1"), options.base_port + 148)?);
         }
         Ok(system)
     }
