@@ -9,6 +9,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} doesn't answer" }
       - alert: LogStalled
         expr: max(delta(deltaflow_commit_time_milliseconds[1m])) < 30000
+        for: 30s # or it would fire at the second scrape, when there has been no minute to look back on
         labels: { severity: critical }
         annotations: { summary: "The log has stood still for half of the last minute" }
       - alert: AnswersLate

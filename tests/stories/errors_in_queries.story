@@ -206,7 +206,7 @@ HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
 
 SELECT array_agg(1.5) FROM hubs
 ---
-ERROR:  an array of numeric(11,1) is not supported [not_supported]
+ERROR:  an array of numeric is not supported [not_supported]
 HINT:   Cast the elements to text or float8, or use jsonb.
 
 SELECT * FROM string_to_table('a b', ' ')

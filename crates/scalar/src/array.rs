@@ -35,7 +35,7 @@ pub fn elements(mut array: &[u8], ty: Type) -> impl Iterator<Item = ValueRef<'_>
 /// The type of an array of `element`.
 pub fn type_of(element: Type) -> Result<Type> {
     element.array().ok_or_else(|| {
-        Error::new(Code::NotSupported, format!("an array of {element} is not supported"))
+        Error::new(Code::NotSupported, format!("an array of {} is not supported", postgres::unconstrained(element)))
             .with_hint("Cast the elements to text or float8, or use jsonb.")
     })
 }

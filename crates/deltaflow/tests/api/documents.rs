@@ -28,13 +28,15 @@ async fn the_tutorial_is_true() {
 
 #[tokio::test]
 async fn the_alerts_are_valid_and_explained_and_read_metrics_that_exist() {
-    let [rules, advice] = ["examples/alerts.yml", "docs/operations.md"].map(read);
-    let mut check = Command::new("promtool");
-    let verdict = check.args(["check", "rules", "examples/alerts.yml"]).current_dir(ROOT).output().await;
-    assert!(verdict.as_ref().expect("./test installs promtool").status.success(), "{verdict:?}");
+    let [rules, trials, advice] = ["examples/alerts.yml", "examples/alerts.test.yml", "docs/operations.md"].map(read);
+    for check in ["check rules examples/alerts.yml", "test rules examples/alerts.test.yml"] {
+        let verdict = Command::new("promtool").args(check.split(' ')).current_dir(ROOT).output().await;
+        assert!(verdict.as_ref().expect("./test installs promtool").status.success(), "{verdict:?}");
+    }
 
     for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         assert!(advice.contains(&format!("| `{alert}` |")), "nothing says what to do about {alert}");
+        assert!(trials.contains(&format!("alertname: {alert}\n")), "nothing shows that {alert} can fire");
     }
     let page = Engine::with_token(None).await.get("/metrics").await.text;
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');

@@ -74,3 +74,12 @@ async fn metrics_tell_of_each_worker() {
     }
     assert!(page.contains("\ndeltaflow_rows_accepted_total 2\n"), "{page}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_openapi_description_is_true_and_whole() {
+    let engine = Engine::with_token(Some("sesame")).await;
+    let mut python = tokio::process::Command::new(deltaflow_tests::tools::python());
+    python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drivers/openapi.py"));
+    let output = python.args([&engine.server.http.to_string(), "sesame"]).output().await.expect("./test installs it");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

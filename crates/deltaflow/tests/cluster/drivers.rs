@@ -36,6 +36,9 @@ async fn psql_psycopg_sqlalchemy_jdbc_and_node_all_work() {
         assert_eq!(run(follower, ours).await, "1 7 1\n-1 7 1\n1 7 2\n57014\n2\n", "{follower}");
     }
     psql_cancels_at_control_c(ours).await;
+    let mut openapi = client(tools::python(), ours);
+    openapi.args(["openapi.py", &cluster.listing().http[0], TOKEN]);
+    output(openapi).await;
     assert!(run("../api/psycopg_suite.py", ours).await.ends_with("\nOK\n"));
 
     psql(ours, "CREATE TABLE scans (at timestamp) WITH (event_time = 'at', lateness = '6 hours')").await;

@@ -100,7 +100,7 @@ fn audience(method: &Method, path: &str) -> Audience {
         _ if is_one_name(path.strip_prefix("/v1/tables/").and_then(|rest| rest.strip_suffix("/rows"))) => {
             Audience::Roles
         }
-        "/healthz" | "/readyz" => Audience::Public,
+        "/healthz" | "/readyz" | "/openapi.yaml" => Audience::Public,
         // A browser sends no token when it asks whether it may call at all.
         _ if console::PATHS.contains(&path) || method == Method::OPTIONS => Audience::Public,
         "/v1/sql" | "/v1/subscribe" | "/v1/head" | "/v1/catalog" => Audience::Roles,

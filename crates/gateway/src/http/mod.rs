@@ -41,6 +41,8 @@ use crate::listener::is_crowded;
 use crate::read::materialized_view;
 use crate::{Gateway, Listener};
 
+/// A test holds it to the routes below.
+const DESCRIPTION: &str = include_str!("../../../../docs/openapi.yaml");
 /// Between one request on a connection and the next.
 const LONGEST_IDLE: Duration = Duration::from_mins(10);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(15);
@@ -114,6 +116,7 @@ fn router(gateway: Gateway) -> Router {
         .route("/metrics", get(metrics::report))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
+        .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], DESCRIPTION)))
         .merge(inspect::routes())
         .merge(console::files())
         .layer(console::across_gateways(&gateway))

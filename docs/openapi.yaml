@@ -1,0 +1,526 @@
+openapi: 3.1.0
+info:
+  title: DeltaFlow
+  version: "1"
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+  description: |
+    Standing SQL queries over live streams. Any gateway answers any request. Times are commit times: milliseconds since
+    the Unix epoch. A path that takes options refuses any other. After 429, 503 or no answer, resend to any gateway.
+servers:
+  - url: /
+security:
+  - token: []
+  - {}
+tags:
+  - { name: data, description: "Statements, batches, views and subscriptions." }
+  - { name: inspect, description: What the console is made of. Its fields may still change. }
+  - { name: server, description: "Health, metrics, and what the gateway serves of itself." }
+
+paths:
+  /v1/sql:
+    post:
+      tags: [data]
+      operationId: runSql
+      summary: Runs a script, and answers for its last statement
+      description: A script has no producer or sequence, so one that writes is not safe to resend.
+      parameters:
+        - $ref: "#/components/parameters/bigint"
+      requestBody:
+        required: true
+        description: Up to 16 MiB of statements.
+        content:
+          text/plain:
+            schema: { type: string }
+            example: SELECT 1
+      responses:
+        "200": { $ref: "#/components/responses/Answer" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/tables/{name}/rows:
+    post:
+      tags: [data]
+      operationId: sendBatch
+      summary: Applies one batch, all at one stamp
+      description: With a producer and a sequence it is applied at most once, however often the same bytes are sent.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - name: op
+          in: query
+          description: To delete, rows hold the key, or for a table without one, the whole row.
+          schema: { enum: [upsert, delete], default: upsert }
+        - name: on_error
+          in: query
+          description: Whether a malformed row fails the batch, or is refused alone.
+          schema: { enum: [fail, skip], default: fail }
+        - { name: Deltaflow-Producer, in: header, schema: { type: string, maxLength: 256 } }
+        - { name: Deltaflow-Sequence, in: header, schema: { type: integer, format: int64 } }
+      requestBody:
+        required: true
+        description: Up to 100,000 rows and 64 MiB. Columns are matched by name, and one that is left out is null.
+        content:
+          application/x-ndjson:
+            schema: { type: string, description: An object a line. }
+          text/csv:
+            schema: { type: string, description: With a header. }
+          application/vnd.apache.arrow.stream: {}
+      responses:
+        "200":
+          description: It is durable.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Acknowledgement" }
+        "207":
+          description: It is durable, but for the rows that were refused.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Acknowledgement" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409":
+          $ref: "#/components/responses/Conflict"
+          description: The pair was used for other content, or was applied too long ago to recall the stamp.
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "422":
+          $ref: "#/components/responses/BadRequest"
+          description: Nothing was applied. Every row was refused, or one is malformed, and `error.rows` lists them.
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/views/{name}:
+    get:
+      tags: [data]
+      operationId: readView
+      summary: Reads a materialized view, in its own order
+      description: The answer's time is no earlier than anything that was acknowledged or declared before the request.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/bigint"
+        - name: as_of
+          in: query
+          description: Reads at this time instead, which must be in about the last minute.
+          schema: { $ref: "#/components/schemas/Time" }
+      responses:
+        "200": { $ref: "#/components/responses/Answer" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409":
+          $ref: "#/components/responses/Conflict"
+          description: A row breaks the view, or it is suspended.
+        "410": { $ref: "#/components/responses/Gone" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/subscribe:
+    get:
+      tags: [data]
+      operationId: subscribe
+      summary: Follows views, without end
+      description: It opens with each view's whole content. On a disconnect, drop what came after the last `complete`, and resume.
+      parameters:
+        - name: views
+          in: query
+          required: true
+          description: Names, divided by commas, or `*`.
+          schema: { type: string }
+        - name: after
+          in: query
+          description: Sends just the changes later than this time, which any gateway may have declared complete.
+          schema: { $ref: "#/components/schemas/Time" }
+        - $ref: "#/components/parameters/bigint"
+        - name: Last-Event-ID
+          in: header
+          description: Takes the place of `after`.
+          schema: { $ref: "#/components/schemas/Time" }
+      responses:
+        "200":
+          description: The schema is that of each line, or of each event's `data`.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/components/schemas/Line" }
+            text/event-stream:
+              schema: { $ref: "#/components/schemas/Line" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Gone" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/head:
+    get:
+      tags: [inspect]
+      operationId: getHead
+      summary: The log's time, and where the gateways are
+      responses:
+        "200":
+          description: As of a moment after the request.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Head" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/catalog:
+    get:
+      tags: [inspect]
+      operationId: getCatalog
+      summary: Each table and view
+      responses:
+        "200":
+          description: Those that the role may see.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Catalog" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/plans:
+    get:
+      tags: [inspect]
+      operationId: getPlans
+      summary: Every operator, and those that each materialized view reads
+      responses:
+        "200":
+          description: It changes only with the catalog's version.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Plans" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/status:
+    get:
+      tags: [inspect]
+      operationId: getStatus
+      summary: Each view's progress, each operator's cost, and each squad's workers
+      responses:
+        "200":
+          description: It asks every worker, so don't poll it fast.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/nodes:
+    get:
+      tags: [inspect]
+      operationId: getNodes
+      summary: Whether each other node has caught up
+      responses:
+        "200":
+          description: Empty for a single server.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Nodes" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/input:
+    get:
+      tags: [inspect]
+      operationId: getInput
+      summary: What this gateway has lately been sent, and has refused
+      responses:
+        "200":
+          description: Since it started.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Input" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /metrics:
+    get:
+      tags: [server]
+      operationId: getMetrics
+      summary: Figures for Prometheus
+      responses:
+        "200": { description: Each has a line of help., content: { text/plain: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+
+  /healthz:
+    get:
+      tags: [server]
+      operationId: isAlive
+      summary: Whether the process lives
+      security: []
+      responses:
+        "200": { description: It does., content: { text/plain: {} } }
+
+  /readyz:
+    get:
+      tags: [server]
+      operationId: isReady
+      summary: Whether it can take input and answer now
+      security: []
+      responses:
+        "200": { description: It can., content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /openapi.yaml:
+    get:
+      tags: [server]
+      operationId: getDescription
+      summary: This description
+      security: []
+      responses:
+        "200": { description: As it was when the gateway was built., content: { application/yaml: {} } }
+
+  /:
+    get:
+      tags: [server]
+      operationId: getConsole
+      summary: The console
+      security: []
+      responses:
+        "200": { description: "A page, which loads `/console.js` and `/console.css`.", content: { text/html: {} } }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: Needed if the server has a token. }
+
+  parameters:
+    name: { name: name, in: path, required: true, schema: { type: string } }
+    bigint:
+      name: bigint
+      in: query
+      description: JavaScript rounds numbers beyond 2^53, so a browser asks for strings.
+      schema: { enum: [number, string], default: number }
+
+  responses:
+    Answer:
+      description: Rows as of one complete time. A statement that gives none has no columns, and `time` is when it took effect.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Answer" }
+    BadRequest:
+      description: Fix the request. Resending won't help.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
+    Unauthorized:
+      description: The token is missing, wrong or revoked.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
+    Forbidden:
+      description: The token's role may not do this.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
+    NotFound:
+      description: There is no such table or view.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
+    Conflict:
+      description: Nothing was applied, since another transaction came between, or a view is suspended.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
+    Gone:
+      description: The time is too long ago. Start again from the view's present content.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
+    TooLarge:
+      description: Nothing was applied. Send less at once.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
+    Trouble:
+      description: After 429 or 503, resend when `Retry-After` says; it may or may not have been applied. After 500, call an operator.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
+
+  schemas:
+    Time: { type: integer, format: int64, minimum: 0, description: Milliseconds since the Unix epoch. }
+    Row:
+      type: array
+      description: In column order. A timestamp is RFC 3339 in UTC, a date or a numeric is a string, and jsonb is the value itself.
+      items: {}
+    Column:
+      type: object
+      required: [name, type]
+      properties:
+        name: { type: string }
+        type: { type: string, examples: [integer, "numeric(9,2)"] }
+    Answer:
+      type: object
+      required: [time, columns, rows]
+      properties:
+        time: { $ref: "#/components/schemas/Time" }
+        columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
+        rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+
+    Acknowledgement:
+      type: object
+      required: [time, order, accepted, refused, duplicate]
+      properties:
+        time: { $ref: "#/components/schemas/Time", description: The batch's stamp. }
+        order: { type: integer, description: Batches with one stamp apply by rising order. }
+        accepted: { type: integer }
+        refused: { type: array, items: { $ref: "#/components/schemas/Refusal" } }
+        duplicate: { type: boolean, description: It had been applied already. }
+        error: { $ref: "#/components/schemas/Error", description: Sums up the refusals. }
+    Refusal:
+      type: object
+      required: [row, code, message]
+      properties:
+        row: { type: integer, description: Counted from 0. }
+        code: { type: string, examples: [too_late, too_early, bad_row] }
+        message: { type: string }
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: { type: string, description: Programs may rely on it., examples: [undefined_column] }
+        message: { type: string }
+        detail: { type: string, description: Why it happened. }
+        hint: { type: string, description: What to do about it. }
+        rows: { type: array, items: { $ref: "#/components/schemas/Refusal" } }
+    Failure:
+      type: object
+      required: [error]
+      properties:
+        error: { $ref: "#/components/schemas/Error" }
+
+    Line:
+      description: A failure is the last.
+      oneOf:
+        - $ref: "#/components/schemas/Changes"
+        - $ref: "#/components/schemas/Complete"
+        - $ref: "#/components/schemas/Failure"
+    Changes:
+      type: object
+      required: [view, time, changes]
+      properties:
+        view: { type: string }
+        time: { $ref: "#/components/schemas/Time" }
+        changes:
+          type: array
+          description: Copies added or removed, and the row.
+          items: { type: array, prefixItems: [{ type: integer }, $ref: "#/components/schemas/Row"], minItems: 2, maxItems: 2 }
+        errors:
+          type: array
+          description: Likewise, of the messages of rows that break the view.
+          items: { type: array, prefixItems: [{ type: integer }, { type: string }], minItems: 2, maxItems: 2 }
+    Complete:
+      type: object
+      required: [complete, sealed]
+      properties:
+        complete: { $ref: "#/components/schemas/Time", description: No later line will carry this time or an earlier one. }
+        sealed:
+          type: [integer, "null"]
+          format: int64
+          description: No row with this event time or an earlier one will be accepted. Null where no lateness is involved.
+
+    Head:
+      type: object
+      required: [time, catalog_version, gateways]
+      properties:
+        time: { $ref: "#/components/schemas/Time" }
+        catalog_version: { type: integer }
+        gateways: { type: array, items: { type: string } }
+    Catalog:
+      type: object
+      required: [version, items]
+      properties:
+        version: { type: integer }
+        items:
+          type: array
+          items:
+            type: object
+            required: [id, name, kind, columns]
+            properties:
+              id: { type: integer }
+              name: { type: string }
+              kind: { enum: [table, view, materialized view] }
+              columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
+              sql: { type: string }
+              order:
+                type: array
+                items:
+                  type: object
+                  properties: { column: { type: integer }, descending: { type: boolean }, nulls_first: { type: boolean } }
+    Plans:
+      type: object
+      required: [version, operators, views]
+      properties:
+        version: { type: integer }
+        operators:
+          type: object
+          description: By id.
+          additionalProperties:
+            type: object
+            properties: { label: { type: string }, inputs: { type: array, items: { type: string } } }
+        views:
+          type: object
+          description: The ids of each view's operators.
+          additionalProperties: { type: array, items: { type: string } }
+    Status:
+      type: object
+      required: [time, views, operators, squads]
+      properties:
+        time: { $ref: "#/components/schemas/Time" }
+        views:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              complete: { type: [integer, "null"], format: int64 }
+              changes_per_s: { type: integer }
+              absorbed_rows: { type: [integer, "null"], description: While it catches up. }
+              trouble: { type: [string, "null"] }
+        operators:
+          type: object
+          description: By id.
+          additionalProperties:
+            type: object
+            properties: { busy_s: { type: number }, rows: { type: integer }, bytes: { type: integer }, spilled_bytes: { type: integer } }
+        squads:
+          type: array
+          items:
+            type: array
+            items:
+              type: object
+              properties:
+                name: { type: string }
+                is_up: { type: boolean }
+                cell: { type: [string, "null"], description: The node that leads its cell. }
+                lag_ms: { type: [integer, "null"] }
+                checkpoint_age_ms: { type: [integer, "null"] }
+                workers:
+                  type: array
+                  items: { type: object, properties: { busy_s: { type: number }, bytes: { type: integer } } }
+    Nodes:
+      type: array
+      items:
+        type: object
+        properties: { name: { type: string }, trouble: { type: [string, "null"] } }
+    Input:
+      type: object
+      properties:
+        tables:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              rows: { type: integer }
+              commonest:
+                type: array
+                description: Each column's commonest value among recent rows.
+                items:
+                  type: object
+                  properties: { column: { type: string }, value: { type: string }, share: { type: number }, values: { type: integer } }
+        refusals:
+          type: array
+          items:
+            type: object
+            properties:
+              producer: { type: [string, "null"] }
+              table: { type: string }
+              code: { type: string }
+              batches: { type: integer }
+              message: { type: string }
+              time: { $ref: "#/components/schemas/Time" }

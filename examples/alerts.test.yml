@@ -1,0 +1,73 @@
+# Each alert fires when it should, and not before: promtool test rules examples/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: All is well for ten minutes, and then everything goes wrong
+    interval: 15s
+    input_series:
+      - { series: 'up{job="deltaflow", instance="a"}', values: 1x40 0x60 }
+      - { series: 'deltaflow_commit_time_milliseconds{instance="b"}', values: 0+15000x40 600000x60 }
+      - { series: 'deltaflow_slowest_view_lag_seconds{instance="b"}', values: 0.2x20 3 0.2x18 3x60 }
+      - { series: 'deltaflow_view_stopped{view="busy"}', values: 0x40 1x60 }
+      - { series: 'deltaflow_node_in_order{node="store-1", instance="b"}', values: 1x20 0x3 1x15 0x60 }
+      - { series: deltaflow_batches_deferred_total, values: 0x9 5x30 10+5x60 }
+      - { series: deltaflow_rows_accepted_total, values: 0+1000x100 }
+      - { series: deltaflow_rows_refused_total, values: 0+1x40 140+100x60 }
+      - { series: 'deltaflow_worker_busy_seconds_total{node="worker-0", worker="0"}', values: 0+5x40 214+14x60 }
+      - { series: 'deltaflow_checkpoint_age_seconds{node="worker-0"}', values: 5x40 20+15x60 }
+      - { series: 'deltaflow_connector_stalled{connector="feed"}', values: 0x20 1 0x18 1x60 }
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertstate="firing"}[10m])
+        eval_time: 10m
+        exp_samples: []
+    alert_rule_test:
+      - alertname: GatewayDown
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: deltaflow, instance: a }
+            exp_annotations: { summary: "a doesn't answer" }
+      - alertname: LogStalled
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "The log has stood still for half of the last minute" }
+      - alertname: AnswersLate
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations: { summary: "A view is 3 s behind on b" }
+      - alertname: ViewStopped
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical, view: busy }
+            exp_annotations: { summary: "busy has stopped" }
+      - alertname: NodeBehind
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: store-1 }
+            exp_annotations: { summary: "store-1 is down or catching up, so the cluster may not survive losing another" }
+      - alertname: InputDeferred
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Input has been turned away with 429 for five minutes" }
+      - alertname: RowsRefused
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Over 1% of rows are refused" }
+      - alertname: WorkerSaturated
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: worker-0 }
+            exp_annotations: { summary: "worker-0 has no time to spare" }
+      - alertname: CheckpointOld
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: worker-0 }
+            exp_annotations: { summary: "worker-0 would replay over ten minutes if it restarted" }
+      - alertname: ConnectorStalled
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning, connector: feed }
+            exp_annotations: { summary: "feed is not running" }
