@@ -4,6 +4,7 @@
 //! [`Layout`]s whose natural order is the SQL order, so the code that sorts, hashes, merges and packs rows knows
 //! nothing of types.
 
+mod blanks;
 mod chunk;
 mod column;
 mod error;
@@ -15,6 +16,7 @@ mod time;
 mod types;
 mod value;
 
+pub use blanks::Blanks;
 pub use chunk::{Chunk, Diff};
 pub use column::{Column, ColumnBuilder};
 pub use error::{Code, Error, Result};

@@ -34,6 +34,11 @@ impl Strings {
         Self { views: Vec::with_capacity(strings), heap: Heap::default() }
     }
 
+    /// So many empty strings.
+    pub(crate) fn empty(strings: usize) -> Self {
+        Self { views: vec![View::default(); strings], heap: Heap::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.views.len()
     }

@@ -28,6 +28,7 @@ mod lower;
 mod node;
 mod planner;
 mod prepare;
+mod readers;
 mod relation;
 mod route;
 

@@ -208,6 +208,13 @@ fn gather(ranks: &[Rank], rows: &[u32]) -> Vec<Rank> {
     rows.iter().map(|&row| ranks[row as usize]).collect()
 }
 
+impl Sorted {
+    /// Some rising `rows`.
+    pub(crate) fn gather(&self, rows: &[u32]) -> Self {
+        Self { ranks: gather(&self.ranks, rows), rows: self.rows.gather(rows) }
+    }
+}
+
 impl Groups {
     pub(crate) fn len(&self) -> usize {
         self.ranks.len()

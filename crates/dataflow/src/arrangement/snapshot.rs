@@ -93,7 +93,8 @@ impl Snapshot {
     }
 
     /// All the rows under the keys of `groups`, in no order, and in pieces of a bounded size however many they are.
-    pub(crate) fn lookup_in_pieces(self, groups: Rc<Groups>) -> impl Iterator<Item = Found> {
+    /// Only these `columns` are sure to be filled in. They rise, and the key's are among them.
+    pub(crate) fn lookup_in_pieces(self, groups: Rc<Groups>, columns: Rc<[usize]>) -> impl Iterator<Item = Found> {
         let mut waiting = vec![(0, groups.len())];
         let mut large: Option<(u32, Cursor)> = None;
         std::iter::from_fn(move || {
@@ -106,7 +107,8 @@ impl Snapshot {
                 let (start, end) = waiting.pop()?;
                 let hits = self.locate(&groups, (start as u32..end as u32).collect(), self.format.is_unique);
                 if hits.iter().map(|hit| hit.rows.len()).sum::<usize>() <= 4 * PIECE_ROWS {
-                    let found = self.resolve(&groups, &hits, &self.every_column());
+                    let mut found = self.resolve(&groups, &hits, &columns);
+                    found.rows = found.rows.spread(&self.format.layouts, &columns);
                     let cancels = found.rows.diffs().iter().any(|&diff| diff < 0);
                     return Some(if cancels { self.in_order(&found) } else { found });
                 } else if end - start > 1 {

@@ -70,7 +70,8 @@ fn agree_with_a_plain_map(memory: &Arc<Memory>) -> usize {
             wanted.retain(|row, _| keys.contains(&row[0]));
             let probes = format.groups(format.sort(&Chunk::from_rows(&LAYOUTS, probes)));
             assert_eq!(tally([snapshot.lookup(&probes).rows]), wanted);
-            assert_eq!(tally(snapshot.lookup_in_pieces(Rc::new(probes)).map(|found| found.rows)), wanted);
+            let pieces = snapshot.lookup_in_pieces(Rc::new(probes), (0..LAYOUTS.len()).collect());
+            assert_eq!(tally(pieces.map(|found| found.rows)), wanted);
         }
     }
     arrangement.spilled_bytes()

@@ -118,6 +118,10 @@ impl Trace {
 }
 
 impl Reader {
+    pub(crate) fn format(&self) -> &Arc<Format> {
+        &self.format
+    }
+
     /// The rows as of the time before `time`, which the writer must have completed.
     pub(crate) fn before(&self, time: CommitTime) -> Snapshot {
         assert!(self.holds <= start_of(time), "the time before {time} was given up at {}", self.holds.0);

@@ -2,21 +2,25 @@
 //!
 //! At each time the output changes by `Δleft ⋈ right as it is now` plus `left as it was ⋈ Δright`, which counts each
 //! pair once. However many rows a change meets, they are found and emitted a piece at a time.
+//!
+//! Columns that no one reads are left blank, and a row that changes only in those is not looked up at all.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, CommitTime, Diff};
+use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder};
 use deltaflow_plan::JoinKind;
 
 use super::{Operator, Pace, Pieces, one};
 use crate::PIECE_ROWS;
-use crate::arrangement::{Format, Found, Groups, Picks, Reader, Snapshot};
+use crate::arrangement::{Format, Found, Groups, Picks, Reader, Snapshot, Sorted};
 
 pub(super) struct Join {
-    pub(super) left: Reader,
-    pub(super) right: Reader,
-    pub(super) kind: JoinKind,
+    left: Reader,
+    right: Reader,
+    kind: JoinKind,
+    read: Read,
 }
 
 #[derive(Clone, Copy)]
@@ -25,19 +29,51 @@ pub(super) enum Side {
     Right,
 }
 
+/// The columns of either side that are wanted, and its key. By rising position.
+#[derive(Clone)]
+pub(super) struct Read([Rc<[usize]>; 2]);
+
+impl Join {
+    pub(super) fn new(left: Reader, right: Reader, kind: JoinKind) -> Self {
+        Self { read: Read::all([left.format(), right.format()]), left, right, kind }
+    }
+}
+
+impl Read {
+    pub(super) fn all(sides: [&Format; 2]) -> Self {
+        Self(sides.map(|side| (0..side.layouts.len()).collect()))
+    }
+}
+
 impl Operator for Join {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let [left, right]: [Vec<Chunk>; 2] = changes.try_into().expect("a join has two inputs");
-        let (left_then, right_now, kind) = (self.left.before(time), self.right.before(time.next()), self.kind);
-        // A node that a join can read emits its changes just as it inserts them.
-        let grouped = |side: &Snapshot| {
-            let format = Arc::clone(side.format());
-            move |rows| format.groups(format.as_sorted(rows))
+        let mut pieces: Vec<Pieces> = Vec::with_capacity(2);
+        for (side, changes) in [(Side::Left, left), (Side::Right, right)] {
+            let (format, other) = match side {
+                _ if changes.is_empty() => continue,
+                Side::Left => (Arc::clone(self.left.format()), self.right.before(time.next())),
+                Side::Right => (Arc::clone(self.right.format()), self.left.before(time)),
+            };
+            let (kind, read) = (self.kind, self.read.clone());
+            pieces.push(Box::new(changes.into_iter().flat_map(move |rows| {
+                // A node that a join can read emits its changes just as it inserts them.
+                let changes = format.groups(without_unseen(format.as_sorted(rows), &read.0[side as usize]));
+                match side {
+                    Side::Left => left_changed(changes, other.clone(), kind, read.clone()),
+                    Side::Right => right_changed(changes, other.clone(), kind, read.clone()),
+                }
+            })));
+        }
+        Box::new(pieces.into_iter().flatten())
+    }
+
+    fn note_columns_read(&mut self, columns: &BTreeSet<usize>) {
+        let of = |side: &Format, first: usize| {
+            let is_read = |column: &usize| side.key.contains(column) || columns.contains(&(first + column));
+            (0..side.layouts.len()).filter(is_read).collect()
         };
-        let (left, right) = (left.into_iter().map(grouped(&left_then)), right.into_iter().map(grouped(&right_now)));
-        let from_left = left.flat_map(move |changes| left_changed(changes, right_now.clone(), kind));
-        let from_right = right.flat_map(move |changes| right_changed(changes, left_then.clone(), kind));
-        Box::new(from_left.chain(from_right))
+        self.read = Read([of(self.left.format(), 0), of(self.right.format(), self.left.format().layouts.len())]);
     }
 
     fn pace(&self) -> Pace {
@@ -51,17 +87,36 @@ impl Operator for Join {
 }
 
 pub(super) fn content(left: &Snapshot, right: Snapshot, kind: JoinKind) -> Pieces {
-    let format = Arc::clone(left.format());
-    Box::new(left.scan().flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind)))
+    let (format, read) = (Arc::clone(left.format()), Read::all([left.format(), right.format()]));
+    Box::new(left.scan().flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind, read.clone())))
 }
 
 pub(super) fn by_key(format: &Format, rows: &Chunk) -> Groups {
     format.groups(format.sort(rows))
 }
 
-fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind) -> Pieces {
+/// Leaves out each pair of neighbours that replaces a row with one that agrees in the columns that are `read`.
+fn without_unseen(changes: Sorted, read: &[usize]) -> Sorted {
+    let (Sorted { ranks, rows }, diffs) = (&changes, changes.rows.diffs());
+    if read.len() == rows.width() {
+        return changes;
+    }
+    let (order, mut seen, mut row) = (RowOrder::by_columns(rows, rows, read.iter().rev().copied()), Vec::new(), 0);
+    while row < rows.len() {
+        let next = row + 1;
+        if next < rows.len() && ranks[row] == ranks[next] && diffs[row] == -diffs[next] && order.equal(row, next) {
+            row += 2;
+        } else {
+            seen.push(row as u32);
+            row += 1;
+        }
+    }
+    if seen.len() == rows.len() { changes } else { changes.gather(&seen) }
+}
+
+fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: Read) -> Pieces {
     if kind == JoinKind::Inner {
-        return pair_up(changes, Side::Left, right);
+        return pair_up(changes, Side::Left, right, read);
     }
     let mut kept = Picks::with_capacity(changes.rows.len());
     for (group, matches) in right.count(&changes).into_iter().enumerate() {
@@ -69,12 +124,12 @@ fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind) -> Pieces {
             changes.rows_of(group).for_each(|row| kept.push(row, changes.rows.diffs()[row]));
         }
     }
-    one(kept.gather(&changes.rows))
+    one(if kept.len() == changes.rows.len() { changes.rows } else { kept.gather(&changes.rows) })
 }
 
-fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind) -> Pieces {
+fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: Read) -> Pieces {
     let sign = match kind {
-        JoinKind::Inner => return pair_up(changes, Side::Right, left),
+        JoinKind::Inner => return pair_up(changes, Side::Right, left, read),
         JoinKind::Semi => 1,
         JoinKind::Anti => -1,
     };
@@ -85,15 +140,17 @@ fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind) -> Pieces {
     }
     let keys = flips.gather(&changes.rows.project(changes.key.clone()));
     let by_all_columns = Format::new(&keys.layouts(), &(0..keys.width()).collect::<Vec<_>>(), &[]);
-    let width = left.format().layouts.len();
-    Box::new(pair_up(by_key(&by_all_columns, &keys), Side::Right, left).map(move |pairs| pairs.project(0..width)))
+    let (width, read) = (left.format().layouts.len(), Read([Rc::clone(&read.0[0]), Rc::from([])]));
+    Box::new(pair_up(by_key(&by_all_columns, &keys), Side::Right, left, read).map(move |pairs| pairs.project(0..width)))
 }
 
 /// Each of the `changes` to one side, beside each row of the `other` with its key.
-pub(super) fn pair_up(changes: Groups, side: Side, other: Snapshot) -> Pieces {
+pub(super) fn pair_up(changes: Groups, side: Side, other: Snapshot, read: Read) -> Pieces {
     let changes = Rc::new(changes);
-    let pieces = other.lookup_in_pieces(Rc::clone(&changes));
-    Box::new(pieces.flat_map(move |found| Pairs { changes: Rc::clone(&changes), side, found, next: Some((0, 0)) }))
+    let pieces = other.lookup_in_pieces(Rc::clone(&changes), Rc::clone(&read.0[1 - side as usize]));
+    let pairs =
+        move |found| Pairs { changes: Rc::clone(&changes), side, found, read: read.clone(), next: Some((0, 0)) };
+    Box::new(pieces.flat_map(pairs))
 }
 
 /// Yields at least one piece, even an empty one, so that a long search for matches can't keep the worker.
@@ -101,6 +158,7 @@ struct Pairs {
     changes: Rc<Groups>,
     side: Side,
     found: Found,
+    read: Read,
     /// A row that was found, and how many of its group's changes it has been paired with.
     next: Option<(usize, usize)>,
 }
@@ -123,12 +181,19 @@ impl Iterator for Pairs {
         }
         self.next = (next < self.found.rows.len()).then_some((next, paired));
 
-        let (changed, found) = (self.changes.rows.gather(&changed), self.found.rows.gather(&found));
-        let diffs = changed.diffs().iter().zip(found.diffs()).map(|(left, &right)| left.wrapping_mul(right)).collect();
-        let columns = match self.side {
-            Side::Left => [changed.columns(), found.columns()],
-            Side::Right => [found.columns(), changed.columns()],
+        let (changed, found) = ((&self.changes.rows, changed), (&self.found.rows, found));
+        let sides = match self.side {
+            Side::Left => [changed, found],
+            Side::Right => [found, changed],
         };
-        Some(Chunk::new(columns.concat(), diffs))
+        let [left, right] = sides.each_ref().map(|(rows, at)| at.iter().map(|&row| rows.diffs()[row as usize]));
+        let diffs: Vec<Diff> = left.zip(right).map(|(left, right)| left.wrapping_mul(right)).collect();
+        let mut blanks = Blanks::new(diffs.len());
+        let mut columns = Vec::with_capacity(sides[0].0.width() + sides[1].0.width());
+        for ((rows, at), read) in sides.iter().zip(&self.read.0) {
+            let layouts = rows.columns().iter().map(Column::layout);
+            columns.extend(blanks.around(layouts, read, |column| rows.column(column).gather(at)));
+        }
+        Some(Chunk::new(columns, diffs))
     }
 }

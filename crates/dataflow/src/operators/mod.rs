@@ -21,6 +21,7 @@ mod temporal;
 mod top;
 mod window;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use deltaflow_model::{Chunk, CommitTime};
@@ -54,6 +55,9 @@ pub(crate) trait Operator {
     fn preparation(&self) -> Preparation {
         Box::new(|rows| rows)
     }
+
+    /// From the next step on, only these columns of its output are read. It may put anything in the others.
+    fn note_columns_read(&mut self, _columns: &BTreeSet<usize>) {}
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,7 +116,7 @@ pub(crate) fn build<'a>(
         Node::Recursion { recursion, .. } => Box::new(recursion::Recursion::new(recursion, own)),
         Node::Join { left, right, kind } => {
             let [left, right] = [left, right].map(|&side| arrangements(side)[0].reader(now));
-            Box::new(join::Join { left, right, kind: *kind })
+            Box::new(join::Join::new(left, right, *kind))
         }
         node @ (Node::Constant { .. }
         | Node::Map { .. }

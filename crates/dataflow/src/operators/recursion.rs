@@ -16,7 +16,7 @@ use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, Type
 use deltaflow_plan as plan;
 use deltaflow_scalar::{Expr, Map};
 
-use super::join::{Side, by_key, pair_up};
+use super::join::{Read, Side, by_key, pair_up};
 use super::{Operator, Pace, Pieces, first_input, rowwise};
 use crate::arrangement::{Arrangement, Format, Picks, Snapshot};
 
@@ -89,7 +89,8 @@ impl Operator for Recursion {
         let seeds = changes.project(0..self.width).filter(|row| is_edge[row] == 0);
         let edges = changes.project(self.width..changes.width() - 1).filter(|row| is_edge[row] != 0);
         let edges = by_key(self.edges.format(), &self.edges.apply(time, &edges));
-        let pairs = pair_up(edges, Side::Right, self.reached.latest());
+        let read = Read::all([self.reached.format(), self.edges.format()]);
+        let pairs = pair_up(edges, Side::Right, self.reached.latest(), read);
         Box::new(Descent { recursion: self.clone(), time, pairs, unsettled: [(0, vec![seeds])].into() })
     }
 
@@ -168,7 +169,8 @@ impl Descent {
         let [copies, errors] = [copies, errors].map(|picks| picks.gather(&rows.rows.project(0..width)));
         ledger.apply(self.time, &Chunk::concat(&[tally(&copies, TALLIES[1]), tally(&errors, TALLIES[2])]));
         let keyed = reached.apply(self.time, &keying.apply(&tally(&copies, TALLIES[1])).rows);
-        self.pairs = pair_up(by_key(reached.format(), &keyed), Side::Left, edges.latest());
+        let read = Read::all([reached.format(), edges.format()]);
+        self.pairs = pair_up(by_key(reached.format(), &keyed), Side::Left, edges.latest(), read);
         self.put_off(&Chunk::new(found.rows.gather_columns(&deeper), vec![0; deeper.len()]), 0);
 
         let endless =

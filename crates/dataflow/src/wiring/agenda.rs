@@ -1,6 +1,6 @@
 //! Runs the operators that have news, each after its inputs, so that one sweep takes a tick as far as it can go.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::rc::{Rc, Weak};
@@ -8,6 +8,7 @@ use std::rc::{Rc, Weak};
 use deltaflow_model::CommitTime;
 
 use super::{Harness, Meter, Outlet};
+use crate::operators::Operator;
 
 #[derive(Default)]
 pub(crate) struct Agenda {
@@ -19,7 +20,7 @@ pub(crate) struct Agenda {
 pub(crate) struct Running {
     pub(crate) outlet: Rc<Outlet>,
     pub(crate) meter: Rc<Meter>,
-    _task: Rc<Task>,
+    task: Rc<Task>,
 }
 
 pub(super) struct Task {
@@ -40,7 +41,7 @@ impl Agenda {
         let task = Rc::new(Task { number: self.launched, is_due: false.into(), due, harness: harness.into() });
         task.harness.borrow().inlets.iter().for_each(|inlet| inlet.subscription.is_read_by(&task));
         task.wake();
-        Running { outlet, meter, _task: task }
+        Running { outlet, meter, task }
     }
 
     /// Gives each operator that has work one turn, on times up to `now`.
@@ -59,6 +60,12 @@ impl Agenda {
 
     pub(crate) fn has_work(&self) -> bool {
         !self.due.borrow().is_empty()
+    }
+}
+
+impl Running {
+    pub(crate) fn operator(&self) -> RefMut<'_, dyn Operator> {
+        RefMut::map(self.task.harness.borrow_mut(), |harness| &mut *harness.operator)
     }
 }
 

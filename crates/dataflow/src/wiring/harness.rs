@@ -18,7 +18,7 @@ const SLICE: Duration = Duration::from_millis(2);
 const FEW_ROWS: usize = 512;
 
 pub(crate) struct Harness {
-    operator: Box<dyn Operator>,
+    pub(super) operator: Box<dyn Operator>,
     pub(super) inlets: Vec<Inlet>,
     ports: usize,
     /// The time as of which the operator was made. What comes at this time is its inputs' content, not a change.

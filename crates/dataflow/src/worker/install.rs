@@ -33,6 +33,7 @@ impl Worker {
         new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, heirs.get(&id).cloned()));
         self.installs += 1;
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));
+        self.note_columns_read();
         self.restored.clear();
         self.heritage = None;
     }

@@ -214,6 +214,14 @@ impl Worker {
             self.retired_updates += node.running.meter.updates.get();
         }
         self.switchboard.forget_closed();
+        self.note_columns_read();
+    }
+
+    /// No operator has got past `now`, so this is in time for a node that was just installed.
+    fn note_columns_read(&self) {
+        for (join, columns) in self.graph.columns_read_of_joins(self.roots(self.views.values())) {
+            self.nodes.get(&join).inspect(|node| node.running.operator().note_columns_read(&columns));
+        }
     }
 
     /// The nodes of the tables and of `views`.

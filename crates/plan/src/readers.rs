@@ -1,0 +1,29 @@
+//! Which of a join's columns anyone looks at.
+//!
+//! A shared join pairs whole rows, since any view may come to read it. But it keeps no state, so it can leave out what
+//! no view reads today, and take it up again when one does. See `journal/unread-columns.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::exprs::columns_of;
+use crate::{Graph, Node, NodeId};
+
+impl Graph {
+    /// For each join, the columns that are read by other nodes, or by views that select from the `roots`.
+    pub fn columns_read_of_joins(&self, roots: impl IntoIterator<Item = NodeId>) -> BTreeMap<NodeId, BTreeSet<usize>> {
+        let joins = self.iter().filter(|(_, node)| matches!(node, Node::Join { .. }));
+        let mut read: BTreeMap<_, _> = joins.map(|(id, _)| (id, BTreeSet::new())).collect();
+        let inputs = self.iter().flat_map(|(_, node)| node.inputs().into_iter().map(move |input| (input, Some(node))));
+        for (id, reader) in inputs.chain(roots.into_iter().map(|root| (root, None))) {
+            let Some(columns) = read.get_mut(&id) else { continue };
+            match reader {
+                Some(Node::Map { map, .. }) => columns.extend(columns_of(map.filter.iter().chain(&map.project))),
+                Some(Node::Failures { map, blame, .. }) => {
+                    columns.extend(columns_of(map.filter.iter().chain(&map.project)).iter().chain(blame));
+                }
+                _ => columns.extend(0..self.layouts(id).len()),
+            }
+        }
+        read
+    }
+}
