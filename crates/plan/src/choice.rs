@@ -15,6 +15,9 @@ use crate::lower::{Demand, Sharing, Wishes};
 use crate::prepare::prepare;
 use crate::{Catalog, Edit, NodeId, Planner, Relation, View};
 
+/// So many different queries are a crowd.
+const CROWD: usize = 200;
+
 /// How some views of one shape are planned, as one query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Choice {
@@ -22,6 +25,8 @@ pub struct Choice {
     pub(crate) parameters: Parameters,
     /// The nodes that it takes whole.
     pub(crate) shared: BTreeSet<NodeId>,
+    /// Whether it was planned as one of a [crowd](crate::lower).
+    pub(crate) is_crowded: bool,
     /// For later choices: the digest of the query, and what it could have shared.
     query: u128,
     wishes: Wishes,
@@ -36,6 +41,11 @@ struct NewView {
 /// Chooses for the views that `draft` has gained since its last version. It applies the edits that it returns, which
 /// belong at the end of the change. A view that goes without is still right, but shares little.
 pub fn choose_plans(draft: &mut Catalog) -> Vec<Edit> {
+    choose_plans_for_crowds_of(CROWD, draft)
+}
+
+/// The same, with another idea of how many queries are a crowd.
+pub fn choose_plans_for_crowds_of(crowd: usize, draft: &mut Catalog) -> Vec<Edit> {
     let mut waiting: Vec<NewView> = draft.unplanned_views().map(NewView::new).collect();
     let (mut planner, mut edits) = (Planner::default(), Vec::new());
     while !waiting.is_empty() {
@@ -43,7 +53,7 @@ pub fn choose_plans(draft: &mut Catalog) -> Vec<Edit> {
         let is_ready = |view: &mut NewView| view.relation.views().all(|read| !unplanned.contains(&read));
         let ready: Vec<NewView> = waiting.extract_if(.., is_ready).collect();
         planner.add_views(draft, ready.iter().flat_map(|view| view.relation.views()));
-        for choice in choose(draft, &planner, &ready) {
+        for choice in choose(draft, &planner, &ready, crowd) {
             edits.push(Edit::Plan(Arc::new(choice)));
             draft.edit(&edits[edits.len() - 1]).expect("a choice can always be recorded");
         }
@@ -52,10 +62,12 @@ pub fn choose_plans(draft: &mut Catalog) -> Vec<Edit> {
 }
 
 /// For views that don't read each other. All of them say what they could share before any is given its choice.
-fn choose(catalog: &Catalog, planner: &Planner, views: &[NewView]) -> Vec<Choice> {
+fn choose(catalog: &Catalog, planner: &Planner, views: &[NewView], crowd: usize) -> Vec<Choice> {
     let mut families = families(catalog, views);
+    let older = catalog.choices().map(|choice| choice.query);
+    let is_crowded = BTreeSet::from_iter(older.chain(families.iter().map(|(_, choice)| choice.query))).len() >= crowd;
     for (family, choice) in &mut families {
-        choice.wishes = planner.lower(&family.relation, Sharing::Survey).wishes;
+        choice.wishes = planner.lower(&family.relation, Sharing::Survey, is_crowded).wishes;
     }
     let everyone = catalog.choices().map(Arc::as_ref).chain(families.iter().map(|(_, choice)| choice));
     let queries: BTreeMap<u128, &Wishes> = everyone.map(|choice| (choice.query, &choice.wishes)).collect();
@@ -63,9 +75,9 @@ fn choose(catalog: &Catalog, planner: &Planner, views: &[NewView]) -> Vec<Choice
     demand.fulfil(catalog.choices().flat_map(|choice| &choice.shared));
 
     let decide = |(family, choice): (Family, Choice)| {
-        let shared = planner.lower(&family.relation, Sharing::By(&demand)).whole_nodes();
+        let shared = planner.lower(&family.relation, Sharing::By(&demand), is_crowded).whole_nodes();
         demand.fulfil(&shared);
-        Choice { shared, ..choice }
+        Choice { shared, is_crowded, ..choice }
     };
     families.into_iter().map(decide).collect()
 }
@@ -94,7 +106,10 @@ fn family(views: &[&NewView], parameters: Parameters) -> Option<(Family, Choice)
     let family = Family::new(&views[0].relation, &parameters, views.iter().map(|view| &view.template))?;
     let members = views.iter().map(|view| (view.id, view.template.clone())).collect();
     let query = family.relation.digest();
-    Some((family, Choice { members, parameters, shared: BTreeSet::new(), query, wishes: Wishes::new() }))
+    Some((
+        family,
+        Choice { members, parameters, shared: BTreeSet::new(), is_crowded: false, query, wishes: Wishes::new() },
+    ))
 }
 
 impl Choice {

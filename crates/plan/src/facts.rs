@@ -10,11 +10,13 @@ use deltaflow_scalar::{Expr, Map};
 
 use crate::clock::offset_from_column;
 use crate::exprs::{as_column, selectivity};
-use crate::{Graph, Input, JoinKind, Node, NodeId, Ranking, Route, Top};
+use crate::{Graph, Home, Input, JoinKind, Node, NodeId, Ranking, Route, Top};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Facts {
     pub(crate) placement: Placement,
+    /// The one worker of each cell that has any rows, if there is one. Then `placement` only tells of cells.
+    pub(crate) home: Option<Home>,
     /// Sets of columns on which no two rows agree.
     pub(crate) keys: Vec<BTreeSet<usize>>,
     pub(crate) nullable: Vec<bool>,
@@ -55,6 +57,10 @@ impl Facts {
             Node::Constant { rows, .. } => Self::of_constant(rows, width),
             Node::Map { input, map } => facts(*input).mapped(map),
             Node::Failures { .. } => Self::unknown(width),
+            Node::Broadcast { input } => Self { placement: Placement::Everywhere, home: None, ..facts(*input).clone() },
+            Node::AtHome { input, home } => {
+                Self { placement: Placement::Anywhere, home: Some(*home), ..facts(*input).clone() }
+            }
             Node::Repeat { input } => Self { keys: Vec::new(), ..facts(*input).prefix(width) },
             Node::Temporal { input } => facts(*input).prefix(width).windowed(sliding_window(graph.node(*input))),
             Node::Union(inputs) => Self::of_union(&inputs.iter().map(|&input| facts(input)).collect::<Vec<_>>()),
@@ -89,12 +95,13 @@ impl Facts {
 
     /// The cheapest way to bring together the rows that agree on `group`.
     pub(crate) fn route_to(&self, group: &[usize]) -> Route {
-        if self.is_placed_within(group) { Route::Stay } else { Route::Hash(group.to_vec()) }
+        if self.is_placed_within(group) { Route::Stay } else { Route::by(group.to_vec(), self.home) }
     }
 
     fn unknown(width: usize) -> Self {
         Self {
             placement: Placement::Anywhere,
+            home: None,
             keys: Vec::new(),
             nullable: vec![true; width],
             expiry: None,
@@ -107,6 +114,7 @@ impl Facts {
     fn of_table(table: &Table) -> Self {
         Self {
             placement: Placement::Hashed(table.placement()),
+            home: None,
             keys: if table.key.is_empty() { Vec::new() } else { vec![table.key.iter().copied().collect()] },
             nullable: table.fields.iter().map(|field| field.nullable).collect(),
             expiry: table.event_time.zip(table.retention).map(|(column, retention)| Expiry { column, retention }),
@@ -133,9 +141,11 @@ impl Facts {
 
     fn of_union(inputs: &[&Self]) -> Self {
         let first = inputs[0];
-        let placed_alike = inputs.iter().all(|input| input.placement == first.placement);
+        let share_a_home = inputs.iter().all(|input| input.home == first.home);
+        let placed_alike = share_a_home && inputs.iter().all(|input| input.placement == first.placement);
         Self {
             placement: if placed_alike { first.placement.clone() } else { Placement::Anywhere },
+            home: first.home.filter(|_| share_a_home),
             keys: Vec::new(),
             nullable: (0..first.nullable.len()).map(|c| inputs.iter().any(|input| input.nullable[c])).collect(),
             expiry: None,
@@ -147,13 +157,13 @@ impl Facts {
 
     fn routed(&self, route: &Route) -> Self {
         let placement = match route {
-            Route::Stay => self.placement.clone(),
-            Route::Hash(columns) => Placement::Hashed(columns.clone()),
+            Route::Stay => return self.clone(),
+            Route::Hash(by) | Route::Home { by, .. } => Placement::Hashed(by.clone()),
             Route::Scatter(_) => Placement::Anywhere,
             Route::Cover(_) | Route::All => Placement::Everywhere,
             Route::Across { route, .. } => return self.routed(route),
         };
-        Self { placement, ..self.clone() }
+        Self { placement, home: route.home(), ..self.clone() }
     }
 
     /// Whether `column` may be null in a row that has passed `filter`.
@@ -177,8 +187,10 @@ impl Facts {
         let left_keys = self.keys.iter().filter(|_| right.is_unique_on(right_key));
         let right_keys = moved.keys.iter().filter(|_| self.is_unique_on(key));
         let keys: BTreeSet<_> = left_keys.chain(right_keys).cloned().collect();
+        let placed = if self.placement == Placement::Everywhere { &moved } else { self };
         Self {
-            placement: if self.placement == Placement::Everywhere { moved.placement } else { self.placement.clone() },
+            placement: placed.placement.clone(),
+            home: placed.home,
             keys: keys.into_iter().collect(),
             nullable: [&self.nullable[..], &right.nullable].concat(),
             expiry: self.expiry.or(moved.expiry),

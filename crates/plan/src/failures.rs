@@ -74,6 +74,10 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
 
 /// The errors are arranged, so that a new member learns of its own without running the `Map` again.
 fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> Source {
+    let route = match *graph.node(input) {
+        Node::AtHome { home, .. } => Route::Home { home, by: Vec::new() },
+        _ => Route::Stay,
+    };
     let (parameters, keys): (Vec<usize>, Vec<Expr>) = blame.iter().cloned().unzip();
     let columns = keys.iter().map(as_column).collect::<Option<_>>().unwrap_or_else(|| {
         let project = [opaque_columns(graph.layouts(input)), keys].concat();
@@ -82,7 +86,7 @@ fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> 
         added.collect()
     });
     let node = graph.add(Node::Failures { input, map, blame: columns });
-    (arranged(graph, node), parameters)
+    (arranged(graph, Input { node, route }), parameters)
 }
 
 fn add_failed_steps(graph: &mut Graph, recursion: NodeId) -> Source {
@@ -90,9 +94,9 @@ fn add_failed_steps(graph: &mut Graph, recursion: NodeId) -> Source {
     let project = columns.split_off(columns.len() - 2);
     let node =
         graph.add(Node::Map { input: recursion, map: Map { filter: vec![!project[0].clone().test_null()], project } });
-    (arranged(graph, node), Vec::new())
+    (arranged(graph, Input { node, route: Route::Stay }), Vec::new())
 }
 
-fn arranged(graph: &mut Graph, node: NodeId) -> NodeId {
-    graph.add(Node::Arrange { input: Input { node, route: Route::Stay }, key: Vec::new() })
+fn arranged(graph: &mut Graph, input: Input) -> NodeId {
+    graph.add(Node::Arrange { input, key: Vec::new() })
 }

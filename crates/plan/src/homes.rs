@@ -26,7 +26,7 @@ impl Graph {
             let (route, input) = (node.route()?, node.inputs()[0]);
             match (route, &facts[&input].placement) {
                 _ if is_partial(id) || is_partial(input) => None,
-                (Route::Stay, Placement::Hashed(by)) => Some((id, Route::Hash(by.clone()))),
+                (Route::Stay, Placement::Hashed(by)) => Some((id, Route::by(by.clone(), facts[&input].home))),
                 (Route::Stay, _) => None,
                 (route, _) => Some((id, route.clone())),
             }

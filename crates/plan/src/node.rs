@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Framing;
 
-use crate::{Route, Tier};
+use crate::{Home, Route, Tier};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Node {
@@ -31,6 +31,11 @@ pub enum Node {
     Failures { input: NodeId, map: Map, blame: Vec<usize> },
     /// Each row without its last column, which says how many times to repeat it, and is not negative.
     Repeat { input: NodeId },
+    /// The rows of its input, whose changes every worker is told. It is only fit to be read by [`Node::AtHome`].
+    Broadcast { input: NodeId },
+    /// The rows of a [`Node::Broadcast`], whose changes only one worker passes on. Its content stays where it was, so
+    /// whatever keeps these rows, or something made of them, must have them sent by a [`Route::Home`].
+    AtHome { input: NodeId, home: Home },
     /// The rows of all its inputs.
     Union(Vec<NodeId>),
     /// Each row without its last two columns, which are timestamps, for as long as `from <= now() < until`.
@@ -164,7 +169,7 @@ impl Node {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![input.node],
             Self::Top { input, .. } | Self::Number { input, .. } => vec![input.node],
             Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => vec![input.node],
-            Self::Series { input, .. } => vec![*input],
+            Self::Series { input, .. } | Self::Broadcast { input } | Self::AtHome { input, .. } => vec![*input],
         }
     }
 
@@ -199,7 +204,7 @@ impl Node {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],
             Self::Top { input, .. } | Self::Number { input, .. } => vec![&mut input.node],
             Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => vec![&mut input.node],
-            Self::Series { input, .. } => vec![input],
+            Self::Series { input, .. } | Self::Broadcast { input } | Self::AtHome { input, .. } => vec![input],
         };
         inputs.into_iter().for_each(|input| *input = replace(*input));
         node
@@ -328,6 +333,7 @@ impl Graph {
             Node::Failures { input, blame, .. } => {
                 blame.iter().map(|&column| self.layouts(*input)[column]).chain([Layout::Word, Layout::Bytes]).collect()
             }
+            Node::Broadcast { input } | Node::AtHome { input, .. } => all_but(*input, 0),
             Node::Repeat { input } => all_but(*input, 1),
             Node::Temporal { input } => all_but(*input, 2),
             Node::Clock { input, .. } | Node::Series { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),
@@ -350,6 +356,13 @@ impl Graph {
             }
             Node::Number { input, .. } => [self.layouts(input.node), &[Layout::Word]].concat(),
         }
+    }
+}
+
+impl NodeId {
+    /// As good as one drawn at random.
+    pub(crate) fn home(self) -> Home {
+        Home(self.0 as u16)
     }
 }
 

@@ -79,7 +79,7 @@ impl Planner {
     pub fn query(&self, relation: &Relation, now: Option<CommitTime>) -> Result<(Graph, ViewPlan)> {
         self.check_sources(relation)?;
         let alone = Family::alone(prepare(relation, now));
-        let (graph, mut plans) = self.plan_family(&alone, Sharing::Existing(&self.graph));
+        let (graph, mut plans) = self.plan_family(&alone, Sharing::Existing(&self.graph), false);
         Ok((graph, plans.remove(0)))
     }
 
@@ -107,24 +107,24 @@ impl Planner {
         // A view's id is above those of the views that it reads.
         while let Some((&id, relation)) = wanted.first_key_value() {
             let relation = prepare(relation, None);
-            let (members, family, shared) =
+            let (members, family, shared, is_crowded) =
                 match choices.get(&id).and_then(|choice| Some((choice, choice.family(id, &relation)?))) {
-                    Some((choice, family)) => (choice.views().collect(), family, &choice.shared),
-                    None => (vec![id], Family::alone(relation), &BTreeSet::new()),
+                    Some((choice, family)) => (choice.views().collect(), family, &choice.shared, choice.is_crowded),
+                    None => (vec![id], Family::alone(relation), &BTreeSet::new(), false),
                 };
-            let (graph, plans) = self.plan_family(&family, Sharing::These(shared));
+            let (graph, plans) = self.plan_family(&family, Sharing::These(shared), is_crowded);
             self.graph.import(&graph, plans[0].nodes());
             self.plans.extend(members.into_iter().zip(plans).filter(|(member, _)| wanted.remove(member).is_some()));
         }
     }
 
-    pub(crate) fn lower(&self, relation: &Relation, sharing: Sharing<'_>) -> Lowered {
-        lower(relation, Surroundings { graph: &self.graph, views: &self.plans, sharing })
+    pub(crate) fn lower(&self, relation: &Relation, sharing: Sharing<'_>, is_crowded: bool) -> Lowered {
+        lower(relation, Surroundings { graph: &self.graph, views: &self.plans, sharing, is_crowded })
     }
 
     /// A plan for each member, and just the nodes that they need.
-    fn plan_family(&self, family: &Family, sharing: Sharing<'_>) -> (Graph, Vec<ViewPlan>) {
-        let Lowered { mut graph, root, .. } = self.lower(&family.relation, sharing);
+    fn plan_family(&self, family: &Family, sharing: Sharing<'_>, is_crowded: bool) -> (Graph, Vec<ViewPlan>) {
+        let Lowered { mut graph, root, .. } = self.lower(&family.relation, sharing, is_crowded);
         let read: Vec<&ViewPlan> = family.relation.views().map(|view| &self.plans[&view]).collect();
         let inherited: BTreeSet<&Selection> = read.iter().flat_map(|plan| &plan.errors).collect();
         graph.import(&self.graph, inherited.iter().map(|errors| errors.node));

@@ -15,6 +15,8 @@ pub enum Route {
     Stay,
     /// Rows go where a hash of these columns, in this order, says. With no columns, they all go to one worker.
     Hash(Vec<usize>),
+    /// Within a cell, all rows go to the one worker. Among cells, it is as [`Route::Hash`] of `by`.
+    Home { home: Home, by: Vec<usize> },
     /// Each row goes to one of a few workers that these columns name, by a hash of the whole row. So a hot key's rows
     /// are shared among them.
     Scatter(Vec<usize>),
@@ -26,6 +28,10 @@ pub enum Route {
     Across { to: Tier, route: Box<Route> },
 }
 
+/// One worker of each cell, however many that has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home(pub(crate) u16);
+
 /// How many places there are to choose from. The two kinds of choice are independent of each other.
 #[derive(Clone, Copy)]
 pub enum Among {
@@ -33,7 +39,35 @@ pub enum Among {
     Cells(usize),
 }
 
+enum Places {
+    All(usize),
+    Each(Vec<u64>),
+}
+
+impl Home {
+    pub fn among(self, workers: usize) -> usize {
+        usize::from(self.0) % workers
+    }
+}
+
 impl Route {
+    /// By a hash of these columns, but within a cell to the `home` if there is one.
+    pub(crate) fn by(by: Vec<usize>, home: Option<Home>) -> Self {
+        match home {
+            Some(home) => Self::Home { home, by },
+            None => Self::Hash(by),
+        }
+    }
+
+    /// The only worker that is sent anything, if the route names one.
+    pub fn home(&self) -> Option<Home> {
+        match self {
+            Self::Home { home, .. } => Some(*home),
+            Self::Across { route, .. } => route.home(),
+            _ => None,
+        }
+    }
+
     /// The share of each place that gets any, with the rows in their order.
     pub fn divide(&self, rows: &Chunk, among: Among) -> Vec<(usize, Chunk)> {
         let (dealt, shares) = self.deal(rows, among);
@@ -44,8 +78,8 @@ impl Route {
     pub fn deal(&self, rows: &Chunk, among: Among) -> (Chunk, Vec<(usize, Range<usize>)>) {
         let (count, copies) = (among.count(), self.copies(among));
         let (dealt, ends) = match self.first_places(rows, among) {
-            Some(firsts) => sort_by_place(rows, &firsts, count),
-            None => (rows.clone(), vec![rows.len()]),
+            Places::Each(firsts) => sort_by_place(rows, &firsts, count),
+            Places::All(first) => (rows.clone(), std::iter::repeat_n(0, first).chain([rows.len()]).collect()),
         };
         let starts = [0].into_iter().chain(ends.iter().copied());
         let shares = starts.zip(&ends).map(|(start, &end)| start..end).enumerate().filter(|(_, rows)| !rows.is_empty());
@@ -58,10 +92,11 @@ impl Route {
     /// What [`divide`](Self::divide) gives to one `place`.
     pub fn share(&self, rows: &Chunk, among: Among, place: usize) -> Chunk {
         let (count, copies) = (among.count(), self.copies(among));
+        let gets = |first: usize| (place + count - first) % count < copies;
         match self.first_places(rows, among) {
-            Some(firsts) => rows.filter(|row| (place + count - firsts[row] as usize) % count < copies),
-            None if place < copies => rows.clone(),
-            None => rows.slice(0..0),
+            Places::Each(firsts) => rows.filter(|row| gets(firsts[row] as usize)),
+            Places::All(first) if gets(first) => rows.clone(),
+            Places::All(_) => rows.slice(0..0),
         }
     }
 
@@ -71,37 +106,38 @@ impl Route {
             Self::All => Self::Hash(Vec::new()).share(rows, among, place),
             Self::Cover(columns) => Self::Hash(columns.clone()).share(rows, among, place),
             Self::Across { route, .. } => route.originals(rows, among, place),
-            Self::Stay | Self::Hash(_) | Self::Scatter(_) => rows.clone(),
+            Self::Stay | Self::Hash(_) | Self::Home { .. } | Self::Scatter(_) => rows.clone(),
         }
     }
 
     /// How many neighbouring places get each row.
     fn copies(&self, among: Among) -> usize {
         match self {
-            Self::Stay | Self::Hash(_) | Self::Scatter(_) => 1,
+            Self::Stay | Self::Hash(_) | Self::Home { .. } | Self::Scatter(_) => 1,
             Self::Cover(_) => among.scatter_ways(),
             Self::All => among.count(),
             Self::Across { route, .. } => route.copies(among),
         }
     }
 
-    /// The first of them for each row, unless that is place 0 for them all.
-    fn first_places(&self, rows: &Chunk, among: Among) -> Option<Vec<u64>> {
+    /// The first of them for each row.
+    fn first_places(&self, rows: &Chunk, among: Among) -> Places {
         let count = among.count() as u64;
-        let homes = |columns: &[usize]| {
+        let hashed = |columns: &[usize]| {
             let hashes = rows.hashes(columns.iter().copied()).into_iter();
             hashes.map(move |hash| among.pick(hash, count))
         };
         match self {
             Self::Stay => unreachable!("rows that stay have no place to choose"),
-            _ if count == 1 => None,
-            Self::All => None,
-            Self::Hash(columns) if columns.is_empty() => None,
-            Self::Hash(columns) | Self::Cover(columns) => Some(homes(columns).collect()),
+            _ if count == 1 => Places::All(0),
+            Self::All => Places::All(0),
+            Self::Home { home, .. } if matches!(among, Among::Workers(_)) => Places::All(home.among(among.count())),
+            Self::Hash(by) | Self::Home { by, .. } if by.is_empty() => Places::All(0),
+            Self::Hash(by) | Self::Home { by, .. } | Self::Cover(by) => Places::Each(hashed(by).collect()),
             Self::Scatter(columns) => {
                 let ways = among.scatter_ways() as u64;
                 let steps = rows.hashes(0..rows.width()).into_iter().map(|hash| among.pick(hash.swap_bytes(), ways));
-                Some(homes(columns).zip(steps).map(|(home, step)| (home + step) % count).collect())
+                Places::Each(hashed(columns).zip(steps).map(|(first, step)| (first + step) % count).collect())
             }
             Self::Across { route, .. } => route.first_places(rows, among),
         }

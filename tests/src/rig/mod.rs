@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use deltaflow_dataflow::{Changes, Engine, Report, WorkerStats};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
-use deltaflow_plan::{Catalog, CatalogChange, Cut, Item, Migration, Node, Place, Planner, choose_plans};
+use deltaflow_plan::{
+    Catalog, CatalogChange, Cut, Item, Migration, Node, Place, Planner, choose_plans, choose_plans_for_crowds_of,
+};
 use deltaflow_scalar::text;
 use deltaflow_sql::{Source, Statement};
 use itertools::Itertools;
@@ -41,6 +43,8 @@ pub struct Rig {
     /// A log changes the catalog once a tick at most. Cells rely on that, so these wait for the next tick.
     due_drops: Vec<Migration>,
     due_checkpoints: Vec<usize>,
+    /// How many queries are to be planned as a crowd, in place of the usual hundreds.
+    pub crowd: Option<usize>,
 }
 
 /// Every view's changes at each time that it has completed.
@@ -80,9 +84,20 @@ impl Rig {
         let start = |(name, (cell, size))| Twin::start(Place { cut, cell }, size, None, name, &reporter);
         let (twins, post) = (twins.enumerate().map(start).collect(), Post::new(dice));
         let position = Position { time, catalog: Catalog::default(), planner: Planner::default() };
-        let (journal, running, history, due_drops, due_checkpoints) = Default::default();
-        let mut rig =
-            Self { twins, post, reports, reporter, journal, position, running, history, due_drops, due_checkpoints };
+        let (journal, running, history, due_drops, due_checkpoints, crowd) = Default::default();
+        let mut rig = Self {
+            twins,
+            post,
+            reports,
+            reporter,
+            journal,
+            position,
+            running,
+            history,
+            due_drops,
+            due_checkpoints,
+            crowd,
+        };
         rig.tick(time, &[]);
         rig
     }
@@ -106,7 +121,10 @@ impl Rig {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             change.edits.extend(edits);
         }
-        change.edits.extend(choose_plans(&mut draft));
+        change.edits.extend(match self.crowd {
+            Some(crowd) => choose_plans_for_crowds_of(crowd, &mut draft),
+            None => choose_plans(&mut draft),
+        });
         self.position.catalog.apply(&change)?;
         let migration = self.position.planner.follow(&self.position.catalog);
         self.migrate(migration);

@@ -92,7 +92,8 @@ fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
     let run = |cells: &[Vec<Size>], mergers, faults, twins: Option<&[Record<'_>]>| {
         let with = if Option::is_some(&faults) { "with" } else { "without" };
         attempt(&format!("on {cells:?}, {mergers} of them mergers, {with} faults"), || {
-            let rig = Rig::layered(cells, mergers, Dice::new(seed), generate::START);
+            let mut rig = Rig::layered(cells, mergers, Dice::new(seed), generate::START);
+            rig.crowd = [None, Some(0), None, Some(8)][seed as usize % 4];
             let records = actual::from_engine(&expected.script, rig, faults);
             records.iter().for_each(|record| check::against_postgres(record, &expected.answers[&record.question.name]));
             if let Some(twins) = twins {

@@ -90,6 +90,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<Format> {
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => Vec::new(),
         Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } => Vec::new(),
+        Node::Broadcast { .. } | Node::AtHome { .. } => Vec::new(),
     }
 }
 
@@ -122,6 +123,8 @@ pub(crate) fn build<'a>(
         | Node::Map { .. }
         | Node::Failures { .. }
         | Node::Repeat { .. }
+        | Node::Broadcast { .. }
+        | Node::AtHome { .. }
         | Node::Union(_)) => Box::new(rowwise::Rowwise::new(node)),
     }
 }
@@ -164,6 +167,7 @@ pub(crate) fn content(
             let calls = framing.calls.len();
             Box::new(state(id).scan().map(move |rows| window::output(&rows, calls)))
         }
+        Node::Broadcast { input } | Node::AtHome { input, .. } => of(*input),
         &Node::Series { input, count } => Box::new(of(input).flat_map(move |rows| series::expand(rows, count))),
         node @ (Node::Map { .. } | Node::Failures { .. } | Node::Repeat { .. } | Node::Union(_)) => {
             let inputs: Vec<Pieces> = node.inputs().into_iter().map(of).collect();

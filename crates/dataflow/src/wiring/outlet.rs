@@ -45,6 +45,7 @@ impl Outlet {
 
     /// The changes at `from` and later, none of which may have been sent yet.
     pub(crate) fn subscribe(&self, from: CommitTime) -> Rc<Subscription> {
+        let from = if self.frontier() == CommitTime::END { CommitTime::END } else { from };
         assert!(self.frontier() <= from, "a subscription from {from} came after {}", self.frontier());
         let subscription =
             Subscription { from, frontier: from.into(), changes: RefCell::default(), reader: OnceCell::new() };
@@ -64,6 +65,11 @@ impl Outlet {
 }
 
 impl Subscription {
+    /// One by which nothing will ever come. What reads only such ones is never woken again.
+    pub(crate) fn closed() -> Rc<Self> {
+        Outlet::default().subscribe(CommitTime::END)
+    }
+
     /// Has `reader` woken whenever changes come or the frontier moves.
     pub(super) fn is_read_by(&self, reader: &Rc<Task>) {
         assert!(self.reader.set(Rc::downgrade(reader)).is_ok(), "a subscription has one reader");

@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use deltaflow_model::CommitTime;
-use deltaflow_plan::Route;
+use deltaflow_plan::{Home, Route};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,10 @@ impl Switchboard {
         self.channel.workers() > 1
     }
 
+    pub(crate) fn is_at(&self, home: Home) -> bool {
+        home.among(self.channel.workers()) == self.worker
+    }
+
     /// Prepares the changes of `inputs` for an operator, whose `meter` is charged, and brings each to the operator's
     /// instance on the worker that `route` names. Changes come at `from` and later, until the inlet is dropped.
     pub(crate) fn open(
@@ -67,13 +71,16 @@ impl Switchboard {
         meter: &Rc<Meter>,
         from: CommitTime,
     ) -> Inlet {
-        let (id, receiver) = (self.opened, Rc::new(RefCell::new(Receiver::new(self.channel.workers()))));
+        let (id, receives) = (self.opened, route.home().is_none_or(|home| self.is_at(home)));
         self.opened += 1;
-        self.receivers.insert(id, Rc::downgrade(&receiver));
-
         let sender = Box::new(Sender { id, route, prepare, outbox: Rc::clone(&self.outbox) });
         let inlets = inputs.map(|rows| Inlet::new(0, rows, None)).collect();
         let sending = agenda.launch(Harness::new(sender, inlets, from, Rc::clone(meter)).on_behalf());
+        if !receives {
+            return Inlet { _source: Some(Box::new(sending)), ..Inlet::new(0, Subscription::closed(), None) };
+        }
+        let receiver = Rc::new(RefCell::new(Receiver::new(self.channel.workers())));
+        self.receivers.insert(id, Rc::downgrade(&receiver));
         let subscription = receiver.borrow().outlet.subscribe(from);
         Inlet { port: 0, subscription, prepare: None, _source: Some(Box::new((sending, receiver))) }
     }

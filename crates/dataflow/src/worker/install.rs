@@ -66,7 +66,8 @@ impl Worker {
             }
             None => {
                 let inputs = self.subscribe(id, node, is_empty);
-                self.connect(inputs, node.route(), &*operator, &meter)
+                let route = if let Node::Broadcast { .. } = node { Some(&Route::All) } else { node.route() };
+                self.connect(inputs, route, &*operator, &meter)
             }
         };
         inlets.extend(home.map(|route| self.inherit(id, route, &meter)));
@@ -79,6 +80,9 @@ impl Worker {
 
     /// All that a node reads in this cell, by port.
     fn subscribe(&mut self, id: NodeId, node: &Node, is_empty: bool) -> Vec<(usize, Rc<Subscription>)> {
+        if matches!(node, Node::AtHome { home, .. } if !self.switchboard.is_at(*home)) {
+            return vec![(0, Subscription::closed())];
+        }
         let (mut inputs, now) = (Vec::new(), self.now);
         for (port, input) in node.inputs().into_iter().enumerate() {
             inputs.push((port, self.nodes[&input].outlet().subscribe(now.next())));

@@ -61,7 +61,7 @@ impl Rewriting<'_> {
             Node::Top { input, top } if !top.group.is_empty() => {
                 !self.old.node(input.node).inputs().into_iter().any(is_table) || !self.is_second_round(node)
             }
-            _ => node.route() == Some(&Route::Hash(Vec::new())),
+            _ => matches!(node.route(), Some(Route::Hash(by) | Route::Home { by, .. }) if by.is_empty()),
         };
         if shrinks { from.min(self.merging) } else { from }
     }
@@ -88,7 +88,7 @@ impl Rewriting<'_> {
             _ => (0..self.old.layouts(id).len()).collect(),
         };
         let key = self.old.arranged_by(id).unwrap_or_else(|| by.clone());
-        let route = Route::Across { to: tier, route: Box::new(Route::Hash(by)) };
+        let route = Route::Across { to: tier, route: Box::new(Route::by(by, self.facts[&id].home)) };
         self.new.add(Node::Arrange { input: Input { node: self.rewritten[&id], route }, key })
     }
 
@@ -108,11 +108,11 @@ impl Rewriting<'_> {
         self.new.add(node)
     }
 
-    /// Whether it chooses among the rows that each worker has chosen.
+    /// Whether it chooses among the rows that each worker has chosen, or has one worker choose for a whole cell.
     fn is_second_round(&self, node: &Node) -> bool {
         let Node::Top { input, .. } = node else { return false };
-        input.route != Route::Stay
-            && matches!(self.old.node(input.node), Node::Top { input, .. } if input.route == Route::Stay)
+        let is_chosen = matches!(self.old.node(input.node), Node::Top { input, .. } if input.route == Route::Stay);
+        input.route.home().is_some() || input.route != Route::Stay && is_chosen
     }
 
     /// The input of a node that only copies rows to where they are to be joined, and so will do on any tier.

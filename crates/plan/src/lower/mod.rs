@@ -10,6 +10,7 @@
 
 mod aggregate;
 mod barriers;
+mod crowd;
 mod frames;
 mod join;
 mod recursion;
@@ -28,7 +29,7 @@ pub(crate) use self::sharing::{Demand, Sharing, Wishes};
 use self::stream::Stream;
 use crate::exprs::{columns_of, conjuncts, inline_map, is_never_true, opaque_columns};
 use crate::facts::Facts;
-use crate::{Graph, JoinType, Node, NodeId, Operator, Relation, ViewPlan};
+use crate::{Graph, Home, JoinType, Node, NodeId, Operator, Relation, ViewPlan};
 
 /// What a query is planned beside.
 #[derive(Clone, Copy)]
@@ -36,6 +37,7 @@ pub(crate) struct Surroundings<'a> {
     pub(crate) graph: &'a Graph,
     pub(crate) views: &'a BTreeMap<ViewId, ViewPlan>,
     pub(crate) sharing: Sharing<'a>,
+    pub(crate) is_crowded: bool,
 }
 
 pub(crate) struct Lowered {
@@ -54,6 +56,7 @@ pub(crate) fn lower(relation: &Relation, surroundings: Surroundings<'_>) -> Lowe
         barriers: barriers::find(relation),
         repeated: barriers::repeated(relation),
         lowered_barriers: HashMap::new(),
+        homes: HashMap::new(),
         wishes: Wishes::new(),
     };
     let stream = lowering.lower(relation, everything(relation));
@@ -68,6 +71,8 @@ struct Lowering<'a> {
     barriers: HashSet<Relation>,
     repeated: HashSet<Relation>,
     lowered_barriers: HashMap<Relation, Stream>,
+    /// For a node, and a filter on it.
+    homes: HashMap<(NodeId, Vec<Expr>), Home>,
     wishes: Wishes,
 }
 

@@ -5,7 +5,7 @@ use deltaflow_scalar::{Comparison, Expr, Map};
 
 use super::{Lowering, Stream, take_filters};
 use crate::exprs::{call, case};
-use crate::{Input, Node, Relation};
+use crate::{Node, Relation};
 
 #[derive(Clone, Copy)]
 pub(super) enum Keep {
@@ -40,10 +40,9 @@ impl Lowering<'_> {
         if self.is_unique_on(&rows, &rows.columns()) {
             return rows;
         }
-        let rows = self.settle(&rows);
-        let all: Vec<usize> = (0..self.graph.layouts(rows.node).len()).collect();
-        let input = Input { node: rows.node, route: self.facts(&rows).route_to(&all) };
-        rows.on(self.add(Node::Distinct { input }))
+        let (stored, map) = rows.each_column_once();
+        let input = self.gather(&stored, &Vec::from_iter(0..stored.width()));
+        Stream { node: self.add(Node::Distinct { input }), map }
     }
 
     /// Counts the copies of each row on either side, in one `Sum`, and keeps as many as the two counts call for.
@@ -53,9 +52,8 @@ impl Lowering<'_> {
             side.with_project(side.map.project.iter().cloned().chain(tags.map(Expr::bigint)).collect())
         });
         let tagged = self.union(tagged.into());
-        let node = self.materialize(&tagged);
-        let route = self.facts[&node].route_to(&(0..types.len()).collect::<Vec<_>>());
-        let counted = self.add(Node::Sum { input: Input { node, route }, keys: types.len() });
+        let input = self.gather(&tagged, &Vec::from_iter(0..types.len()));
+        let counted = self.add(Node::Sum { input, keys: types.len() });
 
         let [on_left, on_right] = [1, 2].map(|at| Expr::Column(types.len() + at, Type::Int8));
         let left_has_more = on_left.clone().compare(Comparison::Gt, on_right.clone());

@@ -53,6 +53,14 @@ impl Stream {
         Self { node, map: self.map.clone() }
     }
 
+    /// A stream with each of these columns once, in their order, and what makes this one of it.
+    pub(super) fn each_column_once(&self) -> (Self, Map) {
+        let mut stored = Vec::new();
+        let store = |expr: &Expr| Expr::Column(intern(&mut stored, expr.clone()), expr.ty());
+        let project = self.map.project.iter().map(store).collect();
+        (self.with_project(stored), Map { filter: Vec::new(), project })
+    }
+
     /// A stream that cannot fail, and what makes this one of it.
     pub(super) fn split_before_failures(&self) -> (Self, Map) {
         let mut later = self.map.clone();
@@ -127,10 +135,8 @@ impl Lowering<'_> {
 
     /// The same stream with nothing put off, on a node that has each of its columns once, in their order.
     pub(super) fn settle(&mut self, stream: &Stream) -> Stream {
-        let mut stored = Vec::new();
-        let store = |expr: &Expr| Expr::Column(intern(&mut stored, expr.clone()), expr.ty());
-        let project = stream.map.project.iter().map(store).collect();
-        Stream { node: self.materialize(&stream.with_project(stored)), map: Map { filter: Vec::new(), project } }
+        let (stored, map) = stream.each_column_once();
+        Stream { node: self.materialize(&stored), map }
     }
 
     pub(super) fn union(&mut self, mut branches: Vec<Stream>) -> Stream {

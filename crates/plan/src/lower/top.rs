@@ -86,7 +86,7 @@ impl Lowering<'_> {
         (rows, moved(window, |column| needed.position(column)), needed.relocate_map(&request))
     }
 
-    /// Unless the rows are few or placed by group, each worker first cuts its own, so that few rows are ever sent.
+    /// Unless the rows are few, placed by group or sent home, each worker first cuts its own, so that few rows are ever sent.
     pub(super) fn top(&mut self, rows: &Stream, window: &Window, limit: u64) -> Stream {
         if limit == 0 || self.is_empty(rows) {
             return self.constant(&rows.types(), Vec::new());
@@ -94,29 +94,27 @@ impl Lowering<'_> {
         if self.is_unique_on(rows, &window.group.iter().map(|&column| rows.column(column)).collect::<Vec<_>>()) {
             return rows.clone();
         }
-        let (rows, Window { group, order, ranking }) = self.settle_ranked(rows, window);
-        let route = self.facts(&rows).route_to(&group);
+        let (rows, mut input, Window { group, order, ranking }) = self.gather_ranked(rows, window);
         let keeps_losers = losers_may_win(self.facts(&rows), &order);
         let top = Top { group, order, limit, ranking, keeps_losers };
-        let mut node = rows.node;
-        if route != Route::Stay && !self.facts(&rows).small {
-            node = self.add(Node::Top { input: Input { node, route: Route::Stay }, top: top.clone() });
+        if matches!(input.route, Route::Hash(_)) && !self.facts(&rows).small {
+            input.node = self.add(Node::Top { input: Input { route: Route::Stay, ..input }, top: top.clone() });
         }
-        rows.on(self.add(Node::Top { input: Input { node, route }, top }))
+        rows.on(self.add(Node::Top { input, top }))
     }
 
     fn number(&mut self, rows: &Stream, window: &Window) -> Stream {
-        let (mut rows, Window { group, order, ranking }) = self.settle_ranked(rows, window);
-        let input = Input { node: rows.node, route: self.facts(&rows).route_to(&group) };
+        let (mut rows, input, Window { group, order, ranking }) = self.gather_ranked(rows, window);
         rows.map.project.push(Expr::Column(self.graph.layouts(rows.node).len(), Type::Int8));
         rows.on(self.add(Node::Number { input, group, order, ranking }))
     }
 
-    /// The settled rows, and the window in terms of their node's columns.
-    fn settle_ranked(&mut self, rows: &Stream, window: &Window) -> (Stream, Window) {
-        let rows = self.settle(rows);
-        let window = moved(window, |column| rows.settled_column(column));
-        (rows, window)
+    /// The settled rows, the way to bring each group together, and the window in terms of their node's columns.
+    fn gather_ranked(&mut self, rows: &Stream, window: &Window) -> (Stream, Input, Window) {
+        let (stored, map) = rows.each_column_once();
+        let window = moved(window, |column| as_column(&map.project[column]).expect("each is one of those stored"));
+        let input = self.gather(&stored, &window.group);
+        (Stream { node: input.node, map }, input, window)
     }
 }
 

@@ -12,7 +12,7 @@ use super::join::Key;
 use super::{Lowering, Needed, Stream, columns_read, take_filters};
 use crate::clock::Bound;
 use crate::exprs::{conjuncts, inline, inline_map, intern};
-use crate::{Aggregate, Input, JoinKind, Node, Ranking, Relation, Window};
+use crate::{Aggregate, JoinKind, Node, Ranking, Relation, Window};
 
 /// Some of the measures, by position, and a stream of the keys followed by their values.
 type Piece = (Vec<usize>, Stream);
@@ -75,9 +75,8 @@ impl Lowering<'_> {
                     self.reduce_distinct(keyed(vec![argument]), &shared)
                 }
                 (Kind::List, None) => {
-                    let input = self.materialize(&keyed(vec![argument.clone()]));
-                    let route = self.facts[&input].route_to(&Vec::from_iter(0..keys.len()));
-                    let lists = self.add(Node::List { input: Input { node: input, route } });
+                    let input = self.gather(&keyed(vec![argument.clone()]), &Vec::from_iter(0..keys.len()));
+                    let lists = self.add(Node::List { input });
                     Stream::of(lists, &keyed(vec![argument]).types())
                         .select((0..keys.len()).chain(members.iter().map(|_| keys.len())))
                 }
@@ -129,12 +128,8 @@ impl Lowering<'_> {
             let ty = if matches!(value.ty(), Type::Numeric(_)) { Type::Numeric(None) } else { Type::Int8 };
             Expr::Column(summed.binary_search(value).map_or(count, |at| count + 1 + at), ty)
         }));
-        let node = self.materialize(&rows.with_project([stored, summed].concat()));
-        let route = self.facts[&node].route_to(&(0..count).collect::<Vec<_>>());
-        Stream {
-            node: self.add(Node::Sum { input: Input { node, route }, keys: count }),
-            map: Map { filter: Vec::new(), project },
-        }
+        let input = self.gather(&rows.with_project([stored, summed].concat()), &Vec::from_iter(0..count));
+        Stream { node: self.add(Node::Sum { input, keys: count }), map: Map { filter: Vec::new(), project } }
     }
 
     /// The one row of `row`, or else a row of nulls, which sorts after any other.

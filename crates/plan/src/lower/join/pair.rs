@@ -138,8 +138,12 @@ impl Lowering<'_> {
             by.iter().map(|&column| side.key.iter().position(|part| as_column(part) == Some(column))).collect()
         };
         let whole_key: Vec<usize> = (0..left.key.len()).collect();
-        match (placed(left), placed(right)) {
-            (Some(this), Some(that)) if this == that => [Route::Stay, Route::Stay],
+        let [left_home, right_home] = [left, right].map(|side| self.facts(&side.rows).home);
+        if left_home == right_home && placed(left).is_some() && placed(left) == placed(right) {
+            return [Route::Stay, Route::Stay];
+        }
+        // A side that one worker has all of must not draw the other there.
+        match (placed(left).filter(|_| left_home.is_none()), placed(right).filter(|_| right_home.is_none())) {
             _ if self.facts(&right.rows).small => [Route::Stay, Route::All],
             _ if self.facts(&left.rows).small && kind == JoinKind::Inner => [Route::All, Route::Stay],
             _ if whole_key.is_empty() => [Route::Stay, Route::All],
