@@ -11,7 +11,7 @@ use deltaflow_model::ViewId;
 use serde::{Deserialize, Serialize};
 
 use crate::family::{Family, Parameters, Template};
-use crate::lower::{Demand, Sharing, Wishes};
+use crate::lower::{Demand, Sharing, Surroundings, Wishes, lower};
 use crate::prepare::prepare;
 use crate::{Catalog, Edit, NodeId, Planner, Relation, View};
 
@@ -66,20 +66,28 @@ fn choose(catalog: &Catalog, planner: &Planner, views: &[NewView], crowd: usize)
     let mut families = families(catalog, views);
     let older = catalog.choices().map(|choice| choice.query);
     let is_crowded = BTreeSet::from_iter(older.chain(families.iter().map(|(_, choice)| choice.query))).len() >= crowd;
-    for (family, choice) in &mut families {
-        choice.wishes = planner.lower(&family.relation, Sharing::Survey, is_crowded).wishes;
+    let mut demand = demand_of(catalog, &families);
+    // What one of a crowd wishes for depends on which joins the others will have built, so they are all asked twice.
+    for _ in 0..=u8::from(is_crowded) {
+        let survey = Surroundings { is_survey: true, ..planner.surroundings(Sharing::By(&demand), is_crowded) };
+        families.iter_mut().for_each(|(family, choice)| choice.wishes = lower(&family.relation, survey).wishes);
+        demand = demand_of(catalog, &families);
     }
-    let everyone = catalog.choices().map(Arc::as_ref).chain(families.iter().map(|(_, choice)| choice));
-    let queries: BTreeMap<u128, &Wishes> = everyone.map(|choice| (choice.query, &choice.wishes)).collect();
-    let mut demand = Demand::of(queries.into_values());
-    demand.fulfil(catalog.choices().flat_map(|choice| &choice.shared));
 
     let decide = |(family, choice): (Family, Choice)| {
-        let shared = planner.lower(&family.relation, Sharing::By(&demand), is_crowded).whole_nodes();
+        let shared = lower(&family.relation, planner.surroundings(Sharing::By(&demand), is_crowded)).whole_nodes();
         demand.fulfil(&shared);
         Choice { shared, is_crowded, ..choice }
     };
     families.into_iter().map(decide).collect()
+}
+
+fn demand_of(catalog: &Catalog, new: &[(Family, Choice)]) -> Demand {
+    let everyone = catalog.choices().map(Arc::as_ref).chain(new.iter().map(|(_, choice)| choice));
+    let queries: BTreeMap<u128, &Wishes> = everyone.map(|choice| (choice.query, &choice.wishes)).collect();
+    let mut demand = Demand::of(queries.into_values());
+    demand.fulfil(catalog.choices().flat_map(|choice| &choice.shared));
+    demand
 }
 
 /// Sorts `views` into families, many of which have just one member.

@@ -118,13 +118,13 @@ impl Planner {
         }
     }
 
-    pub(crate) fn lower(&self, relation: &Relation, sharing: Sharing<'_>, is_crowded: bool) -> Lowered {
-        lower(relation, Surroundings { graph: &self.graph, views: &self.plans, sharing, is_crowded })
+    pub(crate) fn surroundings<'a>(&'a self, sharing: Sharing<'a>, is_crowded: bool) -> Surroundings<'a> {
+        Surroundings { graph: &self.graph, views: &self.plans, sharing, is_survey: false, is_crowded }
     }
 
     /// A plan for each member, and just the nodes that they need.
     fn plan_family(&self, family: &Family, sharing: Sharing<'_>, is_crowded: bool) -> (Graph, Vec<ViewPlan>) {
-        let Lowered { mut graph, root, .. } = self.lower(&family.relation, sharing, is_crowded);
+        let Lowered { mut graph, root, .. } = lower(&family.relation, self.surroundings(sharing, is_crowded));
         let read: Vec<&ViewPlan> = family.relation.views().map(|view| &self.plans[&view]).collect();
         let inherited: BTreeSet<&Selection> = read.iter().flat_map(|plan| &plan.errors).collect();
         graph.import(&self.graph, inherited.iter().map(|errors| errors.node));

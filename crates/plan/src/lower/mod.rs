@@ -37,6 +37,9 @@ pub(crate) struct Surroundings<'a> {
     pub(crate) graph: &'a Graph,
     pub(crate) views: &'a BTreeMap<ViewId, ViewPlan>,
     pub(crate) sharing: Sharing<'a>,
+    /// Whether to take every node whole regardless, to learn what the query wishes for.
+    pub(crate) is_survey: bool,
+    /// Whether the query is one of hundreds: see `crowd.rs`.
     pub(crate) is_crowded: bool,
 }
 

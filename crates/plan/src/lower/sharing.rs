@@ -22,8 +22,6 @@ pub(crate) struct Demand(Wishes);
 /// Which nodes to take whole, besides those that a query needs all of.
 #[derive(Clone, Copy)]
 pub(crate) enum Sharing<'a> {
-    /// All, to learn what the query wishes for.
-    Survey,
     /// Those that are wanted enough. This is how a choice is made.
     By(&'a Demand),
     /// Those that were chosen.
@@ -60,13 +58,24 @@ impl Lowering<'_> {
         let cost = (fraction * f64::from(WHOLE)) as u32;
         let wish = self.wishes.entry(whole).or_default();
         *wish = cost.max(*wish);
-        cost >= WHOLE
-            || match self.surroundings.sharing {
-                Sharing::Survey => true,
-                Sharing::By(demand) => demand.0.get(&whole).is_some_and(|&total| total >= WHOLE),
-                Sharing::These(nodes) => nodes.contains(&whole),
-                Sharing::Existing(graph) => graph.contains(whole),
-            }
+        cost >= WHOLE || self.surroundings.is_survey || self.is_built(whole)
+    }
+
+    /// Whether `whole` will be there, whatever this query does.
+    pub(super) fn is_built(&self, whole: NodeId) -> bool {
+        match self.surroundings.sharing {
+            Sharing::By(demand) => demand.0.get(&whole).is_some_and(|&total| total >= WHOLE),
+            Sharing::These(nodes) => nodes.contains(&whole),
+            Sharing::Existing(graph) => graph.contains(whole),
+        }
+    }
+
+    /// Does some lowering as if all were shared.
+    pub(super) fn surveying<T>(&mut self, lower: impl FnOnce(&mut Self) -> T) -> T {
+        let was_survey = std::mem::replace(&mut self.surroundings.is_survey, true);
+        let lowered = lower(self);
+        self.surroundings.is_survey = was_survey;
+        lowered
     }
 
     /// What it costs to store the stream, as a fraction of what its node costs. Half the cost of a row is for its

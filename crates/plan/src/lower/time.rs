@@ -48,7 +48,7 @@ impl Lowering<'_> {
     }
 
     /// Holds back each row of `dated` but for the time between its last two columns.
-    fn park(&mut self, dated: &Stream) -> Stream {
+    pub(super) fn park(&mut self, dated: &Stream) -> Stream {
         let (columns, lifetime) = dated.map.project.split_at(dated.width() - 2);
         let rows = dated.with_project(columns.to_vec());
         let nullable = |column: usize| self.facts(dated).nullable[column];

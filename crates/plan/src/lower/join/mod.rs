@@ -4,6 +4,7 @@ mod block;
 mod order;
 mod pair;
 mod partial;
+mod window;
 
 use deltaflow_scalar::{Comparison, Expr};
 

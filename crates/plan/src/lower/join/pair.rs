@@ -7,7 +7,7 @@ use deltaflow_scalar::{Expr, Map};
 use super::Key;
 use crate::exprs::{as_column, conjuncts, inline, inline_map, selectivity};
 use crate::facts::Placement;
-use crate::lower::{Lowering, Sharing, Stream};
+use crate::lower::{Lowering, Stream};
 use crate::{Input, JoinKind, Node, NodeId, Route};
 
 /// A filter that passes fewer rows than this saves more in probes than a copy of those rows costs.
@@ -42,6 +42,9 @@ impl Lowering<'_> {
                 JoinKind::Anti => left,
             };
         }
+        if let Some(pairs) = self.join_before_window(&left, &right, &keys, kind) {
+            return pairs;
+        }
         let surplus = if kind == JoinKind::Inner { self.take_surplus(&left, &right, &mut keys) } else { Vec::new() };
         self.order_keys(&left, &right, &mut keys);
         let (right, has_nulls_removed) = self.without_null_keys(&left, right, &keys);
@@ -63,11 +66,12 @@ impl Lowering<'_> {
 
     /// Whether enough queries would store `left` for this join that a whole copy is kept for them all.
     pub(in crate::lower) fn shares_left_side(&mut self, left: &Stream, right: &Stream, keys: &[Key]) -> bool {
-        let sharing = std::mem::replace(&mut self.surroundings.sharing, Sharing::Survey);
-        let pairs = self.join(left.clone(), right.clone(), keys.to_vec(), JoinKind::Inner);
-        self.surroundings.sharing = sharing;
-        let &Node::Join { left: whole, .. } = self.graph.node(pairs.node) else { return false };
-        self.shares(whole, 0.0)
+        let pairs = self.surveying(|this| this.join(left.clone(), right.clone(), keys.to_vec(), JoinKind::Inner));
+        match *self.graph.node(pairs.node) {
+            Node::Join { left: whole, .. } => self.shares(whole, 0.0),
+            Node::Temporal { .. } => true,
+            _ => false,
+        }
     }
 
     /// Nodes match null with null and `=` does not, but it is enough that one side has none.
