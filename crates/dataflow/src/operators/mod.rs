@@ -22,7 +22,6 @@ mod top;
 mod window;
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use deltaflow_model::{Chunk, CommitTime};
 use deltaflow_plan::{Graph, Node, NodeId};
@@ -171,8 +170,7 @@ pub(crate) fn content(
         &Node::Series { input, count } => Box::new(of(input).flat_map(move |rows| series::expand(rows, count))),
         node @ (Node::Map { .. } | Node::Failures { .. } | Node::Repeat { .. } | Node::Union(_)) => {
             let inputs: Vec<Pieces> = node.inputs().into_iter().map(of).collect();
-            let node = Rc::new(node.clone());
-            Box::new(inputs.into_iter().flatten().map(move |rows| rowwise::apply(&node, rows)))
+            rowwise::Rowwise::new(node).pieces(inputs.into_iter().flatten())
         }
     }
 }

@@ -1,24 +1,50 @@
 //! The operators that look at one row at a time, and so remember nothing.
+//!
+//! A row can cost a nanosecond or a millisecond, and nothing can interrupt a piece. So each operator times its pieces,
+//! and takes only as many rows at once as leave the worker's other views their turns.
 
+use std::cell::Cell;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings};
 use deltaflow_plan::Node;
 
 use super::{Operator, Pace, Pieces};
 
-pub(super) struct Rowwise(Rc<Node>);
+const PIECE_TAKES: Duration = Duration::from_millis(2);
+const FIRST_PIECE_ROWS: usize = 64;
+/// The rows that come next may be dearer than those that were timed.
+const MOST_GROWTH: usize = 4;
+
+#[derive(Clone)]
+pub(super) struct Rowwise(Rc<(Node, Cell<usize>)>);
 
 impl Rowwise {
     pub(super) fn new(node: &Node) -> Self {
-        Self(Rc::new(node.clone()))
+        Self(Rc::new((node.clone(), Cell::new(FIRST_PIECE_ROWS))))
+    }
+
+    pub(super) fn pieces(self, mut input: impl Iterator<Item = Chunk> + 'static) -> Pieces {
+        let mut unfinished = None;
+        Box::new(std::iter::from_fn(move || {
+            let (rows, start): (Chunk, usize) = unfinished.take().or_else(|| Some((input.next()?, 0)))?;
+            let ((node, piece_rows), began) = (&*self.0, Instant::now());
+            let end = rows.len().min(start + piece_rows.get());
+            let output = apply(node, rows.slice(start..end));
+            let fits = ((end - start) as f64 * PIECE_TAKES.div_duration_f64(began.elapsed())) as usize;
+            if end < rows.len() || fits < end - start {
+                piece_rows.set(fits.clamp(1, MOST_GROWTH * piece_rows.get()));
+            }
+            unfinished = (end < rows.len()).then_some((rows, end));
+            Some(output)
+        }))
     }
 }
 
 impl Operator for Rowwise {
     fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let node = Rc::clone(&self.0);
-        Box::new(changes.into_iter().flatten().map(move |rows| apply(&node, rows)))
+        self.clone().pieces(changes.into_iter().flatten())
     }
 
     fn pace(&self) -> Pace {
@@ -26,7 +52,7 @@ impl Operator for Rowwise {
     }
 }
 
-pub(super) fn apply(node: &Node, rows: Chunk) -> Chunk {
+fn apply(node: &Node, rows: Chunk) -> Chunk {
     match node {
         Node::Map { map, .. } => map.apply(&rows).rows,
         Node::Failures { map, blame, .. } => failures(&rows.project(blame.iter().copied()), map.apply(&rows).failures),
