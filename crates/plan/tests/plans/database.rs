@@ -1,7 +1,9 @@
 //! A catalog and a planner that follows it, driven by SQL.
 
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{Catalog, CatalogChange, Cut, Migration, Planner, choose_plans, explain};
+use deltaflow_plan::{
+    Catalog, CatalogChange, Cut, Migration, Planner, choose_plans, choose_plans_for_crowds_of, explain,
+};
 use deltaflow_sql::{Statement, parse};
 
 #[derive(Default)]
@@ -9,6 +11,7 @@ pub(crate) struct Database {
     pub(crate) catalog: Catalog,
     pub(crate) planner: Planner,
     pub(crate) cut: Cut,
+    pub(crate) is_crowded: bool,
 }
 
 impl Database {
@@ -28,7 +31,7 @@ impl Database {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             all.extend(edits);
         }
-        all.extend(choose_plans(&mut draft));
+        all.extend(if self.is_crowded { choose_plans_for_crowds_of(0, &mut draft) } else { choose_plans(&mut draft) });
         self.catalog.apply(&CatalogChange { version: self.catalog.version(), edits: all })?;
         Ok(self.planner.follow(&self.catalog))
     }

@@ -42,17 +42,21 @@ fn sharing() {
 
 #[test]
 fn cut() {
-    tell_of(Cut { leaves: 4, mergers: 2 }, "cut");
+    tell_of(Database { cut: Cut { leaves: 4, mergers: 2 }, ..Database::with(SCHEMA) }, "cut");
+}
+
+#[test]
+fn crowd() {
+    tell_of(Database { is_crowded: true, ..Database::with(SCHEMA) }, "crowd");
 }
 
 fn tell(name: &str) {
-    tell_of(Cut::WHOLE, name);
+    tell_of(Database::with(SCHEMA), name);
 }
 
-fn tell_of(cut: Cut, name: &str) {
+fn tell_of(mut database: Database, name: &str) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/plans/stories/{name}.txt"));
     let recorded = fs::read_to_string(&path).unwrap();
-    let mut database = Database { cut, ..Database::with(SCHEMA) };
     let told: Vec<String> = recorded.split("\n\n").map(|paragraph| retell(&mut database, paragraph)).collect();
     if std::env::var_os("BLESS").is_some() {
         return fs::write(&path, told.join("\n\n") + "\n").unwrap();

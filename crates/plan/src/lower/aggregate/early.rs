@@ -8,7 +8,7 @@ use deltaflow_scalar::{Expr, Map};
 
 use super::{Kind, Measure};
 use crate::exprs::{conjuncts, inline_map, intern};
-use crate::lower::join::{Block, Part, Step, tighten};
+use crate::lower::join::{Block, Key, Part, Step, tighten};
 use crate::lower::{Lowering, Needed, Stream};
 use crate::{JoinType, Operator, Relation};
 
@@ -41,6 +41,13 @@ impl Lowering<'_> {
 
     fn join_for_grouping(&mut self, joins: &Relation, wanted: &Map, measures: &[Measure]) -> Stream {
         let mut block = self.block(joins, wanted);
+        if let Some(last) = self.best_joined_last(&block, measures.len()) {
+            let last = block.parts.remove(last);
+            while let Some(step) = self.next_step(&block) {
+                self.take_step(&mut block, step);
+            }
+            block.parts.push(last);
+        }
         let mut is_reduced = false;
         while let Some(step) = self.next_step(&block) {
             if !is_reduced && self.reduce_early(&mut block, &step, measures) {
@@ -50,6 +57,29 @@ impl Lowering<'_> {
             }
         }
         self.finish(block)
+    }
+
+    /// In `events JOIN things JOIN kinds`, a change to one kind would meet every event of every thing of that kind.
+    /// If the groups tell kinds apart anyway, it costs nothing to group first, and then the change meets only groups.
+    fn best_joined_last(&self, block: &Block, measures: usize) -> Option<usize> {
+        let Step { left, right, keys } = self.next_step(block)?;
+        let (things, kinds) = (&block.parts[left], &block.parts[right]);
+        let Map { filter, project } = &block.pending;
+        let (groups, arguments) = project.split_at(project.len() - measures);
+        let reads_kinds = |expr: &&Expr| expr.columns().into_iter().any(|column| kinds.has(column));
+        let is_grouped_by = |key: &Key| {
+            let is = |part: &Part, side: &Expr, group| part.has_all(group) && part.columns.relocate(group) == *side;
+            groups.iter().any(|group| is(things, &key.left, group) || is(kinds, &key.right, group))
+        };
+        let has_many_to_a_thing = |events: &Part| {
+            let key: Vec<Expr> = events.keys_to(things, filter).into_iter().map(|key| key.left).collect();
+            !key.is_empty() && !self.facts(&events.rows).small && !self.is_unique_on(&events.rows, &key)
+        };
+        let can_group_first = filter.iter().chain(project).all(|expr| !expr.can_fail() && !expr.mentions_now())
+            && !groups.iter().any(is_a_measurement)
+            && arguments.iter().chain(filter).filter(reads_kinds).count() == keys.len();
+        let pays = self.facts(&kinds.rows).small && !keys.is_empty() && keys.iter().all(is_grouped_by);
+        (can_group_first && pays && block.parts.iter().any(has_many_to_a_thing)).then_some(right)
     }
 
     /// Groups the step's left side by all that is still to be read of it, if that is allowed and seems to pay.

@@ -144,7 +144,7 @@ impl Flattened {
 
 impl Part {
     /// The keys among `terms`, each side reading its own part's stream.
-    pub(super) fn keys_to(&self, right: &Self, terms: &[Expr]) -> Vec<Key> {
+    pub(in crate::lower) fn keys_to(&self, right: &Self, terms: &[Expr]) -> Vec<Key> {
         let found = terms.iter().filter_map(|term| Key::find(term, |c| self.has(c), |c| right.has(c)));
         found
             .map(|key| Key { left: self.columns.relocate(&key.left), right: right.columns.relocate(&key.right), ..key })

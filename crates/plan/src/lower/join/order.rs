@@ -114,7 +114,7 @@ fn connections(block: &Block) -> BTreeSet<(usize, usize)> {
         block.parts.iter().enumerate().flat_map(|(at, part)| part.columns.0.iter().map(move |&c| (c, at))).collect();
     let mut pairs = BTreeSet::new();
     for term in &block.pending.filter {
-        let read: BTreeSet<usize> = term.columns().iter().map(|column| owners[column]).collect();
+        let read: BTreeSet<usize> = term.columns().iter().filter_map(|column| owners.get(column)).copied().collect();
         pairs.extend(read.iter().copied().zip(read.iter().copied().skip(1)));
     }
     pairs

@@ -1,4 +1,4 @@
-//! A late batch touches only its own keys, however much other data is held.
+//! The work that a change takes, counted in updates, does not grow with the rows that it leaves alone.
 
 use std::ops::Range;
 
@@ -36,24 +36,59 @@ fn a_late_batch_costs_the_same_however_much_is_held() {
     }
 }
 
+#[test]
+fn a_change_to_a_column_that_no_view_reads_meets_no_rows_until_one_does() {
+    let mut rig = Rig::start(Size::one_process(2), NOON);
+    rig.define(SCHEMA).unwrap();
+    rig.define("CREATE TABLE hubs (hub int PRIMARY KEY, city text NOT NULL, doors int NOT NULL)").unwrap();
+    rig.define("CREATE MATERIALIZED VIEW cities AS SELECT parcel, city FROM scans JOIN hubs USING (hub)").unwrap();
+    let hubs = |doors: u32| batch("hubs", 0..5, |hub| [hub.to_string(), "Leeds".into(), doors.to_string()]);
+    rig.tick(NOON.next(), &[hubs(1), scans(0..5000, "11:30")]);
+    assert!(updates_for(&mut rig, hubs(2)) < 100);
+
+    rig.define("CREATE MATERIALIZED VIEW doors AS SELECT parcel, doors FROM scans JOIN hubs USING (hub)").unwrap();
+    updates_for(&mut rig, hubs(3));
+    let time = rig.time();
+    assert_eq!(rig.settle().values().next_back().unwrap()[&time].rows.len(), 2 * 5000);
+}
+
+#[test]
+fn a_route_that_moves_to_another_region_meets_its_sums_and_not_its_scans() {
+    let mut rig = Rig::start(Size::one_process(2), NOON);
+    rig.define(SCHEMA).unwrap();
+    rig.define(
+        "CREATE TABLE routes (route int PRIMARY KEY, region text NOT NULL, km int) WITH (replicated = true);
+         CREATE MATERIALIZED VIEW northern AS SELECT route, count(*)
+           FROM scans JOIN parcels USING (parcel) JOIN routes USING (route) WHERE region = 'north' GROUP BY 1",
+    )
+    .unwrap();
+    let routes = |region: &str| batch("routes", 0..7, |route| [route.to_string(), region.into(), "9".into()]);
+    rig.tick(NOON.next(), &[routes("north"), parcels(0..5000), scans(0..5000, "11:30")]);
+    assert!(updates_for(&mut rig, routes("south")) < 200);
+}
+
 fn updates_for_late_batch(threads: usize, held: u32) -> u64 {
     let mut rig = Rig::start(Size::one_process(threads), NOON);
     rig.define(SCHEMA).unwrap();
     let others = LATE_PARCELS.end..held;
-    let parcels = batch("parcels", 0..held, |parcel| [parcel.to_string(), (parcel % 7).to_string(), "500".into()]);
-    rig.tick(NOON.next(), &[parcels, scans(others.clone(), "08:10"), scans(others, "11:30")]);
+    rig.tick(NOON.next(), &[parcels(0..held), scans(others.clone(), "08:10"), scans(others, "11:30")]);
 
-    let before = updates_so_far(&mut rig);
-    rig.tick(rig.time().next(), &[scans(LATE_PARCELS, "08:20")]);
-    let updates = updates_so_far(&mut rig) - before;
+    let updates = updates_for(&mut rig, scans(LATE_PARCELS, "08:20"));
 
     let time = rig.time();
     assert!(rig.settle().values().all(|view| !view[&time].rows.is_empty()), "the batch corrects every view");
     updates
 }
 
-fn updates_so_far(rig: &mut Rig) -> u64 {
-    rig.stats().iter().map(|worker| worker.updates).sum()
+fn updates_for(rig: &mut Rig, batch: Batch) -> u64 {
+    let so_far = |rig: &mut Rig| rig.stats().iter().map(|worker| worker.updates).sum::<u64>();
+    let before = so_far(rig);
+    rig.tick(rig.time().next(), &[batch]);
+    so_far(rig) - before
+}
+
+fn parcels(parcels: Range<u32>) -> Batch {
+    batch("parcels", parcels, |parcel| [parcel.to_string(), (parcel % 7).to_string(), "500".into()])
 }
 
 fn scans(parcels: Range<u32>, at: &str) -> Batch {
