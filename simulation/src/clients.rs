@@ -157,8 +157,9 @@ impl Clients {
             let edit = match head.catalog.get(name).and_then(Item::as_table) {
                 None => Edit::Create(Item::Table(Arc::new(some_table(name, head.catalog.next_id())))),
                 Some(_) if one_in(100) => Edit::Drop(name.into()),
+                Some(table) if one_in(30) => Edit::Widen(Arc::new(widened(table))),
                 Some(table) => {
-                    let writes = (0..3).map(|_| some_write(table.id, head.time)).collect();
+                    let writes = (0..3).map(|_| some_write(table, head.time)).collect();
                     self.call(async |writer| writer.transact(writes).await).await.ok();
                     continue;
                 }
@@ -283,9 +284,21 @@ fn some_table(name: &str, id: u64) -> Table {
     Table { id: TableId(id), name: name.into(), key, append_only: false, lateness: None, retention, ..scans() }
 }
 
-fn some_write(table: TableId, now: CommitTime) -> (TableId, Op, Chunk) {
+fn widened(table: &Table) -> Table {
+    let added = Field { name: format!("added{}", table.fields.len()), ty: Type::Int8, nullable: true };
+    Table { fields: [&table.fields[..], &[added]].concat(), partition_by: table.placement(), ..table.clone() }
+}
+
+/// Its rows may lack some of the columns that the table has gained.
+fn some_write(table: &Table, now: CommitTime) -> (TableId, Op, Chunk) {
     let row = || (fastrand::i64(0..6), CommitTime((now.0 / 20_000 + 1 - fastrand::u64(..4)) * 20_000));
-    (table, if one_in(3) { Op::Delete } else { Op::Upsert }, rows([row(), row(), row()]))
+    let rows = rows([row(), row(), row()]);
+    let width = fastrand::usize(2..=table.fields.len());
+    (
+        table.id,
+        if one_in(3) { Op::Delete } else { Op::Upsert },
+        rows.project([0, 1].into_iter().chain([0].repeat(width - 2))),
+    )
 }
 
 fn rows(rows: impl IntoIterator<Item = (i64, CommitTime)>) -> Chunk {

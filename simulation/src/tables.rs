@@ -26,7 +26,10 @@ impl Tables {
 
     pub(crate) fn apply(&mut self, (id, op, rows): &Write, catalog: &Catalog) {
         let key = &catalog.table(*id).expect("rows are admitted only to tables that exist").key;
-        for row in (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect::<Row>()) {
+        assert_eq!(rows.layouts(), catalog.table(*id).unwrap().layouts());
+        for mut row in (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect::<Row>()) {
+            // So that it is the same row when its table gains a column.
+            while row.pop_if(|last| *last == Value::Null).is_some() {}
             let identity =
                 if key.is_empty() { row.clone() } else { key.iter().map(|&column| row[column].clone()).collect() };
             let before = self.rows.remove(&(*id, identity.clone())).map_or(0, |(_, copies)| copies);

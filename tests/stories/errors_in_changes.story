@@ -60,10 +60,10 @@ CREATE INDEX ON hubs (code)
 ERROR:  CREATE INDEX is not supported [not_supported]
 HINT:   Leave it out: views build and share the indexes that they need.
 
-ALTER TABLE hubs ADD COLUMN name text
+ALTER TABLE hubs RENAME TO depots
 ---
-ERROR:  ALTER TABLE ... is not supported [not_supported]
-HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+ERROR:  ALTER TABLE ... RENAME TO depots is not supported [not_supported]
+HINT:   A table can only gain columns.
 
 DROP TABLE codes
 ---

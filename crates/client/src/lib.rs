@@ -7,6 +7,7 @@ pub mod load;
 mod producer;
 mod subscription;
 mod trust;
+pub mod verify;
 pub mod watch;
 
 use std::path::{Path, PathBuf};
@@ -128,7 +129,7 @@ impl Client {
         self.trust.authority()
     }
 
-    /// Runs a script. If its answer is lost it runs again, so a `CREATE` may then be refused as a repeat.
+    /// Runs a script. If its answer is lost it runs again, so a `CREATE` may be refused as a repeat, or an `UPDATE` apply twice.
     pub async fn sql(&self, script: &str) -> Result<Answer> {
         let body = Bytes::copy_from_slice(script.as_bytes());
         self.ask(|address| self.request(Method::POST, address, "/v1/sql").body(body.clone())).await

@@ -15,6 +15,7 @@ mod leaders;
 mod mirror;
 mod placement;
 mod post;
+mod recompute;
 mod stats;
 mod threads;
 mod topology;
@@ -25,6 +26,7 @@ pub use deltaflow_plan::Cut;
 pub use feed::{Advance, Content, Feed, Subscription, Update, View};
 pub use host::Host;
 pub use placement::{Founder, Listeners, Seating, Seats, Standing, Worker};
+pub use recompute::recompute;
 pub use stats::ProcessStats;
 pub use topology::{Topology, WorkerAddress};
 

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use deltaflow::{certify, cluster, demo, node, process, serve};
-use deltaflow_client::{load, watch};
+use deltaflow_client::{load, verify, watch};
 use deltaflow_marrow::bench;
 
 #[global_allocator]
@@ -22,6 +22,8 @@ enum Command {
     Load(load::Options),
     /// Shows a view as a live table.
     Watch(watch::Options),
+    /// Works a view out afresh from its stored tables, and checks that it is what readers are given.
+    Verify(verify::Options),
     /// Runs one node of a cluster.
     Node(Box<node::Options>),
     /// Runs a cluster on this machine, or this machine's share of one.
@@ -48,6 +50,7 @@ fn main() -> ExitCode {
             Command::Serve(options) => serve::run(options).await,
             Command::Demo(options) => demo::run(options).await,
             Command::Load(options) => load::run(options).await,
+            Command::Verify(options) => verify::run(options).await,
             Command::Watch(options) => watch::run(options).await,
             Command::Completions { shell } => {
                 clap_complete::generate(shell, &mut Command::command(), "deltaflow", &mut std::io::stdout());

@@ -32,6 +32,8 @@ pub struct Parts {
     pub(crate) budget: Budget,
     pub(crate) counters: Counters,
     pub(crate) intake: Intake,
+    /// Held by the one `VERIFY` that may run at a time.
+    pub(crate) verifying: tokio::sync::Mutex<()>,
     pub(crate) neighbours: Option<Box<dyn Neighbours>>,
 }
 
@@ -65,6 +67,7 @@ impl Gateway {
             budget: Budget::new(IN_FLIGHT_BYTES),
             counters: Counters::default(),
             intake: Intake::default(),
+            verifying: tokio::sync::Mutex::default(),
             neighbours,
         }))
     }

@@ -29,6 +29,7 @@ mod postgres;
 mod read;
 mod session;
 mod tls;
+mod verify;
 
 pub use decode::{Decoded, Format as BatchFormat};
 pub use gateway::{Gateway, Neighbours};

@@ -47,6 +47,17 @@ impl Gateway {
         unbroken(self.while_cells_live(self.cells.query(relation, head.time, most_bytes)).await?)
     }
 
+    /// Whether a read may have failed only because a view was replaced after `head`, and so is worth making again.
+    pub(crate) async fn was_overtaken(&self, head: &Position, error: &Error) -> bool {
+        let is_replaced = |later: &Catalog| {
+            head.catalog.materialized_views().any(|view| {
+                later.successor(&view.name, head.catalog.origin(view.id)).is_some_and(|next| next.id != view.id)
+            })
+        };
+        matches!(error.code, Code::UndefinedTable | Code::ViewSuspended)
+            && self.writer.head().await.is_ok_and(|later| is_replaced(&later.catalog))
+    }
+
     /// A view may take long to catch up, and a query to run. So a wait is given up only when nobody is working on it.
     pub(crate) async fn while_cells_live<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
         let mut wait = std::pin::pin!(wait);

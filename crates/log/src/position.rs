@@ -8,6 +8,7 @@ use deltaflow_plan::{Catalog, CatalogChange};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entry;
+use crate::segment::Write;
 use crate::{Bookmarks, TickIndex};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
@@ -27,6 +28,11 @@ pub struct Position {
 }
 
 impl Position {
+    /// Rows that were judged before their table gained a column may be admitted after.
+    pub(crate) fn fit(&self, (table, op, rows): Write) -> Write {
+        (table, op, self.catalog.table(table).expect("only a table that exists is written to").fit(rows))
+    }
+
     /// Steps over a tick, whose change to the catalog has been fetched.
     pub(crate) fn advance(&mut self, entry: &Entry, change: Option<&CatalogChange>) {
         assert_eq!(entry.index, self.next, "ticks are read in order");

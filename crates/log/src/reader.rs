@@ -63,6 +63,7 @@ impl Log {
                     Ok(tick) => tick,
                     Err(error) => break error,
                 };
+                let batches = batches.into_iter().map(|write| position.fit(write)).collect();
                 position.advance(&entry, change.as_deref());
                 sender.send(Ok(Tick { position: position.clone(), batches, change })).await.ok();
             };

@@ -85,6 +85,7 @@ codes! {
     InvalidArgument "invalid_argument" "22023",
     StringTooLong "string_too_long" "22001",
     MoreThanOneRow "more_than_one_row" "21000",
+    BadCopyFormat "bad_copy_format" "22P04",
     BadRow "bad_row" "22000",
     NotNull "not_null_violation" "23502",
     TooLate "too_late" "23514",

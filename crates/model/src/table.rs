@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Field, Layout};
+use crate::{Chunk, Column, Field, Layout, ValueRef};
 
 /// Names a table for good: one that is dropped and made again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,6 +51,16 @@ pub enum Op {
 impl Table {
     pub fn layouts(&self) -> Vec<Layout> {
         self.fields.iter().map(|field| field.ty.layout()).collect()
+    }
+
+    /// Gives this table's columns to rows that it had when it had fewer, or will have when it has more.
+    pub fn fit(&self, rows: Chunk) -> Chunk {
+        if rows.width() == self.fields.len() {
+            return rows;
+        }
+        let nulls = |field: &Field| Column::repeat(field.ty.layout(), ValueRef::Null, rows.len());
+        let column = |(at, field)| rows.columns().get::<usize>(at).cloned().unwrap_or_else(|| nulls(field));
+        rows.with_columns(self.fields.iter().enumerate().map(column).collect())
     }
 
     /// The columns whose hash says which worker holds a row. A row meets whatever replaces or deletes it there.

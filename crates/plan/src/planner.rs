@@ -39,10 +39,12 @@ impl Planner {
             catalog.view(view).is_some() && catalog.suspension(view).is_none()
                 || catalog.questions().contains_key(&view)
         };
-        let mut tables = Vec::new();
+        let (mut tables, mut has_widened) = (Vec::new(), false);
         for table in catalog.tables() {
-            if let Entry::Vacant(entry) = self.tables.entry(table.id) {
-                tables.push(*entry.insert(self.graph.add(Node::Table((**table).clone()))));
+            let known = self.tables.get(&table.id).map(|&node| self.graph.layouts(node).len());
+            if known != Some(table.fields.len()) {
+                tables.push(self.graph.add(Node::Table((**table).clone())));
+                has_widened |= self.tables.insert(table.id, tables[tables.len() - 1]).is_some();
             }
         }
         let views = catalog.materialized_views().map(|view| view.id);
@@ -58,7 +60,7 @@ impl Planner {
         let dropped_tables: Vec<_> =
             self.tables.extract_if(.., |&id, _| catalog.table(id).is_none()).map(|(id, _)| id).collect();
         let dropped_views: Vec<_> = self.plans.extract_if(.., |&id, _| !is_live(id)).map(|(id, _)| id).collect();
-        if !(dropped_tables.is_empty() && dropped_views.is_empty()) {
+        if has_widened || !(dropped_tables.is_empty() && dropped_views.is_empty()) {
             self.graph.retain(self.tables.values().copied().chain(self.plans.values().flat_map(ViewPlan::nodes)));
         }
         Migration { dropped_tables, dropped_views, ..self.installation(tables, views) }
@@ -67,6 +69,16 @@ impl Planner {
     /// What takes an empty engine to where this planner is.
     pub fn everything(&self) -> Migration {
         self.installation(self.tables.values().copied().collect(), self.views().collect())
+    }
+
+    /// What takes an empty engine to having just this view, with the plan that it always has, and the tables under it.
+    pub fn alone(catalog: &Catalog, view: ViewId) -> Migration {
+        let mut planner = Self::default();
+        planner.add_views(catalog, [view].into_iter());
+        let names = catalog.tables_under(&catalog.view(view).expect("the view exists").relation);
+        let tables = catalog.tables().filter(|table| names.contains(&table.name));
+        let tables = tables.map(|table| planner.graph.add(Node::Table((**table).clone()))).collect();
+        planner.installation(tables, vec![view])
     }
 
     /// Those that have a plan, questions among them.

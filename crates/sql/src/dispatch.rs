@@ -7,9 +7,11 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use crate::bind::{Binder, Parameters, Query, Writing};
-use crate::errors::unsupported;
-use crate::parse::{AccessSyntax, Syntax};
-use crate::{Description, Issue, Parsed, Session, Settings, Source, Statement, Write, define, names, show};
+use crate::errors::{refuse_any, unsupported};
+use crate::parse::{AccessSyntax, Subject, Syntax};
+use crate::{
+    CopyIn, Description, Issue, Parsed, Session, Settings, Source, Spelling, Statement, Write, define, names, show,
+};
 
 impl Parsed {
     /// Infers the types of the answer, and of the parameters that `declared` leaves open. Computes nothing.
@@ -24,13 +26,14 @@ impl Parsed {
                 (None, _) => None,
             },
             Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
+            Syntax::Verify(_) => Some(Statement::verdict_fields()),
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
             Syntax::Connector(_) => None,
             Syntax::ListConnectors(kind) => Some(show::connector_fields(*kind)),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
             Syntax::Session(Session::Show(name)) => one_line(name),
             Syntax::Access(access) => matches!(access, AccessSyntax::CreateTokens { .. }).then(Issue::fields),
-            Syntax::Session(_) | Syntax::Subscribe { .. } | Syntax::FinalView(_) => None,
+            Syntax::Session(_) | Syntax::Copy(_) | Syntax::Subscribe { .. } | Syntax::FinalView(_) => None,
         };
         let Parameters::Open(types) = binder.parameters else { unreachable!("they were open to begin with") };
         Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields })
@@ -68,6 +71,24 @@ impl Parsed {
                     other => definition(catalog, other),
                 }
             }
+            Syntax::Copy(copy) => match (&copy.subject, Spelling::of(copy)?) {
+                (Subject::Into(table, columns), spelling) => {
+                    CopyIn::bind(catalog, table, columns, spelling).map(Statement::CopyIn)
+                }
+                (Subject::OutOf(query), spelling) => {
+                    let query = binder.query(query)?;
+                    refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in COPY")])?;
+                    Ok(Statement::CopyOut {
+                        source: Source::of(&query, catalog, &now)?,
+                        fields: query.fields,
+                        spelling,
+                    })
+                }
+            },
+            Syntax::Verify(name) => match names::look_up(catalog, &names::relation(name)?)? {
+                Item::View(view) if view.materialized => Ok(Statement::Verify(view.id)),
+                other => Err(names::wrong_kind(other, "materialized view")),
+            },
             Syntax::FinalView(view) => define::create_view(catalog, view, true),
             Syntax::Subscribe { views, after, copy } => {
                 Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })
@@ -92,6 +113,7 @@ impl Parsed {
 fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement> {
     match statement {
         ast::Statement::CreateTable(table) => define::create_table(catalog, table),
+        ast::Statement::AlterTable(table) => define::alter_table(catalog, table),
         ast::Statement::CreateView(view) => define::create_view(catalog, view, false),
         ast::Statement::Drop { object_type, names, if_exists, cascade, .. } => {
             define::drop(catalog, *object_type, names, *if_exists, *cascade)
@@ -106,7 +128,7 @@ fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement
 
 fn subscribed(catalog: &Catalog, views: &[ast::ObjectName]) -> Result<Vec<ViewId>> {
     if views.is_empty() {
-        return Ok(catalog.materialized_views().map(|view| view.id).collect());
+        return Ok(catalog.materialized_views().filter(|view| !view.is_understudy()).map(|view| view.id).collect());
     }
     let id = |name| match names::look_up(catalog, &names::relation(name)?)? {
         Item::View(view) if view.materialized => Ok(view.id),

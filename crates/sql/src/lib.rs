@@ -7,6 +7,7 @@
 
 mod algebra;
 mod bind;
+mod copy;
 mod define;
 mod dispatch;
 mod errors;
@@ -20,6 +21,7 @@ mod system;
 mod types;
 mod write;
 
+pub use copy::{CopyIn, Quotes, Spelling};
 pub use parse::{Parsed, parse};
 pub use settings::Settings;
 pub use statement::{Description, Issue, Session, Source, Statement};

@@ -3,11 +3,11 @@
 use deltaflow_model::{Chunk, CommitTime, Field, SortKey, Type, ViewId};
 use deltaflow_plan::{ConnectorKind, Edit, Relation};
 
-use crate::Write;
+use crate::{CopyIn, Spelling, Write};
 
 #[derive(Debug)]
 pub enum Statement {
-    /// `CREATE` or `DROP`. There are no edits if `IF [NOT] EXISTS` found nothing to do.
+    /// `CREATE`, `ALTER` or `DROP`. There are no edits if `IF [NOT] EXISTS` found nothing to do.
     Define {
         tag: &'static str,
         edits: Vec<Edit>,
@@ -21,12 +21,20 @@ pub enum Statement {
     },
     /// `INSERT`, `UPDATE` or `DELETE`.
     Write(Write),
+    CopyIn(CopyIn),
+    CopyOut {
+        fields: Vec<Field>,
+        source: Source,
+        spelling: Spelling,
+    },
     /// With `copy`, it was wrapped in `COPY (...) TO STDOUT`.
     Subscribe {
         views: Vec<ViewId>,
         after: Option<CommitTime>,
         copy: bool,
     },
+    /// Answers with one row of [`Statement::verdict_fields`].
+    Verify(ViewId),
     /// Answers with one text column, `QUERY PLAN`.
     Explain {
         relation: Relation,
@@ -46,6 +54,15 @@ pub enum Statement {
 pub struct Issue {
     pub names: Vec<String>,
     pub role: String,
+}
+
+impl Statement {
+    /// When the view was checked, how many rows it should have had, how many were wrong, and the first few of those.
+    pub fn verdict_fields() -> Vec<Field> {
+        let columns =
+            [("time", Type::Int8), ("rows", Type::Int8), ("differences", Type::Int8), ("examples", Type::Text)];
+        columns.map(|(name, ty)| Field { name: name.into(), ty, nullable: false }).into()
+    }
 }
 
 /// Where the rows of an answer come from.

@@ -170,6 +170,20 @@ impl Recipe {
 }
 
 impl Content {
+    /// The changes to the first `width` columns that lead here from `earlier`.
+    pub fn less(self, earlier: Self, width: usize) -> Changes {
+        let rows = Chunk::concat(&[earlier.rows.project(0..width).negate(), self.rows.project(0..width)]).consolidate();
+        let mut errors = self.errors;
+        for (copies, error) in earlier.errors {
+            match errors.iter_mut().find(|(_, known)| *known == error) {
+                Some((known, _)) => *known -= copies,
+                None => errors.push((-copies, error)),
+            }
+        }
+        errors.retain(|(copies, _)| *copies != 0);
+        Changes { rows, errors }
+    }
+
     pub(super) fn pack(self) -> Arc<Update> {
         Arc::new(Update::new(self.time, &Changes { rows: self.rows, errors: self.errors }, 0))
     }

@@ -98,7 +98,7 @@ impl Feed {
 
 impl Listing {
     fn enrol(&mut self, roster: Roster) {
-        self.views.values().filter(|view| !roster.contains_key(&view.id())).for_each(|view| view.end(dropped()));
+        self.views.values().filter(|view| !roster.contains_key(&view.id())).for_each(|view| view.retire(dropped()));
         let enrolled = roster.into_iter().map(|(id, suspension)| {
             let view = self.views.get(&id).cloned().unwrap_or_else(|| Arc::new(View::new(id)));
             suspension.into_iter().for_each(|reason| view.end(reason));

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use deltaflow_model::{CommitTime, Result};
 
 use super::{Update, View};
+use crate::threads::blocking;
 
 pub struct Subscription {
     views: Vec<Arc<View>>,
@@ -58,6 +59,29 @@ impl Subscription {
         }
         updates.sort_by_key(|(_, update)| update.time());
         self.after = complete;
+        Ok(Advance { complete, updates })
+    }
+
+    /// Goes on with these `views`, of which some have taken the place of ours and agree with them on so many columns. It
+    /// steps to `at_least` or later, when each that is new changes by the difference. No time before that is complete.
+    pub async fn hand_over(&mut self, views: Vec<(Arc<View>, usize)>, at_least: CommitTime) -> Result<Advance> {
+        let (views, widths): (_, Vec<usize>) = views.into_iter().unzip();
+        let next = Self::open(views, at_least.max(self.after.next())).await?;
+        let (complete, mut updates) = (next.after, Vec::new());
+        for (position, (old, new)) in self.views.iter().zip(&next.views).enumerate() {
+            if old.id() == new.id() {
+                old.with_history(self.after, |history| {
+                    updates.extend(history.between(self.after, complete).map(|update| (position, update.clone())));
+                })?;
+            } else {
+                let (before, after) = (old.read_as_of(self.after).await?, new.read_as_of(complete).await?);
+                let width = widths[position];
+                let update = blocking(move || Update::new(complete, &after.less(before, width), 0)).await;
+                updates.push((position, Arc::new(update)));
+            }
+        }
+        updates.sort_by_key(|(_, update)| update.time());
+        *self = next;
         Ok(Advance { complete, updates })
     }
 }

@@ -32,8 +32,12 @@ pub struct View {
 
 enum State {
     CatchingUp,
-    Live { history: History, released_through: CommitTime },
-    Ended(Error),
+    Live {
+        history: History,
+        released_through: CommitTime,
+    },
+    /// If it was dropped, those who still hold it may read its past.
+    Ended(Error, Option<History>),
 }
 
 /// What one feed tells another about a view.
@@ -79,15 +83,20 @@ impl View {
 
     /// The content at `time`, once that is complete. Fails with [`Code::HistoryGone`] if it is too long ago.
     pub async fn read_as_of(&self, time: CommitTime) -> Result<Content> {
-        self.reach(time).await?;
-        let recipe = self.with_history(time, |history| history.recipe(time))?;
+        let live = self.reach(time).await.and_then(|_| self.with_history(time, |history| history.recipe(time)));
+        let recipe = live.or_else(|error| match &*self.state.lock() {
+            State::Ended(_, Some(past)) if (past.outline.since..=past.outline.complete).contains(&time) => {
+                Ok(past.recipe(time))
+            }
+            _ => Err(error),
+        })?;
         Ok(blocking_if(recipe.rows() > INLINE_ROWS, || recipe.cook()).await)
     }
 
     /// Why the view will declare nothing further, if that is so.
     pub fn ending(&self) -> Option<Error> {
         match &*self.state.lock() {
-            State::Ended(reason) => Some(reason.clone()),
+            State::Ended(reason, _) => Some(reason.clone()),
             _ => None,
         }
     }
@@ -109,7 +118,7 @@ impl View {
             State::Live { history, .. } if history.outline.since <= from => Ok(look(history)),
             State::Live { history, .. } => Err(history_gone(from, history.outline.since)),
             State::CatchingUp => Err(Error::new(Code::Unavailable, "the view is still catching up")),
-            State::Ended(reason) => Err(reason.clone()),
+            State::Ended(reason, _) => Err(reason.clone()),
         }
     }
 
@@ -159,7 +168,7 @@ impl View {
     pub(crate) fn hear(&self, news: News) {
         let mut state = self.state.lock();
         let agreed = match (&mut *state, news) {
-            (State::Ended(_), _) | (State::CatchingUp, News::Changes { .. }) => return,
+            (State::Ended(..), _) | (State::CatchingUp, News::Changes { .. }) => return,
             (State::Live { history, .. }, News::Changes { after, through, updates, checksum }) => {
                 assert!(after <= history.outline.complete, "news of {:?} skips the changes up to {after}", self.id);
                 join(history, updates, through, checksum)
@@ -176,14 +185,22 @@ impl View {
         };
         if let Err(time) = agreed {
             tracing::error!(view = self.id.0, %time, "twins disagree about a view's content; the view is stopped");
-            *state = State::Ended(disagreement(time));
+            *state = State::Ended(disagreement(time), None);
         }
         self.announce(&state);
     }
 
     pub(crate) fn end(&self, reason: Error) {
         let mut state = self.state.lock();
-        *state = State::Ended(reason);
+        *state = State::Ended(reason, None);
+        self.announce(&state);
+    }
+
+    /// Ends a view of which nothing that it has declared is in doubt.
+    pub(super) fn retire(&self, reason: Error) {
+        let mut state = self.state.lock();
+        let past = if let State::Live { history, .. } = &*state { Some(history.clone()) } else { None };
+        *state = State::Ended(reason, past);
         self.announce(&state);
     }
 

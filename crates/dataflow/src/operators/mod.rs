@@ -26,6 +26,7 @@ use std::collections::BTreeSet;
 use deltaflow_model::{Chunk, CommitTime};
 use deltaflow_plan::{Graph, Node, NodeId};
 
+pub(crate) use self::table::{Narrow, content as table_content};
 use crate::arrangement::{Arrangement, Format, Snapshot};
 
 /// Output that is only computed as it is asked for. A piece may be empty.

@@ -33,7 +33,7 @@ pub(super) fn formats(table: &model::Table) -> Vec<Format> {
     rows.into_iter().chain(table.retention.map(|_| Format::schedule(&layouts))).collect()
 }
 
-pub(super) fn content(table: &model::Table, state: &Snapshot, now: CommitTime) -> Pieces {
+pub(crate) fn content(table: &model::Table, state: &Snapshot, now: CommitTime) -> Pieces {
     if is_only_a_schedule(table) {
         Box::new(schedule::outstanding(state, now).map(|expiries| expiries.negate()))
     } else {
@@ -79,6 +79,23 @@ impl Table {
             (Retention { event_time, span }, Schedule::new(&arrangements[arrangements.len() - 1], now))
         });
         Self { table: table.clone(), rows: (!is_only_a_schedule(table)).then(|| arrangements[0].clone()), expiries }
+    }
+}
+
+/// Turns a table's changes into what must be sent to the same table with fewer columns.
+pub(crate) struct Narrow {
+    pub(crate) width: usize,
+}
+
+impl Operator for Narrow {
+    /// Deletes go first, since the last word on a key stands. Rows that have expired come too, and are ignored.
+    fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let rows = first_input(&changes).project(0..self.width);
+        one(Chunk::concat(&[true, false].map(|deletes| rows.filter(|row| (rows.diffs()[row] < 0) == deletes))))
+    }
+
+    fn pace(&self) -> Pace {
+        Pace::WholeTimes
     }
 }
 

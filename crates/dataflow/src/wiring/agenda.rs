@@ -17,6 +17,7 @@ pub(crate) struct Agenda {
 }
 
 /// Keeps an operator running. Dropping it frees the operator's state at once.
+#[derive(Clone)]
 pub(crate) struct Running {
     pub(crate) outlet: Rc<Outlet>,
     pub(crate) meter: Rc<Meter>,

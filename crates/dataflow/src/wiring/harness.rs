@@ -66,6 +66,11 @@ impl Harness {
         }
     }
 
+    /// Takes over an outlet that has readers already.
+    pub(crate) fn sending_to(self, outlet: Rc<Outlet>) -> Self {
+        Self { outlet, ..self }
+    }
+
     /// For an operator that works on behalf of the one whose meter it has, on updates that the other will count.
     pub(super) fn on_behalf(self) -> Self {
         Self { counts_updates: false, ..self }

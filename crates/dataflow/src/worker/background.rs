@@ -12,7 +12,7 @@ use deltaflow_plan::{Graph, NodeId};
 
 use super::Installed;
 use crate::arrangement::{Reader, Snapshot};
-use crate::operators::{self, Pieces};
+use crate::operators::Pieces;
 use crate::wiring::{Outlet, Subscription};
 use crate::{Report, TraceId, WorkerState};
 
@@ -23,10 +23,13 @@ const SLICE: Duration = Duration::from_micros(200);
 #[derive(Default)]
 pub(super) struct Background {
     checkpoints: Vec<Gathering>,
-    waiting: Vec<(Gathering, NodeId, Delivery)>,
+    waiting: Vec<(Gathering, Recipe, Delivery)>,
     /// Served in turn, so that a small query doesn't wait for a large view.
     reading: VecDeque<(Pieces, Delivery)>,
 }
+
+/// Makes a worker's share of some content, given the first arrangement of each of its sources.
+pub(super) type Recipe = Box<dyn FnOnce(&Graph, &dyn Fn(NodeId) -> Snapshot, usize) -> Pieces>;
 
 /// Collects snapshots of some arrangements, all as of one time.
 struct Gathering {
@@ -54,16 +57,16 @@ impl Background {
         self.checkpoints.push(Gathering::new(time, nodes, usize::MAX));
     }
 
-    /// Sends the content of `node` at `time` to `outlet` and closes it, unless the `recipient` goes away.
-    pub(super) fn read_content<'a>(
+    /// Sends some content at `time` to `outlet` and closes it, unless the `recipient` goes away.
+    pub(super) fn read<'a>(
         &mut self,
-        node: NodeId,
+        recipe: Recipe,
         time: CommitTime,
         sources: impl Iterator<Item = (NodeId, &'a Installed)>,
         outlet: Outlet,
         recipient: Weak<Subscription>,
     ) {
-        self.waiting.push((Gathering::new(time, sources, 1), node, Delivery { time, outlet, recipient }));
+        self.waiting.push((Gathering::new(time, sources, 1), recipe, Delivery { time, outlet, recipient }));
     }
 
     /// Sends `rows` to `outlet` and closes it, likewise.
@@ -85,9 +88,9 @@ impl Background {
 
         self.waiting.retain(|(_, _, delivery)| delivery.is_wanted());
         let ready = self.waiting.extract_if(.., |(sources, ..)| matches!(sources.advance(), Progress::Done));
-        for (sources, node, delivery) in ready {
+        for (sources, recipe, delivery) in ready {
             let state = |node| sources.gathered[&TraceId { node, index: 0 }].clone();
-            self.reading.push_back((operators::content(graph, node, delivery.time, &state, worker), delivery));
+            self.reading.push_back((recipe(graph, &state, worker), delivery));
         }
 
         let began = Instant::now();

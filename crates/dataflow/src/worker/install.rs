@@ -10,6 +10,7 @@ use std::rc::Rc;
 use deltaflow_model::ViewId;
 use deltaflow_plan::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
 
+use super::background::Recipe;
 use super::sink::Sink;
 use super::{Heirs, Installed, Worker};
 use crate::arrangement::Arrangement;
@@ -27,7 +28,8 @@ impl Worker {
         heirs: &Heirs,
     ) {
         let selected = views.iter().flat_map(|(_, plan, _)| plan.selections()).map(|selection| selection.node);
-        let mut new = graph.reachable(tables.iter().copied().chain(selected));
+        // Tables come first, since their older shapes follow them.
+        let mut new = graph.reachable(selected.chain(tables.iter().copied()));
         new.retain(|&id| !self.graph.contains(id));
         let opening = views.first().map_or(Opening::Content, |&(.., opening)| opening);
         new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, heirs.get(&id).cloned()));
@@ -58,6 +60,7 @@ impl Worker {
         let (operator, meter) = (operators::build(&self.graph, id, now, arrangements_of), Rc::default());
 
         self.export(id, &*operator, opening);
+        let sent = Rc::new(Outlet::default());
         let mut inlets = match self.graph.crossing(id) {
             _ if !runs_here => return,
             Some((input, route)) => {
@@ -65,7 +68,7 @@ impl Worker {
                 vec![self.import(id, self.graph.tier(input), route.clone(), opening)]
             }
             None => {
-                let inputs = self.subscribe(id, node, is_empty);
+                let inputs = self.subscribe(node, is_empty, &sent);
                 let route = if let Node::Broadcast { .. } = node { Some(&Route::All) } else { node.route() };
                 self.connect(inputs, route, &*operator, &meter)
             }
@@ -73,13 +76,13 @@ impl Worker {
         inlets.extend(home.map(|route| self.inherit(id, route, &meter)));
         let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
         self.nodes.insert(id, Installed { running, arrangements, opening: now });
-        if let Node::Table(_) = node {
+        if matches!(node, Node::Table(_)) && self.feed_table(id, sent) {
             self.sink(SinkId { node: id, member_width: 0, purpose: Purpose::Pacing });
         }
     }
 
-    /// All that a node reads in this cell, by port.
-    fn subscribe(&mut self, id: NodeId, node: &Node, is_empty: bool) -> Vec<(usize, Rc<Subscription>)> {
+    /// All that a node reads in this cell, by port. A table reads what is `sent`.
+    fn subscribe(&mut self, node: &Node, is_empty: bool, sent: &Outlet) -> Vec<(usize, Rc<Subscription>)> {
         if matches!(node, Node::AtHome { home, .. } if !self.switchboard.is_at(*home)) {
             return vec![(0, Subscription::closed())];
         }
@@ -93,8 +96,8 @@ impl Worker {
             // It never changes, but its views complete tick by tick like any others.
             Node::Constant { .. } => inputs.push((0, self.clock.subscribe(now.next()))),
             Node::Table(table) => {
-                let (_, sent) = self.tables.entry(table.id).or_insert((id, Outlet::default()));
                 inputs.push((0, sent.subscribe(now.next())));
+                inputs.extend(is_empty.then(|| self.rows_of_other_shape(table)).flatten().map(|rows| (0, rows)));
             }
             _ => {}
         }
@@ -191,7 +194,9 @@ impl Worker {
         let subscription = outlet.subscribe(self.now);
         let sources =
             operators::content_sources(&self.graph, id).into_iter().map(|source| (source, &self.nodes[&source]));
-        self.background.read_content(id, self.now, sources, outlet, Rc::downgrade(&subscription));
+        let now = self.now;
+        let recipe: Recipe = Box::new(move |graph, state, worker| operators::content(graph, id, now, state, worker));
+        self.background.read(recipe, now, sources, outlet, Rc::downgrade(&subscription));
         subscription
     }
 }

@@ -7,6 +7,7 @@ mod crossing;
 mod heritage;
 mod install;
 mod mailbox;
+mod shapes;
 mod sink;
 mod stats;
 
@@ -26,6 +27,7 @@ use self::background::Background;
 pub(crate) use self::crossing::Arrival;
 pub use self::heritage::Heritage;
 use self::mailbox::Mailbox;
+use self::shapes::Relay;
 use self::sink::Sink;
 use crate::arrangement::Arrangement;
 use crate::collector::{Event, Purpose, SinkId};
@@ -84,7 +86,9 @@ struct Worker {
     /// Those that run in this cell.
     nodes: BTreeMap<NodeId, Installed>,
     /// Each table's node, and what is sent to it.
-    tables: BTreeMap<TableId, (NodeId, Outlet)>,
+    tables: BTreeMap<TableId, (NodeId, Rc<Outlet>)>,
+    /// By the node that each feeds.
+    relays: BTreeMap<NodeId, Relay>,
     /// What other cells send to a node.
     imports: BTreeMap<NodeId, Outlet>,
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
@@ -142,6 +146,7 @@ impl Worker {
             graph: Graph::default(),
             nodes: BTreeMap::new(),
             tables: BTreeMap::new(),
+            relays: BTreeMap::new(),
             imports: BTreeMap::new(),
             views: BTreeMap::new(),
             sinks: BTreeMap::new(),
@@ -200,7 +205,8 @@ impl Worker {
                 self.sinks.get(&sink).inspect(|sink| sink.remove(*view));
             }
         }
-        self.graph.retain(self.roots(self.views.values()));
+        self.graph.retain(self.with_followed(self.roots(self.views.values())));
+        self.relays.retain(|&id, _| self.graph.contains(id));
         let unused = self.sinks.extract_if(.., |id, sink| match id.purpose {
             Purpose::Pacing | Purpose::Export => !self.graph.contains(id.node),
             Purpose::Changes | Purpose::Content { .. } => sink.is_idle(),

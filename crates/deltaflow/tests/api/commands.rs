@@ -1,4 +1,4 @@
-//! `deltaflow load` and `deltaflow watch`, run as a user runs them.
+//! `deltaflow load`, `watch` and `verify`, run as a user runs them.
 
 use std::fs;
 use std::process::Stdio;
@@ -81,4 +81,19 @@ async fn a_watched_view_is_drawn_again_when_a_parquet_file_is_loaded() {
     writer.write(&rows).unwrap();
     load(&engine, "t.parquet", writer.into_inner().unwrap(), &[]).await;
     assert_eq!(table().await, ["rows  kinds", "   3      2", ""]);
+}
+
+#[tokio::test]
+async fn a_view_is_verified_against_the_log_while_rows_expire() {
+    let engine = Engine::with(
+        "CREATE TABLE t (n int, at timestamptz) WITH (event_time = 'at', retention = '1 hour');
+         INSERT INTO t SELECT n, now() - interval '1 hour' + n * interval '1 ms' FROM generate_series(1, 5000) n;
+         CREATE MATERIALIZED VIEW recent AS SELECT * FROM t WHERE at < now();
+         CREATE MATERIALIZED VIEW \"Total\" AS SELECT sum(n) FROM recent",
+    )
+    .await;
+    engine.sql("ALTER TABLE t ADD note text; DELETE FROM t WHERE n % 3 = 0").await.expect(200);
+    let output = deltaflow(&engine, &["verify", "Total"]).output().await.unwrap();
+    assert!(output.status.success() && output.stdout.starts_with(b"Total is right at time "), "{output:?}");
+    assert!(!deltaflow(&engine, &["verify", "t"]).output().await.unwrap().status.success());
 }

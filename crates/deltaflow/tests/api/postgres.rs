@@ -45,6 +45,21 @@ async fn psql_creates_inserts_and_selects_with_the_token_for_a_password() {
 }
 
 #[tokio::test]
+async fn psql_copies_a_file_in_and_out() {
+    let engine = Engine::with("CREATE TABLE t (n int PRIMARY KEY, s text)").await;
+    let (folder, lines) =
+        (tempfile::TempDir::new().unwrap(), String::from_iter((0..150_000).map(|n| format!("{n},x\n"))));
+    std::fs::write(folder.path().join("in.csv"), &lines).unwrap();
+    let mut command =
+        psql(&engine, "", &[r"\copy t FROM in.csv CSV", r"\copy t TO out.csv CSV", "COPY t FROM 'in.csv'"]);
+    command.current_dir(&folder);
+    let (printed, errors) = output(command).await;
+    assert_eq!(printed, "COPY 150000\nCOPY 150000\n");
+    assert!(errors.contains("a file or a program on the server"), "{errors}");
+    assert!(std::fs::read_to_string(folder.path().join("out.csv")).unwrap() == lines);
+}
+
+#[tokio::test]
 async fn psql_subscribes_through_copy() {
     let engine = Engine::with("CREATE TABLE t (s text); CREATE MATERIALIZED VIEW v AS SELECT * FROM t").await;
     // It writes to a pipe only when its buffer is full, so the row is a long one.

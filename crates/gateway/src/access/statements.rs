@@ -15,8 +15,9 @@ impl Rights {
         self.check_login()?;
         match statement {
             Statement::Session(_) => Ok(()),
-            Statement::Select { source, .. } => self.check_source(source, catalog),
+            Statement::Select { source, .. } | Statement::CopyOut { source, .. } => self.check_source(source, catalog),
             Statement::Subscribe { views, .. } => views.iter().try_for_each(|&view| self.check_view(view, catalog)),
+            Statement::CopyIn(copy) => self.check(Privilege::Insert, &copy.table.name),
             Statement::Write(Write { table, verb, source, .. }) => {
                 let privileges: &[Privilege] = match verb {
                     Verb::Insert | Verb::Merge { updates: false } => &[Privilege::Insert],
@@ -29,7 +30,9 @@ impl Rights {
             }
             Statement::ListConnectors { .. } => self.check_admin(),
             // A plan shows what it shares with other views.
-            Statement::Explain { .. } | Statement::Define { .. } | Statement::Issue(_) => self.check_admin(),
+            Statement::Explain { .. } | Statement::Verify(_) | Statement::Define { .. } | Statement::Issue(_) => {
+                self.check_admin()
+            }
         }
     }
 

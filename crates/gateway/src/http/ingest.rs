@@ -1,7 +1,7 @@
 //! `POST /v1/tables/NAME/rows`: one batch, from its body to its receipt.
 //!
 //! A batch is decoded against the catalog that this gateway last heard of, which costs no trip to the log. Only if it
-//! is then refused do we learn the head, lest the refusal be due to a table that was made or remade elsewhere.
+//! is then refused do we learn the head, lest the refusal be due to a table that was made or changed elsewhere.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -114,8 +114,11 @@ impl Upload {
         };
         let current = gateway.writer.head().await?.catalog;
         self.authorize(gateway, caller, name)?;
-        let id = |catalog| table(catalog, name).ok().map(|table| table.id);
-        if id(&current) == id(&known) { Err(failure) } else { self.submit(gateway, &current, name).await }
+        if table(&current, name).ok() == table(&known, name).ok() {
+            Err(failure)
+        } else {
+            self.submit(gateway, &current, name).await
+        }
     }
 
     fn authorize(&self, gateway: &Gateway, caller: &Caller, table: &str) -> Result<()> {
@@ -131,7 +134,9 @@ impl Upload {
             return Err(Error::new(Code::WrongObjectType, message).into());
         }
         let batch = self.decode(table.clone()).await?;
-        if self.on_error == OnError::Fail && !batch.malformed.is_empty() {
+        // A row may have a column that was added a moment ago, and then it is not to be skipped.
+        let is_stale = async || Ok::<_, Error>(gateway.writer.head().await?.catalog.table(table.id) != Some(table));
+        if !batch.malformed.is_empty() && (self.on_error == OnError::Fail || is_stale().await?) {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
             return Err(Failure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }

@@ -141,11 +141,14 @@ async fn read_view(
     options: Options<ReadOptions>,
 ) -> Result<Response, Failure> {
     let (Path(name), Query(options)) = (name?, options?);
-    let (head, rights) = gateway.head_for(&caller).await?;
-    rights.check(Privilege::Select, &name)?;
-    let view = materialized_view(&head.catalog, &name)?;
-    let answer = gateway.read_view(&head, view, options.as_of).await.map_err(Failure::of_view)?;
-    Ok(answer::respond(answer, options.bigint))
+    loop {
+        let (head, rights) = gateway.head_for(&caller).await?;
+        rights.check(Privilege::Select, &name)?;
+        match gateway.read_view(&head, materialized_view(&head.catalog, &name)?, options.as_of).await {
+            Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            answer => return Ok(answer::respond(answer.map_err(Failure::of_view)?, options.bigint)),
+        }
+    }
 }
 
 async fn ready(gateway: State<Gateway>) -> Result<&'static str, Failure> {

@@ -63,6 +63,10 @@ fn answerable(outcome: Outcome) -> Result<Option<Answer>> {
     match outcome {
         Outcome::Rows(answer) | Outcome::Returned(answer, _) => Ok(Some(answer)),
         Outcome::Done(_) | Outcome::Deallocate { .. } => Ok(None),
+        Outcome::CopyIn(_) | Outcome::CopyOut(..) => {
+            Err(Error::new(Code::NotSupported, "COPY needs the PostgreSQL protocol")
+                .with_hint("Send rows to POST /v1/tables/NAME/rows, and read them with SELECT."))
+        }
         Outcome::Subscribe(_) => {
             let error = Error::new(Code::NotSupported, "SUBSCRIBE never ends, so it can't be answered here");
             Err(error.with_hint("Use GET /v1/subscribe?views=..., or the PostgreSQL protocol."))

@@ -70,7 +70,10 @@ pub(super) async fn open(
 fn select(catalog: &Catalog, names: &str, rights: &Rights) -> Result<Vec<Arc<View>>> {
     match names {
         "" => Err(Error::new(Code::BadRequest, "no views are named").with_hint("Use views=a,b or views=*.")),
-        "*" => Ok(catalog.materialized_views().filter(|view| catalog.suspension(view.id).is_none()).cloned().collect()),
+        "*" => {
+            let is_followed = |view: &&Arc<View>| catalog.suspension(view.id).is_none() && !view.is_understudy();
+            Ok(catalog.materialized_views().filter(is_followed).cloned().collect())
+        }
         _ => {
             let mut seen = BTreeSet::new();
             let names = names.split(',').filter(|&name| seen.insert(name));

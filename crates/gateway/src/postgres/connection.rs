@@ -99,7 +99,13 @@ impl Connection {
     /// A request commits before its last statement is answered, so that a client is not told "UPDATE 1" and then that
     /// it failed.
     pub(super) async fn run_call(&mut self, call: &Call, is_last: bool) -> Result<Outcome, Stop> {
-        Ok(if is_last { self.session.execute_last(call).await? } else { self.session.execute(call).await? })
+        let outcome = if is_last { self.session.execute_last(call).await? } else { self.session.execute(call).await? };
+        let Outcome::CopyIn(copy) = outcome else { return Ok(outcome) };
+        let count = self.copy_in(copy).await?;
+        if is_last {
+            self.session.finish().await?;
+        }
+        Ok(Outcome::Done(format!("COPY {count}")))
     }
 
     /// Answers in full, unless there are rows, which the client may want a few at a time.
@@ -107,6 +113,8 @@ impl Connection {
         match outcome {
             Outcome::Rows(answer) => return Ok(Some(Cursor::new(answer, formats, "SELECT"))),
             Outcome::Returned(answer, tag) => return Ok(Some(Cursor::new(answer, formats, tag))),
+            Outcome::CopyOut(answer, spelling) => self.copy_out(answer, &spelling).await?,
+            Outcome::CopyIn(_) => unreachable!("its rows have been read"),
             Outcome::Done(tag) => self.complete(tag).await?,
             Outcome::Subscribe(subscribe) => {
                 return Ok(Some(Cursor::Changes(self.subscribe(subscribe, formats).await?.into())));

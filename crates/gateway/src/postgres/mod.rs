@@ -4,6 +4,7 @@
 //! goes, and because the end of a request is where a transaction commits.
 
 mod connection;
+mod copy;
 mod extended;
 mod rows;
 mod startup;

@@ -13,7 +13,7 @@ use super::{Stop, subscribe};
 use crate::read::Answer;
 use crate::session::Outcome;
 
-const PIECE_BYTES: usize = 128 << 10;
+pub(super) const PIECE_BYTES: usize = 128 << 10;
 
 /// Which values are sent in binary. By default, none is.
 #[derive(Clone)]
@@ -39,7 +39,7 @@ pub(super) fn columns(outcome: &Outcome) -> Option<Vec<Field>> {
     match outcome {
         Outcome::Rows(answer) | Outcome::Returned(answer, _) => Some(answer.fields.clone()),
         Outcome::Subscribe(subscribe) => subscribe::columns(subscribe),
-        Outcome::Done(_) | Outcome::Deallocate { .. } => None,
+        Outcome::Done(_) | Outcome::CopyIn(_) | Outcome::CopyOut(..) | Outcome::Deallocate { .. } => None,
     }
 }
 

@@ -6,14 +6,14 @@ use bytes::{Buf, Bytes};
 use deltaflow_cluster::Changes;
 use deltaflow_model::{CommitTime, Field, Type, ValueRef};
 use deltaflow_plan::View;
-use deltaflow_scalar::text;
+use deltaflow_sql::Spelling;
 use pgwire::messages::PgWireBackendMessage as Backend;
-use pgwire::messages::copy::{CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA};
 use pgwire::messages::extendedquery::PortalSuspended;
 
 use super::Stop;
 use super::connection::Connection;
-use super::rows::{Formats, message};
+use super::copy::{copy_out_response, copy_row};
+use super::rows::Formats;
 use crate::follow::{Encoding, Follower, SharedAs};
 use crate::json::{Bigints, RowWriter};
 use crate::session::Subscribe;
@@ -51,12 +51,17 @@ impl Connection {
     pub(super) async fn subscribe(&mut self, subscribe: Subscribe, formats: Formats) -> Result<Following, Stop> {
         let Subscribe { head, views, after, copy } = subscribe;
         let types: Vec<Type> = fields(&views).iter().map(|field| field.ty).collect();
-        let copy_header = CopyOutResponse::new(0, types.len() as i16, vec![0; types.len()]);
-        let rows = Rows { types, is_mixed: views.len() != 1, formats: (!copy).then_some(formats) };
+        let copy_header = copy_out_response(types.len());
+        let rows = Rows {
+            types,
+            is_mixed: views.len() != 1,
+            formats: (!copy).then_some(formats),
+            spelling: Spelling::default(),
+        };
         let opening = Follower::open(&self.gateway, &self.session.caller, &head, views, after, Arc::new(rows));
         let follower = self.session.interruptible(opening).await?;
         if copy {
-            self.queue(Backend::CopyOutResponse(copy_header)).await?;
+            self.queue(copy_header).await?;
         }
         Ok(Following { follower, unsent: Bytes::new(), copy })
     }
@@ -98,6 +103,7 @@ struct Rows {
     is_mixed: bool,
     /// None for `COPY`.
     formats: Option<Formats>,
+    spelling: Spelling,
 }
 
 impl Rows {
@@ -106,7 +112,7 @@ impl Rows {
         let values = values.into_iter().chain(std::iter::repeat(ValueRef::Null)).zip(self.types.iter().copied());
         match &self.formats {
             Some(formats) => formats.data_row(values, out),
-            None => copy_row(values, out),
+            None => copy_row(values, &self.spelling, out),
         }
     }
 }
@@ -143,31 +149,5 @@ impl Encoding for Rows {
     fn complete(&self, time: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>) {
         use ValueRef::{Null, Word};
         self.write([Word(time.0.cast_signed()), Word(1), sealed.map_or(Null, Word)], out);
-    }
-}
-
-/// `COPY`'s text format: tabs between values, and backslashes before whatever would be mistaken for a separator.
-fn copy_row<'a>(values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Vec<u8>) {
-    message(MESSAGE_TYPE_BYTE_COPY_DATA, out, |out| {
-        for (value, ty) in values {
-            match (value, ty) {
-                (ValueRef::Null, _) => out.extend_from_slice(br"\N"),
-                (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_) | Type::Jsonb) => escape(bytes, out),
-                (_, Type::Array(_)) => escape(text::to_string(value, ty).as_bytes(), out),
-                _ => text::print(value, ty, out),
-            }
-            out.push(b'\t');
-        }
-        out.pop();
-        out.push(b'\n');
-    });
-}
-
-fn escape(text: &[u8], out: &mut Vec<u8>) {
-    for &byte in text {
-        match byte {
-            b'\\' | b'\t' | b'\n' | b'\r' => out.extend(byte.escape_ascii()),
-            _ => out.push(byte),
-        }
     }
 }

@@ -45,8 +45,7 @@ impl Changes {
             (self.rows, bytes) = (self.rows.saturating_add(copies), bytes.saturating_add(size.saturating_mul(copies)));
         }
         if self.rows > MOST_ROWS || bytes > MOST_BYTES - self.share.bytes() {
-            let message = format!("a transaction may change at most {MOST_ROWS} rows and {} MiB", MOST_BYTES >> 20);
-            return Err(Error::new(Code::TooLarge, message).with_hint("Commit more often."));
+            return Err(too_large());
         }
         self.share.grow(bytes)?;
         refuse_nulls(&table, changes)?;
@@ -72,7 +71,7 @@ impl Changes {
     /// What they come to for a table: the last word on each key, or without one, the net copies of each row.
     pub(super) fn net(&self, table: &str) -> Option<Chunk> {
         let Pending { table, chunks } = self.tables.get(table)?;
-        let all = Chunk::concat(chunks);
+        let all = Chunk::concat(&Vec::from_iter(chunks.iter().map(|rows| table.fit(rows.clone()))));
         if table.key.is_empty() {
             return Some(all.consolidate());
         }
@@ -93,9 +92,17 @@ impl Changes {
     }
 }
 
-/// The same table in a later catalog.
+pub(crate) fn too_large() -> Error {
+    let message = format!("a transaction may change at most {MOST_ROWS} rows and {} MiB", MOST_BYTES >> 20);
+    Error::new(Code::TooLarge, message).with_hint("Commit more often, or send a large file with `deltaflow load`.")
+}
+
+/// The same table in a later catalog, where it may have more columns.
 pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>> {
-    let is_same = |later: &&Arc<Table>| ***later == Table { id: later.id, ..table.clone() };
+    let is_same = |later: &&Arc<Table>| {
+        let Table { id, fields, partition_by, .. } = Table::clone(later);
+        fields.starts_with(&table.fields) && ***later == Table { id, fields, partition_by, ..table.clone() }
+    };
     catalog.get(&table.name).and_then(Item::as_table).filter(is_same).cloned().ok_or_else(|| {
         Error::new(Code::UndefinedTable, format!("table \"{}\" was dropped during this transaction", table.name))
     })

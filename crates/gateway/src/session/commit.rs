@@ -30,6 +30,7 @@ impl Session {
     }
 
     async fn persist(&mut self) -> Result<Option<Outcome>> {
+        self.rehearse().await?;
         // Definitions can't be taken back, so they don't go ahead of rows that may well be passed over.
         let is_risky = !self.transaction.edits().is_empty()
             && self.transaction.basis.reading(&self.transaction.head().catalog).is_some_and(|it| !it.tables.is_empty());
@@ -63,7 +64,9 @@ impl Session {
 
     async fn run_again(&mut self) -> Result<Option<Outcome>> {
         let (steps, mut last) = (std::mem::take(&mut self.transaction.steps), None);
+        let understudies = self.transaction.understudies.take();
         self.transaction.discard();
+        self.transaction.understudies = understudies;
         self.transaction.refresh().await?;
         for step in steps {
             match step {

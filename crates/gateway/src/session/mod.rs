@@ -13,16 +13,18 @@ mod rows;
 mod savepoints;
 mod tokens;
 mod transaction;
+mod understudy;
 
 use std::sync::Arc;
 
 use deltaflow_log::Position;
-use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, Value, ViewId};
 use deltaflow_plan::{View, explain};
 pub(crate) use deltaflow_sql::Settings;
-use deltaflow_sql::{Description, Parsed, Session as Control, Source, Statement, Write};
+use deltaflow_sql::{CopyIn, Description, Parsed, Session as Control, Source, Spelling, Statement, Write};
 use tokio::sync::watch;
 
+pub(crate) use self::changes::too_large;
 use self::savepoints::Savepoint;
 use self::transaction::{Step, Transaction};
 use crate::access::Caller;
@@ -72,6 +74,9 @@ pub(crate) enum Outcome {
     Rows(Answer),
     /// The rows of `RETURNING`, and the tag that their number is to follow.
     Returned(Answer, &'static str),
+    /// The client is to be asked for rows, for [`Session::insert`].
+    CopyIn(CopyIn),
+    CopyOut(Answer, Spelling),
     Subscribe(Subscribe),
     /// Forget the prepared statement of this name, or all of them.
     Deallocate {
@@ -133,10 +138,13 @@ impl Session {
         self.perform(call, false).await
     }
 
-    /// Executes the last statement of a request, and [finishes](Self::finish) that before giving the outcome.
+    /// Executes the last statement of a request, and [finishes](Self::finish) that before giving the outcome, unless rows are yet to come.
     pub(crate) async fn execute_last(&mut self, call: &Call) -> Result<Outcome> {
         let steps = self.transaction.steps.len();
         let outcome = self.perform(call, self.block != Block::Outside).await?;
+        if let Outcome::CopyIn(_) = outcome {
+            return Ok(outcome);
+        }
         let has_read = matches!(self.transaction.steps.get(steps), Some(Step::Read { .. }));
         let mut outcome = self.conclude().await?.filter(|_| has_read).unwrap_or(outcome);
         if let Outcome::Returned(answer, _) = &mut outcome {
@@ -153,9 +161,20 @@ impl Session {
                 self.transaction.define(call.clone(), edits)?;
                 Ok(Outcome::Done(tag.into()))
             }
-            statement @ (Statement::Select { .. } | Statement::Write(_)) => {
-                self.touch_rows(call, statement, self.time(), is_told).await
+            statement @ (Statement::Select { .. } | Statement::CopyOut { .. } | Statement::Write(_)) => {
+                match self.touch_rows(call, statement, self.time(), is_told).await {
+                    Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {
+                        self.transaction.refresh().await?;
+                        Box::pin(self.perform(call, is_told)).await
+                    }
+                    outcome => outcome,
+                }
             }
+            Statement::Verify(view) => {
+                let head = self.committed_head("verify")?;
+                self.interruptible(self.gateway.verify(head, view)).await.map(Outcome::Rows)
+            }
+            Statement::CopyIn(copy) => Ok(Outcome::CopyIn(copy)),
             Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
             Statement::Issue(issue) => self.issue(call, issue).await.map(Outcome::Rows),
             Statement::ListConnectors { kind, fields } => {
@@ -167,6 +186,10 @@ impl Session {
                 Ok(Outcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
         }
+    }
+
+    pub(crate) fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
+        self.transaction.insert(table, rows)
     }
 
     /// What a statement takes and gives. It is left to the protocol to say what a subscription gives.
@@ -242,7 +265,9 @@ impl Session {
                 _ if self.block == Block::Failed => return Err(aborted()),
                 held @ Ok(Statement::Session(_) | Statement::Define { .. }) => return held,
                 held @ Ok(Statement::Write(Write { source: Source::Rows(_), .. })) => return held,
-                Ok(Statement::Select { locks: false, .. } | Statement::Subscribe { .. }) => self.finish().await?,
+                Ok(Statement::Select { locks: false, .. } | Statement::Subscribe { .. } | Statement::Verify(_)) => {
+                    self.finish().await?
+                }
                 _ => {}
             }
         }
@@ -301,12 +326,19 @@ impl Session {
     }
 
     fn subscribe(&self, views: &[ViewId], after: Option<CommitTime>, copy: bool) -> Result<Subscribe> {
-        if self.block != Block::Outside && !self.transaction.is_empty() {
-            return Err(Error::new(Code::NotSupported, "cannot subscribe in a transaction that has made changes")
-                .with_hint("COMMIT first: a subscription shows only what is committed."));
-        }
-        let (head, views) = (self.transaction.head().clone(), views.iter().map(|&id| self.view(id)).collect());
+        let (head, views) = (self.committed_head("subscribe")?, views.iter().map(|&id| self.view(id)).collect());
         Ok(Subscribe { head, views, after, copy })
+    }
+
+    fn committed_head(&self, verb: &str) -> Result<Position> {
+        if !self.transaction.is_empty() {
+            return Err(Error::new(
+                Code::NotSupported,
+                format!("cannot {verb} in a transaction that has made changes"),
+            )
+            .with_hint("COMMIT first: it would show only what is committed."));
+        }
+        Ok(self.transaction.head().clone())
     }
 
     fn view(&self, id: ViewId) -> Arc<View> {

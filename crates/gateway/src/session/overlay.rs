@@ -38,13 +38,19 @@ impl Overlay<'_> {
         let transaction = self.transaction;
         let committed = &transaction.head().catalog;
         match part.operator() {
-            Operator::Table(table) => {
-                let old = match committed.table(table.id) {
-                    Some(_) => part.clone(),
-                    None => constant(table, &Chunk::empty(&table.layouts())),
-                };
-                transaction.changes.net(&table.name).map_or(old.clone(), |net| changed(old, table, &net))
-            }
+            Operator::Table(shape) => match (committed.table(shape.id), transaction.changes.net(&shape.name)) {
+                (Some(stored), None) if stored.fields.len() >= part.width() => part.clone(),
+                (stored, net) => {
+                    // A view may be older than some of the table's columns, and some may not be committed.
+                    let table = transaction.catalog().table(shape.id).expect("it was just bound");
+                    let none = Chunk::empty(&table.layouts());
+                    let old = stored.map_or(constant(table, &none), |stored| {
+                        let added = table.fields[stored.fields.len()..].iter().map(|field| Expr::null(field.ty));
+                        Relation::from(Operator::Table(stored.clone())).extend(added)
+                    });
+                    changed(old, table, &net.unwrap_or(none)).select(0..part.width())
+                }
+            },
             Operator::View { id, types } => {
                 let query = &transaction.catalog().view(*id).expect("it was just bound").relation;
                 let rewritten = self.rewrite(query);

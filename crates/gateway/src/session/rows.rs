@@ -26,6 +26,10 @@ impl Session {
                 let matters = self.note_read(&source, locks, false);
                 (Outcome::Rows(self.read(fields, source).await?), matters)
             }
+            Statement::CopyOut { fields, source, spelling } => {
+                let matters = self.note_read(&source, false, false);
+                (Outcome::CopyOut(self.read(fields, source).await?, spelling), matters)
+            }
             Statement::Write(write) => {
                 self.transaction.basis.aim_at(&write.table.name);
                 let matters = self.note_read(&write.source, false, true);
@@ -113,7 +117,7 @@ impl Outcome {
     pub(super) fn digest(&self) -> u64 {
         match self {
             Self::Done(tag) => xxhash_rust::xxh3::xxh3_64(tag.as_bytes()),
-            Self::Rows(answer) | Self::Returned(answer, _) => answer.rows.checksum(),
+            Self::Rows(answer) | Self::Returned(answer, _) | Self::CopyOut(answer, _) => answer.rows.checksum(),
             _ => unreachable!("no other outcome depends on rows"),
         }
     }

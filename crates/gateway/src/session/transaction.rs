@@ -13,6 +13,7 @@ use deltaflow_sql::Statement;
 use super::Call;
 use super::basis::Basis;
 use super::changes::Changes;
+use super::understudy::Understudies;
 use crate::Gateway;
 use crate::access::Caller;
 use crate::offload::offload;
@@ -35,6 +36,7 @@ pub(super) struct Transaction {
     calls: usize,
     /// Whether any statement has asked the cells for rows.
     pub has_read: bool,
+    pub understudies: Option<Understudies>,
 }
 
 /// One statement, as it takes to run it again.
@@ -56,8 +58,21 @@ impl Transaction {
 
     fn empty(gateway: Gateway, caller: Caller, head: Position) -> Self {
         let (catalog, changes) = (Catalog::clone(&head.catalog), Changes::new(gateway.budget.empty_share()));
-        let (edits, definitions, basis, steps, calls, has_read) = Default::default();
-        Self { gateway, caller, head, catalog, edits, definitions, changes, basis, steps, calls, has_read }
+        let (edits, definitions, basis, steps, calls, has_read, understudies) = Default::default();
+        Self {
+            gateway,
+            caller,
+            head,
+            catalog,
+            edits,
+            definitions,
+            changes,
+            basis,
+            steps,
+            calls,
+            has_read,
+            understudies,
+        }
     }
 
     /// Whether a commit would change nothing.
@@ -116,7 +131,9 @@ impl Transaction {
         }
         self.definitions.push(definition.clone());
         self.note(Step::Define(definition))?;
-        self.edit(edits)
+        let widens = edits.iter().any(|edit| matches!(edit, Edit::Widen(_)));
+        self.edit(edits)?;
+        if widens { self.changes.follow(&self.catalog) } else { Ok(()) }
     }
 
     /// Adds rows that depend on nothing in any table.
@@ -146,7 +163,7 @@ impl Transaction {
             outcome if self.edits.is_empty() => outcome,
             Ok(true) => Ok(true),
             failure => Err(failure.err().unwrap_or_else(super::commit::conflict))
-                .map_err(|error| error.with_detail("The CREATE and DROP statements beside these rows did commit.")),
+                .map_err(|error| error.with_detail("The definitions beside these rows did commit.")),
         }
     }
 
@@ -174,8 +191,13 @@ impl Transaction {
                 return Ok(!self.is_outdated());
             }
             let mut draft = self.catalog.clone();
+            let dismissal = self.understudies.as_ref().map(|it| it.dismissal(&draft)).unwrap_or_default();
+            dismissal.iter().try_for_each(|edit| draft.edit(edit))?;
             let plans = offload(move || choose_plans(&mut draft)).await;
-            let change = CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), plans].concat() };
+            let change = CatalogChange {
+                version: self.catalog.version(),
+                edits: [self.edits.clone(), dismissal, plans].concat(),
+            };
             if let Some(after) = self.gateway.writer.change_catalog(change).await? {
                 self.head = after;
                 return Ok(true);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Op, Result, Table};
+use deltaflow_model::{Chunk, Op, Result, Table, TableId};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
@@ -23,20 +23,25 @@ pub struct Base {
 impl Log {
     /// The tables as of a position at least a minute of running time old, or the very start of a young log.
     pub async fn base(&self) -> Result<Base> {
-        self.open_base(self.last_manifest().await?.base()).await
+        self.open_base(self.last_manifest().await?.base(), |_| true).await
     }
 
     /// What [`base`](Self::base) once gave, with `next` in its position, if that is still kept.
     pub async fn base_at(&self, next: TickIndex) -> Result<Option<Base>> {
         let Some(mark) = self.last_manifest().await?.base_at(next) else { return Ok(None) };
-        self.open_base(mark).await.map(Some)
+        self.open_base(mark, |_| true).await.map(Some)
     }
 
-    async fn open_base(&self, mark: Mark) -> Result<Base> {
+    /// Just these tables, as of the last fold.
+    pub(crate) async fn latest_base(&self, tables: &[TableId]) -> Result<Base> {
+        self.open_base(self.last_manifest().await?.mark(), |table| tables.contains(&table)).await
+    }
+
+    async fn open_base(&self, mark: Mark, is_wanted: impl Fn(TableId) -> bool) -> Result<Base> {
         let manifest = self.manifest(mark.manifest, mark.next).await?;
 
         let mut blobs: Vec<(Arc<Table>, BlobName)> = Vec::new();
-        for table in manifest.position.catalog.tables() {
+        for table in manifest.position.catalog.tables().filter(|table| is_wanted(table.id)) {
             let files = manifest.tables.get(&table.id).into_iter().flat_map(|files| files.blobs());
             blobs.extend(files.map(|blob| (table.clone(), blob.clone())));
         }

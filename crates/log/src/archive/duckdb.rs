@@ -19,8 +19,9 @@ pub(super) fn script(tables: &BTreeMap<TableId, TableFiles>, position: &Position
             format!(" WHERE epoch_us({}) > {expired_through}", quote(&table.fields[column].name))
         });
         let (name, filter) = (quote(&table.name), unexpired.unwrap_or_default());
-        (!files.is_empty())
-            .then(|| format!("CREATE OR REPLACE VIEW {name} AS FROM read_parquet([{files}\n]){filter};\n"))
+        (!files.is_empty()).then(|| {
+            format!("CREATE OR REPLACE VIEW {name} AS FROM read_parquet([{files}\n], union_by_name = true){filter};\n")
+        })
     };
     let views: String = position.catalog.tables().filter_map(|table| view(table)).collect();
     format!(

@@ -19,7 +19,7 @@ use crate::sequencer::Ledger;
 use crate::tasks::offload;
 use crate::{BlobName, Log, Position, TickIndex};
 
-const FORMAT: Format = Format::new("manifest", 6);
+const FORMAT: Format = Format::new("manifest", 7);
 
 /// A base is at least this old, so that a cell that starts from it can rebuild its views' last minute of changes.
 const BASE_AGE: Duration = Duration::from_secs(60);
@@ -117,7 +117,7 @@ impl Manifest {
         self.tables.values().flat_map(TableFiles::blobs).chain(&self.name)
     }
 
-    fn mark(&self) -> Mark {
+    pub(super) fn mark(&self) -> Mark {
         let Position { next, time, running, .. } = self.position;
         Mark { generation: self.generation, next, time, running, manifest: self.name.clone() }
     }

@@ -35,12 +35,16 @@ pub(super) fn encode(fields: &[Field], rows: &Chunk) -> Result<Bytes> {
     Ok(file.into_inner()?.into())
 }
 
+/// It has only as many of the `fields` as the table had then.
 pub(super) fn decode(fields: &[Field], file: Bytes) -> Result<Chunk> {
     let file = SerializedFileReader::new(file)?;
     let group = file.get_row_group(0)?;
     let rows = group.metadata().num_rows() as usize;
     let column = |(index, field): (usize, &Field)| read_column(group.get_column_reader(index)?, field.ty, rows);
-    Ok(Chunk::new(fields.iter().enumerate().map(column).collect::<Result<_>>()?, vec![1; rows]))
+    Ok(Chunk::new(
+        fields.iter().take(group.num_columns()).enumerate().map(column).collect::<Result<_>>()?,
+        vec![1; rows],
+    ))
 }
 
 fn is_optional(field: &Field, column: &Column) -> bool {

@@ -62,15 +62,16 @@ impl Shelf {
         self.put(table, "changes", offload(move || CHANGES_FORMAT.encode(&Packed::new(&changes))).await).await
     }
 
-    /// Reads a blob of either kind, as changes.
+    /// Reads a blob of either kind, as changes, with any columns that the table has gained since.
     pub(super) async fn read(&self, table: &Arc<Table>, blob: &BlobName) -> Result<Chunk> {
         let (bytes, table, blob) = (self.log.fetch(blob, self.needed_by).await?, table.clone(), blob.clone());
         let decode = move || {
-            if blob.extension() == PARQUET {
+            let changes = if blob.extension() == PARQUET {
                 parquet::decode(&table.fields, bytes).map_err(|error| damaged(format!("cannot read {blob}: {error}")))
             } else {
                 CHANGES_FORMAT.decode(&bytes).map(|changes: Packed| changes.unpack()).map_err(unreadable(&blob))
-            }
+            };
+            changes.map(|changes| table.fit(changes))
         };
         offload(decode).await
     }

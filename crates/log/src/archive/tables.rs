@@ -111,7 +111,8 @@ impl Tables {
         let (files, held) = (self.files.remove(&table.id), self.held.remove(&table.id));
         let periods = Periods::new(table, position.time.max(self.horizon.time));
         let clerk = Clerk { table: table.clone(), periods, shelf: self.shelf.clone(), hands: self.hands };
-        self.writing.insert(table.id, spawn(files.unwrap_or_default().absorb(held.unwrap_or_default().changes, clerk)));
+        let changes = held.unwrap_or_default().changes.into_iter().map(|rows| table.fit(rows)).collect();
+        self.writing.insert(table.id, spawn(files.unwrap_or_default().absorb(changes, clerk)));
         Ok(())
     }
 

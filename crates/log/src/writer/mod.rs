@@ -31,7 +31,7 @@ use crate::lateness::Cutoffs;
 use crate::segment::{Origin, Write};
 use crate::sequencer::traffic::Guard;
 use crate::tasks::{Task, spawn};
-use crate::{Bookmark, Link, Log, Position};
+use crate::{Bookmark, Link, Log, Position, Replay};
 
 const MAX_ARRIVING: usize = 16_384;
 /// Longer than the desk keeps any request while it is in touch with the log.
@@ -45,6 +45,8 @@ struct Shared {
     requests: mpsc::Sender<(Arc<Request>, Caller)>,
     latest: watch::Receiver<Position>,
     head: Head,
+    log: Log,
+    link: Link,
     _shell: Task,
 }
 
@@ -86,13 +88,13 @@ impl Writer {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
         let head = Head::start(log.ticks.clone(), latest.clone());
-        let shell = spawn(Shell::new(log, link, cut, arriving, publish).run());
-        Self(Arc::new(Shared { requests, latest, head, _shell: shell }))
+        let shell = spawn(Shell::new(log.clone(), link.clone(), cut, arriving, publish).run());
+        Self(Arc::new(Shared { requests, latest, head, log, link, _shell: shell }))
     }
 
     /// Applies the rows that are in time. After `Unavailable` it may or may not have; after any other error it has not.
     pub async fn submit(&self, Batch { table: id, op, rows, malformed, origin }: Batch) -> Result<Receipt> {
-        let table = self.table(id).await?;
+        let table = self.table(id, &rows).await?;
         let target = [id.0, op as u64].map(u64::to_le_bytes);
         let origin =
             origin.map(|origin| Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin });
@@ -154,9 +156,15 @@ impl Writer {
         self.0.head.read().await
     }
 
-    async fn table(&self, id: TableId) -> Result<Arc<Table>> {
+    /// Whatever has been written to these tables, and will be.
+    pub async fn replay(&self, tables: Vec<TableId>) -> Result<Replay> {
+        Replay::open(self.0.log.clone(), self.0.link.clone(), tables).await
+    }
+
+    /// The rows may be for a table, or have a column, that we have yet to hear of.
+    async fn table(&self, id: TableId, rows: &Chunk) -> Result<Arc<Table>> {
         let known = self.0.latest.borrow().catalog.table(id).cloned();
-        match known {
+        match known.filter(|table| table.fields.len() >= rows.width()) {
             Some(table) => Ok(table),
             None => table(&self.head().await?.catalog, id).cloned(),
         }
@@ -165,8 +173,8 @@ impl Writer {
     /// `None` if the guard is broken.
     async fn all_or_nothing(&self, writes: Vec<Write>, guard: Option<Guard>) -> Result<Option<CommitTime>> {
         let mut tables = Vec::new();
-        for (id, ..) in &writes {
-            tables.push(self.table(*id).await?);
+        for (id, _, rows) in &writes {
+            tables.push(self.table(*id, rows).await?);
         }
         let request = Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard };
         let Outcome::Applied { stamp, .. } = self.ask(request).await? else { return Ok(None) };

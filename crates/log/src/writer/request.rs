@@ -102,8 +102,11 @@ impl Request {
             Self::Claim(_) => Ok(()),
             Self::Rows { writes, .. } | Self::Marked { writes, .. } => writes.iter().try_for_each(|(id, _, rows)| {
                 let (fields, columns) = (&table(catalog, *id)?.fields, rows.columns());
-                let layouts = fields.iter().map(|field| field.ty.layout());
-                assert!(layouts.eq(columns.iter().map(|column| column.layout())), "rows have their table's columns");
+                let layouts = fields.iter().map(|field| field.ty.layout()).take(columns.len());
+                assert!(
+                    layouts.eq(columns.iter().map(|column| column.layout())),
+                    "rows have columns that their table has had"
+                );
                 Ok(())
             }),
         }
@@ -130,7 +133,10 @@ impl Draft {
                     accepted.extend(judged.into_iter().filter(|_| rows > 0).map(accept));
                 }
                 Request::Marked { writes, bookmark, divert } => {
-                    let judged = writes.iter().map(|write| self.judge(write)).chain(self.diverted(writes, divert));
+                    let judged = writes
+                        .iter()
+                        .map(|write| self.judge(write))
+                        .chain(self.diverted(writes, divert).map(|write| self.judged_at.fit(write)));
                     let judged: Vec<Write> = judged.filter(|(.., rows)| !rows.is_empty()).collect();
                     let rows = judged.iter().map(|(.., rows)| rows.len()).sum();
                     batches.push(BatchHeader { rows, origin: None, bookmark: Some(bookmark.clone()) });
@@ -150,7 +156,7 @@ impl Draft {
     }
 
     fn judge(&self, (id, op, rows): &Write) -> Write {
-        (*id, *op, self.cutoffs(*id).accepted(rows))
+        (*id, *op, self.table(*id).fit(self.cutoffs(*id).accepted(rows)))
     }
 
     fn diverted(&self, writes: &[Write], divert: &Divert) -> Option<Write> {

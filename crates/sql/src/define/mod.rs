@@ -1,9 +1,11 @@
-//! `CREATE` and `DROP`, as edits that are sure to apply to the catalog that they were bound against.
+//! `CREATE`, `ALTER` and `DROP`, as edits that are sure to apply to the catalog that they were bound against.
 
 mod access;
+mod alter;
 mod connector;
 mod drop;
 mod options;
+mod replace;
 mod table;
 mod view;
 
@@ -12,6 +14,7 @@ use deltaflow_plan::{Catalog, Edit, Item};
 use sqlparser::ast;
 
 pub(crate) use self::access::access;
+pub(crate) use self::alter::alter_table;
 pub(crate) use self::connector::connector;
 pub(crate) use self::drop::drop;
 pub(crate) use self::table::create_table;

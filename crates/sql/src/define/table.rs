@@ -14,7 +14,7 @@ use crate::errors::{refuse_any, unsupported};
 use crate::{Statement, names, types};
 
 /// PostgreSQL's limit.
-const MAX_COLUMNS: usize = 1_600;
+pub(super) const MAX_COLUMNS: usize = 1_600;
 
 pub(crate) fn create_table(catalog: &Catalog, syntax: &ast::CreateTable) -> Result<Statement> {
     refuse_other_clauses(syntax)?;
@@ -42,7 +42,7 @@ pub(crate) fn create_table(catalog: &Catalog, syntax: &ast::CreateTable) -> Resu
     })
 }
 
-fn field(column: &ast::ColumnDef) -> Result<Field> {
+pub(super) fn field(column: &ast::ColumnDef) -> Result<Field> {
     let mut field = Field { name: names::folded(&column.name), ty: types::named(&column.data_type)?, nullable: true };
     for definition in &column.options {
         match &definition.option {

@@ -1,5 +1,6 @@
 //! `CREATE VIEW` and `CREATE MATERIALIZED VIEW`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_model::{Code, Error, Result, ViewId};
@@ -7,33 +8,50 @@ use deltaflow_plan::{Catalog, Item, View};
 use sqlparser::ast;
 
 use super::create;
+use super::replace::replace;
 use crate::bind::{Binder, Parameters, Query};
 use crate::errors::{refuse_any, syntax};
 use crate::{Statement, names};
 
 pub(crate) fn create_view(catalog: &Catalog, statement: &ast::CreateView, is_final: bool) -> Result<Statement> {
     refuse_any(&[
-        (statement.or_replace || statement.or_alter, "CREATE OR REPLACE"),
+        (statement.or_alter, "CREATE OR ALTER"),
+        (statement.or_replace && statement.if_not_exists, "OR REPLACE with IF NOT EXISTS"),
         (statement.temporary, "a temporary view"),
         (statement.options != ast::CreateTableOptions::None, "WITH (...) on a view"),
     ])?;
     let tag = if statement.materialized { "CREATE MATERIALIZED VIEW" } else { "CREATE VIEW" };
-    create(catalog, tag, &statement.name, statement.if_not_exists, |name| {
-        match view(catalog, &name, statement, is_final) {
-            Ok(view) => Ok(Item::View(Arc::new(view))),
-            Err(error) if error.code == Code::NotMaintainable && statement.materialized => {
-                Err(Error { message: format!("cannot maintain materialized view \"{name}\" incrementally"), ..error })
-            }
-            Err(error) => Err(error),
+    let view = |name: String| match bind_view(catalog, &name, statement, is_final) {
+        Err(error) if error.code == Code::NotMaintainable && statement.materialized => {
+            Err(Error { message: format!("cannot maintain materialized view \"{name}\" incrementally"), ..error })
         }
-    })
+        outcome => outcome,
+    };
+    match catalog.get(&names::relation(&statement.name)?).filter(|_| statement.or_replace) {
+        Some(Item::View(old)) if old.materialized == statement.materialized => {
+            Ok(Statement::Define { tag, edits: replace(catalog, view(old.name.clone())?)? })
+        }
+        Some(other) => Err(names::wrong_kind(other, if statement.materialized { "materialized view" } else { "view" })),
+        None => {
+            create(catalog, tag, &statement.name, statement.if_not_exists, |name| Ok(Item::View(Arc::new(view(name)?))))
+        }
+    }
 }
 
-fn view(catalog: &Catalog, name: &str, statement: &ast::CreateView, is_final: bool) -> Result<View> {
+/// Also gives the names of the tables and views that it mentions.
+pub(super) fn bind_query(
+    catalog: &Catalog,
+    statement: &ast::CreateView,
+    is_final: bool,
+) -> Result<(Query, BTreeSet<String>)> {
     let mut binder = Binder::new(catalog, Parameters::Given(&[]));
-    let Query { relation, mut fields, order } =
-        if is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
+    let query = if is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
+    Ok((query, binder.dependencies))
+}
+
+pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateView, is_final: bool) -> Result<View> {
+    let (Query { relation, mut fields, order }, dependencies) = bind_query(catalog, statement, is_final)?;
     if statement.columns.len() > fields.len() {
         return Err(syntax("CREATE VIEW specifies more column names than columns"));
     }
@@ -48,6 +66,6 @@ fn view(catalog: &Catalog, name: &str, statement: &ast::CreateView, is_final: bo
         relation,
         fields,
         order,
-        dependencies: binder.dependencies,
+        dependencies,
     })
 }

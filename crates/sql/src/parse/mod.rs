@@ -5,6 +5,7 @@
 
 mod access;
 mod connector;
+mod copy;
 mod height;
 mod respell;
 mod session;
@@ -19,6 +20,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 pub(crate) use self::access::{AccessSyntax, Grant, Limit, Targets};
 pub(crate) use self::connector::{Action, ConnectorStatement, Setting};
+pub(crate) use self::copy::{CopySyntax, Subject};
 use crate::Session;
 use crate::errors::too_deep;
 
@@ -53,6 +55,8 @@ pub(crate) enum Syntax {
     Access(AccessSyntax),
     Connector(ConnectorStatement),
     ListConnectors(ConnectorKind),
+    Copy(CopySyntax),
+    Verify(ast::ObjectName),
     List(Listing),
     Session(Session),
 }
@@ -76,6 +80,20 @@ pub fn parse(script: &str) -> Result<Vec<Parsed>> {
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let statements = tokens.split(|token| token.token == Token::SemiColon);
     statements.filter(|tokens| !tokens.is_empty()).map(parse_one).collect()
+}
+
+/// A statement that would make a view with this text, and whether that ends in `EMIT FINAL`.
+pub(crate) fn view_syntax(sql: &str, materialized: bool) -> Result<(ast::CreateView, bool)> {
+    let kind = if materialized { "MATERIALIZED VIEW" } else { "VIEW" };
+    let unreadable = || Error::new(Code::Syntax, "its text does not read back as a query");
+    match parse(&format!("CREATE {kind} v AS {sql}"))?.pop().ok_or_else(unreadable)?.syntax {
+        Syntax::FinalView(view) => Ok((*view, true)),
+        Syntax::Standard(statement) => match *statement {
+            ast::Statement::CreateView(view) => Ok((view, false)),
+            _ => Err(unreadable()),
+        },
+        _ => Err(unreadable()),
+    }
 }
 
 impl Parsed {
@@ -120,6 +138,10 @@ fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
         parser.expect_token(&Token::RParen)?;
         parser.expect_keywords(&[Keyword::TO, Keyword::STDOUT])?;
         Ok(syntax)
+    } else if take_words(parser, &["copy"]) {
+        copy::parse(parser).map(Syntax::Copy)
+    } else if take_words(parser, &["verify"]) {
+        parser.parse_object_name(false).map(Syntax::Verify)
     } else if take_words(parser, &["explain"]) {
         explain(parser)
     } else if let Some(access) = access::parse(parser)? {

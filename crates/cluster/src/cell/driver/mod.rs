@@ -140,6 +140,10 @@ impl Driver {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
         let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
         self.pacer.note_sent(self.running, position.time, position.next, rows);
+        if change.is_some() {
+            // First, or a view that is dropped might declare the very time at which another of its name begins.
+            self.publisher.list(position.time, &position.catalog);
+        }
         self.process.send(Command::Tick { time: position.time, batches });
         self.position = position;
         if change.is_none() {
@@ -148,7 +152,6 @@ impl Driver {
         let (mut planner, catalog) = (std::mem::take(&mut self.planner), self.position.catalog.clone());
         let migration;
         (migration, self.planner) = blocking(move || (Arc::make_mut(&mut planner).follow(&catalog), planner)).await;
-        self.publisher.list(self.position.time, &self.position.catalog);
         self.migrate(migration);
     }
 

@@ -4,6 +4,8 @@
 //! a slow one costs a position and one piece, and holds up nobody. Each change is encoded by the first subscriber to
 //! reach it, and copied by the others. See `journal/subscribers-pull.md`.
 
+mod succession;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,10 +14,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deltaflow_cluster::{Changes, Content, Subscription, Update};
 use deltaflow_log::Position;
-use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::View;
 use tokio::sync::watch;
 
+use self::succession::{feeds_of, successors};
 use crate::Gateway;
 use crate::access::Caller;
 use crate::offload::{QUICK_ROWS, offload_if};
@@ -56,6 +59,7 @@ pub(crate) struct Follower {
     access_changes: watch::Receiver<()>,
     encoding: Arc<dyn Encoding>,
     views: Vec<Arc<View>>,
+    origins: Vec<ViewId>,
     feeds: Vec<Arc<deltaflow_cluster::View>>,
     /// None if there are no views.
     subscription: Option<Subscription>,
@@ -86,18 +90,23 @@ impl Follower {
         let after = after.map(|time| declared(time, head)).transpose()?;
         let access_changes = gateway.access_changes();
         gateway.rights(caller)?.check_views(&views)?;
-        let mut feeds = Vec::new();
-        let subscription = gateway.while_cells_live(async {
-            for view in &views {
-                feeds.push(gateway.cells.view(view.id, head.time).await?);
+        let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
+        let (mut head, mut views) = (head.clone(), views);
+        let (feeds, subscription) = loop {
+            let subscription = gateway.while_cells_live(async {
+                let feeds = feeds_of(gateway, &views, &head).await?;
+                let subscription = match after {
+                    _ if feeds.is_empty() => None,
+                    Some(after) => Some(Subscription::resume(feeds.clone(), after).await?),
+                    None => Some(Subscription::open(feeds.clone(), head.time).await?),
+                };
+                Ok((feeds, subscription))
+            });
+            match subscription.await {
+                Ok(opened) => break opened,
+                Err(ending) => (head, views) = successors(gateway, &views, &origins, ending).await?,
             }
-            match after {
-                _ if feeds.is_empty() => Ok(None),
-                Some(after) => Subscription::resume(feeds.clone(), after).await.map(Some),
-                None => Subscription::open(feeds.clone(), head.time).await.map(Some),
-            }
-        });
-        let subscription = subscription.await?;
+        };
         let position = subscription.as_ref().map_or(head.time, Subscription::position);
         let opening = (0..views.len()).map(Line::Content).chain([Line::Complete(position)]);
         gateway.counters.subscribers.fetch_add(1, Relaxed);
@@ -110,6 +119,7 @@ impl Follower {
             due: if after.is_none() { opening.collect() } else { VecDeque::new() },
             position,
             views,
+            origins,
             feeds,
             subscription,
             pace: Pace::default(),
@@ -148,7 +158,10 @@ impl Follower {
             return Err(too_slow(self.position));
         }
         if let Some(subscription) = &mut self.subscription {
-            let advance = subscription.next().await?;
+            let advance = match subscription.next().await {
+                Ok(advance) => advance,
+                Err(ending) => return Box::pin(self.hand_over(ending)).await,
+            };
             for (view, update) in advance.updates {
                 // One who is catching up can then use each time as it comes, and needn't wait for the whole step.
                 if let Some(Line::Update(_, last)) = self.due.back()

@@ -3,6 +3,8 @@
 //! Invariant: whatever an item depends on exists, and has a lower id. A change is bound against one version of the
 //! catalog and applies to that version alone, so everyone who applies the same changes holds the same catalog.
 
+mod alter;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +30,8 @@ pub struct Catalog {
     /// They have names of their own.
     connectors: Arc<BTreeMap<String, Arc<Connector>>>,
     access: Arc<Access>,
+    /// For each view that has taken the place of another, the first of that line.
+    origins: Arc<BTreeMap<ViewId, ViewId>>,
 }
 
 /// Tables and views share one space of names, and one of ids.
@@ -103,6 +107,11 @@ pub enum Edit {
     Connect(Arc<Connector>),
     Disconnect(String),
     Access(AccessEdit),
+    /// The table with this id gains columns at its end, which may be null. It keeps its placement.
+    Widen(Arc<Table>),
+    /// Takes the place of the view with its name, under [`Catalog::next_id`]. Edits of the same kind must follow for the
+    /// views that depend on that.
+    Replace(Arc<View>),
 }
 
 impl Catalog {
@@ -248,6 +257,8 @@ impl Catalog {
                 Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());
             }
             Edit::Disconnect(name) => drop(Arc::make_mut(&mut self.connectors).remove(name)),
+            Edit::Widen(table) => self.widen(table),
+            Edit::Replace(view) => self.replace(view)?,
             Edit::Access(edit) => Arc::make_mut(&mut self.access).edit(edit)?,
         }
         Ok(())
@@ -279,12 +290,17 @@ impl Catalog {
         }
         let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
         let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
+        Arc::make_mut(&mut self.access).forget(name);
+        self.remove_item(id);
+        Ok(())
+    }
+
+    fn remove_item(&mut self, id: u64) {
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
-        Arc::make_mut(&mut self.access).forget(name);
+        Arc::make_mut(&mut self.origins).remove(&ViewId(id));
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
         Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table.0 != id));
-        Ok(())
     }
 
     fn suspend(&mut self, id: ViewId, reason: &str) {

@@ -1,0 +1,99 @@
+//! Works a view out afresh, on an engine of its own, from what the log has stored.
+//!
+//! Invariant: it takes nothing from any cell: no arrangement, no checkpoint, and no change. The view is computed once, from
+//! whole tables, where the cells have come to theirs by every change since it was made. Only the plan is the same.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_dataflow::{Changes, Command, Engine, Memory, Opening, Report, Shape};
+use deltaflow_log::{Replay, Write};
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_plan::{Catalog, Migration, Planner};
+use tokio::sync::mpsc;
+
+use crate::Content;
+use crate::threads::blocking;
+
+/// Beyond this, state goes to the system's temporary folder.
+const MEMORY_BYTES: usize = 512 << 20;
+/// What can't go there may take this much.
+const MOST_BYTES: usize = 4 * MEMORY_BYTES;
+const STEPS_IN_FLIGHT: u64 = 4;
+
+/// The content of a materialized view of `catalog` at `time`, a tick no earlier than the opening of `replay`.
+pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, time: CommitTime) -> Result<Content> {
+    let planned = catalog.clone();
+    let Migration { graph, tables, views, .. } = blocking(move || Planner::alone(&planned, view)).await;
+    let mut run = Run::start();
+    run.send(Command::Tick { time: run.sent, batches: Vec::new() });
+    run.send(Command::Install { graph: graph.clone(), tables: tables.clone(), views: Vec::new() });
+    while let Some(batches) = replay.next(time).await? {
+        let fit = |(id, op, rows): Write| (id, op, catalog.table(id).expect("it was asked for").fit(rows));
+        run.load(batches.into_iter().map(fit).collect()).await?;
+    }
+    run.send(Command::Tick { time, batches: Vec::new() });
+    let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
+    run.send(Command::Install { graph, tables, views });
+    loop {
+        if let Report::Completed { mut views, .. } = run.next_report().await?
+            && let Some((_, Changes { rows, errors })) = views.pop()
+        {
+            return Ok(Content { time, rows, errors });
+        }
+    }
+}
+
+struct Run {
+    /// Until it is dropped.
+    engine: Option<Engine>,
+    memory: Arc<Memory>,
+    reports: mpsc::UnboundedReceiver<Report>,
+    /// Tables are filled at made-up times, long before any row expires.
+    sent: CommitTime,
+    applied: CommitTime,
+}
+
+impl Run {
+    fn start() -> Self {
+        let (memory, (sender, reports)) = (Memory::new(MEMORY_BYTES, std::env::temp_dir()), mpsc::unbounded_channel());
+        let shape = Shape { memory: memory.clone(), ..Shape::alone(1) };
+        let engine = Some(Engine::start(shape, Vec::new(), move |report| drop(sender.send(report))));
+        Self { engine, memory, reports, sent: CommitTime::default(), applied: CommitTime::default() }
+    }
+
+    fn send(&mut self, command: Command) {
+        self.engine.as_mut().expect("it has not been dropped").send(command);
+    }
+
+    async fn load(&mut self, batches: Vec<Write>) -> Result<()> {
+        self.sent = self.sent.next();
+        self.send(Command::Tick { time: self.sent, batches });
+        while self.applied.0 + STEPS_IN_FLIGHT < self.sent.0 {
+            if let Report::Applied(time) = self.next_report().await? {
+                self.applied = time;
+            }
+        }
+        Ok(())
+    }
+
+    async fn next_report(&mut self) -> Result<Report> {
+        while self.memory.used_bytes() <= MOST_BYTES {
+            match tokio::time::timeout(Duration::from_millis(100), self.reports.recv()).await {
+                Ok(Some(Report::Failed(reason))) => return Err(Error::new(Code::Damaged, reason)),
+                Ok(Some(Report::Overflowed(_)) | None) => break,
+                Ok(Some(report)) => return Ok(report),
+                Err(_) => {}
+            }
+        }
+        Err(Error::new(Code::TooLarge, "the view is too large to be worked out again on one node"))
+    }
+}
+
+impl Drop for Run {
+    /// The engine waits for its worker, which may be in the middle of a long step.
+    fn drop(&mut self) {
+        let engine = self.engine.take();
+        std::thread::spawn(move || drop(engine));
+    }
+}

@@ -1,0 +1,76 @@
+//! Carries a subscription over from a view to the one that replaces it, if that has the same columns.
+
+use std::sync::Arc;
+
+use deltaflow_cluster::View as Feed;
+use deltaflow_log::Position;
+use deltaflow_model::{Code, Error, Field, Result, ViewId};
+use deltaflow_plan::View;
+
+use super::{Follower, Line};
+use crate::Gateway;
+
+impl Follower {
+    /// Takes one step, past the replacement, unless there is more to the `ending` than that.
+    pub(super) async fn hand_over(&mut self, mut ending: Error) -> Result<()> {
+        let subscription = self.subscription.as_mut().expect("only a view can end");
+        loop {
+            let head;
+            (head, self.views) = successors(&self.gateway, &self.views, &self.origins, ending).await?;
+            // What has been declared sealed must stay so.
+            let lateness = self.views.iter().filter_map(|view| head.catalog.lateness(view)).max();
+            if self.lateness.is_some() && lateness > self.lateness {
+                return Err(start_again("a view has been replaced by one that takes later rows".into()));
+            }
+            self.lateness = self.lateness.max(lateness);
+            let step = async {
+                self.feeds = feeds_of(&self.gateway, &self.views, &head).await?;
+                let widths = self.views.iter().map(|view| view.fields.len());
+                subscription.hand_over(self.feeds.iter().cloned().zip(widths).collect(), head.time).await
+            };
+            match self.gateway.while_cells_live(step).await {
+                Ok(advance) => {
+                    self.position = advance.complete;
+                    self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));
+                    self.due.push_back(Line::Complete(self.position));
+                    return Ok(());
+                }
+                Err(error) => ending = error,
+            }
+        }
+    }
+}
+
+pub(super) async fn feeds_of(gateway: &Gateway, views: &[Arc<View>], head: &Position) -> Result<Vec<Arc<Feed>>> {
+    let mut feeds = Vec::new();
+    for view in views {
+        feeds.push(gateway.cells.view(view.id, head.time).await?);
+    }
+    Ok(feeds)
+}
+
+/// The head of the log and what the `views` are there, if some have been replaced. Otherwise the `ending` stands.
+pub(super) async fn successors(
+    gateway: &Gateway,
+    views: &[Arc<View>],
+    origins: &[ViewId],
+    ending: Error,
+) -> Result<(Position, Vec<Arc<View>>)> {
+    if ending.code != Code::UndefinedTable {
+        return Err(ending);
+    }
+    let (head, mut successors) = (gateway.writer.head().await?, Vec::new());
+    for (view, &origin) in views.iter().zip(origins) {
+        let successor = head.catalog.successor(&view.name, origin).ok_or_else(|| ending.clone())?;
+        let outward = |field: &Field| (field.name.clone(), field.ty);
+        if !successor.fields.iter().map(outward).eq(view.fields.iter().map(outward)) {
+            return Err(start_again(format!("view \"{}\" has been replaced by one with other columns", view.name)));
+        }
+        successors.push(successor.clone());
+    }
+    if successors.iter().zip(views).all(|(new, old)| new.id == old.id) { Err(ending) } else { Ok((head, successors)) }
+}
+
+fn start_again(message: String) -> Error {
+    Error::new(Code::HistoryGone, message).with_hint("Start again from the view's present content.")
+}

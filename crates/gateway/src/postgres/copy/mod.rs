@@ -1,0 +1,80 @@
+//! `COPY ... FROM STDIN` and `COPY ... TO STDOUT`, which are an `INSERT` and a `SELECT` whose rows travel as lines.
+
+mod read;
+mod write;
+
+use deltaflow_model::{Code, Error, Type, ValueRef};
+use deltaflow_sql::{CopyIn, Spelling};
+use futures::{FutureExt, SinkExt};
+use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
+use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
+
+pub(super) use self::write::copy_row;
+use super::connection::Connection;
+use super::rows::PIECE_BYTES;
+use super::{Stop, receive};
+use crate::decode::MOST_BYTES;
+use crate::offload::offload;
+use crate::read::Answer;
+use crate::session::{MOST_SCRIPT_BYTES, too_large};
+
+/// What follows a backslash to stand for each of the bytes from 8 to 13.
+const LETTERS: [u8; 6] = *b"btnvfr";
+
+impl Connection {
+    /// Adds the rows to the transaction, and says how many there were. After an error, the rest of them are ignored.
+    pub(super) async fn copy_in(&mut self, copy: CopyIn) -> Result<usize, Stop> {
+        let width = copy.columns.len();
+        self.socket.send(Backend::CopyInResponse(CopyInResponse::new(0, width as i16, vec![0; width]))).await?;
+        let (mut lines, mut share) = (Vec::new(), self.gateway.budget.empty_share());
+        loop {
+            match receive(&mut self.socket, MOST_SCRIPT_BYTES).await.map_err(Stop::Broken)? {
+                Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MOST_BYTES => Err(too_large())?,
+                Some(Frontend::CopyData(piece)) => {
+                    share.grow(piece.data.len())?;
+                    lines.extend_from_slice(&piece.data);
+                }
+                Some(Frontend::CopyDone(_)) => break,
+                // A client of the extended protocol sends these before it knows that the statement is a `COPY`.
+                Some(Frontend::Sync(_) | Frontend::Flush(_)) => {}
+                Some(Frontend::CopyFail(failure)) => {
+                    Err(Error::new(Code::Cancelled, format!("COPY from stdin failed: {}", failure.message)))?;
+                }
+                _ => Err(std::io::Error::other("the client broke off a COPY"))?,
+            }
+        }
+        let table = copy.table.clone();
+        let rows = offload(move || read::rows(&lines, &copy)).await?;
+        let count = rows.len();
+        self.session.insert(table, rows)?;
+        Ok(count)
+    }
+
+    pub(super) async fn copy_out(&mut self, answer: Answer, spelling: &Spelling) -> Result<(), Stop> {
+        let Answer { fields, rows, .. } = &answer;
+        self.queue(copy_out_response(fields.len())).await?;
+        let (mut piece, mut count) = (Vec::new(), 0);
+        if spelling.header {
+            copy_row(
+                fields.iter().map(|field| (ValueRef::Bytes(field.name.as_bytes()), Type::Text)),
+                spelling,
+                &mut piece,
+            );
+        }
+        for row in answer.listing() {
+            copy_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), spelling, &mut piece);
+            count += 1;
+            if piece.len() >= PIECE_BYTES {
+                self.send_encoded(&std::mem::take(&mut piece)).await?;
+                self.session.interruptible(tokio::task::yield_now().map(Ok)).await?;
+            }
+        }
+        self.socket.write_buffer_mut().extend_from_slice(&piece);
+        self.queue(Backend::CopyDone(CopyDone::new())).await?;
+        self.complete(format!("COPY {count}")).await
+    }
+}
+
+pub(super) fn copy_out_response(width: usize) -> Backend {
+    Backend::CopyOutResponse(CopyOutResponse::new(0, width as i16, vec![0; width]))
+}

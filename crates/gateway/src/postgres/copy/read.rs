@@ -1,0 +1,126 @@
+//! Reads the lines of a `COPY` into rows. As in PostgreSQL, the first fault fails them all.
+
+use deltaflow_model::{Chunk, Code, ColumnBuilder, Error, Result, Type, ValueRef};
+use deltaflow_scalar::text;
+use deltaflow_sql::{CopyIn, Quotes, Spelling};
+
+use crate::decode::MOST_BYTES;
+use crate::session::too_large;
+
+pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn) -> Result<Chunk> {
+    let mut lines = Lines { input, spelling, content: Vec::new() };
+    let mut builders = Vec::from_iter(table.layouts().into_iter().map(|layout| ColumnBuilder::new(layout, 0)));
+    let (mut count, mut scratch) = (0, Vec::new());
+    while spelling.header && !lines.next_field()?.ends_line {}
+    while !lines.is_at_end() {
+        count += 1;
+        if count * builders.len() * size_of::<i64>() > MOST_BYTES {
+            return Err(too_large());
+        }
+        for (position, &column) in columns.iter().enumerate() {
+            let field = &table.fields[column];
+            let value = lines.next_value(field.ty, columns.len() - position - 1, &mut scratch).map_err(|error| {
+                let line = count + usize::from(spelling.header);
+                error.with_detail(format!("COPY {}, line {line}, column {}.", table.name, field.name))
+            });
+            builders[column].push(value?);
+        }
+        builders.iter_mut().filter(|builder| builder.len() < count).for_each(|builder| builder.push(ValueRef::Null));
+    }
+    Ok(Chunk::new(builders.into_iter().map(ColumnBuilder::finish).collect(), vec![1; count]))
+}
+
+struct Lines<'a> {
+    /// What is left.
+    input: &'a [u8],
+    spelling: &'a Spelling,
+    /// Of the last field, without its quotes and escapes.
+    content: Vec<u8>,
+}
+
+struct Field {
+    is_null: bool,
+    ends_line: bool,
+}
+
+impl Lines<'_> {
+    fn is_at_end(&self) -> bool {
+        matches!(self.input, [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..])
+    }
+
+    /// So many more must `follow` it on its line.
+    fn next_value<'b>(&'b mut self, ty: Type, follow: usize, scratch: &'b mut Vec<u8>) -> Result<ValueRef<'b>> {
+        match self.next_field()? {
+            Field { ends_line: true, .. } if follow > 0 => Err(malformed("missing data for a column")),
+            Field { ends_line: false, .. } if follow == 0 => Err(malformed("extra data after last expected column")),
+            Field { is_null: true, .. } => Ok(ValueRef::Null),
+            _ => {
+                let content = str::from_utf8(&self.content).ok().filter(|content| !content.contains('\0'));
+                let invalid = || Error::new(Code::InvalidText, "invalid byte sequence for encoding \"UTF8\"");
+                text::parse(content.ok_or_else(invalid)?, ty, scratch)
+            }
+        }
+    }
+
+    fn next_field(&mut self) -> Result<Field> {
+        let start = self.input;
+        self.content.clear();
+        loop {
+            let raw = &start[..start.len() - self.input.len()];
+            let field = |ends_line| Field { is_null: raw == self.spelling.null.as_bytes(), ends_line };
+            match (self.input.split_off_first().copied(), self.spelling.quotes) {
+                (None | Some(b'\n'), _) => return Ok(field(true)),
+                (Some(b'\r'), _) => {
+                    self.input = self.input.strip_prefix(b"\n").unwrap_or(self.input);
+                    return Ok(field(true));
+                }
+                (Some(byte), _) if byte == self.spelling.delimiter => return Ok(field(false)),
+                (Some(byte), Some(quotes)) if byte == quotes.quote => self.quoted(quotes)?,
+                (Some(b'\\'), None) => self.escaped(),
+                (Some(byte), _) => self.content.push(byte),
+            }
+        }
+    }
+
+    /// Up to and past the closing quote.
+    fn quoted(&mut self, Quotes { quote, escape }: Quotes) -> Result<()> {
+        loop {
+            let (byte, length) = match *self.input {
+                [] => return Err(malformed("unterminated CSV quoted field")),
+                [first, second, ..] if first == escape && [quote, escape].contains(&second) => (Some(second), 2),
+                [first, ..] => (Some(first).filter(|&first| first != quote), 1),
+            };
+            self.input = &self.input[length..];
+            let Some(byte) = byte else { return Ok(()) };
+            self.content.push(byte);
+        }
+    }
+
+    /// What follows a backslash.
+    fn escaped(&mut self) {
+        let byte = match *self.input {
+            [] => return,
+            [b'0'..=b'7', ..] => self.number(8, 3),
+            [b'x', digit, ..] if digit.is_ascii_hexdigit() => {
+                self.input = &self.input[1..];
+                self.number(16, 2)
+            }
+            [other, ..] => {
+                self.input = &self.input[1..];
+                (8..).zip(super::LETTERS).find(|&(_, letter)| letter == other).map_or(other, |(control, _)| control)
+            }
+        };
+        self.content.push(byte);
+    }
+
+    fn number(&mut self, radix: u32, most_digits: usize) -> u8 {
+        let digits = self.input.iter().take(most_digits).map_while(|&byte| char::from(byte).to_digit(radix));
+        let (count, value) = digits.fold((0, 0), |(count, value), digit| (count + 1, value * radix + digit));
+        self.input = &self.input[count..];
+        value as u8
+    }
+}
+
+fn malformed(message: &str) -> Error {
+    Error::new(Code::BadCopyFormat, message)
+}

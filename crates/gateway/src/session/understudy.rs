@@ -1,0 +1,108 @@
+//! Has the views that are to replace others catch up first, so that their readers never wait for that.
+//!
+//! Each is created under another name, with the very plan that it is going to have. The change that makes the
+//! replacement also drops these *understudies*, and since equal plans are one node, their state simply passes on.
+//!
+//! Invariant: nothing here bears on any answer. See `journal/replacing-a-view.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltaflow_model::{Result, ViewId};
+use deltaflow_plan::{Catalog, CatalogChange, Edit, Item, View, choose_plans};
+
+use super::Session;
+use crate::Gateway;
+use crate::offload::offload;
+
+/// A view that takes less than this to reach the head of the log has drawn level.
+const LEVEL: Duration = Duration::from_millis(200);
+/// One that never does is as ready as it will be.
+const MOST_LAPS: usize = 20;
+
+/// If they are not taken over, they go when this does.
+pub(super) struct Understudies {
+    gateway: Gateway,
+    /// Each after those that it reads.
+    views: Vec<ViewId>,
+}
+
+impl Session {
+    /// Returns once they have caught up, if the transaction calls for any.
+    pub(super) async fn rehearse(&mut self) -> Result<()> {
+        while self.transaction.edits().iter().any(|edit| matches!(edit, Edit::Replace(view) if view.materialized)) {
+            self.transaction.refresh().await?;
+            let (mut draft, edits) = (self.transaction.catalog().clone(), self.transaction.edits());
+            let Some(views) = cast(edits, &draft) else { break };
+            let (version, ids) = (draft.version(), views.iter().map(|view| view.id).collect());
+            let plans = offload(move || choose_plans(&mut draft)).await;
+            let edits = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view)))).chain(plans).collect();
+            if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
+                let understudies = Understudies { gateway: self.gateway.clone(), views: ids };
+                self.interruptible(understudies.catch_up()).await?;
+                self.transaction.understudies = Some(understudies);
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Understudies {
+    /// The edits that drop those that are left.
+    pub(super) fn dismissal(&self, catalog: &Catalog) -> Vec<Edit> {
+        dismissal(&self.views, catalog)
+    }
+
+    async fn catch_up(&self) -> Result<()> {
+        for _ in 0..MOST_LAPS {
+            let (head, began) = (self.gateway.writer.head().await?, Instant::now());
+            for view in self.views.iter().filter_map(|&id| head.catalog.view(id)).filter(|view| view.materialized) {
+                let level = async { self.gateway.cells.view(view.id, head.time).await?.reach(head.time).await };
+                self.gateway.while_cells_live(level).await?;
+            }
+            if began.elapsed() < LEVEL {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Understudies {
+    fn drop(&mut self) {
+        let (writer, views) = (self.gateway.writer.clone(), std::mem::take(&mut self.views));
+        tokio::spawn(async move {
+            while let Ok(head) = writer.head().await {
+                let change = CatalogChange { version: head.catalog.version(), edits: dismissal(&views, &head.catalog) };
+                if change.edits.is_empty() || !matches!(writer.change_catalog(change).await, Ok(None)) {
+                    break;
+                }
+            }
+        });
+    }
+}
+
+/// An understudy, with the same id, for each view that `edits` make. None if they may need more than is committed.
+fn cast(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
+    let (mut views, mut names) = (Vec::new(), BTreeMap::new());
+    for edit in edits {
+        match edit {
+            Edit::Create(Item::View(view)) | Edit::Replace(view) => {
+                let dependencies =
+                    view.dependencies.iter().map(|name| names.get(name).unwrap_or(name).clone()).collect();
+                views.push(View { name: view.understudy_name(), dependencies, ..View::clone(view) });
+                names.insert(view.name.clone(), view.understudy_name());
+            }
+            Edit::Drop(_) | Edit::Access(_) => {}
+            _ => return None,
+        }
+    }
+    let exists = |name: &String| draft.get(name).is_some() || views.iter().any(|view| view.name == *name);
+    views.iter().flat_map(|view| &view.dependencies).all(exists).then_some(views)
+}
+
+fn dismissal(views: &[ViewId], catalog: &Catalog) -> Vec<Edit> {
+    views.iter().rev().filter_map(|&id| catalog.view(id)).map(|view| Edit::Drop(view.name.clone())).collect()
+}

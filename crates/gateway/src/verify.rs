@@ -1,0 +1,90 @@
+//! `VERIFY`: holds a view, as its readers get it, against the same view worked out afresh from the log.
+
+use std::fmt::Write;
+
+use deltaflow_cluster::{Changes, recompute};
+use deltaflow_log::Position;
+use deltaflow_model::{Chunk, Field, Result, Value, ValueRef, ViewId};
+use deltaflow_plan::{Item, View};
+use deltaflow_scalar::text;
+use deltaflow_sql::Statement;
+
+use crate::Gateway;
+use crate::offload::offload;
+use crate::read::Answer;
+
+const MOST_EXAMPLES: usize = 20;
+
+impl Gateway {
+    pub(crate) async fn verify(&self, head: Position, id: ViewId) -> Result<Answer> {
+        let view = head.catalog.view(id).expect("it was just bound").clone();
+        let _turn = self.verifying.lock().await;
+        let names = head.catalog.tables_under(&view.relation);
+        let tables = names.iter().filter_map(|name| head.catalog.get(name).and_then(Item::as_table));
+        let replay = self.writer.replay(tables.map(|table| table.id).collect()).await?;
+        let at_least = self.writer.head().await?.time;
+        let held = self.while_cells_live(async { self.cells.view(id, head.time).await?.read(at_least).await }).await?;
+        let (time, expected) = (held.time, recompute(replay, head.catalog, id, held.time).await?);
+
+        let row = offload(move || {
+            let count: i64 = expected.rows.diffs().iter().sum();
+            let surplus = held.less(expected, view.fields.len());
+            let diffs = surplus.rows.diffs().iter().chain(surplus.errors.iter().map(|(diff, _)| diff));
+            let differences: i64 = diffs.map(|diff| diff.abs()).sum();
+            [time.0.cast_signed().into(), count.into(), differences.into(), Value::from(&*examples(&view, &surplus))]
+        });
+        let fields = Statement::verdict_fields();
+        let layouts = Vec::from_iter(fields.iter().map(|field| field.ty.layout()));
+        Ok(Answer { time, rows: Chunk::from_rows(&layouts, [(row.await, 1)]), fields })
+    }
+}
+
+/// A line for each of the first few rows of which the view has too many copies, or too few.
+fn examples(view: &View, Changes { rows, errors }: &Changes) -> String {
+    let (rows, mut lines) = (rows.sort(&[]), String::new());
+    let print = |(value, field): (ValueRef<'_>, &Field)| {
+        let mut printed = Vec::new();
+        if value == ValueRef::Null {
+            printed.extend(b"null")
+        } else {
+            text::print(value, field.ty, &mut printed)
+        }
+        String::from_utf8_lossy(&printed).into_owned()
+    };
+    let row =
+        |at| (rows.diffs()[at], format!("({})", Vec::from_iter(rows.row(at).zip(&view.fields).map(print)).join(", ")));
+    let errors = errors.iter().map(|(diff, error)| (*diff, format!("error: {error}")));
+    for (diff, what) in errors.chain((0..rows.len()).map(row)).take(MOST_EXAMPLES) {
+        let fault = if diff > 0 { "too many" } else { "too few" };
+        writeln!(lines, "{} {fault}: {what}", diff.abs()).expect("a string takes any text");
+    }
+    lines
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_cluster::Content;
+    use deltaflow_model::{Code, CommitTime, Error, Layout};
+    use deltaflow_plan::{Catalog, Edit};
+
+    use super::*;
+
+    #[test]
+    fn a_difference_is_shown_whichever_side_it_is_on() {
+        let sql = deltaflow_sql::parse("CREATE VIEW v AS SELECT 1 AS n").unwrap();
+        let Ok(Statement::Define { edits, .. }) = sql[0].bind(&Catalog::default(), &[], CommitTime(0)) else {
+            panic!()
+        };
+        let Edit::Create(Item::View(view)) = &edits[0] else { panic!() };
+        let content = |rows: [(i64, i64); 2], errors| {
+            let rows = Chunk::from_rows(&[Layout::Word], rows.map(|(n, copies)| ([Value::from(n)], copies)));
+            Content { time: CommitTime(0), rows, errors }
+        };
+        let held = content([(1, 1), (2, 3)], Vec::new());
+        let expected = content([(2, 1), (3, 1)], vec![(1, Error::new(Code::DivisionByZero, "division by zero"))]);
+        assert_eq!(
+            examples(view, &held.less(expected, 1)),
+            "1 too few: error: division by zero\n1 too many: (1)\n2 too many: (2)\n1 too few: (3)\n"
+        );
+    }
+}

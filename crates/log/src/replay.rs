@@ -1,0 +1,44 @@
+//! Everything that has been written to some tables, for a reader who is not a cell: the latest fold, and the ticks since.
+
+use deltaflow_model::{CommitTime, Result, TableId};
+
+use crate::{Base, Link, Log, Progress, Reader, Write};
+
+/// Keeps what it needs of the log for as long as it lasts.
+pub struct Replay {
+    log: Log,
+    tables: Vec<TableId>,
+    base: Base,
+    /// Once the base has been read.
+    ticks: Option<Reader>,
+    time: CommitTime,
+    _pin: Progress,
+}
+
+impl Replay {
+    pub(crate) async fn open(log: Log, link: Link, tables: Vec<TableId>) -> Result<Self> {
+        let (base, pin) = (log.latest_base(&tables).await?, Progress::start(link, 0));
+        pin.keep_from(base.position.next);
+        Ok(Self { log, tables, time: base.position.time, base, ticks: None, _pin: pin })
+    }
+
+    /// Batches which, applied in order to empty tables, give their content at the tick `until`, and some expired rows.
+    pub async fn next(&mut self, until: CommitTime) -> Result<Option<Vec<Write>>> {
+        if self.ticks.is_none()
+            && let Some(write) = self.base.next().await?
+        {
+            return Ok(Some(vec![write]));
+        }
+        let ticks = self.ticks.get_or_insert_with(|| self.log.read_after(self.base.position.clone()));
+        while self.time < until {
+            let mut tick = ticks.next().await?;
+            self.time = tick.position.time;
+            tick.batches.retain(|(table, ..)| self.tables.contains(table));
+            if !tick.batches.is_empty() {
+                return Ok(Some(tick.batches));
+            }
+        }
+        assert_eq!(self.time, until, "a replay ends at a tick that is no earlier than its fold");
+        Ok(None)
+    }
+}

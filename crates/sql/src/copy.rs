@@ -1,0 +1,114 @@
+//! `COPY`: which rows, and how they are spelled.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_plan::Catalog;
+use itertools::Itertools;
+use sqlparser::ast;
+
+use crate::errors::{syntax, unsupported};
+use crate::names;
+use crate::parse::CopySyntax;
+
+/// Rows that the client is about to send, to be inserted.
+#[derive(Debug)]
+pub struct CopyIn {
+    pub table: Arc<Table>,
+    /// Those that each line has, in its order. The others are null.
+    pub columns: Vec<usize>,
+    pub spelling: Spelling,
+}
+
+/// How `COPY` writes rows as lines. The default is PostgreSQL's text format.
+#[derive(Clone, Debug)]
+pub struct Spelling {
+    pub delimiter: u8,
+    pub null: String,
+    /// Whether the first line has the columns' names.
+    pub header: bool,
+    /// For CSV. Without them, special characters follow a backslash.
+    pub quotes: Option<Quotes>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Quotes {
+    pub quote: u8,
+    /// Between quotes, it comes before a quote or itself.
+    pub escape: u8,
+}
+
+impl CopyIn {
+    pub(crate) fn bind(
+        catalog: &Catalog,
+        name: &ast::ObjectName,
+        listed: &[ast::Ident],
+        spelling: Spelling,
+    ) -> Result<Self> {
+        let table = names::table(catalog, name)?.clone();
+        let columns = match listed {
+            [] => (0..table.fields.len()).collect(),
+            _ => names::columns_of(&table, &listed.iter().map(names::folded).collect_vec())?,
+        };
+        Ok(Self { table, columns, spelling })
+    }
+}
+
+impl Default for Spelling {
+    fn default() -> Self {
+        Self { delimiter: b'\t', null: r"\N".into(), header: false, quotes: None }
+    }
+}
+
+impl Spelling {
+    pub(crate) fn of(CopySyntax { options, is_with_client, .. }: &CopySyntax) -> Result<Self> {
+        if !is_with_client {
+            return Err(unsupported("COPY with a file or a program on the server")
+                .with_hint(r"Use STDIN or STDOUT, as psql's \copy does."));
+        } else if !options.iter().map(|(name, _)| name).all_unique() {
+            return Err(syntax("conflicting or redundant options"));
+        }
+        let value_of = |wanted| options.iter().find(|(name, _)| name == wanted).and_then(|(_, value)| value.as_deref());
+        let character = |name, usual| match value_of(name).map(str::as_bytes) {
+            None => Ok(usual),
+            Some(&[byte]) if !b"\r\n".contains(&byte) => Ok(byte),
+            Some(_) => Err(Error::new(Code::NotSupported, format!("COPY {name} must be a single one-byte character"))),
+        };
+        let mut spelling = match value_of("format").unwrap_or("text") {
+            "text" => Self::default(),
+            "csv" => {
+                let quote = character("quote", b'"')?;
+                let quotes = Some(Quotes { quote, escape: character("escape", quote)? });
+                Self { delimiter: b',', null: String::new(), header: false, quotes }
+            }
+            other => return Err(unsupported(format_args!("COPY format \"{other}\"")).with_hint("Use text or csv.")),
+        };
+        for (name, value) in options {
+            match (&**name, value.as_deref()) {
+                ("delimiter", Some(_)) => spelling.delimiter = character("delimiter", 0)?,
+                ("null", Some(null)) => spelling.null = null.into(),
+                ("header", None | Some("true" | "on" | "1")) => spelling.header = true,
+                ("header", Some("false" | "off" | "0")) | ("format", Some(_)) | ("freeze", _) => {}
+                ("quote" | "escape", Some(_)) if spelling.quotes.is_some() => {}
+                ("encoding", Some(encoding)) if matches!(&*encoding.to_lowercase(), "utf8" | "utf-8") => {}
+                _ => return Err(unsupported(format_args!("this use of the COPY option \"{name}\""))),
+            }
+        }
+        spelling.check().map(|()| spelling)
+    }
+
+    /// Whatever it writes must read back as it was.
+    fn check(&self) -> Result<()> {
+        let is_ambiguous = match self.quotes {
+            Some(Quotes { quote, .. }) => quote == self.delimiter || self.null.as_bytes().contains(&quote),
+            None => matches!(self.delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9'),
+        };
+        if is_ambiguous || self.null.bytes().any(|byte| [self.delimiter, b'\r', b'\n'].contains(&byte)) {
+            return Err(Error::new(
+                Code::InvalidArgument,
+                "COPY could not tell this delimiter, quote and null from data",
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,53 @@
+//! `CREATE OR REPLACE`, of a view that exists.
+//!
+//! A plan never changes, so the view is made anew, and so is every view that depends on it, from its text.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::{Catalog, Edit, Item, View};
+use sqlparser::ast::{Ident, ViewColumnDef};
+
+use super::invalid;
+use super::view::{bind_query, bind_view};
+use crate::parse::view_syntax;
+
+/// The edits that put `view` in the place of the one with its name.
+pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
+    let (mut affected, mut dependents) = (BTreeSet::from([view.name.clone()]), Vec::new());
+    // Each view comes after all that it reads, so one pass finds indirect dependents too.
+    for other in catalog.items().filter_map(Item::as_view) {
+        if !other.dependencies.is_disjoint(&affected) {
+            affected.insert(other.name.clone());
+            dependents.push(other);
+        }
+    }
+    if !view.dependencies.is_disjoint(&affected) {
+        return Err(invalid(format!("view \"{}\" would depend on itself", view.name)));
+    }
+
+    let (name, mut draft) = (view.name.clone(), catalog.clone());
+    let mut edits = vec![Edit::Replace(Arc::new(view))];
+    for dependent in dependents {
+        draft.edit(&edits[edits.len() - 1])?;
+        let view = bind_again(dependent, catalog, &draft).map_err(|error| {
+            Error::new(Code::DependentObjects, format!("cannot replace \"{name}\" because other objects depend on it"))
+                .with_detail(format!("View \"{}\" would fail: {error}.", dependent.name))
+                .with_hint("Keep the columns that it reads, or drop it first.")
+        })?;
+        edits.push(Edit::Replace(Arc::new(view)));
+    }
+    Ok(edits)
+}
+
+/// A view's text lacks any list of names that it was given, so those are told by how they differ from its query's own.
+fn bind_again(view: &View, before: &Catalog, after: &Catalog) -> Result<View> {
+    let (mut syntax, is_final) = view_syntax(&view.sql, view.materialized)?;
+    let own = bind_query(before, &syntax, is_final)?.0.fields;
+    let renamed =
+        view.fields.iter().zip(&own).rposition(|(given, own)| given.name != own.name).map_or(0, |last| last + 1);
+    let column = |name: &str| ViewColumnDef { name: Ident::with_quote('"', name), data_type: None, options: None };
+    syntax.columns = view.fields[..renamed].iter().map(|field| column(&field.name)).collect();
+    bind_view(after, &view.name, &syntax, is_final)
+}
