@@ -55,7 +55,7 @@ impl Certificates<'_> {
             return Ok(());
         }
         fs::create_dir_all(self.0).with_context(|| format!("cannot make {}", self.0.display()))?;
-        self.write(&self.authority_key(), SECRET, &KeyPair::generate()?.serialize_pem())?;
+        self.write(&self.authority_key(), SECRET, &new_key()?.serialize_pem())?;
         let key = KeyPair::from_pem(&self.read(&self.authority_key())?)?;
         self.write(&self.authority(), PUBLIC, &authority().self_signed(&key)?.pem())
     }
@@ -86,7 +86,7 @@ impl Certificates<'_> {
         certificate.distinguished_name.push(DnType::CommonName, &names[0]);
         certificate.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         (certificate.extended_key_usages, certificate.use_authority_key_identifier_extension) = (uses, true);
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         self.write(file, SECRET, &(certificate.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))
     }
 
@@ -123,6 +123,11 @@ fn authority() -> CertificateParams {
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     authority
+}
+
+/// The default curve is larger, and slower to shake hands with, which after an outage every node does at once.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn bare(host: &str) -> &str {

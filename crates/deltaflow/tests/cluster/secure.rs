@@ -55,6 +55,12 @@ async fn without_tls_etcd_answers_nothing_that_a_browser_could_send() {
     let put =
         Client::builder().no_proxy().build().unwrap().post(format!("http://{}/v3/kv/put", cluster.roster().etcd[0]));
     assert_eq!(put.body(r#"{"key": "eA==", "value": "eA=="}"#).send().await.unwrap().status(), 421);
+    let members = Client::builder()
+        .no_proxy()
+        .build()
+        .unwrap()
+        .get(format!("http://{}/members", cluster.roster().etcd[0].second()));
+    assert!(!members.send().await.is_ok_and(|answer| answer.status().is_success()));
 }
 
 #[tokio::test]

@@ -77,7 +77,7 @@ impl MemberAddress {
     }
 
     async fn call<T: DeserializeOwned>(&self, method: &str, request: Value) -> Result<T> {
-        let endpoint = endpoint_at(&url(&self.client));
+        let endpoint = endpoint_at(&client_url(&self.client));
         let answer = timeout(CALL_PATIENCE, endpoint.call(method, &request)).await;
         answer.unwrap_or_else(|_| Err(unavailable(format!("etcd at {} has no quorum", self.client))))
     }
@@ -92,6 +92,8 @@ impl Member {
     ///
     /// With `refound`, a member with an empty disk and no quorum to join founds etcd anew, as in a new cluster.
     pub async fn prepare(&self, witnesses: &Witnesses, refound: bool) -> io::Result<Command> {
+        // etcd keeps the certificate that it made for itself, unsynced, and won't start if a loss of power has torn it.
+        fs::remove_dir_all(self.folder.join("fixtures")).ok();
         let our_turn = Instant::now() + TURN * self.number as u32;
         let mut is_first_try = true;
         loop {
@@ -159,12 +161,12 @@ impl Member {
     fn command(&self, cluster_state: &str) -> Command {
         let own = &self.members[self.number];
         let members =
-            self.members.iter().enumerate().map(|(number, member)| format!("etcd-{number}={}", url(&member.peer)));
+            self.members.iter().enumerate().map(|(number, member)| format!("etcd-{number}=https://{}", member.peer));
         let mut command = Command::new(PROGRAM);
         command.arg(format!("--name=etcd-{}", self.number)).arg("--data-dir").arg(&self.folder).args([
-            format!("--listen-client-urls={}", listen_url(&own.client)),
-            format!("--advertise-client-urls={}", url(&own.client)),
-            format!("--listen-peer-urls={}", listen_url(&own.peer)),
+            format!("--listen-client-urls={}", client_url(&listen_address(&own.client))),
+            format!("--advertise-client-urls={}", client_url(&own.client)),
+            format!("--listen-peer-urls=https://{}", listen_address(&own.peer)),
             format!("--initial-advertise-peer-urls={}", self.peer_url()),
             format!("--initial-cluster={}", members.format(",")),
             format!("--initial-cluster-state={cluster_state}"),
@@ -179,7 +181,8 @@ impl Member {
                     command.arg(format!("{side}cert-file")).arg(own).arg(format!("{side}key-file")).arg(own);
                 }
             }
-            None => _ = command.arg(format!("--host-whitelist={PLAIN_HOST}")),
+            // Neither proves anything, but no web page gets past them: a browser won't take a certificate that nobody signed.
+            None => _ = command.arg(format!("--host-whitelist={PLAIN_HOST}")).arg("--peer-auto-tls"),
         }
         command
     }
@@ -189,18 +192,18 @@ impl Member {
     }
 
     fn peer_url(&self) -> String {
-        url(&self.members[self.number].peer)
+        format!("https://{}", self.members[self.number].peer)
     }
 }
 
-fn url(address: &str) -> String {
+fn client_url(address: &str) -> String {
     format!("{}://{address}", if deltaflow_wire::tls::caller_config().is_some() { "https" } else { "http" })
 }
 
 /// etcd listens only on a numeric address.
-fn listen_url(address: &str) -> String {
+fn listen_address(address: &str) -> String {
     match address.rsplit_once(':') {
-        Some((_name, port)) if address.parse::<std::net::SocketAddr>().is_err() => url(&format!("0.0.0.0:{port}")),
-        _ => url(address),
+        Some((_name, port)) if address.parse::<std::net::SocketAddr>().is_err() => format!("0.0.0.0:{port}"),
+        _ => address.into(),
     }
 }
