@@ -45,4 +45,5 @@ These are single runs over the first few seconds, on a machine whose load moved 
 
 **What remains, and what we didn't build.** The profile is now flat, and mostly cache misses: each worker has an instance of each of
 4,100 operators, and gives it about a hundred rows a tick. Giving each light view one home worker, and copying the shared streams to it, would make a twelfth as
-many turns with twelve times the rows. But the planner can't tell a light view from a heavy one, and a wrong guess puts a whole stream on one core.
+many turns with twelve times the rows. But the planner can't tell a light view from a heavy one, and a wrong guess puts a whole stream on one core. We built it
+later, for when the queries are [so many that it needn't tell](a-crowd-of-queries.md).

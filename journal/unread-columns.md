@@ -12,7 +12,7 @@ was joined again with every parcel on the route, and with each of their scans. W
 | --- | --- | --- | --- |
 | cut the small table to the columns that the first views read | free | as before | a later view that wants another column builds every join again |
 | have each running join leave out what no view reads (chosen) | rewrites the route's parcels in one arrangement | as before | none that we could measure |
-| group before the small table is joined, where the groups tell its rows apart (chosen) | | meets parcels, but no scans | see below |
+| group before the small table is joined, where the groups tell its rows apart (chosen) | | meets parcels, but no scans | none: 4.43 cores against 4.54, one run each |
 | group first for every query, by route as well | free | meets only groups | not built: about 0.8 cores, by the groups that it would add |
 
 A join keeps no state, so what it leaves out can change from one tick to the next, as views come and go, with no plan changing. A row that is replaced by one

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_cluster::Standing;
-use deltaflow_log::{Position, Receipt, Tick, Write, sealed};
+use deltaflow_log::{PlainTables, Position, Receipt, Tick, Write, sealed};
 use deltaflow_model::{Code, CommitTime, EventTime};
 use deltaflow_plan::Catalog;
 use tokio::time::sleep;
@@ -14,7 +14,6 @@ use crate::clients::{ACCOUNTS, LATENESS, LEAF, Record, Request, SCANS};
 use crate::cluster::Cluster;
 use crate::history::History;
 use crate::machine::{Machine, Role};
-use crate::tables::Tables;
 use crate::worker::{Cell, Worker};
 
 /// How far one wrong clock may move commit time.
@@ -23,7 +22,7 @@ const CLOCK_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) async fn record(record: &Record, history: &Arc<History>) {
     let (mut reader, mut ticks, mut stamps) =
         (history.log().read_after(Position::default()), Vec::new(), BTreeMap::new());
-    let (mut tables, mut before) = (Tables::default(), Position::default());
+    let (mut tables, mut before) = (PlainTables::default(), Position::default());
     let mut accounts = BTreeMap::new();
     for index in 0..history.len() as usize {
         let tick = reader.next().await.unwrap();

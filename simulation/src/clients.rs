@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_log::{Batch, Link, Log, Origin, Position, Progress, Reading, Receipt, Writer};
+use deltaflow_log::{Batch, Link, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
 use deltaflow_plan::{CatalogChange, Cut, Edit, Item, Place};
 use futures::future::join_all;
@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::check::{self, checksum};
 use crate::cluster::{Cluster, Node};
 use crate::machine::{Machine, Role, any, millis, one_in, true_time};
-use crate::tables::Tables;
 
 pub(crate) const SCANS: TableId = TableId(0);
 /// Each row says when its writer read the table, or has the end of time if it did not.
@@ -31,7 +30,7 @@ pub(crate) struct Record {
     pub(crate) ticks: Vec<(Position, u64)>,
     /// The id of each row of [`ACCOUNTS`] whose fate was told, and its stamp if it has one.
     pub(crate) accounts: Vec<(i64, Option<CommitTime>)>,
-    pub(crate) bases: Vec<(Position, Tables)>,
+    pub(crate) bases: Vec<(Position, PlainTables)>,
     /// The latest time that anyone has been told of.
     latest: CommitTime,
     scans: i64,
@@ -241,7 +240,7 @@ impl Clients {
     async fn start_from_base(&self, log: &Log, progress: Option<&Progress>) -> Result<Position> {
         let mut base = log.base().await?;
         progress.inspect(|progress| progress.keep_from(base.position.next));
-        let tables = Tables::load(&mut base).await?;
+        let tables = PlainTables::load(&mut base).await?;
         self.record.lock().bases.push((base.position.clone(), tables));
         Ok(base.position)
     }
@@ -264,17 +263,10 @@ impl Clients {
 fn scans() -> Table {
     let field = |name: &str, ty| Field { name: name.into(), ty, nullable: false };
     Table {
-        id: SCANS,
-        name: "scans".into(),
-        fields: vec![field("id", Type::Int8), field("at", Type::TimestampTz)],
-        key: Vec::new(),
         append_only: true,
         event_time: Some(1),
         lateness: Some(LATENESS),
-        earliness: None,
-        retention: None,
-        partition_by: Vec::new(),
-        replicated: false,
+        ..Table::new(SCANS, "scans", vec![field("id", Type::Int8), field("at", Type::TimestampTz)])
     }
 }
 

@@ -21,7 +21,6 @@ mod machine;
 mod network;
 mod schedule;
 mod system;
-mod tables;
 mod worker;
 
 use std::ops::Range;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println; // Unlike the standard one, it takes no offence at `| head`.
 use anyhow::ensure;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{LocalCluster, NodeName, Resize, Shape};

@@ -108,17 +108,16 @@ fn table() -> Table {
         ("at", Type::TimestampTz),
     ];
     Table {
-        id: TableId(0),
-        name: "events".into(),
-        fields: columns.map(|(name, ty)| Field { name: name.into(), ty, nullable: false }).into(),
-        key: Vec::new(),
         append_only: true,
         event_time: Some(4),
         lateness: Some(Duration::from_hours(6)),
-        earliness: None,
         retention: Some(Duration::from_hours(8)),
         partition_by: vec![0],
-        replicated: false,
+        ..Table::new(
+            TableId(0),
+            "events",
+            columns.map(|(name, ty)| Field { name: name.into(), ty, nullable: false }).into(),
+        )
     }
 }
 

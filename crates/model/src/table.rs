@@ -49,6 +49,26 @@ pub enum Op {
 }
 
 impl Table {
+    /// With no key, and no options.
+    pub fn new(id: TableId, name: impl Into<String>, fields: Vec<Field>) -> Self {
+        let (key, append_only, event_time, lateness, earliness, retention, partition_by, replicated) =
+            Default::default();
+        let name = name.into();
+        Self {
+            id,
+            name,
+            fields,
+            key,
+            append_only,
+            event_time,
+            lateness,
+            earliness,
+            retention,
+            partition_by,
+            replicated,
+        }
+    }
+
     pub fn layouts(&self) -> Vec<Layout> {
         self.fields.iter().map(|field| field.ty.layout()).collect()
     }

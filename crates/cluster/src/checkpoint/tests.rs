@@ -103,17 +103,8 @@ async fn each_checkpoint_writes_only_what_is_new_and_the_folder_levels_off() {
 fn pages() -> (TraceId, Vec<Arc<Page>>) {
     const ROWS: usize = 4_000_000;
     let table = Table {
-        id: TableId(1),
-        name: String::new(),
-        fields: vec![Field { name: String::new(), ty: Type::Int8, nullable: false }; 2],
         key: vec![0],
-        append_only: false,
-        event_time: None,
-        lateness: None,
-        earliness: None,
-        retention: None,
-        partition_by: Vec::new(),
-        replicated: false,
+        ..Table::new(TableId(1), "", vec![Field { name: String::new(), ty: Type::Int8, nullable: false }; 2])
     };
     let ((sender, reports), mut graph) = (std::sync::mpsc::channel(), Graph::default());
     let (tables, rows) = (vec![graph.add(Node::Table(table))], Vec::from_iter(0..ROWS as i64));

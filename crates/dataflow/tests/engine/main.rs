@@ -23,17 +23,11 @@ const EVENT_TIME: usize = 2;
 fn table(id: u64, key: &[usize], append_only: bool) -> Table {
     let field = |ty| Field { name: String::new(), ty, nullable: true };
     Table {
-        id: TableId(id),
-        name: String::new(),
-        fields: [Type::Text, Type::Int8, Type::TimestampTz, Type::TimestampTz].map(field).into(),
         key: key.into(),
         append_only,
         event_time: Some(EVENT_TIME),
-        lateness: None,
-        earliness: None,
         retention: Some(Duration::from_millis(900)),
-        partition_by: Vec::new(),
-        replicated: false,
+        ..Table::new(TableId(id), "", [Type::Text, Type::Int8, Type::TimestampTz, Type::TimestampTz].map(field).into())
     }
 }
 

@@ -97,16 +97,22 @@ async fn everything_may_fail_at_once_and_a_disk_with_it() {
     load.finish().await;
 }
 
-#[tokio::test]
-async fn etcd_may_forget() {
+/// Has batches taken that etcd-1 misses, and gives etcd-0's disk from before them.
+async fn leave_etcd_1_behind() -> (Cluster, Load, std::path::PathBuf) {
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let load = Load::start(&cluster).await;
     cluster.kill(&["etcd-0", "etcd-1", "etcd-2"]).await;
     let old_disk = cluster.copy_disk("etcd-0");
-
-    // etcd-1 misses these batches. Then etcd-2 stays down and etcd-0 forgets them, as does every sequencer and worker.
     tokio::join!(cluster.start("etcd-0"), cluster.start("etcd-2"));
     load.carries_on().await;
+    (cluster, load, old_disk)
+}
+
+#[tokio::test]
+async fn etcd_may_forget() {
+    let (cluster, load, old_disk) = leave_etcd_1_behind().await;
+
+    // etcd-2 stays down and etcd-0 forgets those batches, as does every sequencer and worker.
     cluster.kill(&["etcd-0", "etcd-2", "sequencer-0", "sequencer-1", "worker-0", "worker-1"]).await;
     cluster.restore_disk("etcd-0", old_disk);
     cluster.wipe("worker-0");
@@ -122,12 +128,7 @@ async fn etcd_may_forget() {
 
 #[tokio::test]
 async fn an_etcd_member_that_slept_while_the_others_forgot_is_put_back_to_work() {
-    let cluster = Cluster::up("--nodes 12", &[]).await;
-    let load = Load::start(&cluster).await;
-    cluster.kill(&["etcd-0", "etcd-1", "etcd-2"]).await;
-    let old_disk = cluster.copy_disk("etcd-0");
-    tokio::join!(cluster.start("etcd-0"), cluster.start("etcd-2"));
-    load.carries_on().await;
+    let (cluster, load, old_disk) = leave_etcd_1_behind().await;
 
     cluster.signal("etcd-2", Signal::STOP);
     cluster.kill(&["etcd-0"]).await;

@@ -13,17 +13,8 @@ use crate::json::{Bigints, RowWriter};
 fn table(others: &[(&str, Type)]) -> Table {
     let field = |&(name, ty): &(&str, Type)| Field { name: name.into(), ty, nullable: name != "id" };
     Table {
-        id: TableId(0),
-        name: "t".into(),
-        fields: [("id", Type::Int4)].iter().chain(others).map(field).collect(),
         key: vec![0],
-        append_only: false,
-        event_time: None,
-        lateness: None,
-        earliness: None,
-        retention: None,
-        partition_by: Vec::new(),
-        replicated: false,
+        ..Table::new(TableId(0), "t", [("id", Type::Int4)].iter().chain(others).map(field).collect())
     }
 }
 

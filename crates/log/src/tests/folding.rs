@@ -5,8 +5,8 @@ use deltaflow_scalar::text;
 use fastrand::Rng;
 use tokio::time::sleep;
 
-use super::model::Model;
 use super::*;
+use crate::PlainTables;
 use crate::Progress;
 
 /// Long enough for whatever has been written to be in the base.
@@ -20,10 +20,10 @@ async fn start(table: Table) -> (Memory, Server) {
 }
 
 /// The base, checked against the whole history.
-async fn base(stores: &Memory) -> Model {
+async fn base(stores: &Memory) -> PlainTables {
     let mut base = stores.log().base().await.unwrap();
-    let tables = Model::load(&mut base).await.unwrap();
-    assert!(tables == Model::replay(&stores.history(), &base.position).await);
+    let tables = PlainTables::load(&mut base).await.unwrap();
+    assert!(tables == replay(&stores.history(), &base.position).await);
     tables
 }
 
@@ -59,7 +59,7 @@ async fn every_type_comes_back_exactly() {
     let (stores, server) = start(Table { fields, event_time: None, lateness: None, ..scans() }).await;
     server.writer.submit(batch(Chunk::new(samples.iter().map(column).collect(), vec![1; 4]))).await.unwrap();
     sleep(UNTIL_FOLDED).await;
-    assert_eq!((base(&stores).await.len(), count(&stores, "parquet")), (4, 1));
+    assert_eq!((base(&stores).await.rows(), count(&stores, "parquet")), (4, 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -111,7 +111,7 @@ async fn the_bytes_held_level_off_under_steady_expiry() {
     }
     let peak = |seconds: &[usize]| *seconds.iter().max().unwrap() as f64;
     assert!(peak(&sizes[180..]) < 1.03 * peak(&sizes[..180]));
-    assert!(base(&stores).await.len() > 50_000);
+    assert!(base(&stores).await.rows() > 50_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -124,7 +124,7 @@ async fn a_trickle_of_rows_and_absurd_dates_make_few_files() {
         sleep(Duration::from_secs(10)).await;
     }
     sleep(UNTIL_FOLDED).await;
-    assert_eq!(base(&stores).await.len(), 1100);
+    assert_eq!(base(&stores).await.rows(), 1100);
     assert!(count(&stores, "parquet") < 10);
 }
 
@@ -140,7 +140,7 @@ async fn a_cell_pins_the_log_only_while_it_lives() {
     drop(progress);
     sleep(UNTIL_FOLDED / 2).await;
     assert_eq!(server.ids().await.unwrap_err().code, Code::HistoryGone);
-    assert_eq!(base(&stores).await.len(), 1);
+    assert_eq!(base(&stores).await.rows(), 1);
     let age = server.writer.latest().running - server.log.base().await.unwrap().position.running;
     assert!((60..=81).contains(&age.as_secs()));
 }
@@ -162,4 +162,17 @@ async fn a_dropped_table_leaves_no_files() {
     server.edit(Edit::Drop("scans".into())).await;
     sleep(UNTIL_FOLDED).await;
     assert_eq!((stores.names("tables"), stores.names("segments")), (vec![], vec![]));
+}
+
+/// The tables at a position, from every tick before it.
+async fn replay(history: &Log, until: &Position) -> PlainTables {
+    let (mut tables, mut position) = (PlainTables::default(), Position::default());
+    let mut reader = history.read_after(Position::default());
+    while position.next < until.next {
+        let tick = reader.next().await.unwrap();
+        tick.batches.iter().for_each(|write| tables.apply(write, &position.catalog));
+        position = tick.position;
+    }
+    assert_eq!((position.time, position.running, &position.catalog), (until.time, until.running, &until.catalog));
+    tables.at(until)
 }

@@ -5,7 +5,6 @@ mod bookmarks;
 mod folding;
 mod local;
 mod memory;
-mod model;
 mod receipts;
 mod shares;
 mod turns;
@@ -89,17 +88,10 @@ impl Server {
 fn scans() -> Table {
     let field = |name: &str, ty| Field { name: name.into(), ty, nullable: false };
     Table {
-        id: SCANS,
-        name: "scans".into(),
-        fields: vec![field("id", Type::Int8), field("at", Type::TimestampTz)],
-        key: Vec::new(),
         append_only: true,
         event_time: Some(1),
         lateness: Some(LATENESS),
-        earliness: None,
-        retention: None,
-        partition_by: Vec::new(),
-        replicated: false,
+        ..Table::new(SCANS, "scans", vec![field("id", Type::Int8), field("at", Type::TimestampTz)])
     }
 }
 

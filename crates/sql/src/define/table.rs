@@ -22,19 +22,7 @@ pub(crate) fn create_table(catalog: &Catalog, syntax: &ast::CreateTable) -> Resu
         if !(1..=MAX_COLUMNS).contains(&syntax.columns.len()) {
             return Err(invalid(format!("a table must have between 1 and {MAX_COLUMNS} columns")));
         }
-        let mut table = Table {
-            id: TableId(catalog.next_id()),
-            name,
-            fields: syntax.columns.iter().map(field).try_collect()?,
-            key: Vec::new(),
-            append_only: false,
-            event_time: None,
-            lateness: None,
-            earliness: None,
-            retention: None,
-            partition_by: Vec::new(),
-            replicated: false,
-        };
+        let mut table = Table::new(TableId(catalog.next_id()), name, syntax.columns.iter().map(field).try_collect()?);
         names::check_distinct(table.fields.iter().map(|field| &field.name))?;
         set_key(&mut table, syntax)?;
         options::apply(&mut table, &syntax.table_options)?;

@@ -1,49 +1,39 @@
-//! What tables hold after some writes, worked out in the slow and obvious way.
+//! What tables hold after some writes, worked out in the slow and obvious way, for checks of the log to go by.
 
 use std::collections::BTreeMap;
 
 use deltaflow_model::{Op, Result, TableId, Value, ValueRef};
 use deltaflow_plan::Catalog;
 
-use crate::{Base, Log, Position, Write};
+use crate::{Base, Position, Write};
 
 type Row = Vec<Value>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Model {
+pub struct PlainTables {
     /// Each row, by its table and its key or else all of it, with its number of copies.
     rows: BTreeMap<(TableId, Row), (Row, usize)>,
 }
 
-impl Model {
-    /// The tables at a position, from every tick before it.
-    pub(super) async fn replay(history: &Log, until: &Position) -> Self {
-        let (mut model, mut reader, mut position) =
-            (Self::default(), history.read_after(Position::default()), Position::default());
-        while position.next < until.next {
-            let tick = reader.next().await.unwrap();
-            tick.batches.iter().for_each(|write| model.apply(write, &position.catalog));
-            position = tick.position;
-        }
-        assert_eq!((position.time, position.running, &position.catalog), (until.time, until.running, &until.catalog));
-        model.at(until)
-    }
-
-    pub(super) async fn load(base: &mut Base) -> Result<Self> {
-        let mut model = Self::default();
+impl PlainTables {
+    pub async fn load(base: &mut Base) -> Result<Self> {
+        let mut tables = Self::default();
         while let Some(write) = base.next().await? {
-            model.apply(&write, &base.position.catalog);
+            tables.apply(&write, &base.position.catalog);
         }
-        Ok(model.at(&base.position))
+        Ok(tables.at(&base.position))
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub fn rows(&self) -> usize {
         self.rows.values().map(|(_, copies)| copies).sum()
     }
 
-    fn apply(&mut self, (id, op, rows): &Write, catalog: &Catalog) {
+    pub fn apply(&mut self, (id, op, rows): &Write, catalog: &Catalog) {
         let key = &catalog.table(*id).expect("rows are admitted only to tables that exist").key;
-        for row in (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect::<Row>()) {
+        assert_eq!(rows.layouts(), catalog.table(*id).unwrap().layouts());
+        for mut row in (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect::<Row>()) {
+            // So that it is the same row when its table gains a column.
+            while row.pop_if(|last| *last == Value::Null).is_some() {}
             let identity =
                 if key.is_empty() { row.clone() } else { key.iter().map(|&column| row[column].clone()).collect() };
             let before = self.rows.remove(&(*id, identity.clone())).map_or(0, |(_, copies)| copies);
@@ -59,14 +49,15 @@ impl Model {
     }
 
     /// Less what has expired or been dropped.
-    fn at(mut self, position: &Position) -> Self {
-        self.rows.retain(|(id, _), (row, _)| {
+    pub fn at(&self, position: &Position) -> Self {
+        let mut rows = self.rows.clone();
+        rows.retain(|(id, _), (row, _)| {
             position.catalog.table(*id).is_some_and(|table| {
                 table.event_time.zip(table.retention).is_none_or(|(column, retention)| {
                     row[column] > Value::Word(position.time.as_event_time().saturating_sub(retention).0)
                 })
             })
         });
-        self
+        Self { rows }
     }
 }
