@@ -1,14 +1,13 @@
 //! A view that is over a minute behind when everything crashes. Its subscriber must still be able to resume,
 //! and nobody else may be made to wait for it.
 
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
 
-use super::Nemesis;
 use super::clients::execute;
+use super::{Nemesis, meanwhile};
 use crate::load::{Client, Load, Stream};
 use crate::record::{Event, Millis, Promise, Protocol, Violation, clock};
 use crate::{PATIENCE, stalled};
@@ -137,11 +136,4 @@ fn check_unhindered(nemesis: &Nemesis, what: &str, took: Duration) {
 fn timed(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
     let began = Instant::now();
     work().map(|()| began.elapsed())
-}
-
-fn meanwhile<A: Send, B>(aside: impl FnOnce() -> A + Send, here: impl FnOnce() -> B) -> (A, B) {
-    thread::scope(|scope| {
-        let (aside, here) = (scope.spawn(aside), here());
-        (aside.join().expect("a subscriber doesn't panic"), here)
-    })
 }

@@ -6,6 +6,7 @@
 mod brokers;
 mod clients;
 mod deck;
+mod definitions;
 mod disks;
 mod drives;
 mod laggard;
@@ -238,3 +239,11 @@ impl<'a> Nemesis<'a> {
 const ANY_ROLE: &[&str] = &["gateway", "etcd", "store", "sequencer", "worker"];
 /// The roles that `shim.c` reaches.
 const OUR_ROLES: &[&str] = &["gateway", "store", "sequencer", "worker"];
+
+/// Does two things at once.
+fn meanwhile<A: Send, B>(aside: impl FnOnce() -> A + Send, here: impl FnOnce() -> B) -> (A, B) {
+    thread::scope(|scope| {
+        let (aside, here) = (scope.spawn(aside), here());
+        (aside.join().expect("a client doesn't panic"), here)
+    })
+}

@@ -31,7 +31,7 @@ impl Client {
     }
 
     /// A second client, at the next gateway.
-    pub(super) fn fork(&mut self) -> Self {
+    pub(crate) fn fork(&mut self) -> Self {
         let (shared, http) = (self.shared.clone(), self.http.clone());
         let mut other = Self { shared, http, rng: self.rng.fork(), ..*self };
         other.move_on();
