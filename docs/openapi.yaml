@@ -275,9 +275,9 @@ paths:
       tags: [server]
       operationId: getDescription
       summary: This description
-      security: []
       responses:
         "200": { description: As it was when the gateway was built., content: { application/yaml: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
 
   /:
     get:

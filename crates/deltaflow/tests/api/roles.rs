@@ -126,6 +126,46 @@ async fn changing_rows_takes_its_own_privilege_and_the_right_to_read_them() {
 }
 
 #[tokio::test]
+async fn copy_the_system_catalog_and_connectors_obey_roles_and_reach_no_files() {
+    let depot = Depot::open().await;
+    let token = depot.issue("wall", "dashboard").await;
+    let run = async |user: &str, password: &str, command: &str| {
+        let mut psql = psql(&depot.engine, password, &[command]);
+        psql.env("PGUSER", user).stdin(std::process::Stdio::null());
+        let (printed, errors) = output(psql).await;
+        printed + &errors
+    };
+    for listing in [
+        r"\d",
+        r"\d+ *",
+        "SELECT relname, 0 FROM pg_class UNION ALL SELECT attname, 1 FROM pg_attribute",
+        "SELECT table_name, column_name FROM information_schema.columns",
+    ] {
+        let printed = run("wall", &token, listing).await;
+        assert!(!["wages", "payroll", "person"].iter().any(|hidden| printed.contains(hidden)), "{printed}");
+    }
+    assert!(run("wall", &token, r"\d").await.contains("by_hub"));
+    for (statement, sqlstate) in [
+        ("COPY wages TO STDOUT", "42P01"),
+        ("COPY wages FROM STDIN", "42P01"),
+        ("COPY (SELECT * FROM by_hub, payroll) TO STDOUT", "42P01"),
+        ("SELECT 'wages'::regclass", "42P01"),
+        ("VERIFY by_hub", "42501"),
+        ("SHOW SINKS", "42501"),
+        ("CREATE SINK leak FROM by_hub INTO KAFKA (brokers = '127.0.0.1:1', topic = 'leak')", "42501"),
+        ("CREATE OR REPLACE MATERIALIZED VIEW by_hub AS SELECT 1 AS hub", "42501"),
+    ] {
+        let printed = run("wall", &token, statement).await;
+        assert!(printed.contains(sqlstate), "{statement}: {printed}");
+    }
+    for statement in
+        ["COPY wages FROM '/etc/passwd'", "COPY wages TO PROGRAM 'cat'", "SELECT pg_read_file('/etc/passwd')"]
+    {
+        assert!(run("deltaflow", "sesame", statement).await.starts_with("ERROR"), "{statement}");
+    }
+}
+
+#[tokio::test]
 async fn a_reader_cannot_make_scanners_wait() {
     let depot = Depot::open().await;
     depot.owner.sql("CREATE TABLE notes (hub int); GRANT INSERT ON notes TO dashboard").await.expect(200);
@@ -179,9 +219,11 @@ async fn a_monitor_sees_figures_and_no_rows() {
 }
 
 #[tokio::test]
-async fn a_grant_does_not_pass_to_whatever_takes_a_name() {
+async fn a_grant_passes_to_a_replacement_but_not_to_whatever_takes_a_name() {
     let depot = Depot::open().await;
     let wall = depot.client("wall", "dashboard").await;
+    depot.owner.sql("CREATE OR REPLACE MATERIALIZED VIEW by_hub AS SELECT hub FROM scans").await.expect(200);
+    wall.get("/v1/views/by_hub").await.expect(200);
     depot.owner.sql("DROP MATERIALIZED VIEW by_hub; CREATE MATERIALIZED VIEW by_hub AS TABLE wages").await.expect(200);
     wall.get("/v1/views/by_hub").await.fails(403, "forbidden");
 }

@@ -36,7 +36,7 @@ def closed(schema):
     return ({"additionalProperties": False} if is_object else {}) | {name: closed(part) for name, part in schema.items()}
 
 
-DESCRIPTION = yaml.safe_load(send("GET", "/openapi.yaml", token=None))
+DESCRIPTION = yaml.safe_load(send("GET", "/openapi.yaml"))
 validate(DESCRIPTION)
 PATHS, COMPONENTS = DESCRIPTION["paths"], closed(DESCRIPTION["components"])
 

@@ -100,10 +100,10 @@ fn audience(method: &Method, path: &str) -> Audience {
         _ if is_one_name(path.strip_prefix("/v1/tables/").and_then(|rest| rest.strip_suffix("/rows"))) => {
             Audience::Roles
         }
-        "/healthz" | "/readyz" | "/openapi.yaml" => Audience::Public,
+        "/healthz" | "/readyz" => Audience::Public,
         // A browser sends no token when it asks whether it may call at all.
         _ if console::PATHS.contains(&path) || method == Method::OPTIONS => Audience::Public,
-        "/v1/sql" | "/v1/subscribe" | "/v1/head" | "/v1/catalog" => Audience::Roles,
+        "/v1/sql" | "/v1/subscribe" | "/v1/head" | "/v1/catalog" | "/openapi.yaml" => Audience::Roles,
         _ if is_one_name(path.strip_prefix("/v1/views/")) => Audience::Roles,
         "/metrics" | "/v1/status" | "/v1/nodes" => Audience::Monitors,
         _ => Audience::Admins,

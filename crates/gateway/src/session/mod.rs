@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, Value, ViewId};
-use deltaflow_plan::{View, explain};
+use deltaflow_plan::{Privilege, View, explain};
 pub(crate) use deltaflow_sql::Settings;
 use deltaflow_sql::{CopyIn, Description, Parsed, Session as Control, Source, Spelling, Statement, Write};
 use tokio::sync::watch;
@@ -189,6 +189,8 @@ impl Session {
     }
 
     pub(crate) fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
+        // A `COPY` may have been kept open since before the right was revoked.
+        self.gateway.rights(&self.caller)?.check(Privilege::Insert, &table.name)?;
         self.transaction.insert(table, rows)
     }
 
