@@ -21,6 +21,9 @@ use crate::{BlobName, Bookmark};
 
 /// The usual time between ticks. Each costs a cell something however few rows it has: see `journal/tick-length.md`.
 pub const TICK: Duration = Duration::from_millis(50);
+/// After so many empty ticks they come less often, but still ten times a second. Whatever comes next doesn't wait longer.
+const IDLE_AFTER_TICKS: u32 = 40;
+const IDLE_TICK: Duration = Duration::from_millis(95);
 /// A change to the catalog needn't wait its turn, or a client that creates views one by one would make 40 a second. Nor
 /// need the end of a claim, which others wait for.
 const PROMPT: Duration = Duration::from_millis(2);
@@ -47,6 +50,8 @@ pub(super) struct Proposer {
     leading: bool,
     /// When we last proposed a tick, or saw another's.
     quiet_since: Instant,
+    /// Since the last that admitted anything.
+    empty_ticks: u32,
     /// Whether we have proposed the next tick already.
     proposed: bool,
     /// The first live segment that the leader's ticks have passed by, and when one first did.
@@ -66,6 +71,7 @@ impl Proposer {
             offer,
             leading: false,
             quiet_since: now,
+            empty_ticks: 0,
             proposed: false,
             overlooked,
         }
@@ -96,12 +102,15 @@ impl Proposer {
         let is_urgent = |Notice { header, .. }: &Notice| {
             header.change().is_some() || self.ledger.traffic.is_awaited(header, position.time.next())
         };
+        let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
         let wait = if is_overlooked && !self.proposed {
             PROMPT
         } else if !self.leading {
-            self.tick + OVERDUE + OVERDUE_A_RANK * self.rank
+            longest + OVERDUE + OVERDUE_A_RANK * self.rank
         } else if !self.proposed && self.admissible(position.time.next()).any(is_urgent) {
             PROMPT
+        } else if self.waiting.is_empty() {
+            longest
         } else {
             self.tick
         };
@@ -137,6 +146,7 @@ impl Proposer {
     pub(super) fn apply(&mut self, entry: &Entry, headers: &[Arc<Header>], now: Instant) {
         self.ledger.apply(entry, headers);
         self.pace.record(entry, headers, now);
+        self.empty_ticks = if headers.is_empty() { self.empty_ticks.saturating_add(1) } else { 0 };
         let admitted = &self.ledger.memory.admitted;
         self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
         (self.leading, self.proposed) = (entry.author == self.id, false);

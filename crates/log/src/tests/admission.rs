@@ -159,6 +159,24 @@ async fn a_standby_steps_in_at_once_and_not_before() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_idle_log_ticks_less_often_and_keeps_neither_rows_nor_a_standby_waiting() {
+    let (log, clock) = (Memory::default().log(), RuntimeClock::from(START));
+    let server = Server::start(log.clone(), clock.clone());
+    let _standby = Sequencer::start(log.clone(), clock, 1);
+    server.create(scans()).await;
+    sleep(Duration::from_secs(5)).await;
+    let idle: Vec<_> = log.entries(server.writer.latest().next).take(3).map(Result::unwrap).collect().await;
+    assert!(idle.windows(2).all(|pair| pair[1].time.0 - pair[0].time.0 == 95 && pair[1].author == pair[0].author));
+    assert!(server.stamp(1, Duration::ZERO).await.unwrap() <= crate::TICK);
+
+    sleep(Duration::from_secs(5)).await;
+    drop(server.sequencer);
+    let dropped = Instant::now();
+    log.entries(log.ticks.head().await.unwrap()).next().await;
+    assert!(dropped.elapsed() <= Duration::from_millis(175));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_that_missed_the_notices_keeps_up_though_a_read_outlasts_a_tick() {
     let (stores, clock) = (Memory::default(), RuntimeClock::from(START));
     let server = Server::start(stores.log(), clock.clone());

@@ -28,7 +28,10 @@ impl Cadence {
 
     /// Takes in a tick that came `after` the one before. One odd tick moves neither figure far.
     pub(super) fn hear(&mut self, after: Duration, segments: usize) {
-        self.tick = (self.tick * 15 + after.min(LONGEST_TICK)) / 16;
+        // An idle log's ticks are further apart than a busy one's will be.
+        if segments > 0 {
+            self.tick = (self.tick * 15 + after.min(LONGEST_TICK)) / 16;
+        }
         let wanted = self.gather_for * segments.min(2 * SEGMENTS_A_TICK) as u32 / SEGMENTS_A_TICK as u32;
         self.gather_for =
             ((self.gather_for * 7 + wanted) / 8).clamp(self.tick / MOST_A_TICK_EACH, self.tick).max(LEAST);
