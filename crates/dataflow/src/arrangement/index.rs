@@ -96,6 +96,12 @@ impl Index {
         self.start_of(ordinal)..self.start_of(ordinal + usize::from(is_here))
     }
 
+    pub(super) fn rank_of(&self, row: usize) -> Rank {
+        let mut rank = Vec::new();
+        self.unpack(row..row + 1, &mut rank);
+        rank[0]
+    }
+
     /// Appends the rank of each of `rows`, of which there is at least one.
     pub(super) fn unpack(&self, rows: Range<usize>, into: &mut Vec<Rank>) {
         if self.repeats.is_zero() {

@@ -160,9 +160,13 @@ impl Run {
         if row + 1 == page.len {
             return Cow::Borrowed(&page.last);
         }
-        let mut rank = Vec::new();
-        page.index.unpack(row..row + 1, &mut rank);
-        Cow::Owned(Mark::of_packed_row(format, rank[0], &page.rows(), row))
+        Cow::Owned(Mark::of_packed_row(format, page.index.rank_of(row), &page.rows(), row))
+    }
+
+    /// The rank at `position`, unless that is the end. This reads no row.
+    pub(super) fn rank_at(&self, position: usize) -> Option<Rank> {
+        let index = self.page_of(position);
+        Some(self.pages.get(index)?.index.rank_of(position - self.start_of(index)))
     }
 
     /// The span of the page that holds `position`.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Diff, RowOrder, Unpacker};
+use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker};
 use itertools::Itertools;
 
 use super::cursor::Cursor;
@@ -62,6 +62,13 @@ impl Snapshot {
             let start = run.seek(&self.format, 0..run.len(), first, Ordering::is_lt);
             start..run.seek(&self.format, start..run.len(), last, Ordering::is_le)
         })
+    }
+
+    /// No change of a schedule is due between `time` and this.
+    pub(crate) fn first_due_after(&self, time: CommitTime) -> CommitTime {
+        let mark = Mark::of_time(time);
+        let first = |run: &Arc<Run>| run.rank_at(run.seek(&self.format, 0..run.len(), &mark, Ordering::is_le));
+        self.runs.iter().filter_map(first).min().map_or(CommitTime::END, |due| CommitTime(due as u64))
     }
 
     /// All the rows under the keys of `groups`: consolidated, group by group, and in order within each.

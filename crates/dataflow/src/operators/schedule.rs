@@ -14,22 +14,29 @@ pub(super) struct Schedule {
     released: CommitTime,
     /// No change that may still be deferred is due before this.
     soonest_deferred: CommitTime,
+    /// Nor is any of the others due before this. At most ticks most schedules have nothing, and need not be searched.
+    soonest_written: CommitTime,
 }
 
 impl Schedule {
     pub(super) fn new(changes: &Arrangement, now: CommitTime) -> Self {
-        Self { changes: changes.clone(), released: now, soonest_deferred: CommitTime::END }
+        Self { changes: changes.clone(), released: now, soonest_deferred: CommitTime::END, soonest_written: now }
     }
 
     /// Gives up the changes that are due by `now`. This comes before any are added at that time.
     pub(super) fn release(&mut self, now: CommitTime) -> Pieces {
         let first = std::mem::replace(&mut self.released, now).next();
         self.changes.forget_before(first);
-        if now < self.soonest_deferred {
-            return due(&self.changes.written(), first, now);
-        }
-        self.soonest_deferred = CommitTime::END;
-        due(&self.changes.latest(), first, now)
+        let changes = if now >= self.soonest_deferred {
+            self.soonest_deferred = CommitTime::END;
+            self.changes.latest()
+        } else if now >= self.soonest_written {
+            self.changes.written()
+        } else {
+            return Box::new(std::iter::empty());
+        };
+        self.soonest_written = changes.first_due_after(now);
+        due(&changes, first, now)
     }
 
     /// Adds `changes`, each due at its time in `due`, which is after `now`.
