@@ -78,16 +78,22 @@ need_test_servers() {
     need_kafka
 }
 
-# Debian has none, but its jars are all that a broker is.
+# Debian has neither, but their jars are all that they are.
 need_kafka() {
-    export KAFKA_JARS=${XDG_CACHE_HOME:-$HOME/.cache}/deltaflow/tools/kafka
+    export KAFKA_JARS=$TOOLS/kafka DEBEZIUM_JARS=$TOOLS/debezium
     need_packages default-jre-headless openssl
-    ! cmp -s scripts/kafka.pom.xml "$KAFKA_JARS/pom.xml" || return 0
-    say "fetching a Kafka broker into $KAFKA_JARS"
-    need_packages maven
-    rm -rf "$KAFKA_JARS"
-    mvn --quiet --batch-mode -f scripts/kafka.pom.xml dependency:copy-dependencies -DoutputDirectory="$KAFKA_JARS" >&2
-    cp scripts/kafka.pom.xml "$KAFKA_JARS/pom.xml"
+    need_jars kafka
+    need_jars debezium
+}
+
+need_jars() {
+    local folder=$TOOLS/$1 list=scripts/$1.pom.xml
+    ! cmp -s "$list" "$folder/pom.xml" || return 0
+    say "installing $1 in $folder"
+    command -v mvn >/dev/null || need_packages maven
+    rm -rf "$folder"
+    mvn --quiet --batch-mode -f "$list" dependency:copy-dependencies -DoutputDirectory="$folder" >&2
+    cp "$list" "$folder/pom.xml"
 }
 
 # Debian has none, and this one takes nothing to build but the Rust that we have.

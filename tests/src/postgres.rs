@@ -30,7 +30,7 @@ impl Postgres {
 
     /// One that listens on loopback too, and has a user and a database of this `name`.
     pub fn serve(port: u16, name: &str) -> Self {
-        let postgres = Self::start_with(&format!("-c listen_addresses=127.0.0.1 -p {port}"));
+        let postgres = Self::start_with(&format!("-c listen_addresses=127.0.0.1 -c wal_level=logical -p {port}"));
         let mut config = Config::new();
         let mut client = config.host_path(&postgres.folder).port(port).user("oracle").dbname("postgres").connect(NoTls);
         for statement in [format!("CREATE USER {name}"), format!("CREATE DATABASE {name} OWNER {name}")] {

@@ -39,8 +39,8 @@ impl Broker {
     }
 
     pub(super) async fn start(&mut self) {
-        let log = File::options().append(true).create(true).open(self.folder.path().join("broker.log")).unwrap();
-        let process = self.java("kafka.Kafka").arg("broker.properties").stdout(Stdio::null()).stderr(log).spawn();
+        let (mut java, log) = (self.java("KAFKA_JARS", "kafka.Kafka"), self.log("broker.log"));
+        let process = java.arg("broker.properties").stdout(Stdio::null()).stderr(log).spawn();
         let (mut process, admin) = (process.unwrap(), self.admin());
         until("the broker answers", async || {
             assert_eq!(process.try_wait().unwrap(), None, "{}", self.file("broker.log"));
@@ -108,13 +108,14 @@ impl Broker {
              controller.quorum.voters=0@127.0.0.1:{controller}\n"
         );
         self.write("broker.properties", own + include_str!("broker.properties"));
-        let mut format = self.java("kafka.tools.StorageTool");
+        let mut format = self.java("KAFKA_JARS", "kafka.tools.StorageTool");
         format.args(["format", "-t", "ZGVsdGFmbG93LXRlc3RzAA", "-c", "broker.properties", "--add-scram"]);
         self.run(format.arg(format!("SCRAM-SHA-256=[name=marrow,password={PASSWORD}]"))).await;
     }
 
-    fn java(&self, class: &str) -> Command {
-        let jars = std::env::var("KAFKA_JARS").expect("./test installs Kafka, and sets KAFKA_JARS");
+    /// Runs in its folder. `jars` is the variable that says where they are.
+    pub(super) fn java(&self, jars: &str, class: &str) -> Command {
+        let jars = std::env::var(jars).unwrap_or_else(|_| panic!("./test installs Kafka, and sets {jars}"));
         let mut command = Command::new("java");
         command.args(["-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", &format!("{jars}/*"), class]);
         command.current_dir(&self.folder).kill_on_drop(true);
@@ -130,7 +131,11 @@ impl Broker {
         fs::read_to_string(self.folder.path().join(name)).unwrap()
     }
 
-    fn write(&self, name: &str, text: String) {
+    pub(super) fn log(&self, name: &str) -> File {
+        File::options().append(true).create(true).open(self.folder.path().join(name)).unwrap()
+    }
+
+    pub(super) fn write(&self, name: &str, text: String) {
         fs::write(self.folder.path().join(name), text).unwrap();
     }
 }

@@ -1,6 +1,7 @@
 //! Sources and sinks, between real engines and a real broker.
 
 mod broker;
+mod debezium;
 mod engine;
 mod sinks;
 mod sources;

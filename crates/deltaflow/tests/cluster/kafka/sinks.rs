@@ -52,6 +52,12 @@ async fn a_sink_fences_a_rival_and_its_successor_carries_on_from_it() {
     let topic = Topic::read(&broker, "loads");
     assert_eq!(topic.content(), json!([[1, "division by zero"], load(1, 7, 1), load(1, 8, 1), load(1, 9, 1)]));
     assert_eq!((topic.resets.len(), topic.history.last_key_value().unwrap().1.len()), (1, 3));
+
+    println!("the view is replaced");
+    let mended = "CREATE OR REPLACE MATERIALIZED VIEW other AS SELECT hub, 1 AS parcels FROM parcels";
+    sql.has_delivered("k", sql.run(mended).await + 1).await;
+    let topic = Topic::read(&broker, "loads");
+    assert_eq!((topic.content(), topic.resets.len()), (json!([load(1, 7, 1), load(2, 8, 1), load(1, 9, 1)]), 1));
 }
 
 /// Nobody remembers what was delivered: the view has forgotten that time, and the process is a new one.

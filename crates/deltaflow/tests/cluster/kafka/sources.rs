@@ -12,7 +12,7 @@ use crate::rig::PATIENCE;
 
 #[tokio::test]
 async fn every_record_ends_up_in_the_table_or_among_the_refused() {
-    let broker = Broker::with(&["scans"]).await;
+    let mut broker = Broker::with(&["scans"]).await;
     let (mut engine, producer) = (Engine::beside(&broker), broker.producer(&[("compression.type", "zstd")]));
     let scan = |id: u32| json!({"id": id, "at": deltaflow_client::now_ms()}).to_string();
     let (ids, refusals) =
@@ -68,6 +68,16 @@ async fn every_record_ends_up_in_the_table_or_among_the_refused() {
     producer.send("scans", 0, "", r#"{"id": 10, "at": "2999-01-01"}"#);
     engine.sql.comes_to(ids, json!([[1], [3], [4], [6], [9], [10]])).await;
     assert_eq!(engine.sql.rows("SELECT count(*) FROM s_refused").await, json!([[4]]));
+
+    println!("a column that is added is filled from then on");
+    engine.sql.run("ALTER TABLE scans ADD COLUMN hub int; ALTER TABLE s_refused ADD COLUMN note text").await;
+    producer.send("scans", 0, "", r#"{"id": 11, "at": "2999-01-01", "hub": 7}"#);
+    producer.send("scans", 0, "", late);
+    engine.sql.comes_to("SELECT id, hub FROM scans WHERE id >= 10 ORDER BY id", json!([[10, null], [11, 7]])).await;
+    engine.sql.comes_to("SELECT count(*), count(note) FROM s_refused", json!([[5, 0]])).await;
+
+    broker.kill().await;
+    engine.sql.fails_with("s", "cannot read topic").await;
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ mod refusals;
 use std::convert::Infallible;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use deltaflow_log::{Bookmark, BookmarkId, Divert, Position, Write};
@@ -25,8 +26,9 @@ use super::aside::Aside;
 use super::status::Gauge;
 use crate::Gateway;
 
-/// One commit is under way at a time, and takes a tick or two. It carries all that was read during the last, up to this.
+/// One commit is under way at a time, and takes a tick or two. It carries all that was read during the last, up to these.
 const PIECES_A_COMMIT: usize = 20;
+const BYTES_A_COMMIT: usize = 64 << 20;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
 
 /// The offset of the next record to read, by partition.
@@ -55,9 +57,8 @@ pub(super) async fn run(gateway: &Gateway, source: &Connector, inflow: &Inflow, 
     };
     let committing = async {
         loop {
-            let mut pieces: Vec<Piece> = Vec::new();
-            read.recv_many(&mut pieces, PIECES_A_COMMIT).await;
-            let last = pieces.last().expect("the sender lives");
+            let pieces = gather(&mut read).await;
+            let last = &pieces[pieces.len() - 1];
             let (offsets, records_behind) = (last.offsets.clone(), last.records_behind);
             if Tables::of(inflow, &gateway.writer.latest().catalog)? != tables {
                 return Err(Error::new(Code::Unavailable, "its table has been altered"));
@@ -77,6 +78,18 @@ pub(super) async fn run(gateway: &Gateway, source: &Connector, inflow: &Inflow, 
     }
 }
 
+/// At least one piece.
+async fn gather(read: &mut mpsc::Receiver<Piece>) -> Vec<Piece> {
+    let mut pieces = vec![read.recv().await.expect("the sender lives")];
+    while pieces.len() < PIECES_A_COMMIT
+        && pieces.iter().map(Piece::bytes).sum::<usize>() < BYTES_A_COMMIT
+        && let Ok(piece) = read.try_recv()
+    {
+        pieces.push(piece);
+    }
+    pieces
+}
+
 async fn commit(gateway: &Gateway, tables: &Tables, pieces: Vec<Piece>, bookmark: Bookmark) -> Result<()> {
     let now = gateway.writer.latest().time;
     let runs = pieces.iter().flat_map(|piece| &piece.runs);
@@ -84,20 +97,28 @@ async fn commit(gateway: &Gateway, tables: &Tables, pieces: Vec<Piece>, bookmark
     let malformed = pieces.iter().flat_map(|piece| piece.malformed.iter().map(|(at, why)| (piece.record(*at), why)));
     writes.push(refusals::write(&tables.refused, malformed, now));
 
-    let refused = tables.refused.clone();
+    let well_formed: usize = pieces.iter().flat_map(|piece| &piece.runs).map(|run| run.rows.len()).sum();
+    let malformed: usize = pieces.iter().map(|piece| piece.malformed.len()).sum();
+    let diverted = Arc::new(AtomicUsize::new(0));
+    let (refused, count) = (tables.refused.clone(), diverted.clone());
     let divert: Divert = Arc::new(move |untimely| {
+        count.store(untimely.len(), Relaxed);
         let runs = Vec::from_iter(pieces.iter().flat_map(|piece| piece.runs.iter().map(move |run| (piece, run))));
         let record = |write: usize, row: usize| runs[write].0.record(runs[write].1.records[row]);
         refusals::write(&refused, untimely.iter().map(|(write, row, why)| (record(*write, *row), why)), now)
     });
     loop {
         match gateway.writer.commit_marked(bookmark.clone(), writes.clone(), divert.clone()).await {
-            Ok(Some(_)) => return Ok(()),
+            Ok(Some(_)) => break,
             Ok(None) => return Err(Error::new(Code::Unavailable, "another instance has read further")),
             Err(error) if error.code == Code::Overloaded => tokio::time::sleep(OVERLOAD_PAUSE).await,
             Err(error) => return Err(error),
         }
     }
+    let diverted = diverted.load(Relaxed);
+    gateway.counters.rows_accepted.fetch_add((well_formed - diverted) as u64, Relaxed);
+    gateway.counters.rows_refused.fetch_add((malformed + diverted) as u64, Relaxed);
+    Ok(())
 }
 
 impl Tables {

@@ -56,6 +56,10 @@ impl Piece {
         piece
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.records.bytes() + self.runs.iter().map(|run| run.rows.heap_bytes()).sum::<usize>()
+    }
+
     pub(super) fn record(&self, at: u32) -> Record<'_> {
         self.records.get(at)
     }
