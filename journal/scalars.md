@@ -26,3 +26,7 @@ the last digit of a transcendental function may differ; and a few errors have a 
 **Wrong guesses.** We took `||` for something that can't fail. But thirty stacked subqueries that each double a string would stop the process, so
 it now fails when both sides are long, and `can_fail` excuses it only when one side is known to be short. Likewise `x IN (a, b)` copied `x` for
 each item, which doubles at every level of nesting.
+
+**Named time zones**, added later. We had refused them because rules change, and a row must retract the very value that it gave. The machine's own
+rules would let twins differ. Copying a zone's rules into the plan would fix them for good, but then no column could name a zone, and each hub has its
+own. So the rules are built into the program, and a test fails when the lock file brings in newer ones, until `STATE_VERSION` is raised.

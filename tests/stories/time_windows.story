@@ -90,7 +90,7 @@ HINT:   Make the retention longer than the lateness and the window together.
 CREATE MATERIALIZED VIEW v AS SELECT * FROM TUMBLE(scans, at, '1 hour'), bills EMIT FINAL
 ---
 ERROR:  EMIT FINAL cannot promise that this query's windows will stay as they first appear [invalid_definition]
-DETAIL: It has a join, a set operation, WITH, DISTINCT or LIMIT.
+DETAIL: It has a comma in FROM, a set operation, WITH, DISTINCT or LIMIT.
 HINT:   Emit the plain windows from one view, and do the rest in another that reads it.
 
 CREATE MATERIALIZED VIEW v AS SELECT * FROM TUMBLE(scans, at, '1 hour') WHERE at < now() EMIT FINAL

@@ -8,6 +8,7 @@ use deltaflow_model::{Layout, Type, Value};
 use crate::calendar::{self, Unit};
 use crate::numeric::{Numeric, scale_of, whole_digits_of};
 use crate::types::{Family, is_subtype, range};
+use crate::zones::Zone;
 use crate::{
     ArrayFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction, TimeFunction,
     eval,
@@ -31,13 +32,16 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         Math(function) => is_total_math(function, arguments, ty),
         Text(function) => is_total_text(function, arguments),
         Time(TimeFunction::DateBin) => arguments[0].as_interval().is_some_and(|stride| eval::stride(stride).is_ok()),
+        Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)) => {
+            arguments[1].as_text().is_some_and(|zone| Zone::named(zone).is_ok())
+        }
         Time(function) => {
             use TimeFunction::*;
             matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | ToChar)
         }
         Json(function) => {
             use JsonFunction::*;
-            matches!(function, Member | Step | AsText | Contains | HasKey | Typeof)
+            matches!(function, Member | Step | AsText | Contains | HasKey | HasAnyKey | HasAllKeys | Typeof)
         }
         Array(function) => matches!(function, ArrayFunction::Subscript | ArrayFunction::Cardinality),
         List(function) => function != ListFunction::Join,
@@ -84,7 +88,7 @@ fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
     match function {
         Abs => Family::of(ty) != Family::Integer || Bounds::of(&arguments[0]).negated().fit(ty),
         Div => is_never_zero(&arguments[1]),
-        Sign | Round | Trunc | Ceil | Floor | Scale | TrimScale | Cbrt | Atan | Atan2 => true,
+        Sign | Round | Trunc | Ceil | Floor | Scale | TrimScale | Cbrt | Atan | Atan2 | Sinh | Cosh | Tanh => true,
         BitAnd | BitOr | BitXor | BitNot | ShiftLeft | ShiftRight => true,
         Gcd | Lcm | WidthBucket => false,
         Sqrt | Power | Exp | Ln | Log | Sin | Cos | Tan | Asin | Acos | Radians | Degrees => false,
@@ -107,8 +111,11 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
         Replace => {
             matches!((arguments[1].as_text(), arguments[2].as_text()), (Some(from), Some(to)) if to.len() <= from.len())
         }
-        Like | Ilike | Matches | MatchesAnyCase | Matched => eval::is_valid_pattern(function, arguments),
-        Chr | Repeat | Overlay | RegexpReplace => false,
+        Like | Ilike | Matches | MatchesAnyCase | Matched | RegexpSubstr | RegexpCount => {
+            eval::is_valid_pattern(function, arguments)
+        }
+        Chr | Repeat | Overlay | RegexpReplace | FormatNumber => false,
+        StringToArray | RegexpMatch | RegexpSplit => false,
     }
 }
 

@@ -83,6 +83,11 @@ pub enum JsonFunction {
     ToJsonb,
     BuildArray,
     BuildObject,
+    HasAnyKey,
+    HasAllKeys,
+    StripNulls,
+    /// `jsonb_set`.
+    Set,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -120,6 +125,9 @@ pub enum MathFunction {
     Gcd,
     Lcm,
     WidthBucket,
+    Sinh,
+    Cosh,
+    Tanh,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -161,6 +169,13 @@ pub enum TextFunction {
     Overlay,
     Md5,
     ToHex,
+    /// `to_char` of a number.
+    FormatNumber,
+    StringToArray,
+    RegexpMatch,
+    RegexpSubstr,
+    RegexpCount,
+    RegexpSplit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -180,6 +195,11 @@ pub enum TimeFunction {
     MakeTimestamp,
     /// The inverse of `ToChar`.
     FromChar,
+    JustifyInterval,
+    /// `AT TIME ZONE`, of a time and then a zone.
+    InZone,
+    /// `date_trunc` of an instant, by the clocks of a zone.
+    TruncInZone(Unit),
 }
 
 /// The steps before and after a sum that let it be exact. Only the planner calls them, as through

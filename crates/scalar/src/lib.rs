@@ -25,6 +25,7 @@ pub mod postgres;
 pub mod text;
 mod types;
 mod typing;
+mod zones;
 
 pub use aggregate::{sum_numeric_ranges, sum_numerics};
 pub use calendar::Unit;

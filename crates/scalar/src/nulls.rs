@@ -20,8 +20,13 @@ impl Expr {
             Self::Call(Function::IsNull | Function::Same, ..) => false,
             Self::Call(Function::Json(JsonFunction::Member | JsonFunction::Step | JsonFunction::AsText), ..)
             | Self::Call(Function::Array(ArrayFunction::Subscript), ..)
-            | Self::Call(Function::Text(TextFunction::Matched), ..) => true,
-            Self::Call(Function::Text(TextFunction::ConcatWs), arguments, _) => nullable(&arguments[0]),
+            | Self::Call(
+                Function::Text(TextFunction::Matched | TextFunction::RegexpMatch | TextFunction::RegexpSubstr),
+                ..,
+            ) => true,
+            Self::Call(Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray), arguments, _) => {
+                nullable(&arguments[0])
+            }
             Self::Call(Function::NullIf | Function::Time(TimeFunction::ToChar), ..)
             | Self::Call(Function::Sum(SumFunction::ExactNumeric | SumFunction::Mean), ..) => true,
             _ => self.children().any(nullable),
@@ -47,9 +52,11 @@ impl Expr {
             | Self::Call(Function::Greatest | Function::Least, parts, _) => {
                 !parts.is_empty() && parts.iter().all(propagates)
             }
-            Self::Call(Function::In | Function::NullIf | Function::Text(TextFunction::ConcatWs), arguments, _) => {
-                propagates(&arguments[0])
-            }
+            Self::Call(
+                Function::In | Function::NullIf | Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray),
+                arguments,
+                _,
+            ) => propagates(&arguments[0]),
             Self::Call(_, arguments, _) => arguments.iter().any(propagates),
         }
     }

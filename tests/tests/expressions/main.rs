@@ -95,6 +95,60 @@ fn functions_of_many_or_special_arguments_agree() {
 }
 
 #[test]
+fn time_zones_agree() {
+    // Each zone's clocks change at one of these, or just before or after.
+    let moments = [
+        "2024-03-31 01:00",
+        "2024-03-31 02:30",
+        "2024-10-27 00:59",
+        "2024-10-27 02:30",
+        "2018-11-04 03:30",
+        "2024-04-06 15:10",
+        "2999-07-01",
+    ];
+    for_each_sample(|sample, _| {
+        for zone in ["Europe/Berlin", "america/sao_paulo", "Australia/Lord_Howe", "Asia/Kathmandu", "UTC", "No/Where"] {
+            for ty in [Type::Timestamp, Type::TimestampTz] {
+                for time in moments.map(|moment| Term::quoted(moment).cast(ty)).into_iter().chain([Term::column(ty, 0)])
+                {
+                    let zone = Term::quoted(zone);
+                    sample.compare(&Term::call("timezone", &[zone.clone(), time.clone()]), Agreement::Exact);
+                    for unit in ["minute", "hour", "day", "week", "year"].map(Term::quoted) {
+                        sample
+                            .compare(&Term::call("date_trunc", &[unit, time.clone(), zone.clone()]), Agreement::Exact);
+                    }
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn templates_of_numbers_and_paths_into_json_agree() {
+    let templates =
+        ["9", "999", "0999", "9909", "9.99", "90.90", "9,999,999", "0,000.0", "9G999D99", "$990.00", "999.9 %"];
+    for_each_sample(|sample, _| {
+        let mut compare = |name, arguments: &[Term]| sample.compare(&Term::call(name, arguments), Agreement::Exact);
+        let columns = [Type::Int4, Type::Numeric(None), Type::Numeric(Some((6, 2)))].map(|ty| Term::column(ty, 0));
+        let numbers = ["0", "0.5", "-0.004", "-0.05", "1200", "9.996"].map(Term::number).into_iter().chain(columns);
+        for (number, mode, template) in iproduct!(numbers, ["", "FM"], templates) {
+            compare("to_char", &[number, Term::quoted(&format!("{mode}{template}"))]);
+        }
+        for path in ["{}", "{0}", "{-9}", "{9}", "{ab}", "{ab,a}", "{ab,-1}", "{new}", "{new,a}", "{0,0}", "{a,ab}"] {
+            let [json, new, path] = [Term::column(Type::Jsonb, 0), Term::column(Type::Jsonb, 1), Term::quoted(path)];
+            ["?|", "?&"].into_iter().for_each(|operator| compare(operator, &[json.clone(), path.clone()]));
+            compare("jsonb_set", &[json.clone(), path.clone(), new.clone()]);
+            compare("jsonb_set", &[json, path, new, Term::column(Type::Bool, 0)]);
+        }
+        for (name, pattern) in
+            iproduct!(["regexp_match", "regexp_count", "regexp_split_to_array"], ["(a)(b)?", "b*", " *"])
+        {
+            compare(name, &[Term::column(Type::Text, 0), Term::quoted(pattern)]);
+        }
+    });
+}
+
+#[test]
 fn casts_agree() {
     for_each_sample(|sample, _| {
         for (from, to) in iproduct!(TYPES, TYPES) {

@@ -211,5 +211,8 @@ fn fits(value: ValueRef<'_>, ty: Type) -> bool {
 
 /// As in `pg_type`.
 pub(crate) fn type_name(ty: Type) -> String {
+    if let Type::Array(_) = ty {
+        return format!("_{}", type_name(ty.element().expect("it is an array")));
+    }
     format!("{ty:?}").to_lowercase().split('(').next().unwrap_or_default().to_owned()
 }

@@ -9,16 +9,17 @@ use crate::values::TYPES;
 /// Names by the number of arguments that they are tried with.
 pub(crate) const FUNCTIONS: [&str; 3] = [
     "- + ~ abs sign round trunc ceil floor sqrt scale trim_scale length octet_length lower upper initcap reverse ascii \
-     chr btrim ltrim rtrim to_timestamp justify_hours justify_days concat md5 to_hex bit_length \
+     chr btrim ltrim rtrim to_timestamp justify_hours justify_days justify_interval jsonb_strip_nulls concat md5 to_hex bit_length \
      to_jsonb jsonb_typeof jsonb_array_length jsonb_build_array",
     "+ - * / % & | # << >> || = <> < <= > >= ~ !~* like ilike in nullif coalesce greatest least round trunc div left \
      right strpos starts_with btrim ltrim rtrim lpad repeat substr concat age to_char -> ->> @> <@ ? \
-     jsonb_build_object jsonb_extract_path_text substring regexp_like",
+     jsonb_build_object jsonb_extract_path_text substring regexp_like string_to_array regexp_match regexp_substr regexp_count regexp_split_to_array",
     "in coalesce greatest substr split_part lpad rpad replace translate concat_ws date_bin make_date overlay regexp_replace",
 ];
 
 /// Those whose last digit depends on whose library computes them.
-pub(crate) const INEXACT: [&str; 2] = ["exp ln log cbrt sin cos tan asin acos atan radians degrees", "^ log atan2"];
+pub(crate) const INEXACT: [&str; 2] =
+    ["exp ln log cbrt sin cos tan asin acos atan radians degrees sinh cosh tanh", "^ log atan2"];
 
 #[derive(Clone)]
 pub(crate) struct Term {

@@ -83,9 +83,13 @@ fn play(dice: &Dice, mut pair: Pair) {
     for _ in 0..12 {
         let is_block = dice.percent(60);
         if is_block {
-            pair.run("BEGIN");
+            pair.run("BEGIN; SAVEPOINT s");
         }
         for _ in 0..if is_block { 5 } else { 2 } {
+            if is_block && dice.percent(30) {
+                pair.run(dice.pick(&["SAVEPOINT s", "SAVEPOINT s; UPDATE bag SET n = b", "DELETE FROM bag"]));
+                pair.run("ROLLBACK TO s");
+            }
             pair.run(&change(dice));
             pair.run(&format!("TABLE {}", dice.pick(&TABLES)));
         }

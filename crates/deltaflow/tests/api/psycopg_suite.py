@@ -108,10 +108,11 @@ class Transactions(Case):
         self.connection.execute("INSERT INTO t VALUES (2, 2)")
         self.assertRaises(errors.FeatureNotSupported, self.connection.execute, "SUBSCRIBE total")
 
-    def test_a_savepoint_between_changes_can_be_released_but_not_returned_to(self):
+    def test_a_savepoint_between_changes_can_be_returned_to(self):
         self.connection.execute("INSERT INTO t VALUES (2, 2); SAVEPOINT a; RELEASE a; SAVEPOINT b")
-        self.assertRaises(errors.FeatureNotSupported, self.connection.execute, "ROLLBACK TO b")
-        self.assertEqual(self.connection.execute("COMMIT").statusmessage, "ROLLBACK")
+        self.connection.execute("DELETE FROM t; ROLLBACK TO b")
+        self.assertEqual(self.connection.execute("COMMIT").statusmessage, "COMMIT")
+        self.assertIn((2, 2), self.connection.execute("TABLE t").fetchall())
 
 
 class Subscriptions(Case):

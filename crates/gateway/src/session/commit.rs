@@ -62,7 +62,7 @@ impl Session {
         self.interruptible(self.gateway.writer.take_turn(tables, length)).await
     }
 
-    async fn run_again(&mut self) -> Result<Option<Outcome>> {
+    pub(super) async fn run_again(&mut self) -> Result<Option<Outcome>> {
         let (steps, mut last) = (std::mem::take(&mut self.transaction.steps), None);
         let understudies = self.transaction.understudies.take();
         self.transaction.discard();
@@ -81,7 +81,11 @@ impl Session {
                 }
                 Step::Read { call, now, told } => {
                     let statement = self.transaction.bind_at(&call, now).await?;
+                    let count = self.transaction.steps.len();
                     let outcome = self.touch_rows(&call, statement, now, told.is_some()).await?;
+                    // Savepoints count steps, so this stays one even if it would no longer be taken for one.
+                    self.transaction.steps.truncate(count);
+                    self.transaction.steps.push(Step::Read { call, now, told });
                     if told.is_some_and(|told| told != outcome.digest()) {
                         let detail = "Others have changed what it read, and one of its statements would now give another answer.";
                         return Err(conflict().with_detail(detail));

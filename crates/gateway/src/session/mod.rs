@@ -229,7 +229,9 @@ impl Session {
 
     /// Rolls back, and if a block is open, leaves it failed.
     pub(crate) fn fail(&mut self) {
-        self.transaction.discard();
+        if self.savepoints.is_empty() {
+            self.transaction.discard();
+        }
         self.settle(self.settings_on_rollback.clone());
         if self.block == Block::Open {
             self.block = Block::Failed;
@@ -305,7 +307,7 @@ impl Session {
             }
             Control::Savepoint(name) => self.save(name).map(|()| "SAVEPOINT")?,
             Control::Release(name) => self.release(&name).map(|()| "RELEASE")?,
-            Control::RollbackTo(name) => self.roll_back_to(&name).map(|()| "ROLLBACK")?,
+            Control::RollbackTo(name) => self.roll_back_to(&name).await.map(|()| "ROLLBACK")?,
             Control::Commit if self.block != Block::Failed => {
                 (self.block, self.savepoints) = (Block::Outside, Vec::new());
                 self.finish().await.map(|()| "COMMIT")?

@@ -1,8 +1,8 @@
-//! `SAVEPOINT`, `RELEASE` and `ROLLBACK TO`, with which drivers bracket a look-up that might fail.
+//! `SAVEPOINT`, `RELEASE` and `ROLLBACK TO`.
 //!
-//! Invariant: a savepoint that is returned to is restored exactly. One that was set after the transaction's first change
-//! can't be, since an error discards the changes, so returning to it is refused. So it is under `SERIALIZABLE`, where what
-//! was read counts too.
+//! A savepoint is a count of the transaction's steps, and to return to it is to run those again. Like a commit, that is
+//! refused if one would now tell the client something else. Under `SERIALIZABLE` it is always refused, since what was
+//! read after the savepoint would still count.
 
 use deltaflow_model::{Code, Error, Result};
 
@@ -12,7 +12,8 @@ const MOST_SAVEPOINTS: usize = 1_000;
 
 pub(super) struct Savepoint {
     name: String,
-    can_return: bool,
+    /// None if it can't be returned to.
+    steps: Option<usize>,
     settings: Settings,
     settings_on_commit: Settings,
 }
@@ -26,8 +27,8 @@ impl Session {
             return Err(Error::new(Code::TooLarge, message).with_hint("RELEASE those that you are done with."));
         }
         let (settings, settings_on_commit) = (self.settings.clone(), self.settings_on_commit.clone());
-        let can_return = self.transaction.steps.is_empty() && !self.settings.is_serializable();
-        self.savepoints.push(Savepoint { name, can_return, settings, settings_on_commit });
+        let steps = (!self.settings.is_serializable()).then_some(self.transaction.steps.len());
+        self.savepoints.push(Savepoint { name, steps, settings, settings_on_commit });
         Ok(())
     }
 
@@ -36,16 +37,18 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn roll_back_to(&mut self, name: &str) -> Result<()> {
+    pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {
         let position = self.position_of(name)?;
-        let Savepoint { can_return, settings, settings_on_commit, .. } = &self.savepoints[position];
-        if !can_return {
-            return Err(Error::new(Code::NotSupported, "cannot roll back only a part of this transaction")
+        let Savepoint { steps, settings, settings_on_commit, .. } = &self.savepoints[position];
+        let Some(steps) = *steps else {
+            return Err(Error::new(Code::NotSupported, "cannot roll back only a part of a serializable transaction")
                 .with_hint("Send ROLLBACK, and begin again."));
-        }
+        };
         (self.settings, self.settings_on_commit) = (settings.clone(), settings_on_commit.clone());
-        self.transaction.discard();
         self.savepoints.truncate(position + 1);
+        self.transaction.steps.truncate(steps);
+        // What is left of a run that failed is nothing to return to.
+        self.run_again().await.inspect_err(|_| self.savepoints.clear())?;
         self.block = Block::Open;
         Ok(())
     }

@@ -12,6 +12,7 @@ use super::turning_points;
 const TICK: i64 = 1000;
 const SECOND: i64 = 1000 * TICK;
 const MINUTE: i64 = 60 * SECOND;
+const QUARTER_HOUR: i64 = 15 * MINUTE;
 const HOUR: i64 = 60 * MINUTE;
 
 /// Has `exprs` read `clock` wherever their use of `now()` has no turning points. Returns the grain, in milliseconds,
@@ -45,6 +46,11 @@ fn grain_of(expr: &Expr) -> Option<i64> {
             Unit::Hour => (instant, HOUR),
             _ => (instant, DAY),
         },
+        (Function::Time(TimeFunction::TruncInZone(unit)), [Expr::Now, zone])
+            if *unit >= Unit::Hour && !zone.mentions_now() =>
+        {
+            return Some(QUARTER_HOUR);
+        }
         (Function::Time(TimeFunction::ToChar), [instant, template]) => (instant, finest_field(template.as_text()?)),
         (Function::Time(TimeFunction::DateBin), [stride, instant, origin]) => {
             (instant, gcd(fixed_length(stride)?, origin.as_word()?))
@@ -58,6 +64,12 @@ fn grain_of(expr: &Expr) -> Option<i64> {
 fn offset(instant: &Expr) -> Option<i64> {
     match instant {
         Expr::Now => Some(0),
+        // These days, every zone is some quarter hours from UTC, and changes that only on the quarter hour.
+        Expr::Call(Function::Time(TimeFunction::InZone), operands, _)
+            if operands[0] == Expr::Now && !operands[1].mentions_now() =>
+        {
+            Some(QUARTER_HOUR)
+        }
         Expr::Call(Function::Cast, operands, Type::Timestamp | Type::TimestampTz) => offset(&operands[0]),
         Expr::Call(Function::Add | Function::Subtract, operands, Type::Timestamp | Type::TimestampTz) => {
             Some(gcd(offset(&operands[0])?, fixed_length(&operands[1])?))

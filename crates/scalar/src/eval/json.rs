@@ -33,9 +33,20 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
             ("array", "string" | "number" | "boolean" | "null") => contains(whole, &format!("[{part}]")),
             _ => contains(whole, part),
         }),
-        HasKey => call.map2(|json, key| match Json::open(json) {
-            object @ Json::Object(_) => member(&object, key).is_some(),
-            _ => items(json).contains(&&*quote(key)),
+        HasKey => call.map2(has_key),
+        HasAnyKey | HasAllKeys => call.map2(|json, keys| {
+            let mut found = texts(keys, call.type_of(1)).flatten().map(|key| has_key(json, key));
+            if function == HasAnyKey { found.any(|has| has) } else { found.all(|has| has) }
+        }),
+        StripNulls => call.map(|json| normal(&without_nulls(json))),
+        Set => call.strictly(|row| {
+            let (json, new): (&str, &str) = (call.reader(0).read(row), call.reader(2).read(row));
+            if !matches!(json::kind(json), "object" | "array") {
+                return Err(errors::invalid_argument("cannot set path in scalar"));
+            }
+            check_growth(json.len().min(new.len()))?;
+            let path: Vec<_> = texts(call.reader(1).read(row), call.type_of(1)).collect();
+            normal(&set(json, &path, new, call.optional::<i64>(3, row) != Some(0))?)
         }),
         Typeof => call.map(json::kind),
         ArrayLength => call.map(|json| match Json::open(json) {
@@ -115,6 +126,60 @@ fn contains(whole: &str, part: &str) -> bool {
         (Json::Plain(_), Json::Plain(_)) => json::sort_key(whole) == json::sort_key(part),
         _ => whole == part,
     }
+}
+
+fn has_key(json: &str, key: &str) -> bool {
+    match Json::open(json) {
+        object @ Json::Object(_) => member(&object, key).is_some(),
+        _ => items(json).contains(&&*quote(key)),
+    }
+}
+
+fn without_nulls(json: &str) -> String {
+    match Json::open(json) {
+        Json::Array(items) => format!("[{}]", items.into_iter().map(without_nulls).join(",")),
+        Json::Object(members) => {
+            let present = members.iter().filter(|(_, value)| *value != "null");
+            format!("{{{}}}", present.map(|(key, value)| format!("{}:{}", quote(key), without_nulls(value))).join(","))
+        }
+        _ => json.into(),
+    }
+}
+
+/// Puts `new` at the end of `path`. Only its last step may be missing, and only if that is to be `created`.
+fn set(json: &str, path: &[Option<&str>], new: &str, created: bool) -> Result<String> {
+    let Some((step, rest)) = path.split_first() else { return Ok(json.into()) };
+    let step = step.ok_or_else(|| errors::invalid_argument("a path element is null"))?;
+    let within = |old| if rest.is_empty() { Ok(new.into()) } else { set(old, rest, new, created) };
+    let is_added = created && rest.is_empty();
+    Ok(match Json::open(json) {
+        Json::Array(items) => {
+            let index: i64 =
+                step.trim_start().parse::<i32>().map_err(|_| errors::invalid_text(Type::Int4, step))?.into();
+            let mut parts: Vec<String> = items.iter().map(|&item| item.into()).collect();
+            match position(items.len(), index) {
+                Some(at) => parts[at] = within(items[at])?,
+                None if is_added => parts.insert(if index < 0 { 0 } else { items.len() }, new.into()),
+                None => {}
+            }
+            format!("[{}]", parts.join(","))
+        }
+        // Of two members with one key, the last stands.
+        object @ Json::Object(_) => match member(&object, step) {
+            None if !is_added => json.into(),
+            old => {
+                let others = &json[1..json.len() - 1];
+                let (comma, value) = (if others.is_empty() { "" } else { "," }, old.map_or(Ok(new.into()), within)?);
+                format!("{{{others}{comma}{}:{value}}}", quote(step))
+            }
+        },
+        _ => json.into(),
+    })
+}
+
+fn texts(array: &[u8], ty: Type) -> impl Iterator<Item = Option<&str>> {
+    crate::array::elements(array, ty)
+        .map(|element| if let ValueRef::Bytes(text) = element { str::from_utf8(text).ok() } else { None })
 }
 
 fn member<'a>(json: &Json<'a>, key: &str) -> Option<&'a str> {

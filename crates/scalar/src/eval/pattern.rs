@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::ops::Range;
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Result, Value};
 use regex::{Regex, RegexBuilder};
 
 use super::Evaluated;
 use super::call::Call;
-use super::text::{check_growth, starts_char};
+use super::text::{array_of, check_growth, starts_char};
 use crate::{Expr, TextFunction, errors};
 
 pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
@@ -29,14 +30,46 @@ pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str
     with_regex(pattern, false, |regex| Some(regex.captures(text)?.get(usize::from(regex.captures_len() > 1))?.as_str()))
 }
 
+/// What each pair of brackets first matches, or else the whole pattern.
+pub(super) fn groups(text: &str, pattern: &str) -> Result<Option<Value>> {
+    let Some(groups) = with_regex(pattern, false, |regex| regex.captures(text))? else { return Ok(None) };
+    let parts: Vec<_> = groups.iter().skip(usize::from(groups.len() > 1)).map(|group| Some(group?.as_str())).collect();
+    check_growth(parts.iter().flatten().map(|part| part.len()).sum::<usize>().saturating_sub(text.len()))?;
+    array_of(parts).map(Some)
+}
+
+/// At `most` so many.
+pub(super) fn matches_in(text: &str, pattern: &str, most: usize) -> Result<Vec<Range<usize>>> {
+    with_regex(pattern, false, |regex| {
+        let next = |last: &Range<usize>| Some(regex.find_at(text, resumption(text, last)?)?.range());
+        std::iter::successors(regex.find(text).map(|first| first.range()), next).take(most).collect()
+    })
+}
+
+/// An empty match divides nothing at either end of the text, or just after another.
+pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
+    let (mut parts, mut from) = (Vec::new(), 0);
+    for Range { start, end } in matches_in(text, pattern, usize::MAX)? {
+        if start < text.len() && end > from {
+            parts.push(Some(&text[std::mem::replace(&mut from, end)..start]));
+        }
+    }
+    parts.push(Some(&text[from..]));
+    array_of(parts)
+}
+
+/// Where the search goes on after a match. Unlike the library's own, PostgreSQL's finds an empty match just after another.
+fn resumption(text: &str, last: &Range<usize>) -> Option<usize> {
+    Some(last.end + if last.is_empty() { text[last.end..].chars().next()?.len_utf8() } else { 0 })
+}
+
 pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str) -> Result<String> {
     if !flags.chars().all(|flag| "gi".contains(flag)) {
         return Err(Error::new(Code::NotSupported, "regexp_replace takes only the flags g and i"));
     }
     with_regex(pattern, flags.contains('i'), |regex| {
-        let (mut replaced, mut copied, mut from) = (String::new(), 0, 0);
-        // Unlike the library's own search, PostgreSQL's finds an empty match just after another.
-        while let Some(groups) = (from <= text.len()).then(|| regex.captures_at(text, from)).flatten() {
+        let (mut replaced, mut copied, mut from) = (String::new(), 0, Some(0));
+        while let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) {
             let whole = groups.get_match();
             replaced.push_str(&text[copied..whole.start()]);
             let mut chars = replacement.chars().peekable();
@@ -49,8 +82,7 @@ pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str)
                 check_growth(replaced.len().saturating_sub(text.len()))?;
             }
             copied = whole.end();
-            let skipped = if whole.is_empty() { text[copied..].chars().next().map_or(1, char::len_utf8) } else { 0 };
-            from = if flags.contains('g') { copied + skipped } else { usize::MAX };
+            from = resumption(text, &whole.range()).filter(|_| flags.contains('g'));
         }
         Ok(replaced + &text[copied..])
     })?

@@ -1,6 +1,6 @@
 //! Functions of text. Positions count characters from 1, and as in the C collation, only ASCII letters have a case.
 
-use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
 use itertools::Itertools;
 use md5::Digest;
 
@@ -8,7 +8,7 @@ use super::call::{Call, written};
 use super::{Evaluated, pattern};
 use crate::text::{self, first_chars};
 use crate::types::Family;
-use crate::{TextFunction, check_range, errors};
+use crate::{TextFunction, array, check_range, errors};
 
 /// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
 /// a few stacked views that each double a string would otherwise exhaust any memory.
@@ -75,6 +75,16 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         Md5 => call.map(|text: &[u8]| format!("{:02x}", md5::Md5::digest(text).iter().format(""))),
         ToHex if call.type_of(0) == Type::Int4 => call.map(|number: i64| format!("{:x}", number as i32)),
         ToHex => call.map(|number: i64| format!("{number:x}")),
+        FormatNumber => call.map2(text::format_number),
+        StringToArray => call.leniently(|row| {
+            let delimiter = call.reader(1);
+            (!subject.is_null(row))
+                .then(|| split(subject.read(row), (!delimiter.is_null(row)).then(|| delimiter.read(row))))
+        }),
+        RegexpMatch => call.map2(pattern::groups),
+        RegexpSubstr => call.map2(|text, pattern| Ok(pattern::matches_in(text, pattern, 1)?.pop().map(|at| &text[at]))),
+        RegexpCount => call.map2(|text, pattern| Ok(pattern::matches_in(text, pattern, usize::MAX)?.len() as i64)),
+        RegexpSplit => call.map2(pattern::split),
         Matched => call.map2(pattern::matched),
         RegexpReplace => call.strictly(|row| {
             pattern::replace(
@@ -151,6 +161,22 @@ fn split_part<'a>(text: &'a str, delimiter: &str, position: i64) -> Result<&'a s
         _ => text.split(delimiter).count().checked_sub(index + 1).and_then(|index| text.split(delimiter).nth(index)),
     };
     Ok(part.unwrap_or(""))
+}
+
+/// With no delimiter, into its characters.
+fn split(text: &str, delimiter: Option<&str>) -> Result<Value> {
+    array_of(match delimiter {
+        _ if text.is_empty() => Vec::new(),
+        None => text.split_inclusive(|_| true).map(Some).collect(),
+        Some("") => vec![Some(text)],
+        Some(delimiter) => text.split(delimiter).map(Some).collect(),
+    })
+}
+
+/// Of the parts of one text.
+pub(super) fn array_of(parts: Vec<Option<&str>>) -> Result<Value> {
+    check_growth(2 * parts.len())?;
+    Ok(array::of(parts.into_iter().map(|part| part.map_or(ValueRef::Null, |part| ValueRef::Bytes(part.as_bytes())))))
 }
 
 /// What is kept of `text`, and what brings it to `length`.

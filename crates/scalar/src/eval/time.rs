@@ -8,6 +8,7 @@ use super::call::{Call, written};
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND, Unit};
 use crate::numeric::Numeric;
 use crate::types::Family;
+use crate::zones::Zone;
 use crate::{Interval, TimeFunction, check_range, errors, text};
 
 pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
@@ -46,10 +47,33 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
             let (days, micros) = carry(days.into(), micros, DAY);
             Interval::from_parts(months.into(), days, micros)
         }),
+        (JustifyInterval, _) => call.map(|interval: Interval| {
+            let (days, micros) = (interval.span() / i128::from(DAY), interval.span() % i128::from(DAY));
+            Interval::from_parts(days / 30, days % 30, micros)
+        }),
+        (InZone, _) if call.ty == Type::Timestamp => in_zone(call, Zone::local),
+        (InZone, _) => in_zone(call, Zone::instant),
+        (TruncInZone(unit), _) => in_zone(call, |zone, at| {
+            let local = zone.local(at);
+            match unit.length().expect("only units truncate").micros {
+                // Within a day the offset is kept, so that an hour which comes twice stays two hours.
+                length @ 1.. => at - local.rem_euclid(length),
+                _ if unit == Unit::Day => zone.instant(local - local.rem_euclid(DAY)),
+                _ => zone.instant(calendar::midnight(calendar::beginning(calendar::split(local).0, unit))),
+            }
+        }),
         (JustifyDays, _) => call.map(|Interval { months, days, micros }| {
             let (months, days) = carry(months.into(), days.into(), 30);
             Interval::from_parts(months, days, micros.into())
         }),
+    }
+}
+
+/// Of a time and a zone, which is looked up only once if it is a constant.
+fn in_zone(call: &Call<'_>, convert: impl Fn(&Zone, i64) -> i64) -> Evaluated {
+    match call.arguments[1].as_text().map(Zone::named) {
+        Some(Ok(zone)) => call.map(|at| convert(&zone, at)),
+        _ => call.map2(|at, zone| Zone::named(zone).map(|zone| convert(&zone, at))),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Values as text, read and written as PostgreSQL does with `DateStyle = ISO` and the time zone UTC.
 
 mod datetime;
+mod digits;
 mod interval;
 mod scan;
 mod template;
@@ -10,6 +11,7 @@ use std::num::IntErrorKind;
 
 pub use datetime::print_rfc3339;
 use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word, word_to_float};
+pub(crate) use digits::format_number;
 pub(crate) use scan::scan_timestamp;
 pub(crate) use template::format_timestamp;
 

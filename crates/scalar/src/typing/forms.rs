@@ -66,6 +66,10 @@ impl Forms {
     }
 }
 
+fn texts() -> Type {
+    Text.array().expect("there are arrays of text")
+}
+
 /// Each pair of numbers that meets without a cast.
 fn number_pairs() -> impl Iterator<Item = [Type; 2]> {
     iproduct!(INTEGERS, INTEGERS).chain(iproduct!(FLOATS, FLOATS)).chain([(NUMERIC, NUMERIC)]).map(Into::into)
@@ -123,7 +127,10 @@ fn math(forms: &mut Forms) {
         add("^, power, pow", &[ty, ty], ty, Power);
     }
     let circular = [("sin", Sin), ("cos", Cos), ("tan", Tan), ("asin", Asin), ("acos", Acos), ("atan", Atan)];
-    for (name, function) in circular.into_iter().chain([("cbrt", Cbrt), ("radians", Radians), ("degrees", Degrees)]) {
+    let hyperbolic = [("sinh", Sinh), ("cosh", Cosh), ("tanh", Tanh)];
+    for (name, function) in
+        circular.into_iter().chain(hyperbolic).chain([("cbrt", Cbrt), ("radians", Radians), ("degrees", Degrees)])
+    {
         add(name, &[Float8], Float8, function);
     }
     for ty in [Int4, Int8] {
@@ -191,6 +198,11 @@ fn text(forms: &mut Forms) {
     add("to_hex", &[Int8], Text, ToHex);
     add("substring", &[Text, Text], Text, Matched);
     add("~, regexp_like", &[Text, Text], Bool, Matches);
+    add("string_to_array", &[Text, Text], texts(), StringToArray);
+    add("regexp_match", &[Text, Text], texts(), RegexpMatch);
+    add("regexp_substr", &[Text, Text], Text, RegexpSubstr);
+    add("regexp_count", &[Text, Text], Int4, RegexpCount);
+    add("regexp_split_to_array", &[Text, Text], texts(), RegexpSplit);
     add("~*", &[Text, Text], Bool, MatchesAnyCase);
 }
 
@@ -224,6 +236,7 @@ fn time_functions(forms: &mut Forms) {
         forms.call("date_bin", &[Interval, ty, ty], ty, Function::Time(DateBin));
         forms.call("age", &[ty, ty], Interval, Function::Time(Age));
         forms.call("to_char", &[ty, Text], Text, Function::Time(ToChar));
+        forms.built("age", &[ty], time::age);
         forms.built("date", &[ty], |mut only| Ok(only.remove(0).convert(Date)));
         forms.built("nullif", &[Date, ty], time::null_if_midnight);
         forms.built("timezone", &[Text, ty], time::at_time_zone);
@@ -235,10 +248,17 @@ fn time_functions(forms: &mut Forms) {
         forms.built("extract", &[Text, ty], time::extract);
         forms.built("date_part", &[Text, ty], time::date_part);
     }
-    for ty in [Int4, Int8, Float4, Float8, NUMERIC, Interval] {
+    forms.built("date_trunc", &[Text, TimestampTz, Text], time::date_trunc_in_zone);
+    forms.call("to_char", &[NUMERIC, Text], Text, Function::Text(TextFunction::FormatNumber));
+    for ty in [Int4, Int8] {
+        forms.built("to_char", &[ty, Text], |mut both| {
+            Expr::call("to_char", vec![both.remove(0).into_numeric(), both.remove(0)])
+        });
+    }
+    for ty in [Float4, Float8, Interval] {
         forms.built("to_char", &[ty, Text], |_| {
-            Err(Error::new(Code::NotSupported, "to_char takes only dates and timestamps")
-                .with_hint("Round the value, and cast it to text."))
+            Err(Error::new(Code::NotSupported, "to_char takes no float or interval")
+                .with_hint("Cast a float to numeric, or extract the parts of an interval."))
         });
     }
     forms.call("to_timestamp", &[Float8], TimestampTz, Function::Time(ToTimestamp));
@@ -251,6 +271,7 @@ fn time_functions(forms: &mut Forms) {
     let fields = [Int4, Int4, Int4, Int4, Int4, Int4, Float8];
     (1..=fields.len()).for_each(|count| forms.built("make_interval", &fields[..count], time::make_interval));
     forms.call("justify_hours", &[Interval], Interval, Function::Time(JustifyHours));
+    forms.call("justify_interval", &[Interval], Interval, Function::Time(JustifyInterval));
     forms.call("justify_days", &[Interval], Interval, Function::Time(JustifyDays));
 }
 
@@ -266,6 +287,11 @@ fn jsonb(forms: &mut Forms) {
     forms.call("@>", &[Jsonb, Jsonb], Bool, Function::Json(Contains));
     forms.built("<@", &[Jsonb, Jsonb], |arguments| Expr::call("@>", arguments.into_iter().rev().collect()));
     forms.call("?, jsonb_exists", &[Jsonb, Text], Bool, Function::Json(HasKey));
+    forms.call("?|", &[Jsonb, texts()], Bool, Function::Json(HasAnyKey));
+    forms.call("?&", &[Jsonb, texts()], Bool, Function::Json(HasAllKeys));
+    forms.call("jsonb_strip_nulls", &[Jsonb], Jsonb, Function::Json(StripNulls));
+    forms.call("jsonb_set", &[Jsonb, texts(), Jsonb], Jsonb, Function::Json(Set));
+    forms.call("jsonb_set", &[Jsonb, texts(), Jsonb, Bool], Jsonb, Function::Json(Set));
     forms.call("||", &[Jsonb, Jsonb], Jsonb, Function::Json(Merge));
     forms.call("jsonb_typeof", &[Jsonb], Text, Function::Json(Typeof));
     forms.call("jsonb_array_length", &[Jsonb], Int4, Function::Json(ArrayLength));

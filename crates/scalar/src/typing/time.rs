@@ -4,6 +4,7 @@ use deltaflow_model::{Code, Error, Result, Type, Value};
 
 use crate::calendar::Unit;
 use crate::numeric::numeric_type;
+use crate::zones::{Zone, is_utc};
 use crate::{Expr, Function, TimeFunction, errors};
 
 pub(super) fn date_trunc(arguments: Vec<Expr>) -> Result<Expr> {
@@ -59,20 +60,34 @@ pub(super) fn make_interval(counts: Vec<Expr>) -> Result<Expr> {
     })
 }
 
-/// Only UTC. The rules of other zones change, and a row must retract the very value that it gave a year ago.
 pub(super) fn at_time_zone(arguments: Vec<Expr>) -> Result<Expr> {
-    let (zone, source) = setting(arguments)?;
+    let [zone, source] = arguments.try_into().expect("there are two parameters");
     let ty = if source.ty() == Type::Timestamp { Type::TimestampTz } else { Type::Timestamp };
-    match zone {
-        None => Ok(Expr::null(ty)),
-        Some(zone) if ["UTC", "GMT", "Z", "Etc/UTC"].iter().any(|utc| zone.eq_ignore_ascii_case(utc)) => {
-            Ok(source.convert(ty))
-        }
-        Some(zone) => {
-            Err(Error::new(Code::NotSupported, format!("time zone {} is not supported", errors::quoted(&zone)))
-                .with_hint("Only UTC is. Add the zone's offset as an interval."))
-        }
+    match zone.fold() {
+        zone if zone.as_text().is_some_and(is_utc) => Ok(source.convert(ty)),
+        zone => zoned(TimeFunction::InZone, source, zone, ty),
     }
+}
+
+pub(super) fn date_trunc_in_zone(mut arguments: Vec<Expr>) -> Result<Expr> {
+    let zone = arguments.remove(2).fold();
+    match date_trunc(arguments)? {
+        Expr::Call(Function::Time(TimeFunction::DateTrunc(unit)), mut source, ty) => {
+            zoned(TimeFunction::TruncInZone(unit), source.remove(0), zone, ty)
+        }
+        null => Ok(null),
+    }
+}
+
+/// How long before the start of today.
+pub(super) fn age(mut only: Vec<Expr>) -> Result<Expr> {
+    let today = Expr::Now.convert(Type::Date).convert(only[0].ty());
+    Expr::call("age", vec![today, only.remove(0)])
+}
+
+fn zoned(function: TimeFunction, source: Expr, zone: Expr, ty: Type) -> Result<Expr> {
+    zone.as_text().map(Zone::named).transpose()?;
+    Ok(Expr::Call(Function::Time(function), vec![source, zone], ty))
 }
 
 /// The first of two arguments, which must be constant, and the second.
@@ -81,10 +96,7 @@ fn setting(mut arguments: Vec<Expr>) -> Result<(Option<String>, Expr)> {
     match setting {
         Expr::Literal(Value::Null, _) => Ok((None, source)),
         _ if let Some(text) = setting.as_text() => Ok((Some(text.to_owned()), source)),
-        _ => {
-            Err(Error::new(Code::NotSupported, "a unit or a time zone must be a constant")
-                .with_hint("Use CASE to choose."))
-        }
+        _ => Err(Error::new(Code::NotSupported, "a unit must be a constant").with_hint("Use CASE to choose.")),
     }
 }
 

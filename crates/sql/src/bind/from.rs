@@ -65,6 +65,7 @@ impl Binder<'_> {
                 let condition = self.in_scope(scope.clone(), bind)?;
                 (right, on) = (self.nearest(right, on, condition)?, Expr::boolean(true));
             }
+            self.note_window_join(&on);
             rows = self.join(rows, right, kind, on)?;
         }
         Ok((rows, scope))
@@ -88,7 +89,7 @@ impl Binder<'_> {
             }
             | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
                 let (name, arguments) = (names::builtin(name), plain_arguments(args)?);
-                if matches!(&*name, "tumble" | "hop" | "session") && !with_ordinality {
+                if super::time_windows::NAMES.contains(&&*name) && !with_ordinality {
                     return self.time_windows(&name, &arguments, alias.as_ref());
                 }
                 if name == "pg_get_keywords" && arguments.is_empty() && !with_ordinality {

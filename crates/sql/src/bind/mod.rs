@@ -95,8 +95,8 @@ struct Level {
     windows: Vec<WindowCall>,
     /// If its select list has functions that give several rows: how many rows came before, and how many each gives.
     series: Option<(Variable, Vec<Expr>)>,
-    /// Those that its `FROM` made last.
-    time_windows: Option<TimeWindows>,
+    /// Those that its `FROM` has made.
+    time_windows: Vec<TimeWindows>,
     named_windows: Vec<(String, sqlparser::ast::WindowSpec)>,
 }
 

@@ -4,6 +4,7 @@
 //! and a query is refused unless the table's own rules keep its windows still. See `journal/windows.md`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_model::{ADMISSION_WINDOW, Code, Error, Result, Table, Type};
 use deltaflow_plan::Operator;
@@ -18,6 +19,7 @@ use crate::algebra::{Rows, Variable, parts_reading_clock};
 use crate::errors::{syntax, too_complex, unsupported};
 use crate::names;
 
+pub(super) const NAMES: [&str; 3] = ["tumble", "hop", "session"];
 /// Each row is copied for each window that it is in.
 const MOST_OVERLAPS: i64 = 1_000;
 /// In microseconds: some thousands of years, so that a few can be added.
@@ -30,6 +32,8 @@ pub(super) struct TimeWindows {
     /// In microseconds. A session's size is the least that it can be, and a fixed window has no gap.
     size: i64,
     gap: i64,
+    /// Whether each is joined only to an equal window of those that came before it in `FROM`.
+    is_tied: bool,
 }
 
 impl Binder<'_> {
@@ -81,19 +85,30 @@ impl Binder<'_> {
         };
         let bounds = variables.map(|variable| variable.read(time.ty()));
         let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| Column { name: name.into(), expr });
-        self.level().time_windows = Some(TimeWindows { bounds, table, size, gap });
+        self.level().time_windows.push(TimeWindows { bounds, table, size, gap, is_tied: false });
         let name = scope.ranges[0].name.clone();
         Ok((rows, Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new())))
+    }
+
+    /// Takes the condition by which the latest item of `FROM` is joined.
+    pub(super) fn note_window_join(&mut self, on: &Expr) {
+        let Some((last, earlier)) = self.level().time_windows.split_last_mut() else { return };
+        let terms = on.clone().conjuncts();
+        let are_equated = |this: &Expr, that: &Expr| {
+            let equality = |this: &Expr, that: &Expr| this.clone().compare(Comparison::Eq, that.clone());
+            terms.contains(&equality(this, that)) || terms.contains(&equality(that, this))
+        };
+        last.is_tied = (0..2).all(|at| earlier.iter().any(|other| are_equated(&last.bounds[at], &other.bounds[at])));
     }
 
     /// A query that ended in `EMIT FINAL`.
     pub(crate) fn final_query(&mut self, query: &ast::Query) -> Result<Query> {
         let is_bare = query.with.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
-        let is_simple = |select: &ast::Select| {
-            select.distinct.is_none() && matches!(&select.from[..], [only] if only.joins.is_empty())
-        };
+        let is_simple = |select: &ast::Select| select.distinct.is_none() && select.from.len() == 1;
         if !(is_bare && query.body.as_select().is_some_and(is_simple)) {
-            return Err(could_change("It has a join, a set operation, WITH, DISTINCT or LIMIT."));
+            return Err(could_change("It has a comma in FROM, a set operation, WITH, DISTINCT or LIMIT."));
+        } else if !query.body.as_select().is_some_and(|select| joins_only_windows(&select.from[0])) {
+            return Err(could_change("It has a join other than an inner or left one, between TUMBLE, HOP or SESSION."));
         }
         self.emits_final = true;
         let bound = self.query(query)?;
@@ -105,34 +120,19 @@ impl Binder<'_> {
 
     /// The rows whose window is sealed, and has yet to lose any row to the table's retention.
     pub(super) fn only_final(&mut self, rows: Rows, has_window_functions: bool) -> Result<Rows> {
-        let Some(TimeWindows { bounds: [start, end], table: Some(table), size, gap }) =
-            self.level().time_windows.take()
-        else {
-            return Err(could_change(
-                "It does not select from TUMBLE, HOP or SESSION of a table, by that table's event_time.",
-            ));
-        };
-        let Some(lateness) = table.lateness.filter(|_| table.only_grows()) else {
-            return Err(could_change("Its table must be append_only, with a lateness and no primary key."));
-        };
-        if has_window_functions || ![&start, &end].into_iter().flat_map(Variable::all_in).all(|bound| rows.has(bound)) {
+        let sources = std::mem::take(&mut self.level().time_windows);
+        let Some((TimeWindows { bounds, .. }, joined)) = sources.split_first() else { return Err(not_by_event_time()) };
+        // Joined windows are the same window, which is final once it is so in every table.
+        let lateness = sources.iter().filter_map(|source| source.table.as_ref()?.lateness).max().unwrap_or_default();
+        let terms: Vec<Vec<Expr>> = sources.iter().map(|source| source.while_final(bounds, lateness)).try_collect()?;
+        if !joined.iter().all(|source| source.is_tied) {
+            return Err(could_change("It joins windows without saying that window_start and window_end are equal."));
+        } else if has_window_functions || !bounds.iter().flat_map(Variable::all_in).all(|bound| rows.has(bound)) {
             return Err(could_change(
                 "It mixes windows, by a window function or by not grouping by window_start and window_end.",
             ));
         }
-        let micros = |span: std::time::Duration| span.as_micros().min(LONGEST as u128) as i64;
-        let wait = micros(lateness + ADMISSION_WINDOW);
-        let mut terms = vec![Expr::Now.compare(Comparison::Ge, later(&end, wait)?)];
-        if let Some(retention) = table.retention.map(micros) {
-            if retention - gap <= size + wait {
-                return Err(could_change(
-                    "Its table's retention takes rows out of a window before the window is sealed.",
-                )
-                .with_hint("Make the retention longer than the lateness and the window together."));
-            }
-            terms.push(Expr::Now.compare(Comparison::Lt, later(&start, retention - gap)?));
-        }
-        Ok(rows.filter(Expr::and(terms)))
+        Ok(rows.filter(Expr::and(terms.into_iter().flatten().unique())))
     }
 
     /// In microseconds.
@@ -146,6 +146,42 @@ impl Binder<'_> {
                 .with_hint("For months, group by date_trunc.")
         })
     }
+}
+
+impl TimeWindows {
+    /// When one of these windows, with these bounds, is sealed and whole.
+    fn while_final(&self, [start, end]: &[Expr; 2], longest_lateness: Duration) -> Result<Vec<Expr>> {
+        let table = self.table.as_ref().ok_or_else(not_by_event_time)?;
+        if table.lateness.is_none() || !table.only_grows() {
+            return Err(could_change("Its table must be append_only, with a lateness and no primary key."));
+        }
+        let micros = |span: Duration| span.as_micros().min(LONGEST as u128) as i64;
+        let wait = micros(longest_lateness + ADMISSION_WINDOW);
+        let mut terms = vec![Expr::Now.compare(Comparison::Ge, later(end, wait)?)];
+        if let Some(retention) = table.retention.map(micros) {
+            if retention - self.gap <= self.size + wait {
+                return Err(outlived());
+            }
+            terms.push(Expr::Now.compare(Comparison::Lt, later(start, retention - self.gap)?));
+        }
+        Ok(terms)
+    }
+}
+
+fn joins_only_windows(from: &ast::TableWithJoins) -> bool {
+    use ast::JoinOperator::{Inner, Join, Left, LeftOuter};
+    let is_windows = |factor: &ast::TableFactor| matches!(factor, ast::TableFactor::Table { name, args: Some(_), .. } if NAMES.contains(&&*names::builtin(name)));
+    let is_plain = |join: &ast::Join| matches!(join.join_operator, Join(_) | Inner(_) | Left(_) | LeftOuter(_));
+    from.joins.iter().all(|join| is_plain(join) && is_windows(&join.relation) && is_windows(&from.relation))
+}
+
+fn not_by_event_time() -> Error {
+    could_change("It does not select from TUMBLE, HOP or SESSION of a table, by that table's event_time.")
+}
+
+fn outlived() -> Error {
+    could_change("Its table's retention takes rows out of a window before the window is sealed.")
+        .with_hint("Make the retention longer than the lateness and the window together.")
 }
 
 fn misuse(name: &str) -> Error {
