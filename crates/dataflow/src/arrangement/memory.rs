@@ -2,23 +2,23 @@
 //!
 //! A thread of its own keeps some room free. If it falls behind, whoever needs room makes it, so merges and restores
 //! keep the budget too. The budget is for the whole process: the keeper sees how much else is resident, and leaves the
-//! arrangements what remains, though never less than half. See `journal/spilling.md`.
+//! arrangements what remains. See `journal/spilling.md`.
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use parking_lot::Mutex;
 
 use super::disk::Disk;
 use super::page::Page;
+use super::share::{LEAST_FOR_ROWS, Look, SLACK};
 
 /// The page to evict is the least recently used of so many, drawn at random. So using a page takes no lock.
 const CANDIDATES: usize = 16;
-/// The keeper keeps this fraction of the budget free.
-const SLACK: usize = 16;
 const KEEPER_REST: Duration = Duration::from_millis(50);
 /// Writing no more between syncs keeps each burst short, for the sake of the log's own syncs on the same disk.
 const BURST_BYTES: usize = 8 << 20;
@@ -27,9 +27,12 @@ const BURST_BYTES: usize = 8 << 20;
 #[derive(Debug)]
 pub struct Memory {
     budget_bytes: usize,
-    /// The arrangements' share of the budget.
-    allowed_bytes: AtomicUsize,
+    /// What the keeper holds the arrangements to.
+    share_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
+    /// The part of that which is the rows of pages that could be evicted.
+    loose_bytes: AtomicUsize,
+    has_run_short: AtomicBool,
     /// Counts the pages that have joined `evictable`.
     clock: AtomicU64,
     /// Pages whose rows are in memory, and some that are gone.
@@ -43,8 +46,10 @@ impl Memory {
     pub fn new(budget_bytes: usize, folder: PathBuf) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
-            allowed_bytes: AtomicUsize::new(budget_bytes / 2),
+            share_bytes: AtomicUsize::new(budget_bytes / LEAST_FOR_ROWS),
             used_bytes: AtomicUsize::new(0),
+            loose_bytes: AtomicUsize::new(0),
+            has_run_short: false.into(),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
             disk: Disk::new(folder),
@@ -70,7 +75,7 @@ impl Memory {
     }
 
     pub(super) fn may_have_spilled(&self) -> bool {
-        self.keeper.is_completed()
+        self.has_run_short.load(Relaxed)
     }
 
     #[inline]
@@ -81,12 +86,13 @@ impl Memory {
     /// Notes that `page` takes so many more `bytes`, its rows among them, and makes room for those.
     pub(super) fn admit(self: &Arc<Self>, page: &Arc<Page>, bytes: usize) {
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
-        if used > self.comfortable_bytes() {
+        let share = self.share_bytes.load(Relaxed);
+        if used > share {
             self.keeper.call_once(|| start_keeper(Arc::downgrade(self)));
-            self.evict_down_to(self.allowed_bytes.load(Relaxed), 2 * bytes);
+            self.evict_down_to(share + self.budget_bytes / SLACK, 2 * bytes);
         }
-        // However full memory is, so few rows are not worth a block of the disk.
-        if page.row_bytes() > (self.budget_bytes / 4096).min(1024) {
+        if self.is_worth_evicting(page.row_bytes()) {
+            self.loose_bytes.fetch_add(page.row_bytes(), Relaxed);
             self.clock.fetch_add(1, Relaxed);
             let mut evictable = self.evictable.lock();
             evictable.push(Arc::downgrade(page));
@@ -105,19 +111,35 @@ impl Memory {
         (self.budget_bytes / 1024).min(2 << 20)
     }
 
-    pub(super) fn give_back(&self, bytes: usize) {
-        self.used_bytes.fetch_sub(bytes, Relaxed);
+    /// The opposite of [`admit`](Self::admit).
+    pub(super) fn give_back(&self, index_bytes: usize, row_bytes: usize) {
+        self.used_bytes.fetch_sub(index_bytes + row_bytes, Relaxed);
+        if self.is_worth_evicting(row_bytes) {
+            self.loose_bytes.fetch_sub(row_bytes, Relaxed);
+        }
     }
 
-    fn comfortable_bytes(&self) -> usize {
-        self.allowed_bytes.load(Relaxed) - self.budget_bytes / SLACK
+    /// However full memory is, a few rows are not worth a block of the disk.
+    fn is_worth_evicting(&self, row_bytes: usize) -> bool {
+        row_bytes > (self.budget_bytes / 4096).min(1024)
+    }
+
+    fn review_share(&self) {
+        let (budget, used) = (self.budget_bytes, self.used_bytes());
+        let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
+        let look = Look { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
+        self.share_bytes.store(look.next_share(self.share_bytes.load(Relaxed)), Relaxed);
+        if self.may_have_spilled() || look.excess() > 0 {
+            // Left to itself the program's allocator gives back only whole huge pages, and only after some seconds.
+            // That is faster, but our pages die one here, one there.
+            mimalloc::option_set(mi_option_arena_purge_min_size, 64);
+            mimalloc::option_set(mi_option_purge_delay, if look.excess() > 0 { 50 } else { 500 });
+        }
     }
 
     /// Makes room, and says whether there is more to make.
     fn keep(&self) -> bool {
-        let others = resident_bytes().map_or(0, |resident| resident.saturating_sub(self.used_bytes()));
-        self.allowed_bytes.store(self.budget_bytes.saturating_sub(others).max(self.budget_bytes / 2), Relaxed);
-        let is_behind = self.evict_down_to(self.comfortable_bytes(), BURST_BYTES);
+        let is_behind = self.evict_down_to(self.share_bytes.load(Relaxed), BURST_BYTES);
         self.disk.tidy();
         is_behind
     }
@@ -128,8 +150,9 @@ impl Memory {
         let (mut freed, mut failures) = (0, 0);
         while self.used_bytes() > target_bytes && freed < most_bytes && failures < 3 {
             let Some(page) = self.take_coldest() else { break };
+            self.has_run_short.store(true, Relaxed);
             if let Some(bytes) = page.evict(&self.disk) {
-                self.give_back(bytes);
+                self.give_back(0, bytes);
                 freed += bytes;
             } else {
                 self.evictable.lock().push(Arc::downgrade(&page));
@@ -185,11 +208,15 @@ fn resident_bytes() -> Option<usize> {
 
 /// If no thread can be had, the budget is still kept, by those who need the room.
 fn start_keeper(memory: Weak<Memory>) {
-    // The program's allocator would give back only whole huge pages, which is faster, but pages die one here, one there.
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     let keep = move || {
-        while let Some(is_behind) = memory.upgrade().map(|memory| memory.keep()) {
-            if !is_behind {
+        let mut next_review = Instant::now();
+        while let Some(memory) = memory.upgrade() {
+            if Instant::now() >= next_review {
+                next_review = Instant::now() + KEEPER_REST;
+                memory.review_share();
+            }
+            if !memory.keep() {
+                drop(memory);
                 std::thread::sleep(KEEPER_REST);
             }
         }

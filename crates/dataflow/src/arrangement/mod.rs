@@ -17,6 +17,7 @@ mod nearby;
 mod page;
 mod rank;
 mod run;
+mod share;
 mod sheaf;
 mod snapshot;
 mod sort;

@@ -156,7 +156,7 @@ impl Page {
 impl Drop for Page {
     fn drop(&mut self) {
         let row_bytes = if self.rows.held.get_mut().is_some() { self.rows.bytes } else { 0 };
-        self.memory.get().inspect(|memory| memory.give_back(self.index_bytes() + row_bytes));
+        self.memory.get().inspect(|memory| memory.give_back(self.index_bytes(), row_bytes));
     }
 }
 
