@@ -2,7 +2,8 @@
 //!
 //! A stamp is a promise of work, so this is the last place where input can be held back. Backlogs are let in one
 //! helping at a time, each once the last has been digested: as fast as the cells can go, with no rate to tune, and no
-//! live row ever queues behind more than one. Helpings grow for cells that digest them within a tick.
+//! live row ever queues behind more than one. Helpings grow for cells that digest them within a tick. In a
+//! bulk load a second one waits at the cells, which would otherwise stand idle for half of the time.
 //!
 //! See `journal/backlogs-are-paced-by-the-cells.md`.
 
@@ -34,6 +35,9 @@ const LIVE_ROWS_A_TICK: usize = 250_000;
 /// How many rows of backlogs may be undigested, to begin with and at the most.
 const LEAST_HELPING_ROWS: usize = 50_000;
 const MOST_HELPING_ROWS: usize = 400_000;
+/// It is a bulk load while no more than one row in so many is live, and the cells are never further behind than this.
+const BULK_ROWS_TO_ONE_LIVE: usize = 5;
+const BULK_LAG_TICKS: u64 = 8;
 /// A cell that has been silent for this long no longer sets the pace,
 const PACES_FOR: Duration = Duration::from_secs(1);
 /// and after this long, which is time enough to restart, no longer pins the log.
@@ -55,6 +59,7 @@ pub(super) struct Pace {
 struct Load {
     index: TickIndex,
     at: Instant,
+    lag: u64,
     rows: usize,
     backlog_rows: usize,
 }
@@ -89,7 +94,7 @@ impl Pace {
         self.helping_rows =
             self.next_helping_rows(index, now).clamp(LEAST_HELPING_ROWS * self.squads, MOST_HELPING_ROWS * self.squads);
         self.strain = self.next_strain(index, now).min(PASSING_STRAIN + MAX_RESPITE);
-        let mut load = Load { index, at: now, rows: 0, backlog_rows: 0 };
+        let mut load = Load { index, at: now, lag: self.lag(index, now), rows: 0, backlog_rows: 0 };
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let rows = header.applied_rows(admission);
             load.rows += rows;
@@ -140,8 +145,17 @@ impl Pace {
         if is_stale || is_swamped || lag >= MAX_LAG_TICKS {
             return Budget::default();
         }
-        let backlog_rows = self.helping_rows.saturating_sub(undigested().map(|load| load.backlog_rows).sum());
+        let most_backlog_rows = self.helping_rows + if self.is_bulk_load() { self.helping_rows } else { 0 };
+        let backlog_rows = most_backlog_rows.saturating_sub(undigested().map(|load| load.backlog_rows).sum());
         Budget { live_rows: LIVE_ROWS_A_TICK * self.squads, backlog_rows }
+    }
+
+    /// It takes a few helpings to show that the cells are quick enough.
+    fn is_bulk_load(&self) -> bool {
+        let live_rows: usize = self.loads.iter().map(|load| load.rows - load.backlog_rows).sum();
+        let backlog_rows: usize = self.loads.iter().map(|load| load.backlog_rows).sum();
+        backlog_rows >= (BULK_ROWS_TO_ONE_LIVE * live_rows).max(3 * self.helping_rows)
+            && self.loads.iter().all(|load| load.lag <= BULK_LAG_TICKS)
     }
 
     /// Doubles when a whole helping took under a tick, and halves when one takes over two, or none has come of late.
