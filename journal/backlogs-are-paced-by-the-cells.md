@@ -44,4 +44,8 @@ no cluster, however large, could load more than a million rows a second.
 | one process, commit 77243d7 | 155 | 461 | 577 | 9.8 |
 | twelve nodes, commit 13ed5d4, whose dataflow is faster | 94 | 200 | 294 | 4.2 |
 
+**Bulk loads.** A helping that takes the cell a little over a tick was followed by most of a tick of idleness, since the next is admitted only at a tick. Loading
+ran at 400,000 to 550,000 rows a second on an 8-core VM, with the workers a third busy. So while under a sixth of the rows are live, and the cell has not been more than
+eight ticks behind of late, a second helping may wait at the cell. Loading then ran at about 900,000. A live row may meanwhile queue behind two helpings.
+
 **Limit.** A batch has one stamp, so one helping is at least one whole batch: up to 100,000 rows.

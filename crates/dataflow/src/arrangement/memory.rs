@@ -106,6 +106,11 @@ impl Memory {
         }
     }
 
+    /// For a merger to call before each piece. It begins to make room sooner than workers do, and so spares them that.
+    pub(super) fn make_room(&self) {
+        self.evict_down_to(self.share_bytes.load(Relaxed) + self.budget_bytes / SLACK / 2, BURST_BYTES / 8);
+    }
+
     /// What one arrangement's cache may take. Writing out a larger one would keep a worker for too long.
     pub(super) fn cache_bytes(&self) -> usize {
         (self.budget_bytes / 1024).min(2 << 20)

@@ -10,6 +10,7 @@ use deltaflow_model::CommitTime;
 
 use super::cursor::Cursor;
 use super::format::Format;
+use super::memory::Memory;
 use super::page::PAGE_ROWS;
 use super::run::Run;
 use super::waste::forgotten_rows;
@@ -17,6 +18,7 @@ use super::waste::forgotten_rows;
 pub(super) struct Merge {
     /// Of the runs that go in.
     pub(super) rows: usize,
+    pub(super) memory: Arc<Memory>,
     format: Arc<Format>,
     progress: Mutex<Progress>,
     is_done: AtomicBool,
@@ -33,6 +35,7 @@ impl Merge {
         let unmerged = Cursor::new(format, runs, |run| forgotten_rows(format, run, since)..run.len());
         Self {
             rows: runs.iter().map(|run| run.len()).sum(),
+            memory: Arc::clone(runs[0].memory()),
             format: Arc::clone(format),
             progress: Mutex::new(Progress { unmerged, merged: Run::new(runs[0].memory()) }),
             is_done: false.into(),
@@ -68,7 +71,7 @@ impl Merge {
     pub(super) fn finish(&self) -> Option<Arc<Run>> {
         self.complete();
         let merged = &mut self.progress().merged;
-        (merged.len() > 0).then(|| Arc::new(std::mem::replace(merged, Run::new(merged.memory()))))
+        (merged.len() > 0).then(|| Arc::new(std::mem::replace(merged, Run::new(&self.memory))))
     }
 
     /// A merge that has failed on another thread fails its worker too.

@@ -58,6 +58,7 @@ impl Merger {
         }
         let busy_before = self.busy_nanos.load(Relaxed);
         while let Some(merge) = self.next() {
+            merge.memory.make_room();
             merge.advance();
             let busy = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
             self.busy_nanos.store(busy_before + busy.as_nanos() as u64, Relaxed);

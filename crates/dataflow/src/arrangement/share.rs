@@ -5,8 +5,9 @@
 
 /// This fraction of the budget is kept free, for bursts.
 pub(super) const SLACK: usize = 16;
-/// Rows get this fraction of the budget even if that overruns it, since with less all lookups would go to the disk.
-pub(super) const LEAST_FOR_ROWS: usize = 8;
+/// Rows get this fraction of the budget even if that overruns it, since with less the engine falls behind, and its
+/// queues take what was saved.
+pub(super) const LEAST_FOR_ROWS: usize = 4;
 /// At each look the share shrinks by this fraction of the excess.
 const GIVE: usize = 8;
 
@@ -54,6 +55,6 @@ mod tests {
     fn a_lasting_excess_squeezes_state_by_degrees_but_leaves_room_for_rows() {
         let tight = Look { resident: 1580, ..ROOMY };
         assert_eq!(tight.next_share(1000), 690);
-        assert_eq!((0..1000).fold(1000, |share, _| tight.next_share(share)), 300);
+        assert_eq!((0..1000).fold(1000, |share, _| tight.next_share(share)), 500);
     }
 }

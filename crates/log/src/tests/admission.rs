@@ -75,6 +75,15 @@ async fn backlogs_that_outlast_the_admission_window_are_written_once_and_not_ref
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bulk_load_keeps_the_cell_busy() {
+    let server = Server::with(scans()).await;
+    let _cell = server.cell(Duration::from_micros(1200));
+    let waits = join_all((0..40).map(|_| server.stamp(50_000, LATENESS / 2))).await;
+    let longest = waits.into_iter().map(Result::unwrap).max().unwrap();
+    assert!(longest < 40 * Duration::from_millis(75), "the last waited {longest:?}, where each takes 60 ms");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_quick_cell_is_given_larger_helpings() {
     let server = Server::with(scans()).await;
     let _cell = server.cell(Duration::from_micros(100));

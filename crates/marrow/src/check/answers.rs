@@ -110,10 +110,15 @@ fn parcels_per_hub(tables: &Tables) -> Vec<Row> {
     waiting.counts_by(|scan| scan.hub_id).into_iter().map(|(hub, parcels)| row![hub, parcels]).collect()
 }
 
+/// A share of the parcels at a time, since a second copy of all scans may not fit in memory.
 fn distinct_parcels_per_hub_hour(tables: &Tables) -> Vec<Row> {
-    let visits = tables.scans.iter().map(|scan| (scan.hub_id, truncate(scan.scanned_at, HOUR), scan.parcel_id));
-    let counts = visits.sorted_unstable().dedup().map(|(hub, hour, _)| (hub, hour)).dedup_with_count();
-    counts.map(|(parcels, (hub, hour))| row![hub, hour, parcels]).collect()
+    const SHARES: i64 = 16;
+    let visits = (0..SHARES).flat_map(|share| {
+        let scans = tables.scans.iter().filter(move |scan| scan.parcel_id.rem_euclid(SHARES) == share);
+        scans.map(|scan| (scan.hub_id, truncate(scan.scanned_at, HOUR), scan.parcel_id)).sorted_unstable().dedup()
+    });
+    let counts = visits.counts_by(|(hub, hour, _)| (hub, hour));
+    counts.into_iter().map(|((hub, hour), parcels)| row![hub, hour, parcels]).collect()
 }
 
 fn scans_without_manifest(tables: &Tables) -> Vec<Row> {

@@ -30,6 +30,8 @@ impl Tables {
         let mut tables = Self { now: micros(time), ..Self::default() };
         let expired_by = |retention_s: u32| micros(time) - Micros::from(retention_s) * SECOND;
         let stamped = ledger.iter().filter(|entry| entry.receipt.stamp <= time);
+        // Left to double, this would be the largest thing in a large run, twice over.
+        tables.scans.reserve_exact(stamped.clone().map(|entry| entry.receipt.accepted as usize).sum());
         for entry in stamped.sorted_by_key(|entry| (entry.receipt.stamp, entry.receipt.order)) {
             let refused = entry.receipt.refused.iter().map(|refused| refused.row).collect();
             tables.apply(traffic.rows(&entry.dispatch), &refused, expired_by(traffic.schema.retention_s));
