@@ -14,6 +14,7 @@ security:
 tags:
   - { name: data, description: "Statements, batches, views and subscriptions." }
   - { name: inspect, description: What the console is made of. Its fields may still change. }
+  - { name: backup, description: What `deltaflow backup` calls. }
   - { name: server, description: "Health, metrics, and what the gateway serves of itself." }
 
 paths:
@@ -239,6 +240,45 @@ paths:
               schema: { $ref: "#/components/schemas/Input" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/backup:
+    get:
+      tags: [backup]
+      operationId: getInventory
+      summary: Lists the blobs that hold everything as of one time
+      description: That time is no earlier than anything acknowledged before the request, so this waits some ten seconds.
+      responses:
+        "200":
+          description: Fetch them in this order, the manifest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time, tick, manifest, blobs]
+                properties:
+                  time: { $ref: "#/components/schemas/Time" }
+                  tick: { type: integer, format: int64 }
+                  manifest: { type: string }
+                  blobs: { type: array, items: { type: string } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/backup/blob:
+    get:
+      tags: [backup]
+      operationId: getBlob
+      summary: Gives one of those blobs, and has the rest kept for another half a minute
+      parameters:
+        - { name: name, in: query, required: true, schema: { type: string } }
+        - { name: tick, in: query, required: true, description: The list's., schema: { type: integer, format: int64 } }
+      responses:
+        "200": { description: Its name ends with their checksum., content: { application/octet-stream: {} } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "410": { $ref: "#/components/responses/Gone", description: It is no longer kept. Ask for a new list. }
         default: { $ref: "#/components/responses/Trouble" }
 
   /metrics:

@@ -27,6 +27,8 @@ use self::trust::Trust;
 
 /// How long a request is tried for.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+/// With one gateway, at first.
+const FETCH_PATIENCE: Duration = Duration::from_secs(20);
 const GREETING_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -70,7 +72,7 @@ struct Problem {
 
 /// The engine that a command talks to.
 #[derive(Clone, Debug, clap::Args)]
-struct Target {
+pub struct Target {
     /// The engine's address. Given several gateways, it carries on when one fails.
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', default_value = "127.0.0.1:7070")]
     http: Vec<String>,
@@ -84,7 +86,7 @@ struct Target {
 
 impl Target {
     /// Later failures are waited out in silence, so a wrong address had better be reported now.
-    async fn connect(self) -> Result<Client> {
+    pub async fn connect(self) -> Result<Client> {
         let addresses = self.http.iter().map(|given| given.trim_end_matches('/').into());
         let (client, mut is_there) =
             (Client::trusting(addresses.collect(), self.token, self.authority.as_deref())?, false);
@@ -143,6 +145,15 @@ impl Client {
     pub async fn is_ready(&self) -> bool {
         let request = self.request(Method::GET, self.gateways.pick(), "/readyz").timeout(Duration::from_secs(1));
         request.send().await.is_ok_and(|response| response.status().is_success())
+    }
+
+    /// What is at `path`, unless the engine says that it is gone.
+    pub async fn fetch(&self, path: &str) -> Result<Option<Bytes>> {
+        match self.insist(FETCH_PATIENCE, |address| self.request(Method::GET, address, path)).await? {
+            (StatusCode::OK, body) => Ok(Some(body)),
+            (StatusCode::GONE, _) => Ok(None),
+            (status, body) => Err(refusal(status, &body)),
+        }
     }
 
     async fn definition(&self, name: &str) -> Result<Definition> {

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-use deltaflow::{certify, cluster, demo, node, process, serve};
+use deltaflow::{backup, certify, cluster, demo, node, process, serve};
 use deltaflow_client::{load, verify, watch};
 use deltaflow_marrow::bench;
 
@@ -24,6 +24,8 @@ enum Command {
     Watch(watch::Options),
     /// Works a view out afresh from its stored tables, and checks that it is what readers are given.
     Verify(verify::Options),
+    /// Copies all that a running engine holds, as of one time, to a folder or a bucket. `--restore` starts from it.
+    Backup(backup::Options),
     /// Runs one node of a cluster.
     Node(Box<node::Options>),
     /// Runs a cluster on this machine, or this machine's share of one.
@@ -51,6 +53,7 @@ fn main() -> ExitCode {
             Command::Demo(options) => demo::run(options).await,
             Command::Load(options) => load::run(options).await,
             Command::Verify(options) => verify::run(options).await,
+            Command::Backup(options) => backup::run(options).await,
             Command::Watch(options) => watch::run(options).await,
             Command::Completions { shell } => {
                 clap_complete::generate(shell, &mut Command::command(), "deltaflow", &mut std::io::stdout());

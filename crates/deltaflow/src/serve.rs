@@ -15,7 +15,7 @@ use deltaflow_launcher::{Certificates, Security};
 use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::process;
+use crate::{backup, process};
 
 /// Each worker pays for every tick, however little it brings, so more than this must be asked for.
 const MOST_DEFAULT_WORKERS: usize = 12;
@@ -41,6 +41,9 @@ pub struct Options {
     /// How much memory to use, such as 4GiB. State that doesn't fit goes to disk [default: half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
+    /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
+    #[arg(long, value_name = "PLACE")]
+    pub restore: Option<String>,
     #[command(flatten)]
     pub security: Security,
 }
@@ -58,6 +61,11 @@ pub struct Server {
 /// Serves until the operator interrupts, or a part fails.
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let serve = async {
+        if let Some(backup) = &options.restore {
+            let log = Log::open(&options.data).map_err(process::explain)?;
+            let (is_restored, data) = (backup::restore(&log, backup, &SystemClock).await?, options.data.display());
+            anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
+        }
         let server = Server::start(&options, Arc::new(SystemClock))?;
         server.ready().await?;
         tracing::info!(http = %server.http, pg = %server.pg, workers = options.workers, "ready");
@@ -73,7 +81,16 @@ impl Options {
     /// Serves from `data` on free ports of this machine, with no token.
     pub fn local(data: PathBuf, workers: usize) -> Self {
         let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
-        Self { data, http: any_port, pg: any_port, token: None, workers, memory: None, security: Security::default() }
+        Self {
+            data,
+            http: any_port,
+            pg: any_port,
+            token: None,
+            workers,
+            memory: None,
+            restore: None,
+            security: Security::default(),
+        }
     }
 
     fn listen(&self, address: SocketAddr) -> anyhow::Result<Listener> {

@@ -32,6 +32,9 @@ pub struct Roster {
     /// An S3 bucket in place of those nodes, as s3://BUCKET/PREFIX. The AWS_* variables say how to reach it.
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
+    /// The backup that the cluster first starts from: a folder or s3://BUCKET/PREFIX, and perhaps @TIME. Give it to every node.
+    #[arg(long, value_name = "PLACE")]
+    pub restore: Option<String>,
     /// The nodes that give stamps, one at a time. With a bucket there must be three.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub sequencers: Vec<Address>,

@@ -67,6 +67,9 @@ pub struct Shape {
     /// An S3 bucket in place of the stores, as s3://BUCKET/PREFIX. The AWS_* variables say how to reach it.
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
+    /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
+    #[arg(long, value_name = "PLACE")]
+    pub restore: Option<String>,
     #[command(flatten)]
     pub security: Security,
 }
@@ -90,6 +93,14 @@ impl Shape {
     /// Nodes may be started again from any working folder.
     pub(crate) fn tls(&self) -> Result<Option<PathBuf>> {
         Ok(self.security.tls.as_deref().map(std::path::absolute).transpose()?)
+    }
+
+    /// Likewise.
+    pub(crate) fn restore(&self) -> Result<Option<String>> {
+        match &self.restore {
+            Some(folder) if !folder.contains("://") => Ok(Some(std::path::absolute(folder)?.display().to_string())),
+            other => Ok(other.clone()),
+        }
     }
 
     /// Unless there are `machines`, `host` gives the address of each node in turn, gateways first.
@@ -137,6 +148,7 @@ impl Shape {
             workers: take(workers),
             etcd_urls: self.etcd_urls.clone(),
             bucket: self.bucket.clone(),
+            restore: self.restore()?,
             // Isolated nodes are on a bridge that leads nowhere but to this machine.
             security: Security { tls: self.tls()?, insecure: self.security.insecure || self.isolate },
             squads: Some(squads),

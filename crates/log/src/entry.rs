@@ -73,6 +73,12 @@ pub(crate) struct Archive {
 impl Entry {
     pub(crate) const FORMAT: Format = Format::new("tick", 2);
 
+    /// The tick that begins a restored log, and does nothing but publish what that starts with.
+    pub(crate) fn first(time: CommitTime, archive: Archive) -> Self {
+        let (admitted, bookmarks, change) = Default::default();
+        Self { index: 0, time, author: 0, admitted, bookmarks, change, throttled: false, archive }
+    }
+
     /// Every segment that it admits, in the order that they apply.
     pub(crate) fn segments(&self) -> impl Iterator<Item = &BlobName> {
         self.admitted.iter().map(|admission| &admission.segment).chain(&self.change)

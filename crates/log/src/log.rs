@@ -128,7 +128,7 @@ fn tick(index: TickIndex) -> impl Display {
     std::fmt::from_fn(move |f| write!(f, "tick {index}"))
 }
 
-async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+pub(crate) async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
     loop {
         match attempt().await {
             Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {

@@ -19,8 +19,11 @@ use tokio::net::{TcpListener, lookup_host};
 
 use super::neighbours::Rostered;
 use super::topology;
+use crate::backup;
 use crate::process::explain;
 use crate::serve::{load_tls, memory_bytes};
+
+const RESTORE_POLL: Duration = Duration::from_millis(250);
 
 pub(super) struct Node {
     /// Its place among those of its role.
@@ -68,6 +71,13 @@ impl Node {
         let witness = self.start_witness(Role::Sequencer).await?;
         let clock = Arc::new(MedianClock::start(Arc::new(SystemClock), &self.witnesses()));
         let tick = self.roster.tick_ms.map_or(TICK, Duration::from_millis);
+        if let Some(backup) = self.roster.restore.as_ref().filter(|_| self.number == 0) {
+            let log = self.reach_log().await?;
+            // Once it has begun, the backup may be deleted.
+            if !log.has_begun().await.map_err(explain)? {
+                backup::restore(&log, backup, &*clock).await?;
+            }
+        }
         let sequencer = Arc::new(Sequencer::ticking_every(tick, self.log().await?, clock, self.number as u32));
         tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.roster.id()));
         let check = {
@@ -146,6 +156,14 @@ impl Node {
     }
 
     async fn log(&self) -> Result<Log> {
+        let log = self.reach_log().await?;
+        while self.roster.restore.is_some() && !log.has_begun().await.map_err(explain)? {
+            tokio::time::sleep(RESTORE_POLL).await;
+        }
+        Ok(log)
+    }
+
+    async fn reach_log(&self) -> Result<Log> {
         let blobs: Arc<dyn BlobStore> = match &self.roster.bucket {
             Some(url) => Arc::new(Bucket::open(url, &self.roster.name).await.map_err(explain)?),
             None => Arc::new(self.stores()),

@@ -1,5 +1,9 @@
 //! The token, the health checks, the metrics, and requests that match nothing.
 
+use std::sync::Arc;
+
+use deltaflow::serve::{Options, Server};
+use deltaflow_log::SystemClock;
 use reqwest::Method;
 
 use crate::client::{Engine, send};
@@ -77,9 +81,13 @@ async fn metrics_tell_of_each_worker() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_openapi_description_is_true_and_whole() {
-    let engine = Engine::with_token(Some("sesame")).await;
+    // A backup waits for a fold, which takes a clock that runs.
+    let data = tempfile::tempdir().unwrap();
+    let options = Options { token: Some("sesame".into()), ..Options::local(data.path().into(), 2) };
+    let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
+    server.ready().await.unwrap();
     let mut python = tokio::process::Command::new(deltaflow_tests::tools::python());
     python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drivers/openapi.py"));
-    let output = python.args([&engine.server.http.to_string(), "sesame"]).output().await.expect("./test installs it");
+    let output = python.args([&server.http.to_string(), "sesame"]).output().await.expect("./test installs it");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

@@ -1,7 +1,7 @@
 //! People's own tools, against a cluster. `./test` installs them, and their programs are in `tests/drivers`.
 //!
 //! Each tool takes a *tour* of the cluster and of a real PostgreSQL with the same tables, and must print the same of both.
-//! Then each follows a view, which PostgreSQL can't do.
+//! Then each follows a view, which PostgreSQL can't do, under load and with a worker dead.
 
 use std::process::Stdio;
 
@@ -12,6 +12,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::time::timeout;
 
+use crate::load::Load;
 use crate::rig::{Cluster, PATIENCE, Ports};
 
 const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drivers");
@@ -31,6 +32,8 @@ async fn psql_psycopg_sqlalchemy_jdbc_and_node_all_work() {
         let differences = found.lines().zip(expected.lines()).filter(|(found, expected)| found != expected);
         assert!(found == expected, "{tour} first differs at {:#?}, in\n{found}", differences.take(1).last());
     }
+    let load = Load::start(&cluster).await;
+    cluster.kill(&["worker-0"]).await;
     for follower in ["follow.py", "Follow.java", "follow.js"] {
         psql(ours, ONE_LEG).await;
         assert_eq!(run(follower, ours).await, "1 7 1\n-1 7 1\n1 7 2\n57014\n2\n", "{follower}");
@@ -41,9 +44,9 @@ async fn psql_psycopg_sqlalchemy_jdbc_and_node_all_work() {
     output(openapi).await;
     assert!(run("../api/psycopg_suite.py", ours).await.ends_with("\nOK\n"));
 
-    psql(ours, "CREATE TABLE scans (at timestamp) WITH (event_time = 'at', lateness = '6 hours')").await;
+    psql(ours, "CREATE TABLE pings (at timestamp) WITH (event_time = 'at', lateness = '6 hours')").await;
     for (command, shows) in [
-        (r"\d+ scans", "Options: event_time=at, lateness=06:00:00"),
+        (r"\d+ pings", "Options: event_time=at, lateness=06:00:00"),
         (r"\d+ load", "count(*) AS parcels FROM legs GROUP BY hub_id;"),
         (r"\dm+", "materialized view"),
         (r"\l", "UTF8"),
@@ -54,6 +57,7 @@ async fn psql_psycopg_sqlalchemy_jdbc_and_node_all_work() {
         let printed = psql(ours, command).await;
         assert!(printed.contains(shows), "{command} printed\n{printed}");
     }
+    load.finish().await;
 }
 
 async fn psql_cancels_at_control_c(address: &str) {

@@ -20,6 +20,7 @@ use crate::rig::{Cluster, PATIENCE};
 
 const PRODUCERS: usize = 4;
 const ROWS_PER_BATCH: u64 = 50;
+const MOST_RESENT: usize = 10;
 const SCHEMA: &str = "
     CREATE TABLE scans (producer int NOT NULL, sequence bigint NOT NULL, parcel int NOT NULL)
         WITH (append_only = true, partition_by = 'parcel');
@@ -29,8 +30,11 @@ const SCHEMA: &str = "
 
 pub(crate) struct Load {
     record: Arc<Record>,
-    producers: JoinSet<()>,
+    producers: JoinSet<(usize, Vec<u64>)>,
 }
+
+/// For each producer, the stamp of each batch.
+pub(crate) struct Stamps(Vec<Vec<u64>>);
 
 struct Record {
     gateways: Gateways,
@@ -60,8 +64,7 @@ impl Load {
         let create = gateways.http.post(format!("{}/v1/sql", gateways.addresses[0])).body(SCHEMA);
         create.send().await.unwrap().error_for_status().unwrap().json::<IgnoredAny>().await.unwrap();
 
-        let (acknowledged, latest_time, should_stop) = Default::default();
-        let record = Arc::new(Record { gateways, acknowledged, latest_time, should_stop });
+        let record = Arc::new(Record::new(gateways));
         let producers = (0..PRODUCERS).map(|producer| record.clone().produce(producer)).collect();
         Self { record, producers }
     }
@@ -78,26 +81,68 @@ impl Load {
         self.record.check().await;
     }
 
-    pub(crate) async fn finish(self) {
+    /// The latest stamp that has been acknowledged, or time that has been read.
+    pub(crate) fn latest_time(&self) -> u64 {
+        self.record.latest_time.load(Ordering::SeqCst)
+    }
+
+    pub(crate) async fn finish(self) -> Stamps {
         self.record.should_stop.store(true, Ordering::SeqCst);
-        self.producers.join_all().await;
+        let stamps = self.producers.join_all().await.into_iter().sorted().map(|(_, stamps)| stamps).collect();
         assert_eq!(self.record.check().await, self.record.acknowledged());
+        Stamps(stamps)
     }
 }
 
+impl Stamps {
+    /// Checks that an engine has exactly the batches stamped up to `time`, and their receipts. Then resends the last of
+    /// those and some that came after, as producers would, and checks that each counts once.
+    pub(crate) async fn resume_from(&self, time: u64, engine: Listing) -> [u64; PRODUCERS] {
+        let record = Record::new(Gateways::new(engine));
+        let kept = self.0.iter().map(|stamps| stamps.partition_point(|&stamp| stamp <= time) as u64).collect_vec();
+        assert_eq!(record.check().await[..], kept, "at {time}");
+
+        let last = self.0.iter().flatten().max().unwrap();
+        let resend = async |(producer, stamps): (usize, &Vec<u64>)| {
+            for (sequence, &stamp) in (1..).zip(stamps).skip(kept[producer] as usize - 1).take(MOST_RESENT) {
+                let receipt = record.send(producer, sequence).await;
+                assert_eq!(receipt.duplicate, stamp <= time);
+                assert!(if receipt.duplicate { receipt.time == stamp } else { receipt.time > *last }, "{receipt:?}");
+                record.acknowledged[producer].store(sequence, Ordering::SeqCst);
+            }
+        };
+        futures::future::join_all(self.0.iter().enumerate().map(resend)).await;
+        assert_eq!(record.check().await, record.acknowledged());
+        record.acknowledged()
+    }
+}
+
+/// Each producer's latest sequence, as an engine has it.
+pub(crate) async fn totals(engine: Listing) -> [u64; PRODUCERS] {
+    Record::new(Gateways::new(engine)).check().await
+}
+
 impl Record {
-    async fn produce(self: Arc<Self>, producer: usize) {
+    fn new(gateways: Gateways) -> Self {
+        let (acknowledged, latest_time, should_stop) = Default::default();
+        Self { gateways, acknowledged, latest_time, should_stop }
+    }
+
+    async fn produce(self: Arc<Self>, producer: usize) -> (usize, Vec<u64>) {
+        let mut stamps = Vec::new();
         for sequence in (1..).take_while(|_| !self.should_stop.load(Ordering::SeqCst)) {
             let floor = self.latest_time.load(Ordering::SeqCst);
             let receipt = self.send(producer, sequence).await;
             assert!(receipt.time >= floor, "{receipt:?} is stamped before {floor}");
             self.latest_time.fetch_max(receipt.time, Ordering::SeqCst);
             self.acknowledged[producer].store(sequence, Ordering::SeqCst);
+            stamps.push(receipt.time);
             if sequence % 5 == 0 {
                 let repeat = self.send(producer, sequence).await;
                 assert_eq!((repeat.time, repeat.order, repeat.duplicate), (receipt.time, receipt.order, true));
             }
         }
+        (producer, stamps)
     }
 
     async fn send(&self, producer: usize, sequence: u64) -> Receipt {

@@ -114,9 +114,10 @@ def answers():
         drop = lambda: sql("DROP MATERIALIZED VIEW brief")
         assert "error" in check(200, "GET", "/v1/subscribe?views=inverse,brief", meanwhile=drop, Accept=kind)
 
-    for path, operations in PATHS.items():
-        if "parameters" not in operations.get("get", {"parameters"}):
-            check(200, "GET", path)
+    plain = [path for path, operations in PATHS.items() if "parameters" not in operations.get("get", {"parameters"})]
+    fold = {path: check(200, "GET", path) for path in plain}["/v1/backup"]
+    for status, name in (200, fold["manifest"]), (410, "tables/1.0123456789abcdef.parquet"), (400, "../lock"):
+        check(status, "GET", f"/v1/backup/blob?name={name}&tick={fold['tick']}")
 
 
 def doors():

@@ -1,6 +1,7 @@
 //! The HTTP API, as `docs/http.md` describes it.
 
 mod answer;
+mod backup;
 mod body;
 mod console;
 mod failure;
@@ -113,6 +114,8 @@ fn router(gateway: Gateway) -> Router {
         .route("/v1/sql", post(sql::run))
         .route("/v1/views/{name}", get(read_view))
         .route("/v1/subscribe", get(subscribe::open))
+        .route("/v1/backup", get(backup::inventory))
+        .route("/v1/backup/blob", get(backup::blob))
         .route("/metrics", get(metrics::report))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))

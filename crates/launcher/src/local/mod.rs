@@ -84,6 +84,10 @@ impl LocalCluster {
         }
         let (nodes, place) = (cluster.roster.nodes().count(), folder.display());
         ensure!(
+            shape.restore.is_none() || shape.restore()? == cluster.roster.restore,
+            "{place} holds a cluster already\nhint: a backup is restored into a new one."
+        );
+        ensure!(
             shape.nodes.is_none_or(|asked| asked == nodes),
             "{place} holds a cluster of {nodes} nodes already\nhint: `deltaflow cluster resize` adds and drains workers."
         );

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_model::{Code, CommitTime, Result, TableId};
-use deltaflow_wire::Format;
+use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 
 use super::FOLD_EVERY;
@@ -83,6 +83,17 @@ impl Manifest {
         next
     }
 
+    /// The same content, at the start of another log.
+    pub(super) fn moved_to(self, position: Position) -> Self {
+        Self { name: None, position, earlier: Vec::new(), retired: Vec::new(), ..self }
+    }
+
+    /// The next generation, had nothing happened.
+    pub(super) fn repeated(&self) -> Self {
+        let script = self.script.clone().expect("every fold has one");
+        self.succeed(self.position.clone(), self.tables.clone(), self.memory.clone(), script, None)
+    }
+
     /// What a tick must say to publish it.
     pub(super) fn archive(&self) -> Archive {
         Archive { generation: self.generation, manifest: self.name.clone(), oldest: self.oldest().next }
@@ -104,8 +115,17 @@ impl Manifest {
     }
 
     pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {
+        self.contents().chain(&self.name).chain(self.retired.iter().map(|(blob, _)| blob))
+    }
+
+    /// Every blob of this fold but the manifest itself.
+    pub(super) fn contents(&self) -> impl Iterator<Item = &BlobName> {
         let memory = self.memory.iter().map(|layer| &layer.blob);
-        self.base_blobs().chain(memory).chain(&self.script).chain(self.retired.iter().map(|(blob, _)| blob))
+        memory.chain(&self.script).chain(self.tables.values().flat_map(TableFiles::blobs))
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        FORMAT.decode(bytes)
     }
 
     pub(super) fn encode(&self) -> Bytes {
@@ -148,7 +168,7 @@ impl Log {
     pub(super) async fn manifest(&self, name: Option<BlobName>, needed_by: TickIndex) -> Result<Manifest> {
         let Some(name) = name else { return Ok(Manifest::default()) };
         let bytes = self.fetch(&name, needed_by).await?;
-        let manifest = offload(move || FORMAT.decode(&bytes)).await.map_err(unreadable(&name))?;
+        let manifest = offload(move || Manifest::decode(&bytes)).await.map_err(unreadable(&name))?;
         Ok(Manifest { name: Some(name), ..manifest })
     }
 }

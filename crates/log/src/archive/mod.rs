@@ -6,6 +6,7 @@
 //!
 //! See `journal/folding-into-parquet.md`.
 
+mod backup;
 mod base;
 mod duckdb;
 mod layers;
@@ -25,6 +26,7 @@ use deltaflow_model::{Code, Result};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 
+pub use self::backup::Inventory;
 pub use self::base::Base;
 pub(crate) use self::manifest::Manifest;
 use self::tables::Tables;

@@ -7,10 +7,10 @@ use futures::future::join_all;
 use super::*;
 use crate::{Bookmark, BookmarkId};
 
-const MARK: BookmarkId = BookmarkId(ConnectorId(1), 0);
+pub(super) const MARK: BookmarkId = BookmarkId(ConnectorId(1), 0);
 
 impl Server {
-    async fn with_connector() -> Self {
+    pub(super) async fn with_connector() -> Self {
         let (server, flow) = (Self::with(scans()).await, Flow::Sink(Outflow { view: "v".into(), key: Vec::new() }));
         let (name, topic, brokers) = ("c".into(), "t".into(), Brokers::default());
         server.edit(Edit::Connect(Arc::new(Connector { id: MARK.0, name, topic, brokers, flow, paused: false }))).await;
@@ -18,7 +18,7 @@ impl Server {
     }
 
     /// Whether it was applied. An untimely row is replaced by one whose id is 100 more than its place.
-    async fn mark(&self, revision: u64, written: Chunk) -> bool {
+    pub(super) async fn mark(&self, revision: u64, written: Chunk) -> bool {
         let stand_in = |(_, row, _): (usize, usize, Error)| (100 + row as i64, START);
         let divert = Arc::new(move |untimely: Vec<_>| (SCANS, Op::Upsert, rows(untimely.into_iter().map(stand_in))));
         let bookmark = Bookmark { id: MARK, revision, note: "note".into() };

@@ -28,10 +28,12 @@ use self::request::{Request, table};
 use self::shell::{SILENCE_LIMIT, Shell};
 pub use self::turn::{Reading, Turn};
 use crate::lateness::Cutoffs;
+use crate::link::Message;
+use crate::progress::Report;
 use crate::segment::{Origin, Write};
 use crate::sequencer::traffic::Guard;
 use crate::tasks::{Task, spawn};
-use crate::{Bookmark, Link, Log, Position, Replay};
+use crate::{Bookmark, Link, Log, Position, Replay, TickIndex};
 
 const MAX_ARRIVING: usize = 16_384;
 /// Longer than the desk keeps any request while it is in touch with the log.
@@ -139,6 +141,16 @@ impl Writer {
     /// The same, with no rows.
     pub async fn place(&self, bookmark: Bookmark) -> Result<Option<Position>> {
         self.commit_marked(bookmark, Vec::new(), Arc::new(|_| unreachable!("with no rows, none is untimely"))).await
+    }
+
+    /// The log that it writes to.
+    pub fn log(&self) -> &Log {
+        &self.0.log
+    }
+
+    /// Asks that the fold at `tick` be kept for another half a minute.
+    pub fn keep_from(&self, tick: TickIndex) {
+        self.0.link.send(&Message::Progress(Report { cell: tick, squad: 0, applied: None, keep_from: Some(tick) }));
     }
 
     /// The latest position that this process has heard of, which may be stale.

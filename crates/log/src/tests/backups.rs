@@ -1,0 +1,96 @@
+//! A fold is copied out of a log that goes on, and becomes the start of another.
+
+use deltaflow_model::{Code, Error};
+use tokio::time::sleep;
+
+use super::bookmarks::MARK;
+use super::*;
+use crate::{BlobName, Inventory, PlainTables};
+
+const UNTIL_SWEPT: Duration = Duration::from_secs(200);
+
+impl Server {
+    async fn inventory(&self) -> Inventory {
+        self.log.fold_through(self.writer.head().await.unwrap().time).await.unwrap()
+    }
+
+    async fn save(&self, inventory: &Inventory, backups: &Memory) -> Result<u64> {
+        let gone = || Error::new(Code::HistoryGone, "gone");
+        inventory.save(backups, async |blob: &BlobName| self.log.blobs.get(blob).await?.ok_or_else(gone)).await
+    }
+
+    async fn restored_from(backups: &Memory) -> (Memory, Self) {
+        let (stores, clock) = (Memory::default(), RuntimeClock::from(START.saturating_add(Duration::from_hours(1))));
+        assert!(stores.log().restore(backups, None, &*clock).await.unwrap().is_some());
+        assert_eq!(stores.log().restore(backups, None, &*clock).await.unwrap(), None, "it is done once");
+        (stores.clone(), Self::start(stores.log(), clock))
+    }
+
+    async fn write(&self, op: Op, ids: std::ops::Range<i64>) {
+        self.writer.transact(vec![(SCANS, op, rows(ids.map(|id| (id, START))))]).await.unwrap();
+    }
+
+    async fn tables(&self) -> PlainTables {
+        PlainTables::load(&mut self.log.base().await.unwrap()).await.unwrap()
+    }
+}
+
+fn keyed() -> Table {
+    Table { key: vec![0], append_only: false, lateness: None, ..scans() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_log_has_the_changes_that_were_set_aside_and_goes_on_folding() {
+    let (server, backups) = (Server::with(keyed()).await, Memory::default());
+    server.write(Op::Upsert, 0..120_000).await;
+    server.save(&server.inventory().await, &backups).await.unwrap();
+    server.write(Op::Delete, 5..8).await;
+    let held = backups.bytes();
+    let copied = server.save(&server.inventory().await, &backups).await.unwrap();
+    assert!(copied < (backups.bytes() - held) as u64, "something was copied again");
+    assert!(backups.names("tables").iter().any(|name| name.extension() == "changes"));
+    sleep(UNTIL_SWEPT).await;
+
+    let (stores, restored) = Server::restored_from(&backups).await;
+    assert!(restored.tables().await == server.tables().await);
+    assert_eq!(restored.tables().await.rows(), 119_997);
+    for _ in 0..20 {
+        sleep(UNTIL_SWEPT / 20).await;
+        assert_eq!(restored.tables().await.rows(), 119_997, "a sweep took what the start of the log needs");
+    }
+    restored.write(Op::Delete, 0..119_000).await;
+    sleep(UNTIL_SWEPT).await;
+    assert_eq!((restored.tables().await.rows(), stores.names("tables").len()), (1_000, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_backup_keeps_its_fold_for_as_long_as_it_asks_and_otherwise_records_nothing() {
+    for asks in [true, false] {
+        let (server, backups) = (Server::with(keyed()).await, Memory::default());
+        server.write(Op::Upsert, 0..10).await;
+        let inventory = server.inventory().await;
+        for blob in inventory.blobs.iter().filter(|blob| blob.as_str().starts_with("snapshots")) {
+            backups.log().put(blob.clone(), server.log.blobs.get(blob).await.unwrap().unwrap()).await.unwrap();
+        }
+        server.write(Op::Delete, 0..9).await;
+        for _ in 0..10 {
+            asks.then(|| server.writer.keep_from(inventory.tick));
+            sleep(UNTIL_SWEPT / 10).await;
+        }
+        assert_eq!(server.save(&inventory, &backups).await.is_ok(), asks);
+        assert_eq!(backups.names("backups").len(), usize::from(asks));
+        if asks {
+            assert_eq!(Server::restored_from(&backups).await.1.tables().await.rows(), 10);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bookmarks_come_back_and_sinks_are_paused() {
+    let (server, backups) = (Server::with_connector().await, Memory::default());
+    assert!(server.mark(1, rows([(1, START)])).await);
+    server.save(&server.inventory().await, &backups).await.unwrap();
+    let head = Server::restored_from(&backups).await.1.writer.head().await.unwrap();
+    assert_eq!(head.bookmarks.revision(MARK), 1);
+    assert!(head.catalog.connector("c").unwrap().paused);
+}
