@@ -37,6 +37,10 @@ impl Position {
     pub(crate) fn advance(&mut self, entry: &Entry, change: Option<&CatalogChange>) {
         assert_eq!(entry.index, self.next, "ticks are read in order");
         assert!(entry.time > self.time, "tick {} at {} reopens completed time {}", entry.index, entry.time, self.time);
+        assert!(
+            entry.index > 0 || entry.archive.manifest.is_none() || self.time > CommitTime::default(),
+            "the log was restored from a backup after this node had found it empty: start the node again"
+        );
         self.next += 1;
         self.running += entry.time.since(self.time).min(LONGEST_GAP);
         self.time = entry.time;

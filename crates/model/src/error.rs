@@ -102,6 +102,7 @@ codes! {
     HistoryGone "history_gone" "72000",
     Cancelled "cancelled" "57014",
     TransactionFailed "transaction_failed" "25P02",
+    ReadOnly "read_only" "25006",
 
     // Resend it.
     Conflict "serialization_failure" "40001",

@@ -6,14 +6,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deltaflow_model::{Code, Error, Result};
-use deltaflow_scalar::Interval;
+use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_scalar::{Expr, Interval};
 
 /// Enough for any driver, and a bound on what one connection can make us keep.
 const MOST_SETTINGS: usize = 256;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
+const READ_ONLY: &str = "transaction_read_only";
+const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 
 #[derive(Clone, Default)]
 pub struct Settings {
@@ -37,7 +39,7 @@ const SETTINGS: &[Setting] = &[
     fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy"]).reported(),
     fixed("default_table_access_method", "heap", &[]),
     free(DEFAULT_ISOLATION, "read committed"),
-    fixed("default_transaction_read_only", "off", &["false"]).reported(),
+    free(DEFAULT_READ_ONLY, "off").reported(),
     fixed("extra_float_digits", "1", &["2", "3"]),
     fixed("in_hot_standby", "off", &[]).reported(),
     fixed("integer_datetimes", "on", &[]).reported(),
@@ -52,7 +54,7 @@ const SETTINGS: &[Setting] = &[
     free(STATEMENT_TIMEOUT, "0"),
     fixed("TimeZone", "UTC", &["etc/utc", "gmt", "z", "0", "+00:00"]).reported(),
     free(ISOLATION, "read committed"),
-    fixed("transaction_read_only", "off", &["false"]),
+    free(READ_ONLY, "off"),
 ];
 
 impl Settings {
@@ -67,7 +69,11 @@ impl Settings {
     }
 
     pub fn get(&self, name: &str) -> Result<&str> {
-        let inherited = || self.changed.get(DEFAULT_ISOLATION).filter(|_| name == ISOLATION);
+        let inherited = || match name {
+            ISOLATION => self.changed.get(DEFAULT_ISOLATION),
+            READ_ONLY => self.changed.get(DEFAULT_READ_ONLY),
+            _ => None,
+        };
         let changed = self.changed.get(name).or_else(inherited).map(String::as_str);
         changed.or_else(|| find(name).map(|setting| setting.default)).ok_or_else(|| unrecognized(name))
     }
@@ -92,6 +98,10 @@ impl Settings {
                 }
                 self.changed.insert(name.into(), level);
             }
+            (_, Some(value)) if name == READ_ONLY || name == DEFAULT_READ_ONLY => {
+                let is_on = Expr::parse(value, Type::Bool)? == Expr::boolean(true);
+                self.changed.insert(name.into(), if is_on { "on" } else { "off" }.into());
+            }
             (_, Some(value)) if name == STATEMENT_TIMEOUT && timeout(value).is_none() => {
                 let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
                 return Err(Error::new(Code::InvalidArgument, message).with_hint("Give milliseconds, or such as '5s'."));
@@ -104,6 +114,10 @@ impl Settings {
 
     pub fn is_serializable(&self) -> bool {
         self.get(ISOLATION) == Ok("serializable")
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.get(READ_ONLY) == Ok("on")
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {

@@ -108,11 +108,28 @@ class Transactions(Case):
         self.connection.execute("INSERT INTO t VALUES (2, 2)")
         self.assertRaises(errors.FeatureNotSupported, self.connection.execute, "SUBSCRIBE total")
 
-    def test_a_savepoint_between_changes_can_be_returned_to(self):
-        self.connection.execute("INSERT INTO t VALUES (2, 2); SAVEPOINT a; RELEASE a; SAVEPOINT b")
-        self.connection.execute("DELETE FROM t; ROLLBACK TO b")
-        self.assertEqual(self.connection.execute("COMMIT").statusmessage, "COMMIT")
-        self.assertIn((2, 2), self.connection.execute("TABLE t").fetchall())
+    def test_a_nested_transaction_fails_alone(self):
+        self.connection.execute("INSERT INTO t VALUES (2, 2); UPDATE t SET n = n + 1")
+        with self.assertRaises(errors.NotNullViolation), self.connection.transaction():
+            self.connection.execute("DELETE FROM t; DROP MATERIALIZED VIEW total; INSERT INTO t VALUES (3, NULL)")
+        with self.connection.transaction():
+            self.connection.execute("INSERT INTO t VALUES (4, 100)")
+        self.connection.commit()
+        self.assertRows(self.other, "SELECT * FROM total", [(114,)])
+
+    def test_a_savepoint_is_not_returned_to_if_what_came_before_it_would_now_differ(self):
+        self.connection.execute("SAVEPOINT a; UPDATE t SET n = n + 1 RETURNING n; SAVEPOINT b")
+        self.other.execute("UPDATE t SET n = 20")
+        self.assertRaises(errors.SerializationFailure, self.connection.execute, "ROLLBACK TO b")
+        self.assertRaises(errors.UndefinedObject, self.connection.execute, "ROLLBACK TO a")
+        self.assertEqual(self.connection.execute("COMMIT").statusmessage, "ROLLBACK")
+        self.assertRows(self.other, "SELECT * FROM total", [(20,)])
+
+    def test_a_failed_block_with_a_savepoint_commits_nothing(self):
+        self.connection.execute("INSERT INTO t VALUES (2, 2); SAVEPOINT a")
+        self.assertRaises(errors.DivisionByZero, self.connection.execute, "SELECT 1 / 0")
+        self.assertEqual(self.connection.execute("COMMIT").statusmessage, "ROLLBACK")
+        self.assertRows(self.connection, "SELECT * FROM total", [(10,)])
 
 
 class Subscriptions(Case):

@@ -66,6 +66,13 @@ class Tour {
             System.out.println(List.of(columns.getColumnTypeName(column), columns.getColumnType(column), columns.getPrecision(column)));
         }
         connection.rollback();
+
+        connection.setReadOnly(true);
+        try {
+            connection.createStatement().execute("DELETE FROM hubs");
+        } catch (SQLException refusal) {
+            System.out.println(refusal.getSQLState());
+        }
     }
 
     static void print(ResultSet rows) throws SQLException {

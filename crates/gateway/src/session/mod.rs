@@ -156,6 +156,15 @@ impl Session {
     async fn perform(&mut self, call: &Call, is_told: bool) -> Result<Outcome> {
         let call = &Call { settings: self.settings.clone(), ..call.clone() };
         match self.bind(call).await? {
+            Statement::Define { .. }
+            | Statement::Write(_)
+            | Statement::CopyIn(_)
+            | Statement::Issue(_)
+            | Statement::Select { locks: true, .. }
+                if self.settings.is_read_only() =>
+            {
+                Err(Error::new(Code::ReadOnly, "cannot change or lock anything in a read-only transaction"))
+            }
             Statement::Session(control) => self.control(control).await,
             Statement::Define { tag, edits } => {
                 self.transaction.define(call.clone(), edits)?;
@@ -227,7 +236,7 @@ impl Session {
         Ok(last)
     }
 
-    /// Rolls back, and if a block is open, leaves it failed.
+    /// Rolls back, but for what a savepoint may yet save. If a block is open, leaves it failed.
     pub(crate) fn fail(&mut self) {
         if self.savepoints.is_empty() {
             self.transaction.discard();

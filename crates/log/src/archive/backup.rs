@@ -96,6 +96,10 @@ impl Log {
         while !self.has_begun().await? {
             patiently(|| self.ticks.append(0, first.clone())).await?;
         }
+        if self.entries(0).try_next().await?.is_none_or(|first| first.archive.manifest.is_none()) {
+            return Err(Error::new(Code::InvalidArgument, "another sequencer has begun an empty log meanwhile")
+                .with_hint("Start over with a new cluster, and tell every node of the backup."));
+        }
         Ok(Some(saved_at))
     }
 

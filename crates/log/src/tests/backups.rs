@@ -94,3 +94,12 @@ async fn bookmarks_come_back_and_sinks_are_paused() {
     assert_eq!(head.bookmarks.revision(MARK), 1);
     assert!(head.catalog.connector("c").unwrap().paused);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_overtaken_by_an_empty_log_says_so() {
+    let (server, backups, stores) = (Server::with(keyed()).await, Memory::default(), Memory::default());
+    server.save(&server.inventory().await, &backups).await.unwrap();
+    let (log, slow, clock) = (stores.log(), backups.distant(Duration::from_secs(1)), RuntimeClock::from(START));
+    let _heedless = Server::start(stores.log(), clock.clone());
+    assert_eq!(log.restore(&*slow.blobs, None, &*clock).await.unwrap_err().code, Code::InvalidArgument);
+}

@@ -1,5 +1,6 @@
 //! Reads the statements that drivers send to set up a connection and to bracket their work.
 
+use itertools::Itertools;
 use sqlparser::ast::{TransactionAccessMode, TransactionMode};
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Word};
@@ -42,10 +43,17 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Session>, ParserEr
 fn set(parser: &mut Parser<'_>) -> Result<Session, ParserError> {
     let local = !take_words(parser, &["session"]) && take_words(parser, &["local"]);
     let is_default = take_words(parser, &["characteristics", "as"]);
-    let name = if is_default { "default_" } else { "" }.to_owned() + &setting(parser)?;
-    let local = local || name == "transaction_isolation";
-    take_any(parser, &["to", "="]);
-    let value = (!take_words(parser, &["default"])).then(|| remaining_text(parser));
+    let (name, value) = if take_words(parser, &["transaction"]) {
+        let modes = parser.parse_transaction_modes()?.into_iter().exactly_one();
+        let (name, value) = mode_as_setting(modes.or_else(|_| parser.expected("one mode", parser.peek_token()))?);
+        (name.into(), Some(value))
+    } else {
+        let name = setting(parser)?;
+        take_any(parser, &["to", "="]);
+        (name, (!take_words(parser, &["default"])).then(|| remaining_text(parser)))
+    };
+    let name = if is_default { "default_" } else { "" }.to_owned() + &name;
+    let local = local || name.starts_with("transaction_");
     Ok(Session::Set { name, value, local })
 }
 
