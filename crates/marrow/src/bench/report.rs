@@ -40,7 +40,9 @@ pub(super) struct Report {
     /// How many batches a second brought them.
     pub batch_rate: u64,
     pub live: Option<Delays>,
-    /// The part of that which passed before the live scans had their receipts.
+    /// The worst of the live scans that were due in each second, to show when the tail comes, and whether it grows.
+    pub worst_ms_by_second: Vec<u64>,
+    /// The part of `live` which passed before the live scans had their receipts.
     pub receipts: Option<Delays>,
     pub backlog: Option<Delays>,
     /// How old what a dashboard showed had become, each time that it was updated.
@@ -73,6 +75,7 @@ impl Report {
             accepted_rate: scans().sum::<u64>() / load.seconds,
             batch_rate: scans().count() as u64 / load.seconds,
             live: freshness(|cargo| !matches!(cargo, Cargo::Backlog(_))),
+            worst_ms_by_second: record.worst_ms_by_second(),
             receipts: Delays::of(record.measured(|cargo| cargo == Cargo::Scans).map(|sent| (sent.receipt_ms, 1))),
             backlog: freshness(|cargo| matches!(cargo, Cargo::Backlog(_))),
             dashboards: record.dashboards,
@@ -103,6 +106,12 @@ impl Record {
 
     fn freshness_ms(&self, sent: &Sent) -> u64 {
         self.sightings.seen_ms(sent.applied.receipt.stamp).saturating_sub(due_ms(sent))
+    }
+
+    fn worst_ms_by_second(&self) -> Vec<u64> {
+        let second = |sent: &Sent| (due_ms(sent) - self.measured_ms.start) / 1000;
+        let scans = self.measured(|cargo| cargo == Cargo::Scans).map(|sent| (second(sent), self.freshness_ms(sent)));
+        scans.into_grouping_map().max().into_iter().sorted().map(|(_, worst_ms)| worst_ms).collect()
     }
 
     /// Looks for a whole second of scans that were all fresh, since the first to get through may have jumped a queue.
