@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, EventTime, Result, Table};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::net::{KeySpan, Net};
@@ -111,9 +111,9 @@ impl TableFiles {
         let net = Arc::new(offload(move || Net::of(&table, &Chunk::concat(&changes))).await);
 
         let hit = self.files.extract_if(.., |file| file.keys.overlaps(hits));
-        let rewrites = Vec::from_iter(hit.map(|file| clerk.rewrite(file, net.clone())));
-        self.files.extend(clerk.together(rewrites).await?.into_iter().flatten());
-        self.files.extend(clerk.write(net.added.clone()).await?);
+        let rewrites = hit.map(|file| clerk.rewrite(file, net.clone()).boxed());
+        let jobs = [clerk.write(net.added.clone()).boxed()].into_iter().chain(rewrites).collect();
+        self.files.extend(clerk.together(jobs).await?.into_iter().flatten());
         Ok(())
     }
 
