@@ -75,8 +75,16 @@ async fn a_dashboard_reads_only_its_views_and_learns_of_no_others() {
     let lines = wall.subscribe("views=*").await.changes_through(stamp).await;
     assert_eq!((lines.as_array().unwrap().len(), &lines[0]["view"]), (1, &json!("by_hub")));
 
-    for path in ["views/payroll", "views/nothing", "subscribe?views=by_hub,payroll", "plans", "status", "input", "new"]
-    {
+    for path in [
+        "views/payroll",
+        "views/nothing",
+        "subscribe?views=by_hub,payroll",
+        "plans",
+        "status",
+        "input",
+        "backup",
+        "new",
+    ] {
         wall.get(&format!("/v1/{path}")).await.fails(403, "forbidden");
     }
     wall.get("/metrics").await.fails(403, "forbidden");
