@@ -108,6 +108,8 @@ pub(crate) enum Reading {
     Postgres,
     /// The sum of what a sink has delivered, which may trail what others have been told.
     Sunk,
+    /// What an engine holds that was restored from a backup, and has had no input since.
+    Restored,
 }
 
 /// What carries a subscription.

@@ -66,10 +66,10 @@ fn options(shape: Shape, seed: u16) -> Options {
     }
 }
 
-/// Sixty in a row, below those that the kernel hands out. Each test looks in places of its own.
+/// A run's 150 in a row, below those that the kernel hands out. Each test looks in places of its own.
 fn free_ports(test: u16) -> u16 {
     let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    (30_500 + 60 * test..32_700).step_by(360).find(|&base| (base..base + 60).all(is_free)).unwrap()
+    (30_500 + 150 * test..32_600).step_by(750).find(|&base| (base..base + 150).all(is_free)).unwrap()
 }
 
 fn can_isolate() -> bool {

@@ -50,7 +50,11 @@ impl Answers {
             }
             (Some(time), Some(rows), _) => {
                 claim(time, Belief::Holds(Content::of(rows)));
-                here.count(if matches!(how, Reading::Sunk) { "sums of sinks" } else { "reads" });
+                here.count(match how {
+                    Reading::Sunk => "sums of sinks",
+                    Reading::Restored => "reads of backups",
+                    _ => "reads",
+                });
                 if VIEWS[index].name == ORDERED && !rows.is_sorted_by(|a, b| a[1].as_i64() >= b[1].as_i64()) {
                     here.violated(Promise::RightAnswer, format!("{view} is out of order"));
                 }

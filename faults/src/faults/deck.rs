@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{Nemesis, brokers, clients, definitions, disks, drives, laggard, networks, operators, processes};
+use super::{Nemesis, backups, brokers, clients, definitions, disks, drives, laggard, networks, operators, processes};
 
 pub(crate) struct Fault {
     pub name: &'static str,
@@ -82,6 +82,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("resize", Needs::Cluster, 1, operators::resize),
     fault("alter-table", Needs::Nothing, 2, definitions::alter_table),
     fault("replace-view", Needs::Nothing, 2, definitions::replace_view),
+    fault("backup", Needs::Nothing, 1, backups::back_up_and_restore),
     fault("overload", Needs::Nothing, 1, clients::overload),
     fault("backlog", Needs::Nothing, 3, clients::upload_backlog),
     fault("stuck-subscriber", Needs::Nothing, 1, clients::stop_reading),

@@ -3,6 +3,7 @@
 //! Invariant: they stay within what `docs/faults.md` says is survived. Above all, a second disk is harmed only once
 //! the node that had the first says that it has caught up.
 
+mod backups;
 mod brokers;
 mod clients;
 mod deck;

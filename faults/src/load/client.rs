@@ -47,16 +47,21 @@ impl Client {
     }
 
     pub(super) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.shared.credentials.token.iter().fold(self.anonymous_request(method, path), RequestBuilder::bearer_auth)
+        self.with_token(self.anonymous_request(method, path))
     }
 
     pub(super) fn anonymous_request(&self, method: Method, path: &str) -> RequestBuilder {
-        let scheme = if self.shared.credentials.is_encrypted { "https" } else { "http" };
-        self.http.request(method, format!("{scheme}://{}{path}", self.shared.gateways[self.gateway]))
+        self.http.request(method, self.url(&self.shared.gateways[self.gateway], path))
     }
 
     pub(crate) async fn get(&mut self, path: &str) -> Exchange {
         self.call(self.request(Method::GET, path), self.time_limit()).await
+    }
+
+    /// Asks another engine than the one under load.
+    pub(super) async fn get_from(&mut self, address: &str, path: &str) -> Exchange {
+        let exchange = self.call(self.with_token(self.http.get(self.url(address, path))), self.time_limit()).await;
+        Exchange { gateway: address.to_owned(), ..exchange }
     }
 
     pub(crate) async fn sql(&mut self, script: &str) -> Exchange {
@@ -97,6 +102,14 @@ impl Client {
     /// The same for a step towards an answer, which doesn't yet show that the engine is prompt again.
     pub(super) async fn if_in_time<T>(&mut self, step: impl Future<Output = T>) -> Option<T> {
         timeout(self.time_limit(), step).await.inspect_err(|_| self.timeouts += 1).ok()
+    }
+
+    fn url(&self, address: &str, path: &str) -> String {
+        format!("{}://{address}{path}", if self.shared.credentials.is_encrypted { "https" } else { "http" })
+    }
+
+    fn with_token(&self, request: RequestBuilder) -> RequestBuilder {
+        self.shared.credentials.token.iter().fold(request, RequestBuilder::bearer_auth)
     }
 
     pub(super) fn begin(&self) -> Exchange {

@@ -29,7 +29,7 @@ pub(crate) use self::client::Client;
 pub(crate) use self::credentials::Credentials;
 pub(crate) use self::stream::Stream;
 use self::subscriber::Habit;
-use crate::record::{Event, Manner, Millis, Protocol, Reading, Recorder, Violation, clock};
+use crate::record::{Event, Line, Manner, Millis, Protocol, Reading, Recorder, Violation, clock};
 use crate::schema::Table;
 use crate::{PATIENCE, stalled, wait_until};
 
@@ -147,6 +147,12 @@ impl Load {
     pub(crate) fn await_every_gateway(&self, when: &str) -> Result<(), Violation> {
         let read = async |mut client| reader::read_from_each_gateway(&mut client, "tills", Reading::Latest).await;
         self.within_patience(&format!("every gateway to answer {when}"), read)
+    }
+
+    /// Reads from the engine at `address`, which was restored from a backup that began after that line of the record.
+    pub(crate) fn read_restored(&self, address: &str, time: Millis, began_after: Line) -> Result<(), Violation> {
+        let read = async |client| reader::read_restored(client, address, time, began_after).await;
+        self.within_patience("a restored engine to answer", read)
     }
 
     /// Offers three times what the engine has just been seen to take, and waits until it has taken it all.

@@ -2,7 +2,7 @@
 
 use super::postgres::Session;
 use super::{Client, nap};
-use crate::record::{Event, Reading};
+use crate::record::{Event, Exchange, Line, Millis, Reading};
 use crate::schema::{STANDING, VIEWS, View};
 
 pub(super) async fn read(mut client: Client) {
@@ -29,6 +29,20 @@ pub(super) async fn read_by_postgres(mut client: Client) {
             client.move_on();
         }
         nap(client.rng.u64(..100)).await;
+    }
+}
+
+/// Such views must stand as they did at the backup's time, which is recorded in place of the answer's own.
+pub(super) async fn read_restored(mut client: Client, address: &str, time: Millis, began_after: Line) {
+    for view in STANDING.iter().filter(|view| !view.changes_with_time()) {
+        let mut exchange = loop {
+            match client.get_from(address, &format!("/v1/views/{}", view.name)).await {
+                exchange if exchange.is_in_doubt() => nap(50).await,
+                exchange => break Exchange { began_after, ..exchange },
+            }
+        };
+        exchange.body["time"] = time.into();
+        client.shared.record(Event::Read { view: view.name.to_owned(), how: Reading::Restored, exchange });
     }
 }
 
@@ -59,7 +73,7 @@ pub(super) async fn read_once(client: &mut Client, view: &str, how: Reading) -> 
         Reading::AsOf(time) => client.get(&format!("/v1/views/{view}?as_of={time}")).await,
         Reading::Select => client.sql(&format!("SELECT * FROM {view}")).await,
         Reading::Query => client.sql(VIEWS[View::index_of(view)].sql).await,
-        Reading::Sunk => unreachable!("a sink is not asked"),
+        Reading::Sunk | Reading::Restored => unreachable!("those are not asked of a gateway"),
         Reading::Postgres => match Session::open(client).await {
             Some(session) => session.query(client, &format!("SELECT * FROM {view}")).await,
             None => client.begin(),

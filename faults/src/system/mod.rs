@@ -150,6 +150,21 @@ impl System {
         Ok(Stray(command.stdout(log.try_clone()?).stderr(log).spawn()?))
     }
 
+    pub(crate) fn back_up(&self, place: &Path) -> Result<Stray> {
+        let mut backup = self.command("backup.log")?;
+        backup.arg("backup").arg(place).arg("--http").arg(self.gateways.join(","));
+        backup.args(self.is_secure.then(|| format!("--authority={}", self.authority().display())));
+        Ok(Stray(backup.spawn()?))
+    }
+
+    /// Starts a server of its own from a backup, and says where it will listen.
+    pub(crate) fn restore(&self, backup: &str) -> Result<(Stray, String)> {
+        let (data, port) = (self.scratch("restored"), self.base_port + 146);
+        disk::empty(&data)?;
+        let (mut serve, http) = self.serve_command(&data, port)?;
+        Ok((Stray(serve.args(["--restore", backup]).spawn()?), http))
+    }
+
     /// With a bucket the sequencers are the witnesses, and so suffer what is meant for the stores.
     pub(crate) fn with_role(&self, role: &str) -> Vec<usize> {
         let role = if role == "store" && self.bucket.is_some() { "sequencer" } else { role };
@@ -190,14 +205,20 @@ impl System {
             return Ok(());
         }
         self.server.take().map(|mut dead| dead.wait()).transpose()?;
-        let (data, http) = (self.folder.join("serve"), format!("127.0.0.1:{}", self.base_port));
-        let mut serve = self.command("serve.log")?;
-        let pg = format!("127.0.0.1:{}", self.base_port + 1);
-        serve.args(["serve", "--workers", "3", "--http", &http, "--pg", &pg, "--data"]).arg(&data);
-        serve.args(["--memory", &self.memory]).args(self.tls_argument());
+        let data = self.folder.join("serve");
+        let (mut serve, http) = self.serve_command(&data, self.base_port)?;
         let pid = self.server.insert(serve.spawn()?).id();
         (self.nodes, self.gateways) = (vec![Node::server(pid, data)], vec![http]);
         Ok(())
+    }
+
+    /// With the address of its HTTP.
+    fn serve_command(&self, data: &Path, port: u16) -> Result<(Command, String)> {
+        let [http, pg] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+        let mut serve = self.command(data.with_extension("log"))?;
+        serve.args(["serve", "--workers", "3", "--http", &http, "--pg", &pg, "--data"]).arg(data);
+        serve.args(["--memory", &self.memory]).args(self.tls_argument());
+        Ok((serve, http))
     }
 
     fn reread_listing(&mut self) -> Result<()> {
@@ -212,7 +233,7 @@ impl System {
         Ok(command)
     }
 
-    fn command(&self, log: &str) -> Result<Command> {
+    fn command(&self, log: impl AsRef<Path>) -> Result<Command> {
         let log = File::options().create(true).append(true).open(self.folder.join(log))?;
         let mut command = Command::new(&self.binary);
         command.envs(self.shim.environment()).env_remove("DELTAFLOW_TOKEN").stdout(log.try_clone()?).stderr(log);

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Child;
+use std::process::{Child, ExitStatus};
 
 use anyhow::Result;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
@@ -89,6 +89,12 @@ impl Node {
 
 /// A process that ends with its handle.
 pub(crate) struct Stray(pub(super) Child);
+
+impl Stray {
+    pub(crate) fn ending(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().expect("it is our own child")
+    }
+}
 
 impl Drop for Stray {
     fn drop(&mut self) {

@@ -1,0 +1,47 @@
+//! A backup that is taken while a node crashes, and then restored into an engine of its own.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::{ANY_ROLE, Nemesis};
+use crate::record::{Millis, Promise, Violation};
+use crate::system::{Stray, disk};
+use crate::{PATIENCE, stalled, wait_until};
+
+/// All the run's backups go to one place, so each builds on the last, and on what a killed one left.
+pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
+    let (node, place) = (nemesis.victim(ANY_ROLE), nemesis.system.scratch("safe"));
+    if nemesis.rng.bool() {
+        drop(amid_backup(nemesis, &place)?);
+    }
+    let began_after = nemesis.recorder.last_line();
+    let mut backup = amid_backup(nemesis, &place)?;
+    nemesis.crash(&[node])?;
+    if !nemesis.is_cluster() {
+        nemesis.recover()?;
+        backup = nemesis.system.back_up(&place)?;
+    }
+    ensure!(wait_until(PATIENCE, || backup.ending().is_some()), stalled("a backup to end"));
+    let what = "a backup failed for the loss of one node; see backup.log".to_owned();
+    ensure!(backup.ending().is_some_and(|it| it.success()), Violation { promise: Promise::Progress, what });
+
+    let times = fs::read_dir(place.join("backups"))?.flatten().filter_map(|entry| time_in(entry.file_name().to_str()?));
+    let time = times.max().unwrap_or(0);
+    let (_restored, address) = nemesis.system.restore(&format!("{}@{time}", place.display()))?;
+    Ok(nemesis.load.read_restored(&address, time, began_after)?)
+}
+
+/// Mostly returns as it writes its first file, and else while it is still waiting for a fold.
+fn amid_backup(nemesis: &mut Nemesis, place: &Path) -> Result<Stray> {
+    let (files, mut backup) = (disk::files(place).len(), nemesis.system.back_up(place)?);
+    let limit = if nemesis.rng.u8(..4) == 0 { Duration::from_millis(200) } else { PATIENCE };
+    wait_until(limit, || disk::files(place).len() > files || backup.ending().is_some());
+    Ok(backup)
+}
+
+fn time_in(name: &str) -> Option<Millis> {
+    name.split(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok()
+}
