@@ -11,8 +11,8 @@ use itertools::Itertools;
 use crate::family::Template;
 use crate::prepare::prepare;
 use crate::{
-    Catalog, Cut, Edge, Edit, Fold, Framed, Framing, Graph, Item, JoinKind, Node, NodeId, Planner, Ranking, Relation,
-    Route, Selection, View, ViewPlan, choose_plans,
+    Catalog, Cut, Edge, Edit, Fold, Framed, Framing, Graph, Item, JoinKind, Losers, Node, NodeId, Planner, Ranking,
+    Relation, Route, Selection, View, ViewPlan, choose_plans,
 };
 
 /// More views than this are counted rather than named.
@@ -154,7 +154,11 @@ impl fmt::Display for Node {
             }
             Self::Top { input, top } => {
                 write!(f, "Top {} {}{}", top.limit, window(&top.group, &top.order, top.ranking), route(&input.route))?;
-                f.write_str(if top.keeps_losers { "" } else { ", forgetting losers" })
+                match top.losers {
+                    Losers::Forgotten => f.write_str(", forgetting losers"),
+                    Losers::Outlasting(expiry) => write!(f, ", keeping losers that outlast by #{}", expiry.column),
+                    Losers::Kept => Ok(()),
+                }
             }
             Self::Window { input, framing: Framing { group, order, calls } } => {
                 let (calls, window) = (calls.iter().map(framed).join(", "), window(group, order, Ranking::RowNumber));

@@ -10,7 +10,7 @@ use deltaflow_scalar::{Expr, Map};
 
 use crate::clock::offset_from_column;
 use crate::exprs::{as_column, selectivity};
-use crate::{Graph, Home, Input, JoinKind, Node, NodeId, Ranking, Route, Top};
+use crate::{Expiry, Graph, Home, Input, JoinKind, Node, NodeId, Ranking, Route, Top};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Facts {
@@ -21,7 +21,7 @@ pub(crate) struct Facts {
     pub(crate) keys: Vec<BTreeSet<usize>>,
     pub(crate) nullable: Vec<bool>,
     pub(crate) expiry: Option<Expiry>,
-    /// Whether rows leave by `expiry` alone, and so never if there is none.
+    /// Whether rows leave only at their `expiry`, and so never if there is none.
     pub(crate) only_expires: bool,
     /// Whether every worker can afford a copy.
     pub(crate) small: bool,
@@ -36,13 +36,6 @@ pub(crate) enum Placement {
     Anywhere,
     /// Copied to every worker where the other side of a join may need it.
     Everywhere,
-}
-
-/// No row is left once `now()` reaches its `column` plus `retention`.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Expiry {
-    pub(crate) column: usize,
-    pub(crate) retention: Duration,
 }
 
 /// The most rows of a `LIMIT` that count as small.

@@ -31,6 +31,7 @@ mod prepare;
 mod readers;
 mod relation;
 mod route;
+mod top;
 
 pub use access::{ADMIN, Access, AccessEdit, Limits, MONITOR, Privilege, Role, Token, Verifier};
 pub use aggregate::{Aggregate, AggregateFunction};
@@ -40,7 +41,8 @@ pub use connector::{Brokers, Connector, ConnectorId, ConnectorKind, Envelope, Fl
 pub use cut::{Cut, Place, Tier};
 pub use explain::explain;
 pub use frames::{Edge, Fold, Framed, Framing};
-pub use node::{Graph, Input, JoinKind, Node, NodeId, Ranking, Recursion, Selection, Top, ViewPlan};
+pub use node::{Graph, Input, JoinKind, Node, NodeId, Recursion, Selection, ViewPlan};
 pub use planner::{Migration, Planner};
 pub use relation::{JoinType, Operator, Relation, Window};
 pub use route::{Among, Home, Route};
+pub use top::{Expiry, Losers, Ranking, Top};

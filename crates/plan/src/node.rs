@@ -15,9 +15,7 @@ use deltaflow_model::{Layout, SortKey, Table, Value};
 use deltaflow_scalar::{Expr, Map};
 use serde::{Deserialize, Serialize};
 
-use crate::Framing;
-
-use crate::{Home, Route, Tier};
+use crate::{Framing, Home, Ranking, Route, Tier, Top};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Node {
@@ -97,29 +95,6 @@ pub enum JoinKind {
     Semi,
     /// The left rows that have none. The right side has at most one row for each key.
     Anti,
-}
-
-/// Keeps the rows whose place in their group is at most `limit`, which is positive.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Top {
-    pub group: Vec<usize>,
-    pub order: Vec<SortKey>,
-    pub limit: u64,
-    pub ranking: Ranking,
-    /// Whether a row that has lost may ever win again, so that losers must be kept. Not so if rows never leave, or
-    /// leave worst first, or come from such a `Top` on each worker.
-    pub keeps_losers: bool,
-}
-
-/// How rows that tie under an order are placed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Ranking {
-    /// 1, 2, 3: ties are broken by the other columns, from left to right.
-    RowNumber,
-    /// 1, 1, 3.
-    Rank,
-    /// 1, 1, 2.
-    DenseRank,
 }
 
 /// Where a view's rows and errors come from.

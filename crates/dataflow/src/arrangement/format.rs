@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use deltaflow_model::{Chunk, Column, Diff, Layout, Packed, RowOrder, SortKey, Value};
 
+use super::contenders::Contenders;
 use super::rank::{Rank, ranks};
 use super::sort::{Order, sort};
 
@@ -22,6 +23,8 @@ pub(crate) struct Format {
     pub(crate) order: Vec<SortKey>,
     /// Whether the key is a commit time, and a row may be forgotten once that has passed.
     pub(super) is_schedule: bool,
+    /// If rows are kept only while they may come first.
+    pub(crate) contenders: Option<Contenders>,
     /// Whether, after each insertion, no key has more than one row.
     pub(super) is_unique: bool,
     /// How many runs are merged at once, where few rows cancel. Each run makes every lookup slower.
@@ -50,7 +53,15 @@ impl Format {
     pub(crate) fn new(layouts: &[Layout], key: &[usize], order: &[SortKey]) -> Self {
         let leading: Vec<_> = key.iter().map(|&column| SortKey::ascending(column)).chain(order.to_vec()).collect();
         let order = SortKey::total(&leading, layouts.len());
-        Self { layouts: layouts.to_vec(), key: key.to_vec(), order, is_schedule: false, is_unique: false, fan_in: 4 }
+        Self {
+            layouts: layouts.to_vec(),
+            key: key.to_vec(),
+            order,
+            is_schedule: false,
+            contenders: None,
+            is_unique: false,
+            fan_in: 4,
+        }
     }
 
     /// For an arrangement that never has two rows under one key.
@@ -61,6 +72,10 @@ impl Format {
     /// For an arrangement in which few keys are looked up, compared with the rows that go in.
     pub(crate) fn seldom_read(self) -> Self {
         Self { fan_in: 8, ..self }
+    }
+
+    pub(crate) fn only(self, contenders: Contenders) -> Self {
+        Self { contenders: Some(contenders), ..self }
     }
 
     /// For rows of these `layouts`, each followed by the commit time at which it is due.

@@ -20,6 +20,7 @@ pub(super) struct Merge {
     pub(super) rows: usize,
     pub(super) memory: Arc<Memory>,
     format: Arc<Format>,
+    since: CommitTime,
     progress: Mutex<Progress>,
     is_done: AtomicBool,
 }
@@ -30,13 +31,15 @@ struct Progress {
 }
 
 impl Merge {
-    /// Of `runs`, oldest first. A schedule's changes that were due before `since` are left out.
+    /// Of `runs`, oldest first. A schedule's changes that were due before `since` are left out, and so are
+    /// contenders that can no longer win.
     pub(super) fn new(format: &Arc<Format>, runs: &[Arc<Run>], since: CommitTime) -> Self {
         let unmerged = Cursor::new(format, runs, |run| forgotten_rows(format, run, since)..run.len());
         Self {
             rows: runs.iter().map(|run| run.len()).sum(),
             memory: Arc::clone(runs[0].memory()),
             format: Arc::clone(format),
+            since,
             progress: Mutex::new(Progress { unmerged, merged: Run::new(runs[0].memory()) }),
             is_done: false.into(),
         }
@@ -47,6 +50,9 @@ impl Merge {
         let Progress { unmerged, merged } = &mut *self.progress();
         if unmerged.is_done() {
             self.is_done.store(true, Ordering::Relaxed);
+        } else if let Some(contenders) = self.format.contenders {
+            let rows = self.format.sort(&unmerged.next().expect("some rows are left"));
+            merged.push_rows(&self.format, &contenders.thin(&self.format, rows, self.since));
         } else if let Some(page) = unmerged.pass_until_page(4 * PAGE_ROWS) {
             // Rows that arrive nearly in order, as serial numbers and due times do, are taken over page by page.
             merged.push_page(page);

@@ -5,6 +5,7 @@
 
 mod batch;
 mod cache;
+mod contenders;
 mod cursor;
 mod disk;
 mod format;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 use deltaflow_model::{Chunk, CommitTime};
 
 use self::cache::{Cache, Held};
+pub(crate) use self::contenders::Contenders;
 pub(crate) use self::format::{Format, Groups, Picks, Sorted};
 pub(crate) use self::mark::Mark;
 use self::memory::Charge;
@@ -181,7 +183,7 @@ impl Arrangement {
         if self.memory.may_have_spilled() { self.written().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
     }
 
-    /// Lets a schedule be rid of the changes that were due before `time`.
+    /// Lets a schedule be rid of the changes that were due before `time`, and contenders of those that expired before it.
     pub(crate) fn forget_before(&self, time: CommitTime) {
         self.head.borrow_mut().released_before = time;
     }

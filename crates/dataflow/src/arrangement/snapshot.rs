@@ -248,7 +248,7 @@ impl Snapshot {
 }
 
 impl Found {
-    fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
+    pub(crate) fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
         self.gather(&self.rows.positions().filter(|&row| keep(row as usize)).collect_vec())
     }
 

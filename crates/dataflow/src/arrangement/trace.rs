@@ -150,8 +150,8 @@ impl Reader {
     fn hold(&mut self, moment: Moment) {
         self.holds = moment;
         let frontier = Antichain::from_elem(moment);
-        // Only a schedule's merges look at the logical frontier.
-        if self.format.is_schedule {
+        // Only merges that forget by time look at the logical frontier.
+        if self.format.is_schedule || self.format.contenders.is_some() {
             self.agent.set_logical_compaction(frontier.borrow());
         }
         self.agent.set_physical_compaction(frontier.borrow());

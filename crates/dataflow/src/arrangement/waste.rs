@@ -20,11 +20,17 @@ pub(super) fn is_worth_merging(format: &Format, runs: &[Arc<Run>], since: Commit
     // What later runs take back may be in earlier ones than these, unless the oldest here takes little back.
     let oldest = runs.first().map(|oldest| oldest.size()).unwrap_or_default();
     let at_risk = 2 * oldest.rows.saturating_sub(oldest.undone_rows());
-    let dead_rows = (size.undone_rows() - oldest.undone_rows()).min(at_risk)
-        + runs.iter().map(|run| forgotten_rows(format, run, since)).sum::<usize>();
+    let past_rows = |run: &Arc<Run>| match format.contenders {
+        Some(contenders) => contenders.expired_rows(format, run, since),
+        None => forgotten_rows(format, run, since),
+    };
+    let dead_rows =
+        (size.undone_rows() - oldest.undone_rows()).min(at_risk) + runs.iter().map(past_rows).sum::<usize>();
     let affordable_rows = dead_rows * price;
     let is_noticed = dead_rows >= FEWEST_DEAD_ROWS && 4 * affordable_rows >= size.rows;
-    is_noticed && (affordable_rows >= size.rows || affordable_rows >= overlapping_rows(runs, size.rows))
+    let takes_pages_over = format.contenders.is_none();
+    is_noticed
+        && (affordable_rows >= size.rows || takes_pages_over && affordable_rows >= overlapping_rows(runs, size.rows))
 }
 
 /// How many of the first rows of `run` are changes that were due before `since`.

@@ -181,8 +181,10 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
     let fullest = state.last().expect("the node keeps state");
     match graph.node(id) {
         Node::Table(table) => table::content(table, &state[0], now),
-        Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::Top { .. } | Node::List { .. } => {
-            Box::new(fullest.scan())
+        Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::List { .. } => Box::new(fullest.scan()),
+        Node::Top { .. } => {
+            let format = std::sync::Arc::clone(fullest.format());
+            Box::new(fullest.scan().map(move |rows| top::present(&format, rows, now)))
         }
         Node::Number { .. } => Box::new(fullest.scan().map(|rows| rows.project(0..rows.width() - 1))),
         Node::Window { input, .. } => {

@@ -2,9 +2,8 @@
 //!
 //! The input is in the order in which it was sent: a positive diff is an upsert, and a negative one a delete.
 
-use std::time::Duration;
-
-use deltaflow_model::{self as model, Chunk, CommitTime, Diff, EventTime};
+use deltaflow_model::{self as model, Chunk, CommitTime, Diff};
+use deltaflow_plan::Expiry;
 
 use super::schedule::{self, Schedule};
 use super::{Operator, Pace, Pieces, first_input, one};
@@ -14,13 +13,7 @@ pub(super) struct Table {
     table: model::Table,
     /// Not needed if rows leave only by expiring, since `expiries` then holds each of them.
     rows: Option<Arrangement>,
-    expiries: Option<(Retention, Schedule)>,
-}
-
-#[derive(Clone, Copy)]
-struct Retention {
-    event_time: usize,
-    span: Duration,
+    expiries: Option<(Expiry, Schedule)>,
 }
 
 pub(super) fn formats(table: &model::Table) -> Vec<Format> {
@@ -55,11 +48,10 @@ impl Operator for Table {
             Some(rows) if !self.table.append_only => add_and_remove(rows, &sent),
             _ => sent,
         };
-        if let Some((retention, schedule)) = &mut self.expiries {
+        if let Some((expiry, schedule)) = &mut self.expiries {
             // What has expired by now is not there to be replaced, and what comes already expired never is there.
-            let expiries: Vec<CommitTime> = retention.expiries(&changes).collect();
-            changes = changes.filter(|row| expiries[row] > now);
-            schedule.add(now, &changes.negate(), retention.expiries(&changes).map(|time| time.0 as i64).collect());
+            changes = expiry.unexpired(&changes, now);
+            schedule.add(now, &changes.negate(), expiry.of_each(&changes).map(|time| time.0 as i64).collect());
         }
         match &self.rows {
             Some(rows) => one(rows.apply(now, &Chunk::concat(&expired.chain([changes]).collect::<Vec<_>>()))),
@@ -74,9 +66,9 @@ impl Operator for Table {
 
 impl Table {
     pub(super) fn new(table: &model::Table, arrangements: &[Arrangement], now: CommitTime) -> Self {
-        let expiries = table.retention.map(|span| {
-            let event_time = table.event_time.expect("a table with a retention has an event time");
-            (Retention { event_time, span }, Schedule::new(&arrangements[arrangements.len() - 1], now))
+        let expiries = table.retention.map(|retention| {
+            let column = table.event_time.expect("a table with a retention has an event time");
+            (Expiry { column, retention }, Schedule::new(&arrangements[arrangements.len() - 1], now))
         });
         Self { table: table.clone(), rows: (!is_only_a_schedule(table)).then(|| arrangements[0].clone()), expiries }
     }
@@ -96,13 +88,6 @@ impl Operator for Narrow {
 
     fn pace(&self) -> Pace {
         Pace::WholeTimes
-    }
-}
-
-impl Retention {
-    fn expiries(self, rows: &Chunk) -> impl Iterator<Item = CommitTime> {
-        let event_times = rows.column(self.event_time).words().iter();
-        event_times.map(move |&micros| EventTime(micros).saturating_add(self.span).reached_at())
     }
 }
 

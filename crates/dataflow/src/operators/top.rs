@@ -8,11 +8,11 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey};
-use deltaflow_plan::{self as plan, Ranking};
+use deltaflow_plan::{self as plan, Losers, Ranking};
 
 use super::ranking::Places;
 use super::{Operator, Pieces, Preparation, first_input, one};
-use crate::arrangement::{Arrangement, Format, Groups, Mark, Picks, Snapshot};
+use crate::arrangement::{Arrangement, Contenders, Format, Groups, Mark, Picks, Snapshot};
 
 pub(super) struct Top {
     limit: Diff,
@@ -20,22 +20,37 @@ pub(super) struct Top {
     /// How many terms of the arrangements' order decide a row's place. The rest only keep ties in order.
     deciding_terms: usize,
     winners: Arrangement,
-    /// Winners and losers alike, if losers can come to win.
+    /// The winners, and those losers that can come to win, if any can.
     everyone: Option<Arrangement>,
 }
 
 pub(super) fn formats(layouts: &[Layout], top: &plan::Top) -> Vec<Format> {
     let format = || Format::new(layouts, &top.group, &top.order);
     let winners = if top.limit == 1 && top.ranking == Ranking::RowNumber { format().unique() } else { format() };
-    [winners].into_iter().chain(top.keeps_losers.then(|| format().seldom_read())).collect()
+    match top.losers {
+        Losers::Forgotten => vec![winners],
+        Losers::Outlasting(expiry) => vec![winners, format().only(Contenders { places: top.limit, expiry })],
+        Losers::Kept => vec![winners, format().seldom_read()],
+    }
+}
+
+/// Those of some rows of `everyone` that are still there at `now`.
+pub(super) fn present(everyone: &Format, rows: Chunk, now: CommitTime) -> Chunk {
+    match everyone.contenders {
+        Some(contenders) => contenders.expiry.unexpired(&rows, now),
+        None => rows,
+    }
 }
 
 impl Operator for Top {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let format = self.winners.format();
-        let changes = format.sort(&first_input(&changes));
-        self.everyone.as_ref().inspect(|everyone| everyone.defer(time, changes.rows.clone()));
-        let changes = format.groups(changes);
+        let changes = format.groups(format.sort(&first_input(&changes)));
+        if let Some(everyone) = &self.everyone {
+            let contending = everyone.format().contenders.map(|contenders| contenders.among(&changes, time));
+            everyone.defer(time, contending.map_or_else(|| changes.rows.clone(), |rows| changes.rows.gather(&rows)));
+            everyone.forget_before(time);
+        }
         let old = self.winners.latest().lookup(&changes);
 
         let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
@@ -58,7 +73,7 @@ impl Operator for Top {
         let output = match self.everyone.as_ref().filter(|_| !short.is_empty()) {
             None => format.as_sorted(settled),
             Some(everyone) => {
-                let filled = contest.fill_all(short, &everyone.latest(), &changes);
+                let filled = contest.fill_all(short, &everyone.latest(), &changes, time);
                 format.sort(&Chunk::concat(&[filled, vec![settled]].concat()))
             }
         };
@@ -68,7 +83,7 @@ impl Operator for Top {
 
     /// A row is often replaced by one that differs only in columns that are gone by now. Those two need not be sorted.
     fn preparation(&self) -> Preparation {
-        let cancels = self.everyone.is_some();
+        let cancels = self.everyone.as_ref().is_some_and(|everyone| everyone.format().contenders.is_none());
         Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
     }
 }
@@ -160,7 +175,7 @@ impl<'a> Contest<'a> {
 
     /// The new winners of groups that are `short`. Searching a group costs as much as reading dozens of rows, so where
     /// there are many, the small ones are read whole and all at once.
-    fn fill_all(&self, mut short: Vec<Short>, everyone: &Snapshot, changes: &Groups) -> Vec<Chunk> {
+    fn fill_all(&self, mut short: Vec<Short>, everyone: &Snapshot, changes: &Groups, now: CommitTime) -> Vec<Chunk> {
         const MANY_GROUPS: usize = 4;
         const SMALL_ROWS: usize = 64;
         let keys = |short: &[Short]| changes.select(&short.iter().map(|short| short.group).collect::<Vec<_>>());
@@ -168,19 +183,29 @@ impl<'a> Contest<'a> {
         if short.len() >= MANY_GROUPS {
             let mut sizes = everyone.updates(&keys(&short)).into_iter();
             let small: Vec<_> = short.extract_if(.., |_| sizes.next().is_some_and(|rows| rows <= SMALL_ROWS)).collect();
-            let found = everyone.lookup(&keys(&small));
+            let mut found = everyone.lookup(&keys(&small));
+            if let Some(Contenders { expiry, .. }) = everyone.format().contenders {
+                let times = found.rows.column(expiry.column).words();
+                found = found.filter(|row| expiry.of(times[row]) > now);
+            }
             let (contest, mut winners) = (Contest::new(self.top, &found.rows), Picks::with_capacity(small.len()));
             for rows in found.by_group(small.len()) {
                 contest.settle(0..0, rows, None, &mut winners);
             }
             filled.push(winners.gather(&found.rows));
         }
-        filled.extend(short.into_iter().map(|short| self.fill(short, everyone, changes)));
+        filled.extend(short.into_iter().map(|short| self.fill(short, everyone, changes, now)));
         filled
     }
 
     /// The new winners of one group, found by reading on from its last old one.
-    fn fill(&self, Short { group, winners, changed }: Short, everyone: &Snapshot, changes: &Groups) -> Chunk {
+    fn fill(
+        &self,
+        Short { group, winners, changed }: Short,
+        everyone: &Snapshot,
+        changes: &Groups,
+        now: CommitTime,
+    ) -> Chunk {
         let (format, group, horizon) = (everyone.format(), group as usize, winners.end - 1);
         let ahead = winners.chain(changed).filter(|&row| self.deciding.compare(row, horizon).is_lt());
         let mut known = self.rows.gather(&ahead.map(|row| row as u32).collect::<Vec<_>>());
@@ -189,7 +214,7 @@ impl<'a> Contest<'a> {
         let mut rest = everyone.between(&first, &everyone.mark_of(changes, group));
         let mut appetite = 4;
         loop {
-            let more = rest.next_piece(appetite);
+            let more = rest.next_piece(appetite).map(|rows| present(format, rows, now));
             let exhausted = more.is_none();
             known = format.sort(&Chunk::concat(&[known].into_iter().chain(more).collect::<Vec<_>>())).rows;
 

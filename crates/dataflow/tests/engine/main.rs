@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use deltaflow_dataflow::{Command, Memory, Opening, Report};
 use deltaflow_model::{Chunk, CommitTime, Field, Op, SortKey, Table, TableId, Type, Value, ViewId};
-use deltaflow_plan::{Graph, Input, JoinKind, Node, NodeId, Ranking, Route, Selection, Top, ViewPlan};
+use deltaflow_plan::{Expiry, Graph, Input, JoinKind, Losers, Node, NodeId, Ranking, Route, Selection, Top, ViewPlan};
 use fastrand::Rng;
 
 use self::cell::Cell;
@@ -19,6 +19,7 @@ use self::recompute::{Rows, Tables, recompute};
 
 /// Each table has a group, a small number, an event time and a later time.
 const EVENT_TIME: usize = 2;
+const RETENTION: Duration = Duration::from_millis(900);
 
 fn table(id: u64, key: &[usize], append_only: bool) -> Table {
     let field = |ty| Field { name: String::new(), ty, nullable: true };
@@ -26,7 +27,7 @@ fn table(id: u64, key: &[usize], append_only: bool) -> Table {
         key: key.into(),
         append_only,
         event_time: Some(EVENT_TIME),
-        retention: Some(Duration::from_millis(900)),
+        retention: Some(RETENTION),
         ..Table::new(TableId(id), "", [Type::Text, Type::Int8, Type::TimestampTz, Type::TimestampTz].map(field).into())
     }
 }
@@ -45,14 +46,18 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     for kind in [JoinKind::Inner, JoinKind::Semi, JoinKind::Anti] {
         views.extend([keyed, sums].map(|right| graph.add(Node::Join { left: arranged, right, kind })));
     }
-    for (input, column, keeps_losers) in [(multiset, 1, true), (events, 1, true), (events, EVENT_TIME, false)] {
+    let outlasting = Losers::Outlasting(Expiry { column: EVENT_TIME, retention: RETENTION });
+    let kinds = [(multiset, 1, Losers::Kept), (events, 1, outlasting), (events, EVENT_TIME, Losers::Forgotten)];
+    for (input, column, losers) in kinds {
         for (ranking, limit) in
             [(Ranking::RowNumber, 1), (Ranking::RowNumber, 4), (Ranking::Rank, 3), (Ranking::DenseRank, 2)]
         {
             let (group, order) = (vec![0], vec![SortKey { column, descending: true, nulls_first: true }]);
-            let top = Top { group: group.clone(), order: order.clone(), limit, ranking, keeps_losers };
-            let local = graph.add(Node::Top { input: Input { node: input, route: Route::Stay }, top: top.clone() });
-            let global = graph.add(Node::Top { input: by(local, &[0]), top });
+            let top = |losers| Top { group: group.clone(), order: order.clone(), limit, ranking, losers };
+            let among_winners = if losers == outlasting { Losers::Kept } else { losers };
+            let own = if ranking == Ranking::RowNumber { losers } else { among_winners };
+            let local = graph.add(Node::Top { input: Input { node: input, route: Route::Stay }, top: top(own) });
+            let global = graph.add(Node::Top { input: by(local, &[0]), top: top(among_winners) });
             let input = Input { node: global, route: Route::Stay };
             views.push(graph.add(Node::Number { input, group, order, ranking }));
         }

@@ -98,6 +98,12 @@ impl Rewriting<'_> {
         let mut node = old.with_inputs(|input| self.rewritten[&input]);
         // Each cell cuts its own rows too, so that what it sends doesn't depend on how they lie among its workers.
         let in_each_cell = self.is_second_round(old).then(|| self.new.add(node.clone()));
+        if let Node::Top { top, .. } = &mut node
+            && in_each_cell.is_some()
+            && tier != Tier::Every
+        {
+            *top = top.among_winners();
+        }
         if let Some(input) = node.input_mut().filter(|input| input.route != Route::Stay) {
             let is_here_already = self.new.tier(input.node) == Tier::Every && input.route == Route::All;
             if tier != Tier::Every && !is_here_already {

@@ -64,6 +64,22 @@ impl Lowering<'_> {
         Stream::of(self.add(Node::Temporal { input }), &rows.types())
     }
 
+    /// The same stream. If it is of a sliding window, that now holds the column by which rows leave it, for ranking's sake.
+    pub(super) fn with_window_time(&mut self, rows: &Stream) -> Stream {
+        let &Node::Temporal { input } = self.graph.node(rows.node) else { return rows.clone() };
+        let Node::Map { input, mut map } = self.graph.node(input).clone() else { return rows.clone() };
+        let width = map.project.len() - 2;
+        match offset_from_column(&map.project[width + 1]) {
+            Some((column, _)) if !map.can_fail() && self.facts(rows).expiry.is_none() => {
+                map.project.insert(width, Expr::Column(column, Type::TimestampTz));
+                let input = self.add(Node::Map { input, map });
+                let timed = self.add(Node::Temporal { input });
+                if self.facts[&timed].only_expires { rows.on(timed) } else { rows.clone() }
+            }
+            _ => rows.clone(),
+        }
+    }
+
     fn apply_by_clock(&mut self, rows: Stream, request: &Map) -> Stream {
         let needed = Needed::new(columns_read(request));
         let rows = self.settle(&rows.select(needed.0.iter().copied()));

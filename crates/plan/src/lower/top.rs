@@ -11,7 +11,7 @@ use super::{Lowering, Needed, Stream, columns_read, take_filters};
 use crate::exprs::{as_column, intern};
 use crate::facts::Facts;
 use crate::prepare::upper_bound;
-use crate::{Framed, Framing, Input, Node, Operator, Ranking, Relation, Route, Top, Window};
+use crate::{Expiry, Framed, Framing, Input, Losers, Node, Operator, Ranking, Relation, Route, Top, Window};
 
 impl Lowering<'_> {
     pub(super) fn lower_top(
@@ -94,13 +94,30 @@ impl Lowering<'_> {
         if self.is_unique_on(rows, &window.group.iter().map(|&column| rows.column(column)).collect::<Vec<_>>()) {
             return rows.clone();
         }
-        let (rows, mut input, Window { group, order, ranking }) = self.gather_ranked(rows, window);
-        let keeps_losers = losers_may_win(self.facts(&rows), &order);
-        let top = Top { group, order, limit, ranking, keeps_losers };
+        let (width, rows) = (rows.width(), self.with_window_time(rows));
+        let (rows, window) = self.with_expiry(&rows, window);
+        let (rows, mut input, Window { group, order, ranking }) = self.gather_ranked(&rows, &window);
+        let losers = losers(self.facts(&rows), &order, ranking);
+        let mut top = Top { group, order, limit, ranking, losers };
         if matches!(input.route, Route::Hash(_)) && !self.facts(&rows).small {
             input.node = self.add(Node::Top { input: Input { route: Route::Stay, ..input }, top: top.clone() });
+            top = top.among_winners();
         }
-        rows.on(self.add(Node::Top { input, top }))
+        rows.on(self.add(Node::Top { input, top })).select(0..width)
+    }
+
+    /// If the rows leave only by expiring, but don't say when: the same with that as a last column, and a last term.
+    fn with_expiry(&self, rows: &Stream, window: &Window) -> (Stream, Window) {
+        let (facts, mut rows, mut window) = (self.facts(rows), rows.clone(), window.clone());
+        if let Some(Expiry { column, .. }) = facts.expiry.filter(|_| facts.only_expires)
+            && window.ranking == Ranking::RowNumber
+            && !rows.map.project.iter().any(|expr| as_column(expr) == Some(column))
+        {
+            window.order = SortKey::total(&window.order, rows.width());
+            window.order.push(SortKey { column: rows.width(), descending: true, nulls_first: true });
+            rows.map.project.push(Expr::Column(column, Type::TimestampTz));
+        }
+        (rows, window)
     }
 
     fn number(&mut self, rows: &Stream, window: &Window) -> Stream {
@@ -118,10 +135,16 @@ impl Lowering<'_> {
     }
 }
 
-/// They cannot if rows never leave, or leave in the order in which they are ranked, worst first.
-fn losers_may_win(facts: &Facts, order: &[SortKey]) -> bool {
-    let is_newest_first = |column| order.first().is_some_and(|key| key.column == column && key.descending);
-    !(facts.only_expires && facts.expiry.is_none_or(|expiry| is_newest_first(expiry.column)))
+fn losers(facts: &Facts, order: &[SortKey], ranking: Ranking) -> Losers {
+    match (facts.expiry, order.first()) {
+        _ if !facts.only_expires => Losers::Kept,
+        (None, _) => Losers::Forgotten,
+        // With the newest first, no row outlasts one that beats it. With the oldest first, all do.
+        (Some(expiry), Some(key)) if key.column == expiry.column && key.descending => Losers::Forgotten,
+        (Some(expiry), Some(key)) if key.column == expiry.column => Losers::Kept,
+        (Some(expiry), _) if ranking == Ranking::RowNumber => Losers::Outlasting(expiry),
+        (Some(_), _) => Losers::Kept,
+    }
 }
 
 /// Renumbers the window's columns, and drops those that can no longer tell rows apart.

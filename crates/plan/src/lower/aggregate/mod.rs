@@ -55,6 +55,8 @@ impl Lowering<'_> {
     /// `rows` has the keys, and then the argument of each measure. So has the result, with each measure's value.
     fn reduce(&mut self, rows: &Stream, measures: &[Measure]) -> Stream {
         let width = rows.width() - measures.len();
+        let has_extremes = measures.iter().any(|measure| matches!(measure.kind, Kind::Least | Kind::Greatest));
+        let rows = &if has_extremes { self.with_window_time(rows) } else { rows.clone() };
         // The same grouping is the same node, whatever the order of its keys.
         let mut keys = rows.map.project[..width].to_vec();
         keys.sort();
