@@ -1,9 +1,9 @@
 //! Every type's text and binary form. Whatever is accepted must survive being printed and read again in both.
 
-use deltaflow_model::{Type, Value};
+use deltaflow_model::{Element, Type, Value};
 use deltaflow_scalar::{binary, text};
 
-const TYPES: [Type; 15] = [
+const TYPES: [Type; 19] = [
     Type::Bool,
     Type::Int2,
     Type::Int4,
@@ -19,6 +19,10 @@ const TYPES: [Type; 15] = [
     Type::TimestampTz,
     Type::Interval,
     Type::Jsonb,
+    Type::Array(Element::Text),
+    Type::Array(Element::Float4),
+    Type::Array(Element::TimestampTz),
+    Type::Int2Vector,
 ];
 
 pub(crate) fn text(bytes: &[u8]) {

@@ -168,3 +168,14 @@ TABLE hubs
 ---
 hub integer, code character varying(3), opened date
 (3, c, null)
+
+CREATE TABLE pg_class (n int)
+---
+ERROR:  the name "pg_class" belongs to the system catalog [invalid_definition]
+HINT:   Choose another.
+
+CREATE MATERIALIZED VIEW names AS SELECT relname FROM pg_class
+---
+ERROR:  cannot maintain materialized view "names" incrementally [not_maintainable]
+DETAIL: The catalog and settings are not tables, so the view would not follow them as they change.
+HINT:   Ask in a plain SELECT.

@@ -95,6 +95,7 @@ pub(crate) fn parse_binary(mut bytes: &[u8], ty: Type) -> Option<Result<Value>> 
     for _ in 0..count {
         let element = match usize::try_from(number(&mut bytes)?) {
             Ok(length) => binary::parse(bytes.split_off(..length)?, element_type(ty)),
+            Err(_) if ty == Type::Int2Vector => return None,
             Err(_) => Ok(Value::Null),
         };
         match element {

@@ -148,7 +148,9 @@ impl<'a> Binder<'a> {
     fn session(&self) -> Result<&'a Settings> {
         self.settings.ok_or_else(|| {
             Error::new(Code::NotMaintainable, "a view cannot read the system catalog or a session's settings")
-                .with_detail("They are not in the log's tables, so the view would not follow them as they change.")
+                .with_detail(
+                    "The catalog and settings are not tables, so the view would not follow them as they change.",
+                )
                 .with_hint("Ask in a plain SELECT.")
         })
     }

@@ -19,7 +19,7 @@ pub(crate) use self::connector::connector;
 pub(crate) use self::drop::drop;
 pub(crate) use self::table::create_table;
 pub(crate) use self::view::create_view;
-use crate::{Statement, names};
+use crate::{Statement, names, system};
 
 /// Creates what `item` makes of the name, unless the name is taken.
 fn create(
@@ -30,6 +30,10 @@ fn create(
     item: impl FnOnce(String) -> Result<Item>,
 ) -> Result<Statement> {
     let name = names::relation(name)?;
+    // Queries would read the catalog's, while statements that write would find this one.
+    if system::relation(std::slice::from_ref(&name)).is_some() {
+        return Err(invalid(format!("the name \"{name}\" belongs to the system catalog")).with_hint("Choose another."));
+    }
     let edits = match catalog.get(&name) {
         None => vec![Edit::Create(item(name)?)],
         Some(_) if if_not_exists => Vec::new(),
