@@ -32,18 +32,15 @@ impl Rig {
         last_words.into_iter().for_each(|(from, report)| self.hear(from, report));
 
         let (time, entries) = checkpoint.as_ref().map_or_else(Default::default, |it| (it.position.time, it.entries));
-        if let Some(Checkpoint { position, opened, .. }) = &checkpoint {
-            self.history.retain(|view, _| opened.contains(view) || position.planner.plan(*view).is_none());
-        }
         self.post.restart(twin, place.cell, time);
         self.twins[twin] = Twin::start(place, size, checkpoint, twin, &self.reporter);
         self.journal[entries..].iter().for_each(|entry| self.twins[twin].follow(entry));
     }
 
-    /// A lone cell leaves out the views that are still catching up. Others can't.
+    /// It holds every view, even one that is still catching up.
     pub(super) fn begin_checkpoint(&mut self, twin: usize) {
         self.finish_checkpoint(twin);
-        let opened = self.running.iter().copied().filter(|view| !self.is_whole() || self.history.contains_key(view));
+        let opened = self.running.iter().copied();
         let (opened, position, entries) = (opened.collect_vec(), self.position.clone(), self.journal.len());
         self.twins[twin].send(Command::Checkpoint { views: opened.clone() });
         self.twins[twin].taking =

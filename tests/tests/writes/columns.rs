@@ -1,9 +1,6 @@
 //! Tables that gain columns, in cells that crash and change size, against tables that had them all along.
 
-use std::collections::BTreeMap;
-
-use deltaflow_dataflow::Changes;
-use deltaflow_model::{Chunk, CommitTime, Op};
+use deltaflow_model::{CommitTime, Op};
 use deltaflow_tests::dice::{Dice, seeds};
 use deltaflow_tests::rig::{Batch, Rig, Size};
 use itertools::Itertools;
@@ -59,19 +56,7 @@ fn play(dice: &Dice, seed: u64) {
     }
     let views = plain.catalog().materialized_views().cloned().collect_vec();
     let (expected, actual) = (plain.settle(), altered.settle());
-    for view in views {
-        // A view that a checkpoint left out begins again, later.
-        let (expected, actual) = (&expected[&view.id], &actual[&view.id]);
-        for &time in actual.keys() {
-            assert_eq!(content(actual, time), content(expected, time), "{} at {time}", view.sql);
-        }
-    }
-}
-
-fn content(history: &BTreeMap<CommitTime, Changes>, time: CommitTime) -> Chunk {
-    Chunk::concat(&history.range(..=time).map(|(_, changes)| changes.rows.clone()).collect_vec())
-        .consolidate()
-        .sort(&[])
+    views.iter().for_each(|view| assert_eq!(actual[&view.id], expected[&view.id], "{}", view.sql));
 }
 
 /// Deletes often miss, by just a column that some views don't have.

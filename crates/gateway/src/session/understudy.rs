@@ -106,3 +106,54 @@ fn cast(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
 fn dismissal(views: &[ViewId], catalog: &Catalog) -> Vec<Edit> {
     views.iter().rev().filter_map(|&id| catalog.view(id)).map(|view| Edit::Drop(view.name.clone())).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::CommitTime;
+    use deltaflow_plan::Planner;
+    use deltaflow_sql::Statement;
+
+    use super::*;
+
+    /// The edits of a script, and the draft that they make.
+    fn bind(script: &str, catalog: &Catalog) -> (Vec<Edit>, Catalog) {
+        let (mut all, mut draft) = (Vec::new(), catalog.clone());
+        for statement in deltaflow_sql::parse(script).unwrap() {
+            let Ok(Statement::Define { edits, .. }) = statement.bind(&draft, &[], CommitTime(0)) else { panic!() };
+            edits.iter().for_each(|edit| draft.edit(edit).unwrap());
+            all.extend(edits);
+        }
+        (all, draft)
+    }
+
+    #[test]
+    fn a_replacement_needs_no_node_that_its_understudy_has_not_started() {
+        let busy = |name, hub| {
+            format!(
+                "CREATE OR REPLACE MATERIALIZED VIEW {name} AS SELECT parcel, count(*) FROM scans JOIN parcels USING (parcel) WHERE hub = {hub} GROUP BY 1;"
+            )
+        };
+        let schema = "CREATE TABLE scans (hub int, parcel int); CREATE TABLE parcels (parcel int, weight int);";
+        let reader = "CREATE MATERIALIZED VIEW most AS SELECT max(count) FROM one";
+        let (mut catalog, mut planner) = (Catalog::default(), Planner::default());
+        let mut commit = |catalog: &mut Catalog, edits: Vec<Edit>, mut draft: Catalog| {
+            let edits = [edits, choose_plans(&mut draft)].concat();
+            catalog.apply(&CatalogChange { version: catalog.version(), edits }).unwrap();
+            let running = planner.graph().clone();
+            planner.follow(catalog).graph.iter().filter(|&(node, _)| !running.contains(node)).count()
+        };
+        let (edits, draft) = bind(&[schema, &busy("one", 1), &busy("two", 2), reader].concat(), &catalog);
+        commit(&mut catalog, edits, draft);
+
+        let (edits, draft) = bind(&busy("one", 3), &catalog);
+        let views = cast(&edits, &draft).unwrap();
+        let ids = Vec::from_iter(views.iter().map(|view| view.id));
+        let creations = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view))));
+        assert!(commit(&mut catalog, creations.collect(), draft) > 0);
+
+        let (edits, mut draft) = bind(&busy("one", 3), &catalog);
+        let drops = dismissal(&ids, &draft);
+        drops.iter().for_each(|edit| draft.edit(edit).unwrap());
+        assert_eq!(commit(&mut catalog, [edits, drops].concat(), draft), 0);
+    }
+}

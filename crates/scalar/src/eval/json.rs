@@ -46,7 +46,8 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
             }
             check_growth(json.len().min(new.len()))?;
             let path: Vec<_> = texts(call.reader(1).read(row), call.type_of(1)).collect();
-            normal(&set(json, &path, new, call.optional::<i64>(3, row) != Some(0))?)
+            let created = call.optional::<i64>(3, row) != Some(0);
+            normal(&set(json, if json == "[]" && !created { &[] } else { &path }, new, created)?)
         }),
         Typeof => call.map(json::kind),
         ArrayLength => call.map(|json| match Json::open(json) {

@@ -54,7 +54,8 @@ fn width_bucket(call: &Call<'_>) -> Evaluated {
         let (readers, count) = ([0, 1, 2].map(|argument| call.reader(argument)), call.reader(3).read::<i64>(row));
         let passed = if call.family_of(0) == Family::Float {
             let [value, low, high]: [f64; 3] = readers.map(|reader| reader.read(row));
-            let passed = (count as f64 * (value - low) / (high - low)).floor();
+            let passed =
+                if value == high { count as f64 } else { (count as f64 * (value - low) / (high - low)).floor() };
             (low != high && low.is_finite() && high.is_finite() && !passed.is_nan()).then_some(passed as i64)
         } else {
             let [value, low, high]: [Numeric; 3] = readers.map(|reader| reader.read(row));
