@@ -74,14 +74,22 @@ impl Folder {
     fn open(&self, part: PartId) -> io::Result<OpenPart> {
         let sealed = fs::read(self.path.join(part.name()))?;
         let manifest: Manifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
-        let ids: HashSet<FileId> = manifest.extents().map(|extent| extent.file).collect();
-        let open = |id: FileId| Ok((id, for_pages(File::open(self.path.join(id.name()))?)));
-        let files: HashMap<_, _> = ids.into_iter().map(open).collect::<io::Result<_>>()?;
+        let files = self.open_files(manifest.extents(), Arc::new)?;
+        let leased = self.open_files(manifest.page_extents(), for_pages)?;
         Ok(OpenPart {
             manifest: sealed.into(),
             extents: manifest.extents().map(|&extent| (files[&extent.file].clone(), extent)).collect(),
-            _leases: manifest.page_extents().map(|&extent| self.leases.grant(&files[&extent.file], extent)).collect(),
+            _leases: manifest.page_extents().map(|&extent| self.leases.grant(&leased[&extent.file], extent)).collect(),
         })
+    }
+
+    fn open_files<'a>(
+        &self,
+        extents: impl Iterator<Item = &'a Extent>,
+        prepare: fn(File) -> Arc<File>,
+    ) -> io::Result<HashMap<FileId, Arc<File>>> {
+        let ids: HashSet<FileId> = extents.map(|extent| extent.file).collect();
+        ids.into_iter().map(|id| Ok((id, prepare(File::open(self.path.join(id.name()))?)))).collect()
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, ()> {
@@ -165,7 +173,7 @@ impl DataFile {
     }
 }
 
-/// To read one page, the system should not read its neighbours too.
+/// To read one page, the system should not read its neighbours too, as it should for a whole part.
 fn for_pages(file: File) -> Arc<File> {
     let _ = fadvise(&file, 0, None, Advice::Random);
     Arc::new(file)
