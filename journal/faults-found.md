@@ -95,7 +95,28 @@ Writing the test found a second fault, by reading. Histories were taken after th
 the others no longer reached back to the checkpoint. A cell of a large cluster saved it without them, and after a restart those views
 would never have begun. Now each is taken as it arrives. `crates/cluster/src/cell/checkpoints_tests.rs` has a view lag for an hour.
 
+## A view that is dear to compute holds back everything
+
+**Seen.** `faults run --bin B --shape serve --seed 1 --seconds 1 --faults lagging-view`, on 4421131. The fault was written to check the
+history of a slow view, by giving it a few million pairs that each cost an `md5` of 20 kB. Instead every batch got 429 for 77 s, the
+other views completed only every 2 to 7 s, and in another run a restart took 83 s to be ready. No answer was wrong, but promise 6 says
+that a slow view holds back only those who name it.
+
+**Cause.** A worker's turn at a view was bounded by rows, and took for granted that a row is cheap. Every exploding view that we had tried
+made many cheap rows.
+
+**Fix.** Maps now time their pieces. The fault has since failed whatever waits for half as long as the view does.
+
 ## The suite's own mistakes
+
+**A fair 410.** The first `lagging-view` stopped listening while it waited for other clients, and so came back with a time that the view
+had rightly forgotten. Its subscriber now keeps trying throughout, and someone who didn't write that change checked it.
+
+**Two planted bugs still get past it.** `stale-sequencer` was written for `etcd-is-trusted`, and the logs show that etcd does forget
+what it is meant to. But the bug needs the stale sequencer to find its own tick in etcd, at a place that the witnesses have filled
+otherwise, and then to fold it. Neither cutting it off from the witnesses (10 rounds) nor slowing etcd's answers (9) led to a wrong answer.
+With `segment-is-deleted-too-soon`, 37 rebuilds were right and kept their minute. We guess that the 10 s which the log keeps beyond that minute
+hide the 6 s that the bug takes. The simulation catches both.
 
 **A stall that was a slow exit.** `--shape serve --drives --seed 203 --memory 256MiB` waited two minutes for an acknowledgement after
 `failed-sync`. The server had panicked at once, as it should, but at a load average of 150 its backtrace took 1.7 s to print. The
