@@ -28,6 +28,8 @@ const INLINE: usize = 15;
 const IN_HEAP: u8 = u8::MAX;
 /// A few strings are copied, rather than keep alive a heap that is more than this many times their size.
 const MOST_WASTE: usize = 4;
+/// Most long strings are shorter than this.
+const BLOCK: usize = 96;
 
 impl Strings {
     pub fn with_capacity(strings: usize) -> Self {
@@ -62,7 +64,12 @@ impl Strings {
 
     #[inline]
     pub fn push(&mut self, string: &[u8]) {
-        self.push_joined([string, &[]]);
+        if string.len() <= INLINE {
+            return self.views.push(inline_view([string, &[]]));
+        }
+        let heap = self.heap.with_room_for(string.len(), self.views.len(), self.views.capacity());
+        self.views.push(view_of(heap.len(), string.len()));
+        heap.extend_from_slice(string);
     }
 
     /// Appends the string at `index` in `source`.
@@ -142,15 +149,20 @@ impl Strings {
         self.views.extend(numbers.map(u128::to_be_bytes));
     }
 
-    /// Appends strings that each come in two parts. One that lies where the one before did is not copied again.
-    pub(crate) fn extend_joined<'a>(&mut self, strings: impl Iterator<Item = [&'a [u8]; 2]>) {
-        let mut previous: Option<[&[u8]; 2]> = None;
+    /// Appends strings that each lie in two parts of `source`. One that lies where the last did is not copied again.
+    pub(crate) fn extend_joined(&mut self, source: &[u8], strings: impl Iterator<Item = [Range<usize>; 2]>) {
+        let mut previous = None;
         for parts in strings {
-            match previous.replace(parts) {
-                Some([head, rest]) if std::ptr::eq(head, parts[0]) && std::ptr::eq(rest, parts[1]) => {
-                    self.views.push(self.views[self.len() - 1]);
-                }
-                _ => self.push_joined(parts),
+            let ([head, rest], len) = (parts.clone(), parts[0].len() + parts[1].len());
+            if previous.replace(parts.clone()) == Some(parts) {
+                self.views.push(self.views[self.len() - 1]);
+            } else if len <= INLINE {
+                self.views.push(inline_view([&source[head], &source[rest]]));
+            } else {
+                let heap = self.heap.with_room_for(len + BLOCK, self.views.len(), self.views.capacity());
+                self.views.push(view_of(heap.len(), len));
+                append::<BLOCK>(heap, source, head);
+                append::<{ BLOCK / 3 }>(heap, source, rest);
             }
         }
     }
@@ -165,22 +177,6 @@ impl Strings {
 
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.views) + self.heap.len()
-    }
-
-    #[inline]
-    fn push_joined(&mut self, [head, rest]: [&[u8]; 2]) {
-        let (mut view, len) = (View::default(), head.len() + rest.len());
-        if len <= INLINE {
-            view[..head.len()].copy_from_slice(head);
-            view[head.len()..len].copy_from_slice(rest);
-            view[INLINE] = len as u8;
-        } else {
-            let heap = self.heap.with_room_for(len, self.views.len(), self.views.capacity());
-            view = view_of(heap.len(), len);
-            heap.extend_from_slice(head);
-            heap.extend_from_slice(rest);
-        }
-        self.views.push(view);
     }
 
     /// Makes good the views from `start` on, which point into `source`.
@@ -201,11 +197,11 @@ impl Strings {
                 heap.extend_from_slice(source);
             }
             _ => {
-                let heap = self.heap.with_room_for(bytes, len, capacity);
+                let heap = self.heap.with_room_for(bytes + BLOCK, len, capacity);
                 for view in long {
-                    let string = &source[place(view)];
+                    let string = place(view);
                     *view = view_of(heap.len(), string.len());
-                    heap.extend_from_slice(string);
+                    append::<BLOCK>(heap, source, string);
                 }
             }
         }
@@ -245,6 +241,27 @@ impl Deref for Heap {
             Self::Shared(heap) => heap,
         }
     }
+}
+
+/// Copying a whole block, and taking back the excess, is quicker than a call that must find out how much to copy.
+#[inline]
+fn append<const BYTES: usize>(heap: &mut Vec<u8>, source: &[u8], part: Range<usize>) {
+    match source[part.start..].first_chunk::<BYTES>() {
+        Some(block) if part.len() <= BYTES => {
+            heap.extend_from_slice(block);
+            heap.truncate(heap.len() - BYTES + part.len());
+        }
+        _ => heap.extend_from_slice(&source[part]),
+    }
+}
+
+#[inline]
+fn inline_view([head, rest]: [&[u8]; 2]) -> View {
+    let (mut view, len) = (View::default(), head.len() + rest.len());
+    view[..head.len()].copy_from_slice(head);
+    view[head.len()..len].copy_from_slice(rest);
+    view[INLINE] = len as u8;
+    view
 }
 
 #[inline]

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Strings;
 
@@ -44,24 +45,25 @@ pub(super) fn of_short(strings: &Strings, rows: Range<usize>) -> Option<(Strings
 pub(super) fn of_long(strings: &Strings, rows: Range<usize>) -> (Vec<&[u8]>, Vec<i64>) {
     const TRIAL: usize = 128;
     let (mut list, mut positions) = (Vec::<&[u8]>::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
-    let (mut known, mut lookups) = (HashMap::with_capacity(TRIAL.min(rows.len())), 0);
-    for row in rows.clone() {
-        let mut add = || {
-            list.push(strings.get(row));
-            list.len() as i64 - 1
-        };
-        let position = match positions.last() {
-            Some(&previous) if strings.is_equal(row, strings, row - 1) => previous,
-            _ if lookups >= TRIAL && lookups - known.len() < lookups / LEAST_REPEATS => add(),
+    // For each slot, the last string that hashed to it, and its position. One that is pushed out is just listed again.
+    let mut known = vec![(0, u32::MAX); (2 * rows.len()).next_power_of_two().min(1 << 14)];
+    let (mask, mut lookups, mut found) = (known.len() - 1, 0, 0);
+    for row in rows {
+        let (string, mut position) = (strings.get(row), list.len());
+        match positions.last() {
+            Some(&previous) if strings.is_equal(row, strings, row - 1) => position = previous as usize,
+            _ if lookups >= TRIAL && found < lookups / LEAST_REPEATS => {}
             _ => {
-                lookups += 1;
-                if known.len() == TRIAL {
-                    known.reserve(rows.end - row);
+                let hash = xxh3_64(string);
+                let (tag, earlier) = &mut known[(hash >> 32) as usize & mask];
+                if *tag == hash as u32 && list.get(*earlier as usize) == Some(&string) {
+                    (position, found) = (*earlier as usize, found + 1);
                 }
-                *known.entry(strings.get(row)).or_insert_with(add)
+                (*tag, *earlier, lookups) = (hash as u32, position as u32, lookups + 1);
             }
-        };
-        positions.push(position);
+        }
+        list.extend((position == list.len()).then_some(string));
+        positions.push(position as i64);
     }
     (list, positions)
 }

@@ -3,6 +3,8 @@
 //! Addresses, paths and prefixed identifiers mostly differ in their last few bytes. Any string can still be read on its
 //! own, as two slices.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,19 +48,18 @@ impl Texts {
         self.len
     }
 
-    #[inline]
     pub(super) fn get(&self, index: usize) -> [&[u8]; 2] {
-        self.try_get(index).expect("the list was checked when it was read")
+        self.parts(index).map(|part| &self.bytes[part])
     }
 
     /// Appends the strings at `positions`. Where they must repeat, each is copied only once.
     pub(super) fn unpack(&self, positions: &[i64], into: &mut Strings) {
         if positions.len() > 2 * self.len {
             let mut all = Strings::with_capacity(self.len);
-            all.extend_joined((0..self.len).map(|index| self.get(index)));
+            all.extend_joined(&self.bytes, (0..self.len).map(|index| self.parts(index)));
             into.extend_from(&all.shared(), positions.iter().map(|&position| position as usize));
         } else {
-            into.extend_joined(positions.iter().map(|&position| self.get(position as usize)));
+            into.extend_joined(&self.bytes, positions.iter().map(|&position| self.parts(position as usize)));
         }
     }
 
@@ -68,13 +69,14 @@ impl Texts {
 
     pub(super) fn is_sound(&self) -> bool {
         let is_held = self.len <= self.places.bytes() && self.fields.iter().all(|&f| self.places.holds(self.len, f));
-        is_held && (0..self.len).all(|index| self.try_get(index).is_some())
+        is_held && (0..self.len).flat_map(|index| self.parts(index)).all(|part| self.bytes.get(part).is_some())
     }
 
     #[inline]
-    fn try_get(&self, index: usize) -> Option<[&[u8]; 2]> {
+    fn parts(&self, index: usize) -> [Range<usize>; 2] {
         let number = |field: usize| self.places.get(self.fields[field], index) as usize;
-        Some([self.bytes.get(number(0)..)?.get(..number(1))?, self.bytes.get(number(2)..)?.get(..number(3))?])
+        let part = |start: usize, len| start..start.saturating_add(len);
+        [part(number(0), number(1)), part(number(2), number(3))]
     }
 }
 
