@@ -129,9 +129,9 @@ impl Engine {
                     self.tables.insert(table.id, table.clone());
                 }
                 let graph = self.shared.place.cut.apply(graph, views.iter_mut().map(|(_, plan, _)| plan));
-                let homes =
-                    |saved: BTreeSet<_>| graph.homes().into_iter().filter(move |(node, _)| saved.contains(node));
-                let heirs = self.inherited.take().into_iter().flat_map(homes).collect();
+                let heirs =
+                    |saved: BTreeSet<_>| graph.heirs().into_iter().filter(move |(node, _)| saved.contains(node));
+                let heirs = self.inherited.take().into_iter().flat_map(heirs).collect();
                 vec![Order::Install { graph: Arc::new(graph), tables, views, heirs }; self.workers]
             }
             Command::Drop { tables, views } => {

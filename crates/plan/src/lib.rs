@@ -22,7 +22,7 @@ mod facts;
 mod failures;
 mod family;
 mod frames;
-mod homes;
+mod heirs;
 mod inline;
 mod lower;
 mod node;

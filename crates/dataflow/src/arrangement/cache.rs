@@ -107,7 +107,7 @@ impl Cache {
             [&self.rows, asked].map(|other| RowOrder::by_columns(asked, other, format.key.iter().copied()));
         let (mask, mut added) = (self.table.len() - 1, Vec::<u32>::new());
         let slots = asked.positions().zip(hashes).map(|(row, hash)| {
-            let mut at = home(hash, mask);
+            let mut at = first_slot(hash, mask);
             while let Some(entry) = self.entries.get(self.table[at] as usize) {
                 let slot = self.table[at] as usize;
                 let is_equal = || match slot.checked_sub(known) {
@@ -136,7 +136,7 @@ impl Cache {
             self.table = vec![VACANT; (2 * keys + 1).next_power_of_two()];
             let mask = self.table.len() - 1;
             for (slot, entry) in (0..).zip(&self.entries) {
-                let at = (home(entry.hash, mask)..).find(|at| self.table[at & mask] == VACANT);
+                let at = (first_slot(entry.hash, mask)..).find(|at| self.table[at & mask] == VACANT);
                 self.table[at.expect("the table has room") & mask] = slot;
             }
         }
@@ -144,6 +144,6 @@ impl Cache {
 }
 
 /// By the middle bits, since rows were routed here by the low ones, and may be sorted by the high ones.
-fn home(hash: u64, mask: usize) -> usize {
+fn first_slot(hash: u64, mask: usize) -> usize {
     (hash >> 16) as usize & mask
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder};
 use deltaflow_plan::JoinKind;
 
-use super::{Operator, Pace, Pieces, one};
+use super::{Intake, Operator, Pieces, one};
 use crate::PIECE_ROWS;
 use crate::arrangement::{Format, Found, Groups, Picks, Reader, Snapshot, Sorted};
 
@@ -76,8 +76,8 @@ impl Operator for Join {
         self.read = Read([of(self.left.format(), 0), of(self.right.format(), self.left.format().layouts.len())]);
     }
 
-    fn pace(&self) -> Pace {
-        Pace::WholeTimes
+    fn intake(&self) -> Intake {
+        Intake::WholeTimes
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {

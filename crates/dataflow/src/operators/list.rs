@@ -2,7 +2,7 @@
 
 use deltaflow_model::{Chunk, Column, CommitTime, Layout, Value};
 
-use super::{Operator, Pace, Pieces, first_input, one};
+use super::{Intake, Operator, Pieces, first_input, one};
 use crate::arrangement::{Arrangement, Format};
 
 pub(super) struct List {
@@ -33,7 +33,7 @@ impl Operator for List {
         one(self.lists.apply(time, &Chunk::concat(&[old.negate(), Chunk::new(columns, vec![1; firsts.len()])])))
     }
 
-    fn pace(&self) -> Pace {
-        Pace::WholeTimes
+    fn intake(&self) -> Intake {
+        Intake::WholeTimes
     }
 }

@@ -43,8 +43,8 @@ pub(crate) trait Operator {
     /// No more steps will come before `frontier`.
     fn advance_to(&mut self, _frontier: CommitTime) {}
 
-    fn pace(&self) -> Pace {
-        Pace::InParts
+    fn intake(&self) -> Intake {
+        Intake::InParts
     }
 
     /// Whether, despite what [`step`](Self::step) says, its state is only up to date once the output has been read.
@@ -61,7 +61,7 @@ pub(crate) trait Operator {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Pace {
+pub(crate) enum Intake {
     /// Any part of any time's changes will do.
     AsItComes,
     /// Times in order, each in as many steps as its size calls for. Retractions come after the additions that they undo.

@@ -17,7 +17,7 @@ use deltaflow_plan as plan;
 use deltaflow_scalar::{Expr, Map};
 
 use super::join::{Read, Side, by_key, pair_up};
-use super::{Operator, Pace, Pieces, first_input, rowwise};
+use super::{Intake, Operator, Pieces, first_input, rowwise};
 use crate::arrangement::{Arrangement, Format, Picks, Snapshot};
 
 /// Beyond either of these a recursion is taken to be endless, which is an error in its rows.
@@ -94,8 +94,8 @@ impl Operator for Recursion {
         Box::new(Descent { recursion: self.clone(), time, pairs, unsettled: [(0, vec![seeds])].into() })
     }
 
-    fn pace(&self) -> Pace {
-        Pace::WholeTimes
+    fn intake(&self) -> Intake {
+        Intake::WholeTimes
     }
 
     fn works_as_it_is_read(&self) -> bool {

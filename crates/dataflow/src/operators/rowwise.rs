@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings};
 use deltaflow_plan::Node;
 
-use super::{Operator, Pace, Pieces};
+use super::{Intake, Operator, Pieces};
 
 const PIECE_TAKES: Duration = Duration::from_millis(2);
 const FIRST_PIECE_ROWS: usize = 64;
@@ -47,8 +47,8 @@ impl Operator for Rowwise {
         self.clone().pieces(changes.into_iter().flatten())
     }
 
-    fn pace(&self) -> Pace {
-        Pace::AsItComes
+    fn intake(&self) -> Intake {
+        Intake::AsItComes
     }
 }
 

@@ -2,7 +2,7 @@
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use super::{Operator, Pace, Pieces};
+use super::{Intake, Operator, Pieces};
 use crate::PIECE_ROWS;
 
 /// Knows which column to count up to.
@@ -14,8 +14,8 @@ impl Operator for Series {
         Box::new(changes.into_iter().flatten().flat_map(move |rows| expand(rows, count)))
     }
 
-    fn pace(&self) -> Pace {
-        Pace::AsItComes
+    fn intake(&self) -> Intake {
+        Intake::AsItComes
     }
 }
 

@@ -6,7 +6,7 @@ use deltaflow_model::{self as model, Chunk, CommitTime, Diff};
 use deltaflow_plan::Expiry;
 
 use super::schedule::{self, Schedule};
-use super::{Operator, Pace, Pieces, first_input, one};
+use super::{Intake, Operator, Pieces, first_input, one};
 use crate::arrangement::{Arrangement, Format, Picks, Snapshot};
 
 pub(super) struct Table {
@@ -59,8 +59,8 @@ impl Operator for Table {
         }
     }
 
-    fn pace(&self) -> Pace {
-        Pace::WholeTimes
+    fn intake(&self) -> Intake {
+        Intake::WholeTimes
     }
 }
 
@@ -86,8 +86,8 @@ impl Operator for Narrow {
         one(Chunk::concat(&[true, false].map(|deletes| rows.filter(|row| (rows.diffs()[row] < 0) == deletes))))
     }
 
-    fn pace(&self) -> Pace {
-        Pace::WholeTimes
+    fn intake(&self) -> Intake {
+        Intake::WholeTimes
     }
 }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Outlet;
 use super::switchboard::{ExchangeId, Outbox};
 use crate::PIECE_ROWS;
-use crate::operators::{Operator, Pace, Pieces, Preparation};
+use crate::operators::{Intake, Operator, Pieces, Preparation};
 
 /// One worker's rows, among all that were sent at once. Within a process they are not copied until they arrive.
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,8 +57,8 @@ impl Operator for Sender {
         self.outbox.borrow_mut().advance(self.id, frontier);
     }
 
-    fn pace(&self) -> Pace {
-        Pace::AsItComes
+    fn intake(&self) -> Intake {
+        Intake::AsItComes
     }
 }
 

@@ -12,7 +12,7 @@ use deltaflow_model::{Chunk, CommitTime};
 
 use super::waiting::Waiting;
 use super::{Meter, Outlet, Subscription};
-use crate::operators::{Operator, Pace, Pieces, Preparation};
+use crate::operators::{Intake, Operator, Pieces, Preparation};
 
 const SLICE: Duration = Duration::from_millis(2);
 const FEW_ROWS: usize = 512;
@@ -148,12 +148,12 @@ impl Harness {
             return false;
         };
         let (time, waiting) = (*earliest.key(), earliest.get_mut());
-        let changes = match self.operator.pace() {
-            Pace::AsItComes => Some(waiting.take_all()),
+        let changes = match self.operator.intake() {
+            Intake::AsItComes => Some(waiting.take_all()),
             // Content has no order to keep, and may be a whole table.
-            Pace::WholeTimes if time == self.opening => waiting.take_part(time < frontier),
-            Pace::InParts if time <= frontier => waiting.take_part(time < frontier),
-            Pace::InParts | Pace::WholeTimes => (time < frontier).then(|| waiting.take_all()),
+            Intake::WholeTimes if time == self.opening => waiting.take_part(time < frontier),
+            Intake::InParts if time <= frontier => waiting.take_part(time < frontier),
+            Intake::InParts | Intake::WholeTimes => (time < frontier).then(|| waiting.take_all()),
         };
         let Some(changes) = changes else { return false };
         if waiting.is_empty() {

@@ -40,8 +40,8 @@ impl Worker {
         self.heritage = None;
     }
 
-    /// `opening` says what is first sent between cells. A node with a `home` inherits its state.
-    fn add_node(&mut self, node: &Node, opening: Opening, home: Option<Route>) {
+    /// `opening` says what is first sent between cells. A node with a `legacy` inherits its state by that route.
+    fn add_node(&mut self, node: &Node, opening: Opening, legacy: Option<Route>) {
         let (id, now) = (self.graph.add(node.clone()), self.now);
         let runs_here = self.place.is_in(self.graph.tier(id));
         if !runs_here && self.graph.crossing(id).is_none() {
@@ -49,7 +49,7 @@ impl Worker {
         }
         let formats = operators::formats(&self.graph, id);
         let is_empty =
-            !formats.is_empty() && home.is_none() && !self.restored.contains_key(&TraceId { node: id, index: 0 });
+            !formats.is_empty() && legacy.is_none() && !self.restored.contains_key(&TraceId { node: id, index: 0 });
         let restore = |(index, format)| {
             let runs = self.restored.remove(&TraceId { node: id, index }).unwrap_or_default();
             Arrangement::new(format, &self.memory, now, runs)
@@ -73,7 +73,7 @@ impl Worker {
                 self.connect(inputs, route, &*operator, &meter)
             }
         };
-        inlets.extend(home.map(|route| self.inherit(id, route, &meter)));
+        inlets.extend(legacy.map(|route| self.inherit(id, route, &meter)));
         let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
         self.nodes.insert(id, Installed { running, arrangements, opening: now });
         if matches!(node, Node::Table(_)) && self.feed_table(id, sent) {

@@ -9,7 +9,7 @@ use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
 use foldhash::HashMap;
 
 use crate::collector::{Event, Purpose, SinkId};
-use crate::operators::{Operator, Pace, Pieces};
+use crate::operators::{Intake, Operator, Pieces};
 use crate::wiring::{Agenda, Harness, Inlet, Running};
 
 /// Serves all the views that select from one node, however many they are.
@@ -78,8 +78,8 @@ impl Operator for Forward {
         self.events.borrow_mut().push(Event::Advanced { sink: self.id, worker: self.worker, frontier });
     }
 
-    fn pace(&self) -> Pace {
-        Pace::AsItComes
+    fn intake(&self) -> Intake {
+        Intake::AsItComes
     }
 }
 

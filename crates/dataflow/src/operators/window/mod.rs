@@ -19,7 +19,7 @@ use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
 use deltaflow_plan::{Edge, Fold, Framed, Framing};
 
 use self::stretch::Stretch;
-use super::{Operator, Pace, Pieces, first_input, one};
+use super::{Intake, Operator, Pieces, first_input, one};
 use crate::arrangement::{Arrangement, Format, Groups, Mark, Snapshot};
 
 /// Reading a stretch costs about as much as computing this many rows along with others.
@@ -68,8 +68,8 @@ impl Operator for Window {
     }
 
     /// In parts, each part would send on a running total that the next takes back.
-    fn pace(&self) -> Pace {
-        Pace::WholeTimes
+    fn intake(&self) -> Intake {
+        Intake::WholeTimes
     }
 }
 

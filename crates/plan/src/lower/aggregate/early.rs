@@ -87,7 +87,7 @@ impl Lowering<'_> {
         let part = &block.parts[step.left];
         let mut pending = block.pending.clone();
         let arguments = pending.project.split_off(pending.project.len() - measures.len());
-        let pays = self.leaves_home(block, step) && !self.facts(&part.rows).small;
+        let pays = self.must_move(block, step) && !self.facts(&part.rows).small;
         if !pays || !arguments.iter().all(|argument| can_compute(part, argument)) {
             return false;
         }

@@ -144,16 +144,16 @@ impl Lowering<'_> {
 
 /// Gathers the measures that one node can keep: all plain sums, or all those of one `DISTINCT` argument.
 fn partition(measures: &[Measure], arguments: &[Expr]) -> Vec<Vec<usize>> {
-    let (mut homes, mut members) = (Vec::new(), Vec::new());
+    let (mut keepers, mut members) = (Vec::new(), Vec::new());
     for (at, measure) in measures.iter().enumerate() {
-        let home = match (measure.kind, &measure.distinct) {
+        let keeper = match (measure.kind, &measure.distinct) {
             (_, Some(_)) => (None, Some(&arguments[at])),
             (Kind::Sum, None) => (Some(Kind::Sum), None),
             (kind, None) => (Some(kind), Some(&arguments[at])),
         };
-        let home = intern(&mut homes, home);
-        members.resize(homes.len(), Vec::new());
-        members[home].push(at);
+        let keeper = intern(&mut keepers, keeper);
+        members.resize(keepers.len(), Vec::new());
+        members[keeper].push(at);
     }
     members
 }

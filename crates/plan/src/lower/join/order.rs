@@ -37,7 +37,7 @@ enum Kind {
 #[derive(PartialEq, PartialOrd)]
 struct Rank {
     kind: Kind,
-    leaves_home: bool,
+    must_move: bool,
     rate: f64,
     /// For a choice that does not depend on the order in which the tables were named.
     nodes: [NodeId; 2],
@@ -63,7 +63,7 @@ impl Lowering<'_> {
     }
 
     /// Whether the left side of the step must be stored under a key that says nothing of where its rows are.
-    pub(in crate::lower) fn leaves_home(&self, block: &Block, step: &Step) -> bool {
+    pub(in crate::lower) fn must_move(&self, block: &Block, step: &Step) -> bool {
         let rows = &block.parts[step.left].rows;
         !self.facts(rows).is_placed_within(&rows.node_columns(&step.left_key()))
     }
@@ -94,7 +94,7 @@ impl Lowering<'_> {
             _ => self.filtered_rate(left) * self.filtered_rate(right),
         };
         let (nodes, left_key) = ([left.rows.node, right.rows.node], left.rows.node_columns(&step.left_key()));
-        Rank { kind, leaves_home: self.leaves_home(block, step), rate, nodes, left_key }
+        Rank { kind, must_move: self.must_move(block, step), rate, nodes, left_key }
     }
 
     fn filtered_rate(&self, part: &Part) -> f64 {

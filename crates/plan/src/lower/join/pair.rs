@@ -96,9 +96,9 @@ impl Lowering<'_> {
                 .filter(|key| is_within(key, unique))
                 .map(|key| (key.left.clone(), key.right.clone()))
                 .unzip();
-            let is_at_home = self.facts(left).is_placed_within(&left.node_columns(&left_key));
+            let is_in_place = self.facts(left).is_placed_within(&left.node_columns(&left_key));
             self.is_unique_on(right, &right_key)
-                && (is_at_home || matches!(self.graph.node(right.node), Node::Table(_)))
+                && (is_in_place || matches!(self.graph.node(right.node), Node::Table(_)))
         };
         let Some(unique) = self.facts(right).keys.iter().find(is_enough) else { return Vec::new() };
         keys.extract_if(.., |key| !is_within(key, unique)).map(|key| key.into_term(left.width())).collect()
@@ -177,11 +177,11 @@ impl Lowering<'_> {
         let key: Vec<usize> = side.key.iter().map(as_column).collect::<Option<_>>().filter(|_| side.can_defer)?;
         let (rows, facts) = (&side.rows, self.facts(&side.rows));
         let is_lookup = is_right && facts.is_unique_on(&key);
-        let is_table_at_home = matches!(self.graph.node(rows.node), Node::Table(_)) && facts.is_placed_within(&key);
+        let is_table_in_place = matches!(self.graph.node(rows.node), Node::Table(_)) && facts.is_placed_within(&key);
         let arranged = self.arrange(rows.node, key, route);
         let passing = selectivity(&rows.map.filter);
         // The columns of such a side come free, or are sure to be wanted by someone.
-        let fraction = match arranged == rows.node || is_table_at_home {
+        let fraction = match arranged == rows.node || is_table_in_place {
             true if is_lookup => 1.0,
             true => passing,
             false => self.fraction(rows),

@@ -10,7 +10,7 @@ impl Graph {
     ///
     /// That leaves out what has lost the columns that placed it, and each worker's own candidates for a `Top` together
     /// with the node that holds them, since other workers would have had other candidates.
-    pub fn homes(&self) -> BTreeMap<NodeId, Route> {
+    pub fn heirs(&self) -> BTreeMap<NodeId, Route> {
         let mut facts = BTreeMap::new();
         for id in self.reachable(self.iter().map(|(id, _)| id)) {
             facts.insert(id, Facts::of(id, self, |input| &facts[&input]));
@@ -19,7 +19,7 @@ impl Graph {
             matches!(self.node(id), Node::Top { input, top }
                 if input.route == Route::Stay && !facts[&input.node].is_placed_within(&top.group))
         };
-        let home = |(id, node): (NodeId, &Node)| {
+        let heir = |(id, node): (NodeId, &Node)| {
             if let Node::Table(table) = node {
                 return Some((id, Route::Hash(table.placement())));
             }
@@ -31,6 +31,6 @@ impl Graph {
                 (route, _) => Some((id, route.clone())),
             }
         };
-        self.iter().filter_map(home).collect()
+        self.iter().filter_map(heir).collect()
     }
 }
