@@ -67,7 +67,7 @@ pub(crate) struct Follower {
     /// What is yet to be sent of the present step. It is a few seconds' worth at most, and shared with the feed.
     due: VecDeque<Line>,
     position: CommitTime,
-    pace: Pace,
+    pursuit: Pursuit,
 }
 
 /// Views are given by their position in the subscription.
@@ -122,7 +122,7 @@ impl Follower {
             origins,
             feeds,
             subscription,
-            pace: Pace::default(),
+            pursuit: Pursuit::default(),
         })
     }
 
@@ -153,7 +153,7 @@ impl Follower {
 
     async fn step(&mut self) -> Result<()> {
         let available = self.feeds.iter().filter_map(|feed| feed.complete()).min().unwrap_or_default();
-        if !self.pace.keeps_up(available.since(self.position), Instant::now()) {
+        if !self.pursuit.keeps_up(available.since(self.position), Instant::now()) {
             self.gateway.counters.subscribers_dropped.fetch_add(1, Relaxed);
             return Err(too_slow(self.position));
         }
@@ -240,12 +240,12 @@ fn too_slow(position: CommitTime) -> Error {
 
 /// Tells a subscriber that is catching up from one that never will, while there is still history for it to resume from.
 #[derive(Default)]
-struct Pace {
+struct Pursuit {
     /// Its least lag since it fell behind, and when that was.
     best: Option<(Duration, Instant)>,
 }
 
-impl Pace {
+impl Pursuit {
     const HARMLESS_LAG: Duration = Duration::from_secs(5);
     const GRACE: Duration = Duration::from_secs(20);
 
@@ -265,8 +265,11 @@ mod tests {
 
     /// The second at which a subscriber is dropped, given its lag in each.
     fn dropped_at(lags: impl Iterator<Item = u64>) -> Option<u64> {
-        let (mut pace, start, seconds) = (Pace::default(), Instant::now(), Duration::from_secs);
-        (0..).zip(lags).find(|&(second, lag)| !pace.keeps_up(seconds(lag), start + seconds(second))).map(|(at, _)| at)
+        let (mut pursuit, start, seconds) = (Pursuit::default(), Instant::now(), Duration::from_secs);
+        (0..)
+            .zip(lags)
+            .find(|&(second, lag)| !pursuit.keeps_up(seconds(lag), start + seconds(second)))
+            .map(|(at, _)| at)
     }
 
     #[test]
