@@ -50,6 +50,10 @@ in a page now borrows the beginning of an earlier one, and chunks that are picke
 3,339 MB to 823. The workers' CPU time did not change (7.43 and 7.46 cores): what copying saved, finding lenders spent. Our first way to find
 one looked at eight bytes in the middle, and a test showed two hosts' addresses evicting each other for ever. Now it hashes the first half.
 
+With rows expiring, half of that workload's time still went on packing and unpacking text. Copying a fixed block for each string, in place of a call
+that sizes itself, and finding repeats in a plain table, took it from 10.0 and 10.6 cores to 9.7 and 9.0 (alternating, 7 workers on an 8-core VM). Merging wide
+rows eight runs at a time, for fewer rewrites, gave 9.2 and 10.3, and was dropped.
+
 **Not tried.**
 - Storing no retractions where rows only expire, and filtering by time instead. It would save about 5% of Marrow's time.
 - Keeping the smallest runs unpacked. Packing and unpacking them is about 10% of the time of 600 unlike views.
