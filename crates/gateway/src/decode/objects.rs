@@ -1,6 +1,6 @@
 //! Reads JSON objects that were written with no thought of our table, such as a topic's records.
 //!
-//! Unlike a batch's, their members that name no column are ignored, and a value may be in a [`Notation`] of its own.
+//! Unlike a batch's, their members that name no column are ignored, and a value may be in a notation of its own.
 
 use std::borrow::Cow;
 

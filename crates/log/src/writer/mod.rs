@@ -1,7 +1,7 @@
 //! A gateway's end of the log: batches go in, and receipts come out.
 //!
 //! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. It is worked
-//! out from the request and the [`Stamp`] alone, so a resend, to any gateway, gets the very answer that the first did.
+//! out from the request and its stamp alone, so a resend, to any gateway, gets the very answer that the first did.
 
 mod cadence;
 mod desk;
