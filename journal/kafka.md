@@ -22,6 +22,10 @@ and might never commit. So the request carries a function that turns whichever r
 **The lease is a second bookmark.** We first meant the offsets' own commits to be the heartbeat. A backlog's commit can queue for longer than any
 sensible term, though, and then gateways would take the source from each other without one ever committing.
 
+**One commit at a time.** A record that just misses a commit waits for the next, about a tick more than a batch over HTTP does. Overlapping commits would
+need each to name its parent's content and not only its number, or one instance's could follow another's. We did not build that: one at a time carries
+731,000 records a second ([the figures](../docs/kafka.md#how-fast)). Look again if freshness through Kafka must match that through HTTP.
+
 ## Where a sink's position lives
 
 It must move atomically with the records, so it is in Kafka: either in a group's offsets, which expire after a week and outlive a deleted

@@ -1,13 +1,15 @@
-//! A real Kafka broker over a temporary folder, and the little that the tests ask of it.
+//! A real Kafka broker, or a cluster of them, over a temporary folder, and the little that the tests ask of it.
 
 use std::fs::{self, File};
 use std::process::Stdio;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rdkafka::admin::{AdminClient, AdminOptions, NewPartitions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer as _, ThreadedProducer};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
@@ -18,46 +20,67 @@ pub(super) const PASSWORD: &str = "correct-horse-battery";
 const GLANCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Broker {
-    process: Option<Child>,
+    /// Most tests need but one.
+    nodes: Vec<Option<Child>>,
     folder: TempDir,
-    /// The first three are its own.
+    /// Of each ten, the first three are a node's own.
     pub ports: Ports,
 }
 
 pub(super) struct Producer(pub ThreadedProducer<DefaultProducerContext>);
 
 impl Broker {
-    /// Each topic has three partitions.
     pub(super) async fn with(topics: &[&str]) -> Self {
-        let mut broker = Self { process: None, folder: TempDir::new().unwrap(), ports: Ports::reserve() };
+        Self::of_nodes(1, topics).await
+    }
+
+    /// Each topic has three partitions, and every node has a copy of each.
+    pub(super) async fn of_nodes(count: usize, topics: &[&str]) -> Self {
+        let nodes = (0..count).map(|_| None).collect();
+        let mut broker = Self { nodes, folder: TempDir::new().unwrap(), ports: Ports::reserve() };
         broker.configure().await;
         broker.start().await;
-        let topics = Vec::from_iter(topics.iter().map(|topic| NewTopic::new(topic, 3, TopicReplication::Fixed(1))));
+        let topic = |topic| NewTopic::new(topic, 3, TopicReplication::Fixed(count as i32));
+        let topics = Vec::from_iter(topics.iter().copied().map(topic));
         let outcomes = broker.admin().create_topics(&topics, &patiently()).await.unwrap();
         assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
         broker
     }
 
+    /// Starts the nodes that are not running, and waits until all have caught up.
     pub(super) async fn start(&mut self) {
-        let (mut java, log) = (self.java("KAFKA_JARS", "kafka.Kafka"), self.log("broker.log"));
-        let process = java.arg("broker.properties").stdout(Stdio::null()).stderr(log).spawn();
-        let (mut process, admin) = (process.unwrap(), self.admin());
+        let (count, admin) = (self.nodes.len(), self.admin());
+        for node in 0..count {
+            let mut java = self.java("KAFKA_JARS", "kafka.Kafka");
+            java.arg(format!("{node}.properties")).stdout(Stdio::null()).stderr(self.log(&format!("{node}.log")));
+            self.nodes[node].get_or_insert_with(|| java.spawn().unwrap());
+        }
         until("the broker answers", async || {
-            assert_eq!(process.try_wait().unwrap(), None, "{}", self.file("broker.log"));
-            admin.inner().fetch_metadata(None, GLANCE).ok().filter(|metadata| !metadata.brokers().is_empty())
+            for node in 0..count {
+                let exit = self.nodes[node].as_mut().unwrap().try_wait().unwrap();
+                assert_eq!(exit, None, "{}", self.file(&format!("{node}.log")));
+            }
+            let metadata = admin.inner().fetch_metadata(None, GLANCE).ok()?;
+            let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+            (metadata.brokers().len() == count && partitions.all(|it| it.isr().len() == count)).then_some(())
         })
         .await;
-        self.process = Some(process);
     }
 
-    pub(super) async fn kill(&mut self) {
-        println!("killing the broker");
-        self.process.take().unwrap().kill().await.unwrap();
+    pub(super) async fn kill(&mut self, node: usize) {
+        println!("killing broker {node}");
+        self.nodes[node].take().unwrap().kill().await.unwrap();
+    }
+
+    pub(super) fn signal(&self, node: usize, signal: Signal) {
+        println!("{signal:?} to broker {node}");
+        let id = self.nodes[node].as_ref().and_then(Child::id).and_then(|id| Pid::from_raw(id as i32));
+        kill_process(id.unwrap(), signal).unwrap();
     }
 
     /// The options that name a topic of its in SQL.
     pub(super) fn topic(&self, topic: &str) -> String {
-        format!("brokers = '127.0.0.1:{}', topic = '{topic}'", self.ports.first)
+        format!("brokers = '{}', topic = '{topic}'", self.addresses())
     }
 
     /// The same by way of TLS, where the user `marrow` must give [`PASSWORD`].
@@ -67,7 +90,7 @@ impl Broker {
     }
 
     pub(super) fn client(&self, settings: &[(&str, &str)]) -> ClientConfig {
-        let address = format!("127.0.0.1:{}", self.ports.first);
+        let address = self.addresses();
         let usual = [("bootstrap.servers", &*address), ("reconnect.backoff.max.ms", "200")];
         usual.iter().chain(settings).map(|&(name, value)| (name.into(), value.into())).collect()
     }
@@ -102,15 +125,29 @@ impl Broker {
         self.run(openssl.args(["-addext", "subjectAltName=DNS:localhost"])).await;
         self.write("keystore.pem", self.file("key.pem") + &self.file("certificate.pem"));
 
-        let [plain, controller, locked] = [0, 1, 2].map(|port| self.ports.first + port);
-        let own = format!(
-            "listeners=PLAINTEXT://127.0.0.1:{plain},CONTROLLER://127.0.0.1:{controller},SASL_SSL://localhost:{locked}\n\
-             controller.quorum.voters=0@127.0.0.1:{controller}\n"
-        );
-        self.write("broker.properties", own + include_str!("broker.properties"));
-        let mut format = self.java("KAFKA_JARS", "kafka.tools.StorageTool");
-        format.args(["format", "-t", "ZGVsdGFmbG93LXRlc3RzAA", "-c", "broker.properties", "--add-scram"]);
-        self.run(format.arg(format!("SCRAM-SHA-256=[name=marrow,password={PASSWORD}]"))).await;
+        let (count, quorum) = (self.nodes.len(), self.nodes.len() / 2 + 1);
+        let voters = (0..count).map(|node| format!("{node}@127.0.0.1:{}", self.port(node) + 1)).join(",");
+        for node in 0..count {
+            let [plain, controller, locked] = [0, 1, 2].map(|nth| self.port(node) + nth);
+            let own = format!(
+                "node.id={node}\nlog.dirs=data-{node}\ncontroller.quorum.voters={voters}\n\
+                 listeners=PLAINTEXT://127.0.0.1:{plain},CONTROLLER://127.0.0.1:{controller},SASL_SSL://localhost:{locked}\n\
+                 offsets.topic.replication.factor={count}\ntransaction.state.log.replication.factor={count}\n\
+                 min.insync.replicas={quorum}\ntransaction.state.log.min.isr={quorum}\n"
+            );
+            let (file, mut format) = (format!("{node}.properties"), self.java("KAFKA_JARS", "kafka.tools.StorageTool"));
+            self.write(&file, own + include_str!("broker.properties"));
+            format.args(["format", "-t", "ZGVsdGFmbG93LXRlc3RzAA", "-c", &file, "--add-scram"]);
+            self.run(format.arg(format!("SCRAM-SHA-256=[name=marrow,password={PASSWORD}]"))).await;
+        }
+    }
+
+    fn port(&self, node: usize) -> u16 {
+        self.ports.first + 10 * node as u16
+    }
+
+    fn addresses(&self) -> String {
+        (0..self.nodes.len()).map(|node| format!("127.0.0.1:{}", self.port(node))).join(",")
     }
 
     /// Runs in its folder. `jars` is the variable that says where they are.

@@ -70,7 +70,7 @@ async fn after_an_outage_longer_than_the_views_history_a_sink_sends_the_differen
         let create = format!("CREATE SINK {sink} FROM loads INTO KAFKA ({})", broker.topic(sink));
         engine.sql.has_delivered(sink, engine.sql.run(&create).await).await;
     }
-    broker.kill().await;
+    broker.kill(0).await;
 
     engine.sql.run("INSERT INTO parcels VALUES (3, 6, 1), (5, 5, 1)").await;
     let changed_at = engine.sql.run("INSERT INTO parcels VALUES (5, 7, 1)").await;

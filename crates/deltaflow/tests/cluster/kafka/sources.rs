@@ -76,7 +76,7 @@ async fn every_record_ends_up_in_the_table_or_among_the_refused() {
     engine.sql.comes_to("SELECT id, hub FROM scans WHERE id >= 10 ORDER BY id", json!([[10, null], [11, 7]])).await;
     engine.sql.comes_to("SELECT count(*), count(note) FROM s_refused", json!([[5, 0]])).await;
 
-    broker.kill().await;
+    broker.kill(0).await;
     engine.sql.fails_with("s", "cannot read topic").await;
 }
 

@@ -1,4 +1,4 @@
-//! A topic, through a cluster, to another topic, while each side is struck.
+//! A topic, through an engine, to another topic, while each side is struck.
 //!
 //! Each partition's records are numbered, so a view can tell whether one was lost or doubled. A subscriber records that
 //! view's changes, and the sink's topic must hold the very same ones at the very same times.
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::broker::{Broker, Producer};
-use super::engine::Sql;
+use super::engine::{Engine, Sql};
 use super::topic::{History, Topic};
 use super::until;
 use crate::rig::Cluster;
@@ -24,6 +24,12 @@ const SCHEMA: &str = "
     CREATE MATERIALIZED VIEW totals AS SELECT lane, count(*) AS scans, sum(number)::bigint AS total FROM scans GROUP BY lane";
 /// On each partition, every 10 ms, and then one that is malformed.
 const BURST: u64 = 20;
+
+struct Flow {
+    traffic: Arc<Traffic>,
+    producer: JoinHandle<()>,
+    recorded: watch::Receiver<(u64, History)>,
+}
 
 struct Traffic {
     /// On each partition.
@@ -35,13 +41,7 @@ struct Traffic {
 async fn each_record_and_each_change_counts_once_whatever_is_struck() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let (mut broker, sql) = (Broker::with(&["in", "out"]).await, Sql::at(cluster.listing().http));
-    sql.run(SCHEMA).await;
-    let (recorded, _recorder) = record(&sql).await;
-    sql.run(&format!("CREATE SOURCE s INTO scans FROM KAFKA ({})", broker.topic("in"))).await;
-    let create_sink = format!("CREATE SINK k FROM totals INTO KAFKA ({}, key = 'lane')", broker.topic("out"));
-    sql.has_delivered("k", sql.run(&create_sink).await).await;
-    let traffic = Arc::new(Traffic { sent: 0.into(), should_stop: false.into() });
-    let producer = tokio::spawn(traffic.clone().produce(broker.producer(&[("queue.buffering.max.messages", "0")])));
+    let flow = Flow::start(&sql, &broker).await;
 
     // After the first blow, each falls on the gateway that has both connectors.
     let gateways = ["gateway-0", "gateway-1"];
@@ -52,7 +52,7 @@ async fn each_record_and_each_change_counts_once_whatever_is_struck() {
         } else {
             cluster.signal(gateways[number], signal)
         }
-        traffic.carries_on(&other).await;
+        flow.carries_on(&other).await;
         if signal == Signal::STOP {
             cluster.signal(gateways[number], Signal::CONT);
         }
@@ -60,27 +60,78 @@ async fn each_record_and_each_change_counts_once_whatever_is_struck() {
     }
     for node in ["sequencer-0", "store-0", "etcd-0", "worker-0"] {
         cluster.kill(&[node]).await;
-        traffic.carries_on(&sql).await;
+        flow.carries_on(&sql).await;
         cluster.start(node).await;
     }
-    broker.kill().await;
+    broker.kill(0).await;
     broker.start().await;
-    traffic.carries_on(&sql).await;
+    flow.carries_on(&sql).await;
     let everyone = Vec::from_iter(cluster.listing().nodes.iter().map(|node| node.name.to_string()));
     cluster.kill(&Vec::from_iter(everyone.iter().map(String::as_str))).await;
     cluster.run("up", &[]).await;
-    traffic.should_stop.store(true, SeqCst);
-    producer.await.unwrap();
+    flow.finish(&sql, &broker).await;
+}
 
-    let (sent, complete) = (traffic.sent.load(SeqCst), traffic.carries_on(&sql).await);
-    let refusals =
-        "SELECT count(*), count(DISTINCT (kafka_partition::text || ' ' || kafka_offset::text)) FROM s_refused";
-    sql.comes_to(refusals, json!([[3 * sent / BURST, 3 * sent / BURST]])).await;
-    let topic = Topic::read(&broker, "out");
-    let total = |lane| json!([1, {"lane": lane, "scans": sent, "total": sent * (sent + 1) / 2}]);
-    assert_eq!((topic.content(), topic.resets.len()), (Value::from_iter((0..3).map(total)), 1));
-    until("the subscriber has caught up", async || (recorded.borrow().0 >= complete).then_some(())).await;
-    assert!(topic.history == recorded.borrow().1, "the topic and the subscriber disagree");
+/// One of them leads each partition, and one coordinates the sink's transactions.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_one_of_three_brokers_may_fail() {
+    let mut broker = Broker::of_nodes(3, &["in", "out"]).await;
+    let Engine { sql, .. } = &Engine::beside(&broker);
+    let flow = Flow::start(sql, &broker).await;
+    broker.signal(0, Signal::STOP);
+    flow.carries_on(sql).await;
+    broker.signal(0, Signal::CONT);
+    for node in [1, 2, 0] {
+        broker.start().await;
+        broker.kill(node).await;
+        flow.carries_on(sql).await;
+    }
+    broker.start().await;
+    flow.finish(sql, &broker).await;
+}
+
+impl Flow {
+    async fn start(sql: &Sql, broker: &Broker) -> Self {
+        sql.run(SCHEMA).await;
+        let recorded = record(sql).await;
+        sql.run(&format!("CREATE SOURCE s INTO scans FROM KAFKA ({})", broker.topic("in"))).await;
+        let create_sink = format!("CREATE SINK k FROM totals INTO KAFKA ({}, key = 'lane')", broker.topic("out"));
+        sql.has_delivered("k", sql.run(&create_sink).await).await;
+        let traffic = Arc::new(Traffic { sent: 0.into(), should_stop: false.into() });
+        let producer = tokio::spawn(traffic.clone().produce(broker.producer(&[("queue.buffering.max.messages", "0")])));
+        Self { traffic, producer, recorded }
+    }
+
+    /// Waits until all that has been sent is counted, and the sink has delivered that. Returns when it was counted by.
+    async fn carries_on(&self, sql: &Sql) -> u64 {
+        let sent = self.traffic.sent.load(SeqCst);
+        let counted = until("the source has caught up", async || {
+            let answer = sql.0.read("totals", None).await.unwrap();
+            let lanes = Vec::from_iter(answer.rows.iter().map(|row| [1, 2].map(|at| row[at].as_u64().unwrap())));
+            for &[scans, total] in &lanes {
+                assert_eq!(total, scans * (scans + 1) / 2, "a record was lost or doubled");
+            }
+            (lanes.len() == 3 && lanes.iter().all(|[scans, _]| *scans >= sent)).then_some(answer.time)
+        });
+        let counted = counted.await;
+        sql.has_delivered("k", counted).await;
+        counted
+    }
+
+    async fn finish(mut self, sql: &Sql, broker: &Broker) {
+        self.traffic.should_stop.store(true, SeqCst);
+        (&mut self.producer).await.unwrap();
+
+        let (sent, complete) = (self.traffic.sent.load(SeqCst), self.carries_on(sql).await);
+        let refusals =
+            "SELECT count(*), count(DISTINCT (kafka_partition::text || ' ' || kafka_offset::text)) FROM s_refused";
+        sql.comes_to(refusals, json!([[3 * sent / BURST, 3 * sent / BURST]])).await;
+        let topic = Topic::read(broker, "out");
+        let total = |lane| json!([1, {"lane": lane, "scans": sent, "total": sent * (sent + 1) / 2}]);
+        assert_eq!((topic.content(), topic.resets.len()), (Value::from_iter((0..3).map(total)), 1));
+        until("the subscriber has caught up", async || (self.recorded.borrow().0 >= complete).then_some(())).await;
+        assert!(topic.history == self.recorded.borrow().1, "the topic and the subscriber disagree");
+    }
 }
 
 impl Traffic {
@@ -98,30 +149,14 @@ impl Traffic {
         }
         producer.flush();
     }
-
-    /// Waits until all that has been sent is counted, and the sink has delivered that. Returns when it was counted by.
-    async fn carries_on(&self, sql: &Sql) -> u64 {
-        let sent = self.sent.load(SeqCst);
-        let counted = until("the source has caught up", async || {
-            let answer = sql.0.read("totals", None).await.unwrap();
-            let lanes = Vec::from_iter(answer.rows.iter().map(|row| [1, 2].map(|at| row[at].as_u64().unwrap())));
-            for &[scans, total] in &lanes {
-                assert_eq!(total, scans * (scans + 1) / 2, "a record was lost or doubled");
-            }
-            (lanes.len() == 3 && lanes.iter().all(|[scans, _]| *scans >= sent)).then_some(answer.time)
-        });
-        let counted = counted.await;
-        sql.has_delivered("k", counted).await;
-        counted
-    }
 }
 
 /// How far the view is complete, and its changes.
-async fn record(sql: &Sql) -> (watch::Receiver<(u64, History)>, JoinHandle<()>) {
+async fn record(sql: &Sql) -> watch::Receiver<(u64, History)> {
     let (mut subscription, (keep, kept)) =
         (Subscription::new(sql.0.clone(), "totals"), watch::channel((0, History::new())));
     subscription.next().await.unwrap();
-    let recorder = tokio::spawn(async move {
+    tokio::spawn(async move {
         loop {
             let progress = subscription.next().await.unwrap();
             keep.send_modify(|(complete, history)| {
@@ -135,5 +170,5 @@ async fn record(sql: &Sql) -> (watch::Receiver<(u64, History)>, JoinHandle<()>) 
             });
         }
     });
-    (kept, recorder)
+    kept
 }
