@@ -21,6 +21,21 @@ A check by table would fail every `BEGIN; UPDATE; COMMIT` on a busy table, and t
 transaction only what it was told. So the gateway keeps the statements and a digest of each answer, runs them again in the turn, and refuses only
 if an answer differs. That is as precise as a predicate lock, and needs no notion of one.
 
+**What it costs.** `experiments/changing_rows.py` on `ca0dded`, `serve` with 4 workers on a busy machine, two runs. Four producers each keep a batch of
+500 rows in flight to the table, while some clients add one to the same row. None was refused.
+
+| rows in the table | clients | updates a second | an update, median ms | a batch, worst ms |
+| --- | --- | --- | --- | --- |
+| 10,000 | 0 | | | 57, 61 |
+| 10,000 | 1 | 20, 20 | 51, 51 | 61, 60 |
+| 10,000 | 16 | 315, 257 | 50, 53 | 62, 58 |
+| 5 million | 1 | 5, 5 | 210, 213 | 65, 67 |
+| 5 million | 16 | 11, 12 | 1,407, 1,269 | 100, 110 |
+
+The end of a turn doesn't wait for the next tick, so contention makes more ticks, and every view pays for each. Beside Marrow's 600 views at 50,000 scans a
+second, 16 clients made 30 and 37 updates a second and raised the engine's CPU from 25 and 22 s to 36 and 44 s. The p99 was 149 and 145 ms with them, and 166
+and 2,096 without, on a machine so loaded that only the first of those means much.
+
 **Wrong guesses.**
 - We meant to guard every table that a statement reads. Then `INSERT INTO summary SELECT ... FROM scans` would hold up all scans, or never commit.
   As in PostgreSQL, a table that is only consulted is read as of the statement's start, unless the transaction is `SERIALIZABLE`.
@@ -28,5 +43,7 @@ if an answer differs. That is as precise as a predicate lock, and needs no notio
   here two clients would have been shown one number.
 - With the extended protocol a lone statement is answered at `Execute` and commits at `Sync`, so it had always "told" the client something. If the
   `Sync` has already arrived, we now commit first.
+- We trusted the simulation to notice a sequencer that starts from a fold and takes older writes never to have happened. It missed that planted bug in
+  4,000 schedules, so a test now aims at it.
 
 **Look again** when a one-off query can look a key up in a table's arrangement. A turn would then last a tick or two however large the table.

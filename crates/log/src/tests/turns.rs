@@ -67,3 +67,16 @@ async fn a_turn_ends_when_it_is_dropped_or_else_lapses() {
     assert!((TURN..=TURN + TICK).contains(&server.wait().await));
     assert!(server.update(1, Some(turn)).await, "rows that come after their turn need only their guard");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_sequencer_does_not_trust_a_table_whose_writes_were_folded_away() {
+    let server = Server::with(scans()).await;
+    let reading = Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time };
+    server.wait().await;
+    sleep(Duration::from_secs(30)).await;
+
+    let (log, now) = (server.log.clone(), server.writer.latest().time);
+    drop(server);
+    let server = Server::start(log, RuntimeClock::from(now));
+    assert_eq!(server.writer.transact_if(Vec::new(), reading, None).await, Ok(None));
+}
