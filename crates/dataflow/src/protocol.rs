@@ -109,6 +109,8 @@ pub struct NodeStats {
     /// In memory.
     pub bytes: usize,
     pub spilled_bytes: usize,
+    /// Of the changes that it has yet to take in.
+    pub waiting_bytes: usize,
     /// How far it trails the last tick. It holds back the compaction of the arrangements it reads by as much.
     pub compaction_lag: Duration,
     /// The updates that it has taken in since it last completed a time. For a new node, those are its inputs' content.

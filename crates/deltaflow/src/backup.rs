@@ -10,10 +10,12 @@ use deltaflow_log::{BlobName, BlobStore, Clock, Inventory, Log};
 use deltaflow_model::{Code, CommitTime, Error};
 use deltaflow_quorum::Bucket;
 
-use crate::process::explain;
+use crate::process::{explain, keep_files_private};
 
 /// Each leaves less for the next to copy.
 const ATTEMPTS: usize = 5;
+pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup brings back any tokens and grants that were revoked after it \
+    was made. Check SHOW TOKENS and SHOW GRANTS before you let clients in";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -24,6 +26,7 @@ pub struct Options {
 }
 
 pub async fn run(Options { place, target }: Options) -> Result<()> {
+    keep_files_private();
     let (client, backups) = (target.connect().await?, open(&place).await?);
     let is_gone = |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Error| it.code == Code::HistoryGone);
     let mut attempts = 1..ATTEMPTS;
@@ -46,7 +49,11 @@ pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock) -> Resul
     ensure!(is_bucket(place) || Path::new(place).is_dir(), "there is no folder {place} to restore from");
     let restored = log.restore(&*open(place).await?, time, clock).await;
     let restored = restored.map_err(explain).with_context(|| format!("cannot restore {backup}"))?;
-    Ok(restored.inspect(|time| tracing::info!("restored the backup {place}@{time}")).is_some())
+    if let Some(time) = restored {
+        tracing::info!("restored the backup {place}@{time}");
+        tracing::warn!("{REVOCATIONS_ARE_LOST}");
+    }
+    Ok(restored.is_some())
 }
 
 async fn attempt(client: &Client, backups: &dyn BlobStore) -> Result<(CommitTime, u64)> {

@@ -51,6 +51,7 @@ pub enum Command {
 }
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
+    crate::process::keep_files_private();
     match command {
         Command::Up { dir, shape, token } => {
             let cluster = LocalCluster::open_or_create(&dir, &shape)?;
@@ -59,6 +60,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             let listing = cluster.listing()?;
             println!("{} nodes are ready", listing.nodes.len());
             println!("HTTP:     {}\nPostgres: {}", listing.http.join(", "), listing.pg.join(", "));
+            if shape.restore.is_some() {
+                eprintln!("warning: {}", crate::backup::REVOCATIONS_ARE_LOST);
+            }
             Ok(())
         }
         Command::Start { dir, name } => {

@@ -10,6 +10,7 @@ use std::{panic, thread};
 
 use deltaflow_launcher::cores;
 use deltaflow_model::Error;
+use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -76,6 +77,11 @@ pub async fn interrupted() -> anyhow::Result<()> {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     }
+}
+
+/// From now on, other users of the machine can't read what this process writes, whoever made the folder that it is in.
+pub fn keep_files_private() {
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
 }
 
 /// One of our errors in full, for an operator to read.

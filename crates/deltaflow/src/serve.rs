@@ -60,6 +60,7 @@ pub struct Server {
 
 /// Serves until the operator interrupts, or a part fails.
 pub async fn run(options: Options) -> anyhow::Result<()> {
+    process::keep_files_private();
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;

@@ -3,12 +3,15 @@
 //! A request that finds the budget spent is refused at once. Making it wait would only move the queue into sockets,
 //! where nobody can see it, and would keep the client from trying a gateway that has room.
 //!
-//! The larger a request, the more room it must leave, so that backlogs can't crowd out live rows.
+//! The larger a request, the more room it must leave, so that backlogs can't crowd out live rows. A token's
+//! requests count as one, and it must leave as much as it holds, so that it can't crowd out anyone by stalling many.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use deltaflow_model::{Code, Error, Result};
+
+use crate::access::Portion;
 
 const SPARE_FOR_EACH_BYTE: usize = 8;
 
@@ -22,6 +25,8 @@ pub(crate) struct Budget {
 pub(crate) struct Share {
     budget: Budget,
     bytes: usize,
+    /// Of all the input that its token has here.
+    portion: Option<Portion>,
 }
 
 impl Budget {
@@ -29,8 +34,8 @@ impl Budget {
         Self { limit_bytes, spent_bytes: Arc::default() }
     }
 
-    pub(crate) fn empty_share(&self) -> Share {
-        Share { budget: self.clone(), bytes: 0 }
+    pub(crate) fn empty_share(&self, portion: Option<Portion>) -> Share {
+        Share { budget: self.clone(), bytes: 0, portion }
     }
 
     pub(crate) fn spent_bytes(&self) -> usize {
@@ -45,13 +50,16 @@ impl Share {
 
     pub(crate) fn grow(&mut self, bytes: usize) -> Result<()> {
         let Budget { limit_bytes, spent_bytes } = &self.budget;
-        let spare_bytes = (self.bytes + bytes).saturating_mul(SPARE_FOR_EACH_BYTE).min(limit_bytes / 4);
-        let spend = |spent: usize| spent.checked_add(bytes).filter(|&total| total <= limit_bytes - spare_bytes);
+        let others = self.portion.as_ref().map_or(0, Portion::others);
+        let spare_bytes =
+            (others + self.bytes + bytes).saturating_mul(SPARE_FOR_EACH_BYTE).min(limit_bytes / 4).max(others);
+        let spend = |spent: usize| spent.checked_add(bytes).filter(|&total| total + spare_bytes <= *limit_bytes);
         spent_bytes.fetch_update(Relaxed, Relaxed, spend).map_err(|_| {
             Error::new(Code::Overloaded, "this node holds as much unfinished input as it may")
                 .with_hint("Send it again shortly, or to another node.")
         })?;
         self.bytes += bytes;
+        self.portion.iter_mut().for_each(|portion| portion.grow(bytes));
         Ok(())
     }
 }
@@ -69,7 +77,7 @@ mod tests {
     #[test]
     fn a_refused_share_takes_nothing_and_a_dropped_one_gives_all_back() {
         let budget = Budget::new(100);
-        let (mut first, mut second) = (budget.empty_share(), budget.empty_share());
+        let (mut first, mut second) = (budget.empty_share(None), budget.empty_share(None));
         first.grow(60).unwrap();
         assert_eq!(second.grow(16).unwrap_err().code, Code::Overloaded);
         second.grow(15).unwrap();
@@ -78,9 +86,21 @@ mod tests {
     }
 
     #[test]
+    fn one_token_leaves_half_however_it_divides_its_requests() {
+        let (budget, token) = (Budget::new(1000), Arc::default());
+        let take = |bytes| {
+            let mut share = budget.empty_share(Some(Portion::empty(&token)));
+            share.grow(bytes).ok().map(|()| share)
+        };
+        let _held: Vec<Share> =
+            [100, 10, 1].into_iter().flat_map(|bytes| std::iter::from_fn(move || take(bytes))).collect();
+        assert_eq!(budget.spent_bytes(), 500);
+    }
+
+    #[test]
     fn large_requests_leave_room_for_small_ones() {
         let budget = Budget::new(1000);
-        let take = |bytes| Some(budget.empty_share()).and_then(|mut share| share.grow(bytes).ok().map(|()| share));
+        let take = |bytes| Some(budget.empty_share(None)).and_then(|mut share| share.grow(bytes).ok().map(|()| share));
         let large: Vec<Share> = std::iter::from_fn(|| take(20)).collect();
         let small: Vec<Share> = std::iter::from_fn(|| take(1)).collect();
         assert_eq!((large.len(), small.len()), (42, 152));

@@ -7,10 +7,20 @@ pub(crate) const QUICK_ROWS: usize = 4096;
 
 /// Bounds the cores and the scratch memory that clients' requests can take from the workers.
 static TURNS: Semaphore = Semaphore::const_new(8);
+static TURNS_ASIDE: Semaphore = Semaphore::const_new(8);
 
 /// Does `work` on a thread that may block.
 pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let turn = TURNS.acquire().await.expect("the semaphore is never closed");
+    in_turn(&TURNS, work).await
+}
+
+/// The same, for work that may have been made never to end, and so must take none of the others' turns.
+pub(crate) async fn offload_aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    in_turn(&TURNS_ASIDE, work).await
+}
+
+async fn in_turn<T: Send + 'static>(turns: &'static Semaphore, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let turn = turns.acquire().await.expect("the semaphore is never closed");
     match tokio::task::spawn_blocking(move || (work(), turn).0).await {
         Ok(done) => done,
         Err(failure) if failure.is_panic() => std::panic::resume_unwind(failure.into_panic()),
@@ -22,4 +32,25 @@ pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send +
 /// Waking another thread costs more than a small job does.
 pub(crate) async fn offload_if<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
     if is_long { offload(work).await } else { work() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, RwLock};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    #[expect(clippy::await_holding_lock, reason = "it is what keeps the work from ending")]
+    async fn work_that_never_ends_holds_up_no_batch() {
+        let gate = Arc::new(RwLock::new(()));
+        let _shut = gate.write().unwrap();
+        for _ in 0..100 {
+            let gate = gate.clone();
+            offload_aside(move || drop(gate.read())).now_or_never();
+        }
+        assert_eq!(offload(|| 1).await, 1);
+    }
 }

@@ -54,7 +54,11 @@ impl Certificates<'_> {
         if self.authority().exists() {
             return Ok(());
         }
-        fs::create_dir_all(self.0).with_context(|| format!("cannot make {}", self.0.display()))?;
+        if !self.0.is_dir() {
+            fs::create_dir_all(self.0).with_context(|| format!("cannot make {}", self.0.display()))?;
+            // Clients need the authority's certificate, whoever runs them.
+            fs::set_permissions(self.0, fs::Permissions::from_mode(0o755))?;
+        }
         self.write(&self.authority_key(), SECRET, &new_key()?.serialize_pem())?;
         let key = KeyPair::from_pem(&self.read(&self.authority_key())?)?;
         self.write(&self.authority(), PUBLIC, &authority().self_signed(&key)?.pem())

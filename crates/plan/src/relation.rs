@@ -271,6 +271,14 @@ impl<R> Operator<R> {
 }
 
 impl Operator {
+    /// Of the strings in its expressions.
+    pub fn literal_bytes(&self) -> usize {
+        match self {
+            Self::Constant { .. } => 0,
+            _ => self.clone().exprs_mut().into_iter().map(|expr| expr.literal_bytes()).sum(),
+        }
+    }
+
     pub(crate) fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         match self {
             Self::Filter { predicate, .. } | Self::Join { on: predicate, .. } => vec![predicate],

@@ -148,6 +148,14 @@ impl Expr {
         }
     }
 
+    /// Of all the strings that it holds.
+    pub fn literal_bytes(&self) -> usize {
+        match self {
+            Self::Literal(Value::Bytes(bytes), _) => bytes.len(),
+            _ => self.children().map(Self::literal_bytes).sum(),
+        }
+    }
+
     pub fn children(&self) -> impl Iterator<Item = &Self> {
         let (branches, rest): (&[(Self, Self)], &[Self]) = match self {
             Self::Column(..) | Self::Literal(..) | Self::Now => (&[], &[]),

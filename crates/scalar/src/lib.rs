@@ -19,6 +19,7 @@ mod interval;
 mod json;
 mod list;
 mod map;
+pub mod meter;
 mod nulls;
 mod numeric;
 pub mod postgres;

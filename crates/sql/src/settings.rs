@@ -11,6 +11,8 @@ use deltaflow_scalar::{Expr, Interval};
 
 /// Enough for any driver, and a bound on what one connection can make us keep.
 const MOST_SETTINGS: usize = 256;
+/// Of all their names and values, which are copied for each statement and each savepoint.
+const MOST_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
@@ -80,6 +82,11 @@ impl Settings {
 
     /// As in PostgreSQL, a name with a dot is the application's own. No `value` restores the default.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        let others = self.changed.iter().filter(|(other, _)| *other != name);
+        let bytes: usize = others.map(|(name, value)| name.len() + value.len()).sum();
+        if value.is_some_and(|value| bytes + name.len() + value.len() > MOST_BYTES) {
+            return Err(Error::new(Code::TooLarge, format!("settings may take at most {} KiB", MOST_BYTES >> 10)));
+        }
         match (find(name), value) {
             (None, None) if name == "all" => self.changed.clear(),
             (None, _) if !name.contains('.') => return Err(unrecognized(name)),

@@ -123,7 +123,7 @@ impl View {
     }
 
     /// The size of the content, packed, as of when it was last summed up.
-    pub(crate) fn content_bytes(&self) -> usize {
+    pub fn content_bytes(&self) -> usize {
         self.with_history(CommitTime(u64::MAX), |history| history.base.bytes()).unwrap_or(0)
     }
 

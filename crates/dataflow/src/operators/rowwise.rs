@@ -9,10 +9,13 @@ use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings};
 use deltaflow_plan::Node;
+use deltaflow_scalar::meter;
 
 use super::{Intake, Operator, Pieces};
 
 const PIECE_TAKES: Duration = Duration::from_millis(2);
+/// A piece whose expressions come to more is given up, and begun again with fewer rows.
+const PIECE_BYTES: usize = 64 << 20;
 const FIRST_PIECE_ROWS: usize = 64;
 /// The rows that come next may be dearer than those that were timed.
 const MOST_GROWTH: usize = 4;
@@ -30,8 +33,14 @@ impl Rowwise {
         Box::new(std::iter::from_fn(move || {
             let (rows, start): (Chunk, usize) = unfinished.take().or_else(|| Some((input.next()?, 0)))?;
             let ((node, piece_rows), began) = (&*self.0, Instant::now());
-            let end = rows.len().min(start + piece_rows.get());
-            let output = apply(node, rows.slice(start..end));
+            let (end, output) = loop {
+                let end = rows.len().min(start + piece_rows.get());
+                let room_bytes = if end - start > 1 { PIECE_BYTES } else { usize::MAX };
+                match meter::within(room_bytes, || apply(node, rows.slice(start..end))) {
+                    Some(output) => break (end, output),
+                    None => piece_rows.set((end - start).div_ceil(MOST_GROWTH)),
+                }
+            };
             let fits = ((end - start) as f64 * PIECE_TAKES.div_duration_f64(began.elapsed())) as usize;
             if end < rows.len() || fits < end - start {
                 piece_rows.set(fits.clamp(1, MOST_GROWTH * piece_rows.get()));

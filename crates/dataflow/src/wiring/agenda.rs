@@ -65,6 +65,10 @@ impl Agenda {
 }
 
 impl Running {
+    pub(crate) fn waiting_bytes(&self) -> usize {
+        self.task.harness.borrow().waiting_bytes()
+    }
+
     pub(crate) fn operator(&self) -> RefMut<'_, dyn Operator> {
         RefMut::map(self.task.harness.borrow_mut(), |harness| &mut *harness.operator)
     }

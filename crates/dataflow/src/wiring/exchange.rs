@@ -17,6 +17,9 @@ use super::switchboard::{ExchangeId, Outbox};
 use crate::PIECE_ROWS;
 use crate::operators::{Intake, Operator, Pieces, Preparation};
 
+/// Rows may be very long, and what is held here is charged to nobody.
+const MOST_HELD_BYTES: usize = 16 << 20;
+
 /// One worker's rows, among all that were sent at once. Within a process they are not copied until they arrive.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Chunk", into = "Chunk")]
@@ -38,6 +41,7 @@ pub(super) struct Receiver {
     /// Put off, so that the operator gets one chunk and not one from each worker.
     held: Vec<(CommitTime, Share)>,
     held_rows: usize,
+    held_bytes: usize,
     pub(super) outlet: Outlet,
 }
 
@@ -65,13 +69,14 @@ impl Operator for Sender {
 impl Receiver {
     pub(super) fn new(workers: usize) -> Self {
         let frontiers = vec![CommitTime::default(); workers];
-        Self { frontiers, held: Vec::new(), held_rows: 0, outlet: Outlet::default() }
+        Self { frontiers, held: Vec::new(), held_rows: 0, held_bytes: 0, outlet: Outlet::default() }
     }
 
     pub(super) fn take(&mut self, time: CommitTime, share: Share) {
         self.held_rows += share.rows.len();
+        self.held_bytes += share.sent.heap_bytes() * share.rows.len() / share.sent.len().max(1);
         self.held.push((time, share));
-        if self.held_rows >= PIECE_ROWS {
+        if self.held_rows >= PIECE_ROWS || self.held_bytes >= MOST_HELD_BYTES {
             self.pass_on();
         }
     }
@@ -91,7 +96,7 @@ impl Receiver {
             self.outlet.send(shares[0].0, &Chunk::concat_slices(parts));
         }
         self.held.clear();
-        self.held_rows = 0;
+        (self.held_rows, self.held_bytes) = (0, 0);
     }
 }
 

@@ -76,6 +76,10 @@ impl Harness {
         Self { counts_updates: false, ..self }
     }
 
+    pub(super) fn waiting_bytes(&self) -> usize {
+        self.waiting.values().map(Waiting::heap_bytes).sum()
+    }
+
     /// Works on the times up to `now` for one slice, and says whether it had to leave some.
     pub(super) fn work(&mut self, now: CommitTime) -> bool {
         let inputs = || self.inlets.iter().map(|inlet| &inlet.subscription);

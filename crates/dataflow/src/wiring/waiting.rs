@@ -34,6 +34,10 @@ impl Waiting {
         self.arrived.is_empty() && self.retractions.is_empty()
     }
 
+    pub(super) fn heap_bytes(&self) -> usize {
+        self.arrived.iter().chain(&self.retractions).map(|(_, chunk)| chunk.heap_bytes()).sum()
+    }
+
     /// By port.
     pub(super) fn take_all(&mut self) -> Vec<Vec<Chunk>> {
         let mut changes = vec![Vec::new(); self.ports];

@@ -29,6 +29,7 @@ fn node_stats(node: NodeId, installed: &Installed, now: CommitTime) -> NodeStats
         rows: size.rows,
         bytes: size.bytes - spilled_bytes,
         spilled_bytes,
+        waiting_bytes: installed.running.waiting_bytes(),
         compaction_lag: now.since(frontier.max(installed.opening)),
         absorbed: meter.updates.get() - meter.updates_at_last_time.get(),
     }

@@ -72,6 +72,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         return health::ask(&roster, name).await.map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));
     };
     roster.check_exposure()?;
+    process::keep_files_private();
     let _claim = Claim::stake(&data, &roster.name, name)?;
     tracing::info!("starting {name} of cluster {} at {address}", roster.name);
 

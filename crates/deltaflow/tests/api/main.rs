@@ -5,6 +5,7 @@ mod commands;
 mod crowd;
 mod documents;
 mod ingest;
+mod intruders;
 mod postgres;
 mod restart;
 mod roles;

@@ -17,30 +17,30 @@ const DEPOT: &str = "
     CREATE ROLE scanner LOGIN; GRANT INSERT ON scans TO scanner;
     CREATE ROLE dashboard LOGIN; GRANT SELECT ON by_hub TO dashboard";
 
-struct Depot {
-    engine: Engine,
-    owner: Client,
+pub(crate) struct Depot {
+    pub engine: Engine,
+    pub owner: Client,
 }
 
 impl Depot {
-    async fn open() -> Self {
+    pub(crate) async fn open() -> Self {
         let engine = Engine::with_token(Some("sesame")).await;
         let owner = engine.bearing("sesame");
         owner.sql(DEPOT).await.expect(200);
         Self { engine, owner }
     }
 
-    async fn issue(&self, name: &str, role: &str) -> String {
+    pub(crate) async fn issue(&self, name: &str, role: &str) -> String {
         let rows = self.owner.rows(&format!("CREATE OR REPLACE TOKEN {name} FOR ROLE {role}")).await;
         rows[0][1].as_str().unwrap().into()
     }
 
-    async fn client(&self, name: &str, role: &str) -> Client {
+    pub(crate) async fn client(&self, name: &str, role: &str) -> Client {
         self.engine.bearing(&self.issue(name, role).await)
     }
 }
 
-async fn scan(client: &Client, producer: &str) -> Reply {
+pub(crate) async fn scan(client: &Client, producer: &str) -> Reply {
     let batch = client.batch("scans", "text/csv", "parcel,hub\n1,7");
     send(batch.header("Deltaflow-Producer", producer).header("Deltaflow-Sequence", 1)).await
 }

@@ -3,8 +3,8 @@
 //! Invariant: a [`Caller`] says only what was proved. Its [`Rights`] are looked up afresh for each act, in the latest
 //! catalog, so whoever learns the head of the log first obeys every revocation that has been acknowledged.
 
+mod accounts;
 mod rights;
-mod seats;
 pub(crate) mod secret;
 mod statements;
 
@@ -15,9 +15,10 @@ use deltaflow_model::{Code, Error, Result};
 use deltaflow_plan::{ADMIN, MONITOR, Token, Verifier};
 use tokio::sync::watch;
 
+use self::accounts::Accounts;
+pub(crate) use self::accounts::{Portion, Seat};
 pub(crate) use self::rights::Rights;
-pub(crate) use self::seats::Seat;
-use self::seats::Seats;
+pub(crate) use self::statements::privileges;
 use crate::Gateway;
 
 #[derive(Clone)]
@@ -33,15 +34,25 @@ pub(crate) enum Caller {
 pub(crate) struct Locks {
     /// Of the server's own token.
     pub owner: Option<Verifier>,
-    seats: Seats,
+    accounts: Accounts,
     /// Marked when roles or tokens change, which spares those who wait for that from waking at every tick.
     changes: watch::Sender<()>,
+}
+
+impl Caller {
+    /// Its token, if that is held to a role's limits.
+    fn limited(&self) -> Option<&Token> {
+        match self {
+            Self::Holder(token) if token.role != ADMIN => Some(token),
+            _ => None,
+        }
+    }
 }
 
 impl Locks {
     pub(crate) fn new(token: Option<&str>) -> Self {
         let owner = token.map(|token| secret::verifier(secret::OWNER, token));
-        Self { owner, seats: Seats::default(), changes: watch::Sender::new(()) }
+        Self { owner, accounts: Accounts::default(), changes: watch::Sender::new(()) }
     }
 }
 
@@ -93,12 +104,6 @@ impl Gateway {
         Ok((self.writer.head().await?, self.rights(caller)?))
     }
 
-    /// Counts a connection against its token's limit.
-    pub(crate) fn seat(&self, token: &Arc<Token>) -> Result<Seat> {
-        let limits = self.rights(&Caller::Holder(token.clone()))?.limits();
-        self.locks.seats.take(token, limits.map_or(u32::MAX, |limits| limits.connections))
-    }
-
     /// Marked whenever anyone's rights may have changed.
     pub(crate) fn access_changes(&self) -> watch::Receiver<()> {
         self.locks.changes.subscribe()
@@ -123,6 +128,7 @@ impl Gateway {
         loop {
             let access = positions.borrow_and_update().catalog.access().clone();
             if !Arc::ptr_eq(&access, &known) {
+                self.locks.accounts.close_revoked(&access);
                 known = access;
                 self.locks.changes.send_replace(());
             }

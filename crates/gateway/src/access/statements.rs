@@ -3,11 +3,14 @@
 //! Invariant: no arm here is a wildcard, so a new kind of statement doesn't compile until it has been given a place.
 //! What is judged is the bound statement and not its text, so it makes no difference how a table came to be read.
 
-use deltaflow_model::{Result, ViewId};
+use deltaflow_model::{Code, Error, Result, ViewId};
 use deltaflow_plan::{Catalog, Operator, Privilege, Relation};
 use deltaflow_sql::{Source, Statement, Verb, Write};
 
 use super::Rights;
+
+/// A cell copies and hashes them many times as it plans a query, and reads no tick meanwhile.
+const MOST_LITERAL_BYTES: usize = 4 << 20;
 
 impl Rights {
     /// `catalog` is the one that it was bound against.
@@ -19,13 +22,7 @@ impl Rights {
             Statement::Subscribe { views, .. } => views.iter().try_for_each(|&view| self.check_view(view, catalog)),
             Statement::CopyIn(copy) => self.check(Privilege::Insert, &copy.table.name),
             Statement::Write(Write { table, verb, source, .. }) => {
-                let privileges: &[Privilege] = match verb {
-                    Verb::Insert | Verb::Merge { updates: false } => &[Privilege::Insert],
-                    Verb::Merge { updates: true } => &[Privilege::Insert, Privilege::Update],
-                    Verb::Update { .. } => &[Privilege::Update],
-                    Verb::Delete => &[Privilege::Delete],
-                };
-                privileges.iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
+                privileges(*verb).iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
                 self.check_source(source, catalog)
             }
             Statement::ListConnectors { .. } => self.check_admin(),
@@ -49,11 +46,33 @@ impl Rights {
         match source {
             Source::Rows(_) => Ok(()),
             Source::View(view) => self.check_view(*view, catalog),
-            Source::Query { relation, .. } => self.check_query(relation, catalog),
+            Source::Query { relation, .. } => {
+                self.check_query(relation, catalog).and_then(|()| self.check_bulk(relation))
+            }
         }
+    }
+
+    fn check_bulk(&self, relation: &Relation) -> Result<()> {
+        let bytes = || relation.parts().into_iter().map(|part| part.operator().literal_bytes()).sum::<usize>();
+        if self.limits().is_none() || bytes() <= MOST_LITERAL_BYTES {
+            return Ok(());
+        }
+        let message =
+            format!("the constants in a query's expressions may take at most {} MiB", MOST_LITERAL_BYTES >> 20);
+        Err(Error::new(Code::TooLarge, message))
     }
 
     fn check_view(&self, view: ViewId, catalog: &Catalog) -> Result<()> {
         catalog.view(view).map_or_else(|| self.check_admin(), |view| self.check(Privilege::Select, &view.name))
+    }
+}
+
+/// What a write takes on its table, besides the right to read whatever it reads.
+pub(crate) fn privileges(verb: Verb) -> &'static [Privilege] {
+    match verb {
+        Verb::Insert | Verb::Merge { updates: false } => &[Privilege::Insert],
+        Verb::Merge { updates: true } => &[Privilege::Insert, Privilege::Update],
+        Verb::Update { .. } => &[Privilege::Update],
+        Verb::Delete => &[Privilege::Delete],
     }
 }

@@ -31,6 +31,8 @@ const LINE_BYTES: usize = 128;
 const VALUE_BYTES: usize = 16;
 /// With no view to wait for, `complete` follows the log at this pace.
 const IDLE_PACE: Duration = Duration::from_millis(50);
+/// Longer than it takes for another sequencer to take over.
+const LOG_MAY_TRAIL: Duration = Duration::from_secs(5);
 
 /// One way to write a subscription.
 pub(crate) trait Encoding: Send + Sync + 'static {
@@ -131,6 +133,9 @@ impl Follower {
         if self.due.is_empty() {
             self.step().await?;
         }
+        if let Caller::Holder(_) = self.caller {
+            self.hear_of_revocations().await?;
+        }
         if self.access_changes.has_changed().unwrap_or(true) {
             self.access_changes.mark_unchanged();
             self.gateway.rights(&self.caller)?.check_views(&self.views)?;
@@ -149,6 +154,28 @@ impl Follower {
         }
         self.gateway.counters.subscription_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(lines.concat().into())
+    }
+
+    /// About the most that it holds, which is while it opens.
+    pub(crate) fn content_bytes(&self) -> usize {
+        self.feeds.iter().map(|feed| feed.content_bytes()).sum()
+    }
+
+    /// Changes come from workers, and revocations from the log. A gateway that has lost only the log must not go on.
+    async fn hear_of_revocations(&mut self) -> Result<()> {
+        let (mut log, position) = (self.gateway.writer.positions(), self.position);
+        if log.borrow().time < position {
+            let heard = tokio::time::timeout(LOG_MAY_TRAIL, log.wait_for(|heard| heard.time >= position));
+            if !heard.await.is_ok_and(|heard| heard.is_ok()) {
+                return Err(Error::new(
+                    Code::Unavailable,
+                    "this node cannot reach the log, to check the token's rights",
+                )
+                .with_hint("Resume at another node, after the last time that was complete."));
+            }
+            self.access_changes.mark_changed();
+        }
+        Ok(())
     }
 
     async fn step(&mut self) -> Result<()> {

@@ -74,7 +74,7 @@ pub(super) async fn accept(
     request: Request,
 ) -> Result<Response, Failure> {
     let producer = request.headers().get(PRODUCER).filter(|name| name.len() <= LONGEST_PRODUCER_BYTES).cloned();
-    let upload = Upload::receive(&gateway, options, request).await;
+    let upload = Upload::receive(&gateway, &caller, options, request).await;
     let Path(name) = name?;
     let outcome = async { upload?.deliver(&gateway, &caller, &name).await }.await;
     let refusal = match &outcome {
@@ -90,9 +90,14 @@ pub(super) async fn accept(
 }
 
 impl Upload {
-    async fn receive(gateway: &Gateway, options: Options<IngestOptions>, request: Request) -> Result<Self, Failure> {
+    async fn receive(
+        gateway: &Gateway,
+        caller: &Caller,
+        options: Options<IngestOptions>,
+        request: Request,
+    ) -> Result<Self, Failure> {
         let (format, identity) = (format(request.headers()), identity(request.headers()));
-        let mut share = gateway.budget.empty_share();
+        let mut share = gateway.share(caller);
         let body = body::read(request, MOST_BYTES, &mut share).await?;
         let Query(IngestOptions { op, on_error }) = options?;
         let op = match op {

@@ -34,7 +34,7 @@ pub(super) async fn run(
         body::discard(request).await;
         return Err(refusal.into());
     }
-    let mut share = gateway.budget.empty_share();
+    let mut share = gateway.share(&caller);
     let script = body::read(request, session::MOST_SCRIPT_BYTES, &mut share).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
@@ -44,7 +44,7 @@ pub(super) async fn run(
 }
 
 async fn run_script(script: String, mut session: Session) -> Result<Answer> {
-    let calls = session::parse(script).await?;
+    let calls = session.parse(script).await?;
     let Some((last, earlier)) = calls.split_last() else {
         return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));
     };

@@ -12,7 +12,7 @@ use super::extended::{Portal, Prepared};
 use super::rows::{Cursor, Formats};
 use super::{Socket, Stop, error_info, receive};
 use crate::Gateway;
-use crate::session::{self, Block, Call, MOST_SCRIPT_BYTES, Outcome, Session};
+use crate::session::{Block, Call, MOST_SCRIPT_BYTES, Outcome, Session};
 
 pub(super) struct Connection {
     pub socket: Socket,
@@ -80,7 +80,7 @@ impl Connection {
     }
 
     async fn simple_query(&mut self, script: String) -> Result<(), Stop> {
-        let calls = session::parse(script).await?;
+        let calls = self.session.parse(script).await?;
         if calls.is_empty() {
             return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }

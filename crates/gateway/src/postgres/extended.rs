@@ -6,7 +6,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use deltaflow_model::{Code, Error, Field, Result, Type};
-use deltaflow_sql::Parsed;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -18,14 +17,15 @@ use pgwire::messages::response::EmptyQueryResponse;
 use super::connection::Connection;
 use super::rows::{self, Cursor, Formats};
 use super::{Stop, subscribe, types};
-use crate::session::{self, Call};
+use crate::access::Portion;
+use crate::session::{Call, check_name};
 
 /// Of statements, and of portals, on one connection.
 const MOST_NAMES: usize = 10_000;
 
 pub(super) struct Prepared {
     /// None for a text with no statement in it.
-    parsed: Option<Arc<Parsed>>,
+    call: Option<Call>,
     parameters: Vec<Type>,
     columns: Option<Arc<[Field]>>,
 }
@@ -34,6 +34,8 @@ pub(super) struct Portal {
     columns: Option<Arc<[Field]>>,
     formats: Formats,
     stage: Stage,
+    /// What its answer takes of its role's memory.
+    room: Option<Portion>,
 }
 
 enum Stage {
@@ -46,14 +48,14 @@ enum Stage {
 impl Connection {
     pub(super) async fn prepare(&mut self, message: Parse) -> Result<(), Stop> {
         let declared: Vec<_> = message.type_oids.iter().map(|&oid| types::from_oid(oid)).collect::<Result<_>>()?;
-        let prepared = match &session::parse(message.query).await?[..] {
-            [] => Prepared { parsed: None, parameters: Vec::new(), columns: None },
+        let prepared = match &self.session.parse(message.query).await?[..] {
+            [] => Prepared { call: None, parameters: Vec::new(), columns: None },
             [call @ Call { parsed, .. }] => {
                 let description = self.session.describe(parsed.clone(), declared).await?;
                 let subscribe = self.session.subscription(call).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
                 Prepared {
-                    parsed: Some(parsed.clone()),
+                    call: Some(call.clone()),
                     parameters: description.parameters,
                     columns: columns.map(Arc::from),
                 }
@@ -81,10 +83,11 @@ impl Connection {
                 Ok((types::parse(bytes.as_deref(), ty, formats.is_binary(position))?, ty))
             });
         let parameters = parameters.collect::<Result<_>>()?;
-        let stage = statement.parsed.clone().map_or(Stage::Empty, |parsed| Stage::Bound(Call::new(parsed, parameters)));
+        let call = statement.call.clone().map(|call| self.session.with_parameters(call, parameters));
+        let stage = call.transpose()?.map_or(Stage::Empty, Stage::Bound);
         let columns = statement.columns.clone();
         let formats = Formats::new(&message.result_column_format_codes, columns.as_deref().map_or(0, <[_]>::len))?;
-        keep(&mut self.portals, message.portal_name, Portal { columns, formats, stage })?;
+        keep(&mut self.portals, message.portal_name, Portal { columns, formats, stage, room: None })?;
         self.queue(Backend::BindComplete(BindComplete::new())).await
     }
 
@@ -119,7 +122,13 @@ impl Connection {
                 }
                 let outcome = self.run_call(&call, is_last && call.parsed.writes()).await?;
                 check_unchanged(columns.as_deref(), rows::columns(&outcome).as_deref())?;
-                self.begin_answer(outcome, formats).await?
+                let cursor = self.begin_answer(outcome, formats).await?;
+                // There is only one unnamed portal, so it can't pile up.
+                if let (Some(cursor), Some(name)) = (&cursor, &message.name) {
+                    let room = self.gateway.keep(&self.session.caller, cursor.heap_bytes())?;
+                    find(&mut self.portals, "portal", Some(name))?.room = room;
+                }
+                cursor
             }
         };
         if let Some(mut cursor) = cursor {
@@ -154,6 +163,7 @@ fn keep<T>(named: &mut HashMap<String, T>, name: Option<String>, item: T) -> Res
         let message = format!("a connection may hold at most {MOST_NAMES} prepared statements, and as many portals");
         return Err(Error::new(Code::TooLarge, message).with_hint("Close or DEALLOCATE those that you are done with."));
     }
+    name.iter().try_for_each(|name| check_name(name))?;
     named.insert(name.unwrap_or_default(), item);
     Ok(())
 }

@@ -72,6 +72,13 @@ impl Cursor {
     pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str) -> Self {
         Self::Rows { listing: Box::new(answer.listing()), answer, formats, tag }
     }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Rows { answer, .. } => answer.rows.heap_bytes(),
+            Self::Changes(following) => following.follower.content_bytes(),
+        }
+    }
 }
 
 impl Default for Formats {

@@ -58,7 +58,8 @@ impl Door {
         };
         let mut settings = Settings::default();
         if let Some(name) = socket.metadata().get("application_name") {
-            settings.set("application_name", Some(name)).expect("any name will do");
+            // One that is too long is no reason to turn a client away.
+            settings.set("application_name", Some(name)).ok();
         }
         let session = Session::new(self.gateway.clone(), caller, settings);
         let (pid, secret) = socket.pid_and_secret_key();

@@ -42,7 +42,7 @@ fn fields(views: &[Arc<View>]) -> Vec<Field> {
 
 /// A subscription that is under way, and the messages that have come of it but not been asked for.
 pub(super) struct Following {
-    follower: Follower,
+    pub follower: Follower,
     unsent: Bytes,
     copy: bool,
 }

@@ -27,13 +27,18 @@ use tokio::sync::watch;
 pub(crate) use self::changes::too_large;
 use self::savepoints::Savepoint;
 use self::transaction::{Step, Transaction};
-use crate::access::Caller;
+use crate::access::{Caller, Portion};
 use crate::offload::offload;
 use crate::read::Answer;
 use crate::{Gateway, kafka};
 
 /// Parsing takes many times a script's size in memory.
 pub(crate) const MOST_SCRIPT_BYTES: usize = 16 << 20;
+/// That is about so many times, for a text that is dense with tokens.
+const SYNTAX_BYTES_A_BYTE: usize = 128;
+/// Besides its syntax and its parameters.
+const CALL_BYTES: usize = 2 << 10;
+const LONGEST_NAME_BYTES: usize = 1 << 10;
 
 pub(crate) struct Session {
     gateway: Gateway,
@@ -66,6 +71,8 @@ pub(crate) struct Call {
     pub parameters: Vec<(Value, Type)>,
     /// The session's, once it is running.
     settings: Settings,
+    /// What its text and its parameters take of its role's memory.
+    room: Vec<Arc<Portion>>,
 }
 
 pub(crate) enum Outcome {
@@ -92,18 +99,6 @@ pub(crate) struct Subscribe {
     pub copy: bool,
 }
 
-/// Splits a script into its statements, none of which may have parameters.
-pub(crate) async fn parse(script: String) -> Result<Vec<Call>> {
-    let statements = offload(move || deltaflow_sql::parse(&script)).await?;
-    Ok(statements.into_iter().map(|parsed| Call::new(Arc::new(parsed), Vec::new())).collect())
-}
-
-impl Call {
-    pub(crate) fn new(parsed: Arc<Parsed>, parameters: Vec<(Value, Type)>) -> Self {
-        Self { parsed, parameters, settings: Settings::default() }
-    }
-}
-
 impl Session {
     pub(crate) fn new(gateway: Gateway, caller: Caller, settings: Settings) -> Self {
         Self {
@@ -117,6 +112,30 @@ impl Session {
             savepoints: Vec::new(),
             cancelled: watch::Sender::new(false),
         }
+    }
+
+    /// Splits a script into its statements, none of which may have parameters.
+    pub(crate) async fn parse(&self, script: String) -> Result<Vec<Call>> {
+        let room = self.room_for(script.len() * SYNTAX_BYTES_A_BYTE)?;
+        let parse = move || deltaflow_sql::parse(&script).map(|statements| (statements, Vec::from_iter(room)));
+        let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
+        let call = |parsed| Call {
+            parsed: Arc::new(parsed),
+            parameters: Vec::new(),
+            settings: Settings::default(),
+            room: room.clone(),
+        };
+        Ok(statements.into_iter().map(call).collect())
+    }
+
+    pub(crate) fn with_parameters(&self, mut call: Call, parameters: Vec<(Value, Type)>) -> Result<Call> {
+        let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
+        call.room.extend(self.room_for(size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>())?);
+        Ok(Call { parameters, ..call })
+    }
+
+    fn room_for(&self, bytes: usize) -> Result<Option<Arc<Portion>>> {
+        Ok(self.gateway.keep(&self.caller, CALL_BYTES + bytes)?.map(Arc::new))
     }
 
     pub(crate) fn block(&self) -> Block {
@@ -209,7 +228,7 @@ impl Session {
             self.transaction.refresh().await?;
         }
         let catalog = self.gateway.rights(&self.caller)?.visible(self.transaction.catalog());
-        offload(move || parsed.describe(&catalog, &declared)).await
+        self.gateway.interpret(&self.caller, move || parsed.describe(&catalog, &declared)).await
     }
 
     /// What a statement would follow, if it is a subscription.
@@ -357,6 +376,14 @@ impl Session {
     fn view(&self, id: ViewId) -> Arc<View> {
         self.transaction.catalog().view(id).expect("it was just bound").clone()
     }
+}
+
+/// Of a savepoint, a prepared statement or a portal.
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    if name.len() > LONGEST_NAME_BYTES {
+        return Err(Error::new(Code::TooLarge, format!("a name may have at most {LONGEST_NAME_BYTES} bytes")));
+    }
+    Ok(())
 }
 
 fn aborted() -> Error {

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use deltaflow_cluster::Content;
-use deltaflow_model::{CommitTime, Field, Result};
+use deltaflow_model::{Code, CommitTime, Error, Field, Result};
 use deltaflow_plan::{Operator, Relation};
 use deltaflow_sql::{Effect, Source, Statement, Write};
 
 use super::transaction::Step;
 use super::{Call, Outcome, Session, overlay};
+use crate::access::privileges;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::Answer;
 
@@ -76,7 +77,10 @@ impl Session {
         };
         let Effect { changes, returned } = write.effect(&rows)?;
         match has_read {
-            true => self.transaction.changes.add(write.table, &changes)?,
+            true => {
+                self.transaction.relies_on(privileges(write.verb), &write.table);
+                self.transaction.changes.add(write.table, &changes)?;
+            }
             false => self.transaction.insert(write.table, changes)?,
         }
         let verb = write.verb.tag();
@@ -107,7 +111,7 @@ impl Session {
         // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
         let relation = overlay::apply(relation, &self.transaction);
         let rights = self.gateway.rights(&self.caller)?;
-        rights.check_query(&relation, self.transaction.catalog())?;
+        rights.check_query(&relation, self.transaction.catalog()).map_err(|_| behind_a_view())?;
         self.interruptible(self.gateway.query(self.transaction.head(), relation, &rights)).await
     }
 }
@@ -121,4 +125,10 @@ impl Outcome {
             _ => unreachable!("no other outcome depends on rows"),
         }
     }
+}
+
+/// It doesn't say which table, since the role may not know of that one.
+fn behind_a_view() -> Error {
+    Error::new(Code::Forbidden, "permission denied for a table behind a view that this transaction has changed")
+        .with_hint("COMMIT first, and then read the view.")
 }

@@ -6,7 +6,7 @@
 
 use deltaflow_model::{Code, Error, Result};
 
-use super::{Block, Session, Settings};
+use super::{Block, Session, Settings, check_name};
 
 const MOST_SAVEPOINTS: usize = 1_000;
 
@@ -26,6 +26,7 @@ impl Session {
             let message = format!("a transaction may hold at most {MOST_SAVEPOINTS} savepoints");
             return Err(Error::new(Code::TooLarge, message).with_hint("RELEASE those that you are done with."));
         }
+        check_name(&name)?;
         let (settings, settings_on_commit) = (self.settings.clone(), self.settings_on_commit.clone());
         let steps = (!self.settings.is_serializable()).then_some(self.transaction.steps.len());
         self.savepoints.push(Savepoint { name, steps, settings, settings_on_commit });

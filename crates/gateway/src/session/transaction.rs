@@ -3,11 +3,12 @@
 //! Invariant: `catalog` is the catalog at `head` with `edits` made, and `edits` are what the definitions among `steps`
 //! mean there. A commit is one catalog change for all the definitions, and then one stamp for all the rows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_log::{Position, Turn};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
-use deltaflow_plan::{Catalog, CatalogChange, Edit, choose_plans};
+use deltaflow_plan::{Catalog, CatalogChange, Edit, Privilege, choose_plans};
 use deltaflow_sql::Statement;
 
 use super::Call;
@@ -31,6 +32,8 @@ pub(super) struct Transaction {
     edits: Vec<Edit>,
     definitions: Vec<Call>,
     pub changes: Changes,
+    /// Those that its changes took, each with its table.
+    privileges: BTreeSet<(Privilege, String)>,
     pub basis: Basis,
     pub steps: Vec<Step>,
     calls: usize,
@@ -57,7 +60,7 @@ impl Transaction {
     }
 
     fn empty(gateway: Gateway, caller: Caller, head: Position) -> Self {
-        let (catalog, changes) = (Catalog::clone(&head.catalog), Changes::new(gateway.budget.empty_share()));
+        let (catalog, changes) = (Catalog::clone(&head.catalog), Changes::new(gateway.share(&caller)));
         let (edits, definitions, basis, steps, calls, has_read, understudies) = Default::default();
         Self {
             gateway,
@@ -67,6 +70,7 @@ impl Transaction {
             edits,
             definitions,
             changes,
+            privileges: BTreeSet::new(),
             basis,
             steps,
             calls,
@@ -100,11 +104,12 @@ impl Transaction {
     pub(super) async fn bind_at(&self, call: &Call, now: CommitTime) -> Result<Statement> {
         let rights = self.gateway.rights(&self.caller)?;
         let (call, catalog) = (call.clone(), rights.visible(&self.catalog));
-        offload(move || {
-            let statement = call.parsed.bind_in(&call.settings, &catalog, &call.parameters, now)?;
-            rights.check_statement(&statement, &catalog).map(|()| statement)
-        })
-        .await
+        self.gateway
+            .interpret(&self.caller, move || {
+                let statement = call.parsed.bind_in(&call.settings, &catalog, &call.parameters, now)?;
+                rights.check_statement(&statement, &catalog).map(|()| statement)
+            })
+            .await
     }
 
     /// Moves to the head of the log. If others have changed the catalog, the definitions are bound again.
@@ -140,7 +145,15 @@ impl Transaction {
     pub(super) fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
         self.basis.aim_at(&table.name);
         self.changes.add(table.clone(), &rows)?;
-        if rows.is_empty() { Ok(()) } else { self.note(Step::Insert(table, rows)) }
+        if rows.is_empty() {
+            return Ok(());
+        }
+        self.relies_on(&[Privilege::Insert], &table);
+        self.note(Step::Insert(table, rows))
+    }
+
+    pub(super) fn relies_on(&mut self, privileges: &[Privilege], table: &Table) {
+        self.privileges.extend(privileges.iter().map(|&privilege| (privilege, table.name.clone())));
     }
 
     pub(super) fn note(&mut self, step: Step) -> Result<()> {
@@ -207,6 +220,9 @@ impl Transaction {
     }
 
     async fn commit_rows(&mut self, turn: Option<Turn>) -> Result<bool> {
+        // It may have been kept open while a right was revoked, or while another table took the name of one.
+        let rights = self.gateway.rights(&self.caller)?;
+        self.privileges.iter().try_for_each(|(privilege, table)| rights.check(*privilege, table))?;
         let writes = self.changes.writes();
         let stamp = match self.basis.reading(&self.catalog) {
             Some(reading) if !writes.is_empty() || self.basis.spans_time() => {

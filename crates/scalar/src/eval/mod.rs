@@ -18,13 +18,13 @@ mod sum;
 mod text;
 mod time;
 
-use deltaflow_model::{Chunk, Column, Error, Result, Value};
+use deltaflow_model::{Chunk, Column, Error, Result, Value, ValueRef};
 pub(crate) use failures::Failures;
 pub(crate) use pattern::is_valid_pattern;
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth};
 pub(crate) use time::stride;
 
-use crate::{Expr, Function};
+use crate::{Expr, Function, meter};
 use call::Call;
 
 /// Some of a chunk's rows. A column is gathered only when an expression reads it.
@@ -84,6 +84,22 @@ impl<'a> Rows<'a> {
     }
 
     pub(crate) fn evaluate(&self, expr: &Expr) -> Evaluated {
+        if !meter::is_spent() {
+            let evaluated = self.compute(expr);
+            // Whatever reads a literal may copy it for each row.
+            let copies = if evaluated.column.len() == 1 { self.len() } else { 1 };
+            if meter::spend(evaluated.column.heap_bytes().saturating_mul(copies)) {
+                return evaluated;
+            }
+        }
+        self.nulls(expr)
+    }
+
+    fn nulls(&self, expr: &Expr) -> Evaluated {
+        Column::repeat(expr.ty().layout(), ValueRef::Null, self.len()).into()
+    }
+
+    fn compute(&self, expr: &Expr) -> Evaluated {
         let spread = |expr| self.evaluate(expr).spread(self.len());
         match expr {
             Expr::Column(index, _) => {
@@ -100,7 +116,7 @@ impl<'a> Rows<'a> {
                     evaluated.column
                 });
                 let call = Call { arguments, columns: &columns.collect::<Vec<_>>(), ty: *ty, len: self.len() };
-                apply(*function, &call).failing(failures)
+                if meter::is_spent() { self.nulls(expr) } else { apply(*function, &call).failing(failures) }
             }
             Expr::And(terms) => logic::connect(false, terms.iter().map(spread), self.len()),
             Expr::Or(terms) => logic::connect(true, terms.iter().map(spread), self.len()),

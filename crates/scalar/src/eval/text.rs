@@ -8,7 +8,7 @@ use super::call::{Call, written};
 use super::{Evaluated, pattern};
 use crate::text::{self, first_chars};
 use crate::types::Family;
-use crate::{TextFunction, array, check_range, errors};
+use crate::{TextFunction, array, check_range, errors, meter};
 
 /// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
 /// a few stacked views that each double a string would otherwise exhaust any memory.
@@ -195,7 +195,7 @@ fn replace(text: &str, from: &str, to: &str) -> Result<String> {
 }
 
 pub(crate) fn check_growth(bytes: usize) -> Result<()> {
-    if bytes > MAX_GROWTH_BYTES {
+    if bytes > MAX_GROWTH_BYTES || !meter::spend(bytes) {
         return Err(Error::new(Code::TooLarge, "requested length too large")
             .with_detail(format!("A function may lengthen a string by at most {MAX_GROWTH_BYTES} bytes.")));
     }

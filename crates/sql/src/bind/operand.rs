@@ -1,7 +1,7 @@
 //! Values whose type comes from where they are used: quoted literals, `NULL` and parameters.
 
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Coercion, Expr, Signature, common_type};
+use deltaflow_scalar::{Coercion, Expr, Signature, common_type, meter};
 use sqlparser::ast;
 
 use super::system::Registry;
@@ -98,6 +98,9 @@ impl Binder<'_> {
     pub(super) fn copy(&mut self, operand: &Operand) -> Result<Operand> {
         if let Operand::Typed(expr) | Operand::Object(_, expr) = operand {
             self.parts_copied += size(expr);
+            if !meter::spend(expr.literal_bytes()) {
+                return Err(too_deep());
+            }
         }
         if self.parts_copied > MAX_PARTS_COPIED { Err(too_deep()) } else { Ok(operand.clone()) }
     }
@@ -109,7 +112,9 @@ impl Binder<'_> {
         let index = number.checked_sub(1).filter(|&index| index < MAX_PARAMETERS).ok_or_else(missing)?;
         match &mut self.parameters {
             Parameters::Given(values) => {
-                values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty).into()).ok_or_else(missing)
+                let (value, ty) = values.get(index).ok_or_else(missing)?;
+                let literal = Expr::Literal(value.clone(), *ty);
+                if meter::spend(literal.literal_bytes()) { Ok(literal.into()) } else { Err(too_deep()) }
             }
             Parameters::Arguments(arguments) => {
                 let argument = arguments.get(index).ok_or_else(missing)?.clone();

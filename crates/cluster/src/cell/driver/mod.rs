@@ -10,6 +10,7 @@ use deltaflow_dataflow::{Command, Opening};
 use deltaflow_log::{Position, Progress, Reader, Tick, Writer};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::{Build, Migration, Planner, Question};
+use deltaflow_scalar::meter;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
@@ -28,6 +29,8 @@ use crate::threads::blocking;
 
 /// The driver wakes at least once a second, so a longer gap means that the process was paused.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// For the constants that are computed as a role's query is planned, during which no tick is read.
+const MOST_FOLDED_BYTES: usize = 16 << 20;
 
 pub(super) enum Request {
     Query(Query),
@@ -167,7 +170,10 @@ impl Driver {
 
     async fn begin_query(&mut self, Query { relation, most_bytes, answer, abandoned }: Query) {
         let (planner, now) = (self.planner.clone(), self.host.place.is_whole().then_some(self.position.time));
-        let (graph, plan) = match blocking(move || planner.query(&relation, now)).await {
+        let room_bytes = most_bytes.map_or(usize::MAX, |_| MOST_FOLDED_BYTES);
+        let swollen = || Err(Error::new(Code::TooLarge, "the query's constants come to more than a role's may"));
+        let plan = move || meter::within(room_bytes, || planner.query(&relation, now)).unwrap_or_else(swollen);
+        let (graph, plan) = match blocking(plan).await {
             Ok(planned) => planned,
             Err(error) => return drop(answer.send(Err(error))),
         };

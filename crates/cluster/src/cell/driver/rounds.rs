@@ -89,7 +89,9 @@ impl Driver {
         }
         let standing = self.footprints.iter().filter(|&(&id, _)| catalog.view(id).is_some());
         let shared: HashSet<_> = standing.flat_map(|(_, footprint)| &footprint.nodes).collect();
-        let bytes = Vec::from_iter(usages.iter().map(|usage| by_node(&usage.nodes, |it| it.bytes + it.spilled_bytes)));
+        let bytes = Vec::from_iter(
+            usages.iter().map(|usage| by_node(&usage.nodes, |it| it.bytes + it.spilled_bytes + it.waiting_bytes)),
+        );
         let verdict = |(query, most_bytes): (ViewId, u64)| {
             let own = self.footprints.get(&query)?.nodes.iter().filter(|node| !shared.contains(node));
             let held = bytes.iter().map(|bytes| own.clone().filter_map(|node| bytes.get(node)).sum::<usize>()).max()?;

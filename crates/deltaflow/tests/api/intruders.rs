@@ -1,0 +1,199 @@
+//! Ways in which a token once did more than its role allowed. `journal/an-attempt-to-break-in.md` tells of each.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltaflow::serve::{Options, Server};
+use deltaflow_cluster::{Cells, Host};
+use deltaflow_gateway::{Gateway, Listener};
+use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
+use deltaflow_model::Result;
+use itertools::Itertools;
+use serde_json::json;
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+use tokio::sync::watch;
+use tokio_postgres::NoTls;
+use tokio_postgres::error::SqlState;
+
+use crate::client::Client;
+use crate::roles::{Depot, scan};
+
+async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Client {
+    let (token, port) = (depot.issue(name, role).await, depot.engine.server.pg.port());
+    let address = format!("host=127.0.0.1 port={port} user={name} password={token}");
+    let (client, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
+fn is_too_large(refusal: Option<tokio_postgres::Error>) -> bool {
+    refusal.is_some_and(|refusal| refusal.code() == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED))
+}
+
+#[tokio::test]
+async fn an_open_transaction_does_not_outlive_its_grant() {
+    let depot = Depot::open().await;
+    let wall = connect(&depot, "wall", "dashboard").await;
+    for (write, meanwhile) in [
+        ("INSERT INTO t VALUES (2)", "REVOKE INSERT ON t FROM dashboard"),
+        ("UPDATE t SET n = 2", "REVOKE UPDATE ON t FROM dashboard"),
+        ("INSERT INTO t VALUES (2)", "DROP TABLE t; CREATE TABLE t (n int); INSERT INTO t VALUES (1)"),
+    ] {
+        let table = "DROP TABLE IF EXISTS t; CREATE TABLE t (n int); GRANT ALL ON t TO dashboard";
+        depot.owner.sql(&format!("{table}; INSERT INTO t VALUES (1)")).await.expect(200);
+        wall.batch_execute(&format!("BEGIN; {write}")).await.unwrap();
+        depot.owner.sql(meanwhile).await.expect(200);
+        let refusal = wall.batch_execute("TABLE by_hub; COMMIT").await.unwrap_err();
+        assert_eq!(refusal.code(), Some(&SqlState::INSUFFICIENT_PRIVILEGE));
+        assert_eq!(depot.owner.rows("TABLE t").await, json!([[1]]));
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_name_a_table_that_is_two_views_away() {
+    let depot = Depot::open().await;
+    let views = "CREATE VIEW inner_view AS SELECT pay FROM wages, scans;
+        CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM inner_view;
+        GRANT SELECT ON total TO dashboard; GRANT ALL ON scans TO dashboard";
+    depot.owner.sql(views).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let refusal = wall.sql("BEGIN; INSERT INTO scans VALUES (1, 1); TABLE total; COMMIT").await.fails(403, "forbidden");
+    assert!(!refusal.to_string().contains("wages"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_short_text_does_not_swell_beyond_its_roles_memory() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard MEMORY LIMIT 16 MB").await.expect(200);
+    let wall = connect(&depot, "wall", "dashboard").await;
+    let rows = format!("(VALUES {}) v (n)", (0..1000).map(|n| format!("({n})")).join(","));
+    for query in [
+        format!("SELECT repeat('x', 100000) FROM {rows}"),
+        format!("SELECT length(repeat('x', 100000) || n) FROM {rows}"),
+        format!("SELECT length(repeat('x', 100000 + n)) FROM {rows}"),
+        format!("SELECT 'a' IN ({})", ["repeat('x', 100000)"; 1000].join(",")),
+        format!("SELECT 1 IN ({})", vec!["1"; 100_000].join(",")),
+        format!("SELECT {} FROM by_hub", ["repeat('x', 100000) || hub"; 500].join(",")),
+        format!("SET my.notes = '{}'", "x".repeat(100_000)),
+    ] {
+        assert!(is_too_large(wall.batch_execute(&query).await.err()), "{}", &query[..50]);
+    }
+    for copies in [
+        format!("SELECT 'a' IN ({})", ["$1"; 1000].join(",")),
+        format!("SELECT {} FROM by_hub", ["$1 || hub"; 50].join(",")),
+    ] {
+        assert!(is_too_large(wall.query(&copies, &[&"x".repeat(100_000)]).await.err()));
+    }
+    wall.batch_execute(&format!("SELECT repeat('x', 100) FROM {rows}")).await.unwrap();
+}
+
+#[tokio::test]
+async fn statements_and_portals_count_against_a_roles_memory_until_they_are_closed() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard MEMORY LIMIT 16 MB").await.expect(200);
+    let mut wall = connect(&depot, "wall", "dashboard").await;
+    let list = format!("SELECT 1 IN ({})", vec!["1"; 20_000].join(","));
+    let prepared = futures::future::join_all((0..5).map(|_| wall.prepare(&list))).await;
+    assert!(is_too_large(prepared.into_iter().find_map(Result::err)));
+
+    let transaction = wall.transaction().await.unwrap();
+    let large = transaction.prepare("SELECT repeat('x', 100000) || n FROM generate_series(1, 50) n").await.unwrap();
+    let (mut portals, mut outcome) = (Vec::new(), Ok(()));
+    while outcome.is_ok() && portals.len() < 10 {
+        portals.push(transaction.bind(&large, &[]).await.unwrap());
+        outcome = transaction.query_portal(&portals[portals.len() - 1], 1).await.map(drop);
+    }
+    assert!(portals.len() > 1 && is_too_large(outcome.err()));
+    transaction.rollback().await.unwrap();
+    wall.prepare(&list).await.unwrap();
+}
+
+#[tokio::test]
+async fn rows_that_are_too_long_for_one_piece_give_the_same_answer() {
+    let depot = Depot::open().await;
+    let query = "SELECT sum(length(repeat('x', n / 9000 * 100000))) FROM generate_series(1, 12000) n";
+    assert_eq!(depot.owner.rows(query).await, json!([[300_100_000]]));
+}
+
+/// Ticks that stop coming when they are told to.
+struct Severable(Arc<dyn TickStore>, watch::Receiver<bool>);
+
+#[async_trait::async_trait]
+impl TickStore for Severable {
+    async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
+        self.0.append(index, tick).await
+    }
+
+    async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        let ticks = self.0.read(from).await;
+        self.1.clone().wait_for(|is_cut| !is_cut).await.ok();
+        ticks
+    }
+
+    async fn head(&self) -> Result<TickIndex> {
+        self.0.head().await
+    }
+
+    async fn trim(&self, before: TickIndex) -> Result<()> {
+        self.0.trim(before).await
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token_nothing_new() {
+    let (data, cut) = (TempDir::new().unwrap(), watch::Sender::new(false));
+    let log = Log::open(data.path()).unwrap();
+    let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
+    let cells = Cells::local(Host::new(log.clone(), sequencer.link(), data.path(), 1 << 30), 1);
+    let severable = Log { ticks: Arc::new(Severable(log.ticks.clone(), cut.subscribe())), ..log.clone() };
+    let [near, far] = [log, severable].map(|log| {
+        let gateway = Gateway::new(Writer::start(log, sequencer.link()), cells.clone(), Some("sesame"), None);
+        let [http, pg] = [(); 2].map(|()| Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap());
+        let client = Client::new(http.address().unwrap());
+        tokio::spawn(gateway.serve(http, pg));
+        client
+    });
+    while near.get("/readyz").await.status != 200 {}
+    let (owner, schema) = (
+        near.bearing("sesame"),
+        "CREATE TABLE scans (parcel int, hub int); CREATE MATERIALIZED VIEW v AS TABLE scans;
+        CREATE ROLE dashboard; GRANT SELECT ON v TO dashboard; CREATE TOKEN wall FOR ROLE dashboard",
+    );
+    let mut lines = far.bearing(owner.rows(schema).await[0][1].as_str().unwrap()).subscribe("views=v").await;
+
+    cut.send_replace(true);
+    owner.sql("DROP TOKEN wall").await.expect(200);
+    scan(&owner, "truck").await.expect(200);
+    loop {
+        let line = lines.next().await;
+        assert!(line["changes"].as_array().is_none_or(Vec::is_empty), "{line}");
+        if line["error"]["code"] == "unavailable" {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restored_engine_warns_of_lost_revocations_and_no_file_is_for_other_users() {
+    let scratch = TempDir::new().unwrap();
+    let [lost, backup, data] = ["lost", "backup", "data"].map(|name| scratch.path().join(name));
+    let lost = Server::start(&Options::local(lost, 1), Arc::new(SystemClock)).unwrap();
+    let program = || Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let mut back_up = program();
+    back_up.arg("backup").arg(&backup).arg(format!("--http={}", lost.http));
+    assert!(back_up.output().await.unwrap().status.success());
+
+    let mut serve = program();
+    serve.args(["serve", "--workers=1", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--data"]).arg(&data);
+    let mut server = serve.arg("--restore").arg(&backup).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut said = BufReader::new(server.stderr.take().unwrap()).lines();
+    while !said.next_line().await.unwrap().expect("it warns").contains("revoked after") {}
+
+    let is_private = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o077 == 0;
+    assert!(is_private(&backup) && is_private(&data) && is_private(&data.join("lock")));
+}

@@ -1,0 +1,144 @@
+//! Counts what each token holds of a gateway, so that one stolen device or rash analyst can't take it all.
+//!
+//! The server's own token and administrators' are held to nothing, since they could as well drop every table.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::{Access, Limits, Token};
+use deltaflow_scalar::meter;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::Caller;
+use crate::Gateway;
+use crate::budget::Share;
+use crate::offload::{offload, offload_aside};
+
+/// How many of one token's statements may be parsed or bound at once.
+const TURNS: usize = 2;
+
+/// By the token's digest, so that the new holder of a name never waits for the old one to leave.
+#[derive(Default)]
+pub(super) struct Accounts(Mutex<HashMap<[u8; 32], Arc<Account>>>);
+
+struct Account {
+    name: Arc<str>,
+    connections: Arc<AtomicUsize>,
+    input_bytes: Arc<AtomicUsize>,
+    sql_bytes: Arc<AtomicUsize>,
+    turns: Arc<Semaphore>,
+}
+
+/// A part of one of an account's totals, until it is dropped.
+pub(crate) struct Portion {
+    total: Arc<AtomicUsize>,
+    amount: usize,
+}
+
+/// The right to one connection.
+pub(crate) struct Seat {
+    token: Arc<Token>,
+    _portion: Portion,
+}
+
+impl Gateway {
+    /// Counts a connection against its token's limit.
+    pub(crate) fn seat(&self, token: &Arc<Token>) -> Result<Seat> {
+        let limit = self.rights(&Caller::Holder(token.clone()))?.limits().map_or(u32::MAX, |it| it.connections);
+        let Some(portion) = Portion::within(&self.locks.accounts.of(token).connections, 1, limit as usize) else {
+            let message = format!("token \"{}\" has as many connections as its role allows: {limit}", token.name);
+            return Err(Error::new(Code::Overloaded, message).with_hint("Close one, or raise its CONNECTION LIMIT."));
+        };
+        Ok(Seat { token: token.clone(), _portion: portion })
+    }
+
+    /// An empty share of the room for input.
+    pub(crate) fn share(&self, caller: &Caller) -> Share {
+        let portion = |token| Portion::empty(&self.locks.accounts.of(token).input_bytes);
+        self.budget.empty_share(caller.limited().map(portion))
+    }
+
+    /// The right to keep a statement, or its parameters or its answer, of this size.
+    pub(crate) fn keep(&self, caller: &Caller, bytes: usize) -> Result<Option<Portion>> {
+        let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else { return Ok(None) };
+        let portion = Portion::within(&self.locks.accounts.of(token).sql_bytes, bytes, limits.query_bytes as usize);
+        portion.map(Some).ok_or_else(|| {
+            beyond(limits, "this token's statements and portals")
+                .with_hint("Send less at once, close what you have prepared, or have the MEMORY LIMIT raised.")
+        })
+    }
+
+    /// Parses or binds. That takes whatever the text's author likes, so a role's does not queue with anyone's batches.
+    pub(crate) async fn interpret<T, F>(&self, caller: &Caller, work: F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> Result<T> + Send + 'static,
+    {
+        let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else {
+            return offload(work).await;
+        };
+        let turn = self.locks.accounts.of(token).turns.clone().acquire_owned().await;
+        let outcome = offload_aside(move || (meter::within(limits.query_bytes as usize, work), turn).0).await;
+        outcome.unwrap_or_else(|| Err(beyond(limits, "the statement's constants")))
+    }
+}
+
+impl Accounts {
+    fn of(&self, token: &Token) -> Arc<Account> {
+        let open = || {
+            let (connections, input_bytes, sql_bytes) = Default::default();
+            let (name, turns) = (token.name.clone(), Arc::new(Semaphore::new(TURNS)));
+            Arc::new(Account { name, connections, input_bytes, sql_bytes, turns })
+        };
+        self.0.lock().entry(token.verifier.digest).or_insert_with(open).clone()
+    }
+
+    pub(super) fn close_revoked(&self, access: &Access) {
+        let digest_of = |name: &str| access.tokens().get(name).map(|token| &token.verifier.digest);
+        self.0.lock().retain(|digest, account| digest_of(&account.name) == Some(digest));
+    }
+}
+
+impl Portion {
+    pub(crate) fn empty(total: &Arc<AtomicUsize>) -> Self {
+        Self { total: total.clone(), amount: 0 }
+    }
+
+    fn within(total: &Arc<AtomicUsize>, amount: usize, limit: usize) -> Option<Self> {
+        let add = |held: usize| held.checked_add(amount).filter(|&sum| sum <= limit);
+        total.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Self { total: total.clone(), amount })
+    }
+
+    /// What the token holds besides.
+    pub(crate) fn others(&self) -> usize {
+        self.total.load(Relaxed) - self.amount
+    }
+
+    pub(crate) fn grow(&mut self, amount: usize) {
+        self.total.fetch_add(amount, Relaxed);
+        self.amount += amount;
+    }
+}
+
+impl Drop for Portion {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.amount, Relaxed);
+    }
+}
+
+impl Seat {
+    pub(crate) fn holder(&self) -> Caller {
+        Caller::Holder(self.token.clone())
+    }
+
+    pub(crate) fn is_for(&self, token: &Arc<Token>) -> bool {
+        Arc::ptr_eq(&self.token, token)
+    }
+}
+
+fn beyond(limits: Limits, what: &str) -> Error {
+    Error::new(Code::TooLarge, format!("{what} would take more than its role's {} MB", limits.query_bytes >> 20))
+}
