@@ -26,5 +26,20 @@ a manifest whose position is before tick 0, and append an empty tick 0 that name
   only later changes, and would sum them onto rows that no longer exist. Now it gets 410.
 - A node that looked at the log before tick 0 would take it for an empty one. So with `restore` in the roster, every node waits for that tick.
 
+**What it costs.** Commit `66e2ed4`, twelve nodes on one machine of 8 cores, under `deltaflow bench --rate 50000 --hold 10000000 --seconds 45`,
+with two backups to a folder in mid-run. Two runs each way, so differences of this size may be noise.
+
+| | p99 ms | max ms |
+| --- | --- | --- |
+| no backup | 102, 93 | 132, 117 |
+| with them | 121, 99 | 150, 158 |
+
+The first backup copied 105 to 109 MiB, and the second 5.6. Each took 2 to 10 s, nearly all of it the wait for a fold. `cluster up --restore` was
+ready in 14 s, with 11 million scans under 600 views. Nothing larger has been tried.
+
+**How we know that it is right.** For a backup taken under that load, the counts and sums of both big tables equalled the original's as of the
+backup's time. And with the load stopped, a restored cluster and the original agreed on all 601 views, row for row, at a time that was a tick of
+both. Our first comparisons, at times that were not, showed from 1 to 369 views differing: Marrow's rows expire every few milliseconds.
+
 **Wrong guesses.** We first meant the restored position to come *after* tick 0. But a sequencer learns which manifest is current only by
 applying a tick, so it would have published an empty archive with its first one.

@@ -32,7 +32,8 @@ Arrays are a real type, since drivers decode them. They are stored so that their
 equal just when their bytes are. So no operator, and nothing in the planner, had to learn of them.
 
 **What it costs.** psql's `\d hubs` is nine queries. On a development build, with `serve --workers 4`, on a machine whose load was 130 on 32
-cores, it took 66 ms with five relations, and 500 ms with 2,000 views of ten columns. The time goes with the number of columns, since a
+cores, it took 66 ms with five relations, and 500 ms with 2,000 views of ten columns. On a release build of twelve nodes and 8 cores, taking
+50,000 scans a second under 600 views, it took 170 to 250 ms. The time goes with the number of columns, since a
 constant is not filtered until it reaches the cell. Look again if catalogs grow tenfold: the binder could filter constants itself.
 
 **Wrong guesses.** We took the catalog to be the whole job. Two things outside it stopped tools just as dead. psycopg wraps its look-up
