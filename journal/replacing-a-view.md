@@ -22,3 +22,7 @@ at which a new one of its name begins, and a subscriber resuming from there woul
 for `DROP` and `CREATE` in one script too. We found it by reading, and never saw it happen. The feed is now told first.
 
 **Look again** if dashboards that happen to be reconnecting across a replacement mind starting afresh.
+
+**A wrong guess, found in review.** We took a dependent's text to mean what it had meant. But after `ALTER TABLE ... ADD COLUMN`, a `*` moved its
+columns along, and the new name captured one of an outer query's, both without a word. A view now notes how wide its tables were, and its text is bound
+again against just those columns. Refusing such a replacement would have been less code, but nothing short of binding shows that a name was captured.

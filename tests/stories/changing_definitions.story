@@ -148,3 +148,47 @@ VERIFY named
 ---
 ERROR:  "named" is a view, not a materialized view [wrong_object_type]
 09:00 busy +1 (2, 35)
+
+# A view that is built again sees no column that came after it: neither by `*`, nor in the place of an outer query's.
+CREATE TABLE docks (hub int, doors int);
+CREATE MATERIALIZED VIEW waiting AS SELECT hub, parcels FROM loads WHERE hub = 1;
+CREATE MATERIALIZED VIEW sized (id, gates, queue) AS SELECT * FROM docks JOIN waiting USING (hub);
+CREATE MATERIALIZED VIEW jammed AS SELECT hub FROM waiting WHERE EXISTS (SELECT FROM docks WHERE doors < parcels);
+INSERT INTO docks VALUES (1, 4)
+---
+09:00 jammed +1 (1)
+09:00 sized +1 (1, 4, 25)
+09:00 waiting +1 (1, 25)
+
+ALTER TABLE docks ADD parcels int;
+CREATE OR REPLACE MATERIALIZED VIEW waiting AS SELECT hub, parcels + 1 AS parcels FROM loads WHERE hub = 1
+---
+09:00 sized -1 (1, 4, 25)
+09:00 sized +1 (1, 4, 26)
+09:00 waiting -1 (1, 25)
+09:00 waiting +1 (1, 26)
+
+CREATE OR REPLACE MATERIALIZED VIEW waiting AS SELECT hub, 0 AS late, parcels FROM loads WHERE hub = 1
+---
+ERROR:  cannot replace "waiting" because other objects depend on it [dependent_objects]
+DETAIL: View "sized" would fail: the names that it gives to its columns would go to others.
+HINT:   Keep the columns that it reads, or drop it first.
+
+# A view may be replaced before one that it reads, and nothing is left behind.
+CREATE OR REPLACE MATERIALIZED VIEW jammed AS SELECT hub FROM waiting WHERE parcels > 25;
+CREATE OR REPLACE MATERIALIZED VIEW waiting AS SELECT hub, parcels FROM loads WHERE hub = 1
+---
+09:00 jammed -1 (1)
+09:00 sized -1 (1, 4, 26)
+09:00 sized +1 (1, 4, 25)
+09:00 waiting -1 (1, 26)
+09:00 waiting +1 (1, 25)
+
+SELECT matviewname FROM pg_matviews ORDER BY 1
+---
+matviewname text
+(busy)
+(how_many)
+(jammed)
+(sized)
+(waiting)

@@ -29,7 +29,7 @@ pub(crate) enum Message {
 pub(crate) struct Notices;
 
 impl Protocol for Notices {
-    const FORMAT: Format = Format::new("notice", 3);
+    const FORMAT: Format = Format::new("notice", 4);
     type Request = Message;
     type Response = ();
 }

@@ -18,7 +18,7 @@ use crate::sequencer::traffic::{Claim, Guard};
 use crate::share::{Accepted, Share};
 use crate::{BlobName, Bookmark};
 
-const FORMAT: Format = Format::new("segment", 5);
+const FORMAT: Format = Format::new("segment", 6);
 pub(crate) const FOLDER: &str = "segments";
 pub(crate) const ROWS_EXTENSION: &str = "rows";
 

@@ -58,6 +58,7 @@ fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
         fields: Vec::new(),
         order: Vec::new(),
         dependencies: relation.views().filter_map(|read| Some(draft.view(read)?.name.clone())).collect(),
+        table_widths: BTreeMap::new(),
     };
     let id = view.id;
     draft.edit(&Edit::Create(Item::View(Arc::new(view))))?;

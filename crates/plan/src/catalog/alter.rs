@@ -21,23 +21,37 @@ impl Catalog {
         self.get(name)?.as_view().filter(|view| self.origin(view.id) == origin)
     }
 
+    /// Without the columns that tables have gained since the view was written. It is for binding that text again.
+    pub fn known_to(&self, view: &View) -> Self {
+        let mut known = self.clone();
+        for (id, &width) in &view.table_widths {
+            if let Some(Item::Table(table)) = Arc::make_mut(&mut known.items).get_mut(&id.0) {
+                Arc::make_mut(table).fields.truncate(width);
+            }
+        }
+        known
+    }
+
+    /// The same view, but taking its columns from the tables as they now are, so that no earlier shape is kept for it.
+    pub fn on_whole_tables(&self, view: View) -> View {
+        let whole = |read: &Table| self.table(read.id).filter(|table| table.fields.len() > read.fields.len());
+        let relation = view.relation.rewrite(|_, operator| match &operator {
+            Operator::Table(read) if let Some(table) = whole(read) => {
+                Relation::from(Operator::Table(table.clone())).select(0..read.fields.len())
+            }
+            _ => operator.into(),
+        });
+        View { relation, ..view }
+    }
+
     /// Materialized views go on reading the table as it was, since their plans never change.
     pub(super) fn widen(&mut self, table: &Arc<Table>) {
         let old = self.table(table.id).expect("it was bound against this catalog").clone();
         assert!(table.fields.starts_with(&old.fields) && table.placement() == old.placement(), "rows keep their place");
-        let as_it_was = Relation::from(Operator::Table(table.clone())).select(0..old.fields.len());
-        let items = Arc::make_mut(&mut self.items);
-        items.insert(table.id.0, Item::Table(table.clone()));
-        for item in items.values_mut() {
-            if let Item::View(view) = item
-                && !view.materialized
-            {
-                Arc::make_mut(view).relation = view.relation.rewrite(|_, operator| match operator {
-                    Operator::Table(read) if read.id == table.id => as_it_was.clone(),
-                    other => other.into(),
-                });
-            }
-        }
+        Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table.clone()));
+        let plain = self.items().filter_map(Item::as_view).filter(|view| !view.materialized);
+        let widened = Vec::from_iter(plain.map(|view| self.on_whole_tables(View::clone(view))));
+        Arc::make_mut(&mut self.items).extend(widened.into_iter().map(|view| (view.id.0, Item::View(view.into()))));
     }
 
     /// Grants and connectors go by name, and so pass to the new view.

@@ -56,6 +56,8 @@ pub struct View {
     pub order: Vec<SortKey>,
     /// The names of the tables and views that `sql` mentions.
     pub dependencies: BTreeSet<String>,
+    /// How many columns each of those tables had when `sql` was written. With more, it might mean something else.
+    pub table_widths: BTreeMap<TableId, usize>,
 }
 
 /// A one-off query that several cells must begin at one tick. It comes with its plan, and has no name.

@@ -27,8 +27,12 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
         return Err(invalid(format!("view \"{}\" would depend on itself", view.name)));
     }
 
+    // Whoever made an understudy knows it by its id, and so would never drop one that was made anew.
+    let understudies = Vec::from_iter(dependents.extract_if(.., |other| other.is_understudy()));
+    let mut edits = Vec::from_iter(understudies.iter().rev().map(|other| Edit::Drop(other.name.clone())));
     let (name, mut draft) = (view.name.clone(), catalog.clone());
-    let mut edits = vec![Edit::Replace(Arc::new(view))];
+    edits.iter().try_for_each(|edit| draft.edit(edit))?;
+    edits.push(Edit::Replace(Arc::new(view)));
     for dependent in dependents {
         draft.edit(&edits[edits.len() - 1])?;
         let view = bind_again(dependent, catalog, &draft).map_err(|error| {
@@ -44,10 +48,14 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
 /// A view's text lacks any list of names that it was given, so those are told by how they differ from its query's own.
 fn bind_again(view: &View, before: &Catalog, after: &Catalog) -> Result<View> {
     let (mut syntax, is_final) = view_syntax(&view.sql, view.materialized)?;
-    let own = bind_query(before, &syntax, is_final)?.0.fields;
+    let fields_in = |catalog: &Catalog| bind_query(&catalog.known_to(view), &syntax, is_final).map(|it| it.0.fields);
+    let (own, new) = (fields_in(before)?, fields_in(after)?);
     let renamed =
         view.fields.iter().zip(&own).rposition(|(given, own)| given.name != own.name).map_or(0, |last| last + 1);
+    if !own[..renamed].iter().map(|field| &field.name).eq(new.iter().take(renamed).map(|field| &field.name)) {
+        return Err(invalid("the names that it gives to its columns would go to others"));
+    }
     let column = |name: &str| ViewColumnDef { name: Ident::with_quote('"', name), data_type: None, options: None };
     syntax.columns = view.fields[..renamed].iter().map(|field| column(&field.name)).collect();
-    bind_view(after, &view.name, &syntax, is_final)
+    bind_view(&after.known_to(view), &view.name, &syntax, is_final).map(|view| after.on_whole_tables(view))
 }

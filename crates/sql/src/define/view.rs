@@ -58,6 +58,7 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateVi
     fields.iter_mut().zip(&statement.columns).for_each(|(field, column)| field.name = names::folded(&column.name));
     names::check_distinct(fields.iter().map(|field| &field.name))
         .map_err(|error| error.with_hint("Give each column of a view its own name, with AS."))?;
+    let tables = dependencies.iter().filter_map(|name| catalog.get(name)?.as_table());
     Ok(View {
         id: ViewId(catalog.next_id()),
         name: name.into(),
@@ -66,6 +67,7 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateVi
         relation,
         fields,
         order,
+        table_widths: tables.map(|table| (table.id, table.fields.len())).collect(),
         dependencies,
     })
 }

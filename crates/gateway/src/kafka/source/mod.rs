@@ -60,10 +60,11 @@ pub(super) async fn run(gateway: &Gateway, source: &Connector, inflow: &Inflow, 
             let pieces = gather(&mut read).await;
             let last = &pieces[pieces.len() - 1];
             let (offsets, records_behind) = (last.offsets.clone(), last.records_behind);
-            if Tables::of(inflow, &gateway.writer.latest().catalog)? != tables {
-                return Err(Error::new(Code::Unavailable, "its table has been altered"));
-            }
             if committed.as_ref() != Some(&offsets) {
+                // These records may have a column that this gateway has yet to hear of, and so has left out.
+                if Tables::of(inflow, &gateway.writer.head().await?.catalog)? != tables {
+                    return Err(Error::new(Code::Unavailable, "its table has been altered"));
+                }
                 revision += 1;
                 let bookmark = Bookmark { id: bookmark_of(source.id), revision, note: offsets.to_string().into() };
                 commit(gateway, &tables, pieces, bookmark).await?;
