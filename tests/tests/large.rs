@@ -1,0 +1,114 @@
+//! Ticks and states that are far larger than the oracle's, so that operators take times in parts, runs merge aside and
+//! pages spill. Each view is held against the same query, asked once of an engine that maintains nothing.
+
+use deltaflow_dataflow::Changes;
+use deltaflow_model::{Chunk, CommitTime, Op, ViewId};
+use deltaflow_tests::dice::{Dice, seeds};
+use deltaflow_tests::rig::{Batch, Rig, Size};
+use itertools::Itertools;
+
+const TABLES: &str = "
+    CREATE TABLE events (thing int NOT NULL, kind int, score int, note text, at timestamptz NOT NULL)
+        WITH (append_only = true, partition_by = 'thing', event_time = 'at', retention = '9 seconds');
+    CREATE TABLE things (thing int PRIMARY KEY, kind int, label text);
+    CREATE TABLE tags (thing int, tag int) WITH (append_only = true);
+    CREATE TABLE kinds (kind int PRIMARY KEY, region int, name text) WITH (replicated = true)";
+
+#[test]
+fn large_views_equal_their_queries() {
+    for seed in seeds(0..2) {
+        println!("seed {seed}");
+        play(&Dice::new(seed), seed);
+    }
+}
+
+fn play(dice: &Dice, seed: u64) {
+    let size = || Size { memory_bytes: dice.pick(&[usize::MAX, 1 << 20]), ..Size::one_process(1 + dice.roll(3)) };
+    let cells = dice.several(1..=dice.pick(&[1, 3]), || vec![size()]);
+    let mut rig = Rig::layered(&cells, dice.roll(2).min(cells.len() - 1), Dice::new(seed), CommitTime(1));
+    rig.crowd = dice.pick(&[None, Some(0), Some(6)]);
+    let mut plain = Rig::start(Size::one_process(1), CommitTime(1));
+    rig.define(TABLES).unwrap();
+    plain.define(TABLES).unwrap();
+
+    let (mut views, mut ids, things) = (Vec::new(), 1 << 40.., dice.pick(&[50, 3000, 40_000]));
+    for second in 10..34 {
+        let now = CommitTime(1000 * second + dice.pick(&[0, 0, 1, 999]));
+        let batches = batches(dice, second as i64, things);
+        rig.tick(now, &batches);
+        plain.tick(now, &batches);
+        for _ in 0..if views.is_empty() { 8 } else { dice.roll(3) / 2 } {
+            let (name, sql) = (format!("v{}", ids.next().unwrap()), query(dice));
+            rig.define(&format!("CREATE MATERIALIZED VIEW {name} AS {sql}")).unwrap();
+            views.push((name, sql));
+        }
+        if dice.percent(15) {
+            rig.define(&format!("DROP MATERIALIZED VIEW {}", views.remove(dice.roll(views.len())).0)).unwrap();
+        }
+        match (dice.roll(8), dice.roll(rig.twins())) {
+            (0 | 1, twin) => rig.checkpoint(twin),
+            (2, twin) => rig.crash(twin, dice.percent(70).then(size)),
+            _ => {}
+        }
+        for (name, sql) in views.iter().filter(|_| dice.percent(25)) {
+            let (_, Changes { rows, errors }) = plain.query(ViewId(ids.next().unwrap()), sql).unwrap().unwrap();
+            let view = rig.catalog().get(name).and_then(|item| item.as_view()).unwrap().id;
+            let changes = rig.settle()[&view].values().map(|changes| changes.rows.clone()).collect_vec();
+            let difference = Chunk::concat(&[changes, vec![rows.negate()]].concat()).consolidate();
+            assert!(errors.is_empty() && difference.is_empty(), "{} rows differ at {now} in {sql}", difference.len());
+        }
+    }
+}
+
+fn batches(dice: &Dice, second: i64, things: usize) -> Vec<Batch> {
+    let number = |below: usize| Some(dice.roll(below).to_string());
+    let batch = |table: &str, op, rows: usize, row: &dyn Fn() -> Vec<Option<String>>| Batch {
+        table: table.into(),
+        op,
+        rows: std::iter::repeat_with(row).take(rows).collect(),
+    };
+    // Many rows leave at once, and a score that rises with time lets few of them be forgotten.
+    let (ages, scores, drift) = (dice.pick(&[1, 10]), dice.pick(&[3, 100_000]), dice.pick(&[-100_000, 0, 100_000]));
+    let event = || {
+        let at = second - dice.roll(ages) as i64;
+        let score = dice.percent(99).then(|| (drift * at + dice.roll(scores) as i64).to_string());
+        let at = format!("1970-01-01 00:00:{at:02}{}", dice.pick(&["", "", "", ".0005", ".001", ".999"]));
+        vec![number(things), number(7), score, Some("note ".repeat(dice.roll(4))), Some(at)]
+    };
+    vec![
+        batch("events", Op::Upsert, dice.pick(&[0, 30, 3000, 3000, 70_000]), &event),
+        batch("things", Op::Upsert, dice.pick(&[0, 5, things]), &|| vec![number(things), number(7), number(3)]),
+        batch("things", Op::Delete, dice.pick(&[0, 5, things / 4]), &|| vec![number(things), None, None]),
+        batch("tags", Op::Upsert, dice.pick(&[0, things / 8]), &|| vec![number(things), number(5)]),
+        batch("kinds", Op::Upsert, dice.roll(4), &|| vec![number(7), number(3), number(4)]),
+    ]
+}
+
+fn query(dice: &Dice) -> String {
+    let window = dice.pick(&["true", "at > now() - interval '4 seconds'", "at >= now() - interval '6 seconds'"]);
+    let (join, more) = dice.pick(&[
+        ("", "note"),
+        ("", "note"),
+        ("JOIN tags USING (thing)", "tag"),
+        ("JOIN things t USING (thing)", "label"),
+        ("JOIN things t USING (thing)", "t.kind"),
+        ("JOIN things t USING (thing) JOIN kinds k ON k.kind = t.kind", "name"),
+        ("JOIN things t USING (thing) JOIN kinds k ON k.kind = t.kind", "k.kind"),
+        ("LEFT JOIN things t USING (thing)", "label"),
+    ]);
+    let (rows, group) =
+        (format!("events e {join} WHERE {window}"), dice.pick(&["thing", "e.kind", "thing % 500", more]));
+    let (order, limit) = (dice.pick(&["score", "score DESC", "note, score"]), dice.pick(&[1, 2, 5, 300]));
+    match dice.roll(5) {
+        0 => format!("SELECT {group} AS g, min(score), max(score), max({more}) AS most FROM {rows} GROUP BY 1"),
+        1 => format!("SELECT {group} AS g, {more} AS m, count(*), sum(score) FROM {rows} GROUP BY 1, 2"),
+        2 => format!("SELECT note, score FROM {rows} ORDER BY {order} LIMIT {limit} OFFSET {}", dice.pick(&[0, 3])),
+        3 => {
+            format!("SELECT DISTINCT ON ({group}) {group} AS g, note, score, at FROM {rows} ORDER BY {group}, {order}")
+        }
+        _ => format!(
+            "SELECT * FROM (SELECT {group} AS g, note, score, row_number() OVER (PARTITION BY {group} ORDER BY {order})
+             AS place FROM {rows}) ranked WHERE place <= {limit}"
+        ),
+    }
+}
