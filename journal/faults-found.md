@@ -109,6 +109,10 @@ made many cheap rows.
 
 ## The suite's own mistakes
 
+**An empty view that "was never so".** In CI, on 30f6dec, the first read over the PostgreSQL protocol found `shares` empty. It began before any
+batch was acknowledged, so that was right as of the view's creation. But such a read names no time, and the check tried only the stamps of
+batches and declared times, of which the first came 51 ms later. Now the stamp of a creation is tried too, and the same record passes.
+
 **A fair 410.** The first `lagging-view` stopped listening while it waited for other clients, and so came back with a time that the view
 had rightly forgotten. Its subscriber now keeps trying throughout, and someone who didn't write that change checked it.
 

@@ -31,7 +31,7 @@ impl Forward {
         }
         match event {
             Event::Read { .. } => self.declare(time, here.line),
-            Event::Wrote { .. } => drop(self.times.insert(time)),
+            Event::Wrote { .. } | Event::Created { .. } => drop(self.times.insert(time)),
             _ => {}
         }
         self.told.raise(here.line, time);
