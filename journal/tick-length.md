@@ -33,3 +33,20 @@ cell just keeps up. On a busy machine the median fell to 583 ms; `docs/performan
 **A cell that keeps up did notice.** One slow tick of 200 ms leaves it three or four behind for a moment, and the ticks after it came up to 30 ms late, just
 when rows were waiting longest. A longer tick saves Marrow next to nothing, so that was pure loss. Now the first 100 ms of strain are let pass. A cell that
 is too slow for good settles at the same spacing as before, a few ticks later.
+
+## When nothing comes
+
+**Problem.** Idle, 600 views on twelve workers took 0.46 cores, and the goal is a quarter.
+
+**How we knew.** `perf record` of an idle server. Nearly all of it is the workers' fixed cost for a tick: a quarter is the kernel putting them to sleep and waking them,
+a quarter is passing frontiers along through memory that has gone cold, and a tenth is searching schedules in which nothing is due.
+
+| option | why, or why not |
+| --- | --- |
+| fewer workers by default | eight would be busy for two thirds of each tick at full load |
+| a cell passes over empty ticks | a read waits for the log's last tick, so it would wait for the next that isn't passed over |
+| five ticks a second | subscribers are promised ten |
+| **a tick every 95 ms, after two seconds without input** | a standby takes 45 ms longer to step in for an idle leader |
+| **a schedule remembers when its next change is due** | one more search when something is |
+
+A row that comes to an idle log waits for no longer than before, and often not at all. With both, `workloads/goal idle` gave 0.23 cores, and 0.21 a minute later.
