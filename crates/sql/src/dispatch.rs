@@ -10,7 +10,7 @@ use crate::bind::{Binder, Parameters, Query, Writing};
 use crate::errors::{refuse_any, unsupported};
 use crate::parse::{AccessSyntax, Subject, Syntax};
 use crate::{
-    CopyIn, Description, Issue, Parsed, Session, Settings, Source, Spelling, Statement, Write, define, names, show,
+    Control, CopyIn, Description, Issue, Parsed, Settings, Source, Spelling, Statement, Write, define, names, show,
 };
 
 impl Parsed {
@@ -31,7 +31,7 @@ impl Parsed {
             Syntax::Connector(_) => None,
             Syntax::ListConnectors(kind) => Some(show::connector_fields(*kind)),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
-            Syntax::Session(Session::Show(name)) => one_line(name),
+            Syntax::Session(Control::Show(name)) => one_line(name),
             Syntax::Access(access) => matches!(access, AccessSyntax::CreateTokens { .. }).then(Issue::fields),
             Syntax::Session(_) | Syntax::Copy(_) | Syntax::Subscribe { .. } | Syntax::FinalView(_) => None,
         };

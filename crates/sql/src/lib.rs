@@ -24,5 +24,5 @@ mod write;
 pub use copy::{CopyIn, Quotes, Spelling};
 pub use parse::{Parsed, parse};
 pub use settings::Settings;
-pub use statement::{Description, Issue, Session, Source, Statement};
+pub use statement::{Control, Description, Issue, Source, Statement};
 pub use write::{Effect, Verb, Write};

@@ -46,7 +46,7 @@ pub enum Statement {
         kind: ConnectorKind,
         fields: Vec<Field>,
     },
-    Session(Session),
+    Session(Control),
 }
 
 /// `CREATE TOKEN`. Binding gives the same each time, so the secrets are left for the gateway to make.
@@ -78,7 +78,7 @@ pub enum Source {
 
 /// A statement about the connection, which only the gateway can carry out. Names are in lower case.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Session {
+pub enum Control {
     /// No value means `DEFAULT`, or `RESET`.
     Set {
         name: String,

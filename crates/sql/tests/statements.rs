@@ -2,7 +2,7 @@
 
 use deltaflow_model::{CommitTime, Result, Type, Value};
 use deltaflow_plan::Catalog;
-use deltaflow_sql::{Session, Source, Statement, Write, parse};
+use deltaflow_sql::{Control, Source, Statement, Write, parse};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id int PRIMARY KEY, name varchar(9), price numeric(6, 2), seen timestamptz);
@@ -77,7 +77,7 @@ fn subscriptions_are_read_in_both_forms() {
 
 #[test]
 fn what_drivers_send_is_understood() {
-    let set = |name: &str, value: Option<&str>| Session::Set {
+    let set = |name: &str, value: Option<&str>| Control::Set {
         name: name.into(),
         value: value.map(Into::into),
         local: false,
@@ -87,10 +87,10 @@ fn what_drivers_send_is_understood() {
         ("SET SESSION TIME ZONE 'UTC'", set("timezone", Some("UTC"))),
         ("SET extra_float_digits = -1", set("extra_float_digits", Some("-1"))),
         ("SET application_name TO DEFAULT", set("application_name", None)),
-        ("SHOW TRANSACTION ISOLATION LEVEL", Session::Show("transaction_isolation".into())),
-        ("START TRANSACTION", Session::Begin(Vec::new())),
-        ("END WORK", Session::Commit),
-        ("DEALLOCATE \"_Pg3_0\"", Session::Deallocate(Some("_Pg3_0".into()))),
+        ("SHOW TRANSACTION ISOLATION LEVEL", Control::Show("transaction_isolation".into())),
+        ("START TRANSACTION", Control::Begin(Vec::new())),
+        ("END WORK", Control::Commit),
+        ("DEALLOCATE \"_Pg3_0\"", Control::Deallocate(Some("_Pg3_0".into()))),
     ] {
         assert!(matches!(bind(sql, &[]), Ok(Statement::Session(session)) if session == expected), "{sql}");
     }

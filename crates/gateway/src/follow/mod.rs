@@ -4,6 +4,8 @@
 //! a slow one costs a position and one piece, and holds up nobody. Each change is encoded by the first subscriber to
 //! reach it, and copied by the others. See `journal/subscribers-pull.md`.
 
+mod encoding;
+mod pursuit;
 mod succession;
 
 use std::collections::VecDeque;
@@ -18,6 +20,8 @@ use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::View;
 use tokio::sync::watch;
 
+pub(crate) use self::encoding::{Encoding, SharedAs, visible};
+use self::pursuit::{Pursuit, too_slow};
 use self::succession::{feeds_of, successors};
 use crate::Gateway;
 use crate::access::Caller;
@@ -33,27 +37,6 @@ const VALUE_BYTES: usize = 16;
 const IDLE_PACE: Duration = Duration::from_millis(50);
 /// Longer than it takes for another sequencer to take over.
 const LOG_MAY_TRAIL: Duration = Duration::from_secs(5);
-
-/// One way to write a subscription.
-pub(crate) trait Encoding: Send + Sync + 'static {
-    /// Subscribers with the same key are sent the same bytes for a change. With none, nothing is shared.
-    fn key(&self) -> Option<SharedAs>;
-    fn changes(&self, view: &View, time: CommitTime, changes: &Changes, out: &mut Vec<u8>);
-    /// `sealed` is in Unix milliseconds.
-    fn complete(&self, time: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>);
-}
-
-/// The encodings that subscribers share.
-#[derive(Clone, Copy)]
-pub(crate) enum SharedAs {
-    Lines,
-    LinesWithStrings,
-    Events,
-    EventsWithStrings,
-    TextRows,
-    BinaryRows,
-    CopyRows,
-}
 
 pub(crate) struct Follower {
     gateway: Gateway,
@@ -250,62 +233,5 @@ impl Follower {
 impl Drop for Follower {
     fn drop(&mut self) {
         self.gateway.counters.subscribers.fetch_sub(1, Relaxed);
-    }
-}
-
-/// Without the columns that only order the view, some changes may cancel out.
-pub(crate) fn visible(view: &View, Changes { rows, errors }: &Changes) -> Changes {
-    let width = view.fields.len();
-    let rows = if rows.width() == width { rows.clone() } else { rows.project(0..width).consolidate() };
-    Changes { rows, errors: errors.clone() }
-}
-
-fn too_slow(position: CommitTime) -> Error {
-    Error::new(Code::Overloaded, "the subscriber is falling further and further behind")
-        .with_hint(format!("Resume after {position} within half a minute, perhaps with fewer views."))
-}
-
-/// Tells a subscriber that is catching up from one that never will, while there is still history for it to resume from.
-#[derive(Default)]
-struct Pursuit {
-    /// Its least lag since it fell behind, and when that was.
-    best: Option<(Duration, Instant)>,
-}
-
-impl Pursuit {
-    const HARMLESS_LAG: Duration = Duration::from_secs(5);
-    const GRACE: Duration = Duration::from_secs(20);
-
-    fn keeps_up(&mut self, lag: Duration, now: Instant) -> bool {
-        match self.best {
-            _ if lag <= Self::HARMLESS_LAG => self.best = None,
-            Some((least, since)) if lag >= least => return now - since < Self::GRACE,
-            _ => self.best = Some((lag, now)),
-        }
-        true
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The second at which a subscriber is dropped, given its lag in each.
-    fn dropped_at(lags: impl Iterator<Item = u64>) -> Option<u64> {
-        let (mut pursuit, start, seconds) = (Pursuit::default(), Instant::now(), Duration::from_secs);
-        (0..)
-            .zip(lags)
-            .find(|&(second, lag)| !pursuit.keeps_up(seconds(lag), start + seconds(second)))
-            .map(|(at, _)| at)
-    }
-
-    #[test]
-    fn a_subscriber_that_loses_ground_is_dropped_in_time_to_resume() {
-        assert_eq!(dropped_at(0..60), Some(26));
-    }
-
-    #[test]
-    fn a_subscriber_that_gains_ground_is_kept_however_far_behind() {
-        assert_eq!(dropped_at((0..600).rev().map(|left| left / 10)), None);
     }
 }

@@ -6,8 +6,10 @@
 //! See `journal/transactions-held-in-the-gateway.md`.
 
 mod basis;
+mod call;
 mod changes;
 mod commit;
+mod control;
 mod overlay;
 mod rows;
 mod savepoints;
@@ -18,26 +20,22 @@ mod understudy;
 use std::sync::Arc;
 
 use deltaflow_log::Position;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, Value, ViewId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, ViewId};
 use deltaflow_plan::{Privilege, View, explain};
 pub(crate) use deltaflow_sql::Settings;
-use deltaflow_sql::{CopyIn, Description, Parsed, Session as Control, Source, Spelling, Statement, Write};
+use deltaflow_sql::{Control, CopyIn, Description, Parsed, Source, Spelling, Statement, Write};
 use tokio::sync::watch;
 
+pub(crate) use self::call::{Call, MOST_SCRIPT_BYTES};
 pub(crate) use self::changes::too_large;
+pub(crate) use self::control::Block;
 use self::savepoints::Savepoint;
 use self::transaction::{Step, Transaction};
-use crate::access::{Caller, Portion};
+use crate::access::Caller;
 use crate::offload::offload;
 use crate::read::Answer;
 use crate::{Gateway, kafka};
 
-/// Parsing takes many times a script's size in memory.
-pub(crate) const MOST_SCRIPT_BYTES: usize = 16 << 20;
-/// That is about so many times, for a text that is dense with tokens.
-const SYNTAX_BYTES_A_BYTE: usize = 128;
-/// Besides its syntax and its parameters.
-const CALL_BYTES: usize = 2 << 10;
 const LONGEST_NAME_BYTES: usize = 1 << 10;
 
 pub(crate) struct Session {
@@ -53,26 +51,6 @@ pub(crate) struct Session {
     savepoints: Vec<Savepoint>,
     /// Set to cancel the statement that is running.
     pub cancelled: watch::Sender<bool>,
-}
-
-/// Where a session stands with `BEGIN`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Block {
-    Outside,
-    Open,
-    /// A statement failed, and only the block's end is of any use.
-    Failed,
-}
-
-/// A statement, with the values of its parameters.
-#[derive(Clone)]
-pub(crate) struct Call {
-    pub parsed: Arc<Parsed>,
-    pub parameters: Vec<(Value, Type)>,
-    /// The session's, once it is running.
-    settings: Settings,
-    /// What its text and its parameters take of its role's memory.
-    room: Vec<Arc<Portion>>,
 }
 
 pub(crate) enum Outcome {
@@ -112,30 +90,6 @@ impl Session {
             savepoints: Vec::new(),
             cancelled: watch::Sender::new(false),
         }
-    }
-
-    /// Splits a script into its statements, none of which may have parameters.
-    pub(crate) async fn parse(&self, script: String) -> Result<Vec<Call>> {
-        let room = self.room_for(script.len() * SYNTAX_BYTES_A_BYTE)?;
-        let parse = move || deltaflow_sql::parse(&script).map(|statements| (statements, Vec::from_iter(room)));
-        let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
-        let call = |parsed| Call {
-            parsed: Arc::new(parsed),
-            parameters: Vec::new(),
-            settings: Settings::default(),
-            room: room.clone(),
-        };
-        Ok(statements.into_iter().map(call).collect())
-    }
-
-    pub(crate) fn with_parameters(&self, mut call: Call, parameters: Vec<(Value, Type)>) -> Result<Call> {
-        let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
-        call.room.extend(self.room_for(size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>())?);
-        Ok(Call { parameters, ..call })
-    }
-
-    fn room_for(&self, bytes: usize) -> Result<Option<Arc<Portion>>> {
-        Ok(self.gateway.keep(&self.caller, CALL_BYTES + bytes)?.map(Arc::new))
     }
 
     pub(crate) fn block(&self) -> Block {
@@ -305,56 +259,6 @@ impl Session {
         }
         self.transaction.refresh().await?;
         self.transaction.bind(call).await
-    }
-
-    async fn control(&mut self, control: Control) -> Result<Outcome> {
-        let was_serializable = self.settings.is_serializable();
-        let tag = match control {
-            Control::Set { name, value, local } => {
-                self.settings.set(&name, value.as_deref())?;
-                if !local {
-                    self.settings_on_commit.set(&name, value.as_deref())?;
-                }
-                "SET"
-            }
-            Control::Show(name) => {
-                return Ok(Outcome::Rows(Answer::text(self.time(), &name, self.settings.get(&name)?)));
-            }
-            Control::Deallocate(name) => {
-                let tag = if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" };
-                return Ok(Outcome::Deallocate { name, tag });
-            }
-            Control::Discard => {
-                (self.settings, self.settings_on_commit) = Default::default();
-                return Ok(Outcome::Deallocate { name: None, tag: "DISCARD ALL" });
-            }
-            Control::Begin(modes) => {
-                modes.iter().try_for_each(|(name, value)| self.settings.set(name, Some(value)))?;
-                self.block = Block::Open;
-                "BEGIN"
-            }
-            Control::Savepoint(name) => self.save(name).map(|()| "SAVEPOINT")?,
-            Control::Release(name) => self.release(&name).map(|()| "RELEASE")?,
-            Control::RollbackTo(name) => self.roll_back_to(&name).await.map(|()| "ROLLBACK")?,
-            Control::Commit if self.block != Block::Failed => {
-                (self.block, self.savepoints) = (Block::Outside, Vec::new());
-                self.finish().await.map(|()| "COMMIT")?
-            }
-            Control::Commit | Control::Rollback => {
-                (self.block, self.savepoints) = (Block::Outside, Vec::new());
-                self.fail();
-                "ROLLBACK"
-            }
-        };
-        if self.transaction.has_read && self.settings.is_serializable() != was_serializable {
-            return Err(Error::new(Code::NotSupported, "the isolation level must be set before any query"));
-        }
-        Ok(Outcome::Done(tag.into()))
-    }
-
-    fn settle(&mut self, settings: Settings) {
-        (self.settings_on_commit, self.settings_on_rollback) = (settings.clone(), settings.clone());
-        self.settings = settings;
     }
 
     fn subscribe(&self, views: &[ViewId], after: Option<CommitTime>, copy: bool) -> Result<Subscribe> {

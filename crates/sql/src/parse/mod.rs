@@ -21,7 +21,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 pub(crate) use self::access::{AccessSyntax, Grant, Limit, Targets};
 pub(crate) use self::connector::{Action, ConnectorStatement, Setting};
 pub(crate) use self::copy::{CopySyntax, Subject};
-use crate::Session;
+use crate::Control;
 use crate::errors::too_deep;
 
 /// How deeply the parser may recurse. It grows the stack as it needs to.
@@ -58,7 +58,7 @@ pub(crate) enum Syntax {
     Copy(CopySyntax),
     Verify(ast::ObjectName),
     List(Listing),
-    Session(Session),
+    Session(Control),
 }
 
 /// What `SHOW` lists.

@@ -6,41 +6,41 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Word};
 
 use super::take_words;
-use crate::{Session, names};
+use crate::{Control, names};
 
 /// `None`, with nothing consumed, if the statement is of another kind.
-pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Session>, ParserError> {
+pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserError> {
     Ok(Some(if take_words(parser, &["set"]) {
         set(parser)?
     } else if take_words(parser, &["reset"]) {
-        Session::Set { name: setting(parser)?, value: None, local: false }
+        Control::Set { name: setting(parser)?, value: None, local: false }
     } else if take_words(parser, &["show"]) {
-        Session::Show(setting(parser)?)
+        Control::Show(setting(parser)?)
     } else if take_words(parser, &["begin"]) || take_words(parser, &["start", "transaction"]) {
         take_any(parser, &["work", "transaction"]);
-        Session::Begin(parser.parse_transaction_modes()?.into_iter().map(mode_as_setting).collect())
+        Control::Begin(parser.parse_transaction_modes()?.into_iter().map(mode_as_setting).collect())
     } else if take_any(parser, &["commit", "end"]) {
         take_any(parser, &["work", "transaction"]);
-        Session::Commit
+        Control::Commit
     } else if take_any(parser, &["rollback", "abort"]) {
         take_any(parser, &["work", "transaction"]);
-        if take_words(parser, &["to"]) { Session::RollbackTo(savepoint(parser)?) } else { Session::Rollback }
+        if take_words(parser, &["to"]) { Control::RollbackTo(savepoint(parser)?) } else { Control::Rollback }
     } else if take_words(parser, &["savepoint"]) {
-        Session::Savepoint(names::folded(&parser.parse_identifier()?))
+        Control::Savepoint(names::folded(&parser.parse_identifier()?))
     } else if take_words(parser, &["release"]) {
-        Session::Release(savepoint(parser)?)
+        Control::Release(savepoint(parser)?)
     } else if take_words(parser, &["deallocate"]) {
         take_words(parser, &["prepare"]);
         let name = (!take_words(parser, &["all"])).then(|| parser.parse_identifier()).transpose()?;
-        Session::Deallocate(name.as_ref().map(names::folded))
+        Control::Deallocate(name.as_ref().map(names::folded))
     } else if take_words(parser, &["discard", "all"]) {
-        Session::Discard
+        Control::Discard
     } else {
         return Ok(None);
     }))
 }
 
-fn set(parser: &mut Parser<'_>) -> Result<Session, ParserError> {
+fn set(parser: &mut Parser<'_>) -> Result<Control, ParserError> {
     let local = !take_words(parser, &["session"]) && take_words(parser, &["local"]);
     let is_default = take_words(parser, &["characteristics", "as"]);
     let (name, value) = if take_words(parser, &["transaction"]) {
@@ -54,7 +54,7 @@ fn set(parser: &mut Parser<'_>) -> Result<Session, ParserError> {
     };
     let name = if is_default { "default_" } else { "" }.to_owned() + &name;
     let local = local || name.starts_with("transaction_");
-    Ok(Session::Set { name, value, local })
+    Ok(Control::Set { name, value, local })
 }
 
 fn savepoint(parser: &mut Parser<'_>) -> Result<String, ParserError> {

@@ -1,0 +1,55 @@
+//! Makes a client's text into calls: statements that are parsed and have their parameters.
+//!
+//! Invariant: a call is charged to its role's memory from before it is parsed until its last copy is dropped.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Result, Type, Value};
+use deltaflow_sql::Parsed;
+
+use super::{Session, Settings};
+use crate::access::Portion;
+
+/// Parsing takes many times a script's size in memory.
+pub(crate) const MOST_SCRIPT_BYTES: usize = 16 << 20;
+/// That is about so many times, for a text that is dense with tokens.
+const SYNTAX_BYTES_A_BYTE: usize = 128;
+/// Besides its syntax and its parameters.
+const CALL_BYTES: usize = 2 << 10;
+
+/// A statement, with the values of its parameters.
+#[derive(Clone)]
+pub(crate) struct Call {
+    pub parsed: Arc<Parsed>,
+    pub parameters: Vec<(Value, Type)>,
+    /// The session's, once it is running.
+    pub(super) settings: Settings,
+    /// What its text and its parameters take of its role's memory.
+    pub(super) room: Vec<Arc<Portion>>,
+}
+
+impl Session {
+    /// Splits a script into its statements, none of which may have parameters.
+    pub(crate) async fn parse(&self, script: String) -> Result<Vec<Call>> {
+        let room = self.room_for(script.len() * SYNTAX_BYTES_A_BYTE)?;
+        let parse = move || deltaflow_sql::parse(&script).map(|statements| (statements, Vec::from_iter(room)));
+        let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
+        let call = |parsed| Call {
+            parsed: Arc::new(parsed),
+            parameters: Vec::new(),
+            settings: Settings::default(),
+            room: room.clone(),
+        };
+        Ok(statements.into_iter().map(call).collect())
+    }
+
+    pub(crate) fn with_parameters(&self, mut call: Call, parameters: Vec<(Value, Type)>) -> Result<Call> {
+        let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
+        call.room.extend(self.room_for(size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>())?);
+        Ok(Call { parameters, ..call })
+    }
+
+    fn room_for(&self, bytes: usize) -> Result<Option<Arc<Portion>>> {
+        Ok(self.gateway.keep(&self.caller, CALL_BYTES + bytes)?.map(Arc::new))
+    }
+}

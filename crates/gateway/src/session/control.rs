@@ -1,0 +1,70 @@
+//! The statements that act on the session itself: `BEGIN`, `COMMIT`, `SET` and the like.
+//!
+//! As in PostgreSQL, a setting is part of the transaction: a rollback undoes it, and a commit undoes `SET LOCAL`.
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_sql::Control;
+
+use super::{Outcome, Session, Settings};
+use crate::read::Answer;
+
+/// Where a session stands with `BEGIN`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Block {
+    Outside,
+    Open,
+    /// A statement failed, and only the block's end is of any use.
+    Failed,
+}
+
+impl Session {
+    pub(super) async fn control(&mut self, control: Control) -> Result<Outcome> {
+        let was_serializable = self.settings.is_serializable();
+        let tag = match control {
+            Control::Set { name, value, local } => {
+                self.settings.set(&name, value.as_deref())?;
+                if !local {
+                    self.settings_on_commit.set(&name, value.as_deref())?;
+                }
+                "SET"
+            }
+            Control::Show(name) => {
+                return Ok(Outcome::Rows(Answer::text(self.time(), &name, self.settings.get(&name)?)));
+            }
+            Control::Deallocate(name) => {
+                let tag = if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" };
+                return Ok(Outcome::Deallocate { name, tag });
+            }
+            Control::Discard => {
+                (self.settings, self.settings_on_commit) = Default::default();
+                return Ok(Outcome::Deallocate { name: None, tag: "DISCARD ALL" });
+            }
+            Control::Begin(modes) => {
+                modes.iter().try_for_each(|(name, value)| self.settings.set(name, Some(value)))?;
+                self.block = Block::Open;
+                "BEGIN"
+            }
+            Control::Savepoint(name) => self.save(name).map(|()| "SAVEPOINT")?,
+            Control::Release(name) => self.release(&name).map(|()| "RELEASE")?,
+            Control::RollbackTo(name) => self.roll_back_to(&name).await.map(|()| "ROLLBACK")?,
+            Control::Commit if self.block != Block::Failed => {
+                (self.block, self.savepoints) = (Block::Outside, Vec::new());
+                self.finish().await.map(|()| "COMMIT")?
+            }
+            Control::Commit | Control::Rollback => {
+                (self.block, self.savepoints) = (Block::Outside, Vec::new());
+                self.fail();
+                "ROLLBACK"
+            }
+        };
+        if self.transaction.has_read && self.settings.is_serializable() != was_serializable {
+            return Err(Error::new(Code::NotSupported, "the isolation level must be set before any query"));
+        }
+        Ok(Outcome::Done(tag.into()))
+    }
+
+    pub(super) fn settle(&mut self, settings: Settings) {
+        (self.settings_on_commit, self.settings_on_rollback) = (settings.clone(), settings.clone());
+        self.settings = settings;
+    }
+}

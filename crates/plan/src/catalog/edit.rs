@@ -1,0 +1,144 @@
+//! The ways in which a catalog changes.
+//!
+//! Invariant: a change applies whole or not at all, and only to the version that it was bound against.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Code, Error, Result, Table, ViewId};
+use serde::{Deserialize, Serialize};
+
+use super::{Build, Catalog, Item, Question, View};
+use crate::{AccessEdit, Choice, Connector};
+
+/// Edits that take effect together, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogChange {
+    /// The version of the catalog that they were bound against.
+    pub version: u64,
+    pub edits: Vec<Edit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// The item's id is [`Catalog::next_id`].
+    Create(Item),
+    /// Drops the item with this name, on which nothing depends.
+    Drop(String),
+    /// From [`choose_plans`](crate::choose_plans).
+    Plan(Arc<Choice>),
+    /// Stops maintaining a view, if it still exists, and with it every view that reads it.
+    Suspend {
+        view: ViewId,
+        reason: String,
+    },
+    /// Has no effect if a table that it reads is gone. Its id is one that no view will ever have.
+    Ask(ViewId, Arc<Question>),
+    Withdraw(ViewId),
+    /// Begins the next [`Build`].
+    Rebuild {
+        base: u64,
+    },
+    /// A new connector has [`Catalog::next_id`]. One with an older id is a new definition of that one.
+    Connect(Arc<Connector>),
+    Disconnect(String),
+    Access(AccessEdit),
+    /// The table with this id gains columns at its end, which may be null. It keeps its placement.
+    Widen(Arc<Table>),
+    /// Takes the place of the view with its name, under [`Catalog::next_id`]. Edits of the same kind must follow for the
+    /// views that depend on that.
+    Replace(Arc<View>),
+}
+
+impl Catalog {
+    /// Moves to the next version, or fails and changes nothing.
+    pub fn apply(&mut self, change: &CatalogChange) -> Result<()> {
+        if change.version != self.version {
+            let message = "the tables and views changed while this statement was being prepared";
+            return Err(Error::new(Code::Unavailable, message).with_hint("Send it again."));
+        }
+        let mut next = self.clone();
+        change.edits.iter().try_for_each(|edit| next.edit(edit))?;
+        let only_asks = matches!(change.edits[..], [Edit::Ask(..) | Edit::Withdraw(_)]);
+        *self = Self { version: self.version + u64::from(!only_asks), first_draft_id: next.next_id, ..next };
+        Ok(())
+    }
+
+    /// Applies one edit and keeps the version, so that a script's later statements can be bound against a draft.
+    pub fn edit(&mut self, edit: &Edit) -> Result<()> {
+        match edit {
+            Edit::Create(item) => self.create(item)?,
+            Edit::Drop(name) => self.remove(name)?,
+            Edit::Plan(choice) => Arc::make_mut(&mut self.choices).push(choice.clone()),
+            Edit::Suspend { view, reason } => self.suspend(*view, reason),
+            Edit::Ask(id, question) if question.tables().all(|table| self.table(table).is_some()) => {
+                Arc::make_mut(&mut self.questions).insert(*id, question.clone());
+            }
+            Edit::Ask(..) => {}
+            Edit::Withdraw(id) => drop(Arc::make_mut(&mut self.questions).remove(id)),
+            Edit::Rebuild { base } => self.build = Build { number: self.build.number + 1, base: *base },
+            Edit::Connect(connector) => {
+                self.next_id = self.next_id.max(connector.id.0 + 1);
+                Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());
+            }
+            Edit::Disconnect(name) => drop(Arc::make_mut(&mut self.connectors).remove(name)),
+            Edit::Widen(table) => self.widen(table),
+            Edit::Replace(view) => self.replace(view)?,
+            Edit::Access(edit) => Arc::make_mut(&mut self.access).edit(edit)?,
+        }
+        Ok(())
+    }
+
+    pub(super) fn create(&mut self, item: &Item) -> Result<()> {
+        let name = item.name();
+        if self.ids.contains_key(name) {
+            return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists")));
+        }
+        if let Some(reason) = item.as_view().and_then(|view| self.inherited_suspension(view)) {
+            return Err(Error::new(Code::ViewSuspended, format!("cannot create \"{name}\": {reason}")));
+        }
+        assert_eq!(item.id(), self.next_id, "\"{name}\" was bound against another catalog");
+        Arc::make_mut(&mut self.ids).insert(name.into(), self.next_id);
+        Arc::make_mut(&mut self.items).insert(self.next_id, item.clone());
+        self.next_id += 1;
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        let views = self.dependents(name).map(|view| format!("View \"{}\"", view.name));
+        let connectors = self.connectors().filter(|connector| connector.dependencies().contains(&name));
+        if let Some(dependent) = views.chain(connectors.map(|it| format!("The {} \"{}\"", it.kind(), it.name))).next() {
+            let message = format!("cannot drop \"{name}\" because other objects depend on it");
+            return Err(Error::new(Code::DependentObjects, message)
+                .with_detail(format!("{dependent} depends on \"{name}\"."))
+                .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
+        let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
+        Arc::make_mut(&mut self.access).forget(name);
+        self.remove_item(id);
+        Ok(())
+    }
+
+    pub(super) fn remove_item(&mut self, id: u64) {
+        Arc::make_mut(&mut self.items).remove(&id);
+        Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
+        Arc::make_mut(&mut self.origins).remove(&ViewId(id));
+        Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
+        Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table.0 != id));
+    }
+
+    fn suspend(&mut self, id: ViewId, reason: &str) {
+        for view in self.items.clone().range(id.0..).filter_map(|(_, item)| item.as_view()) {
+            let reason = if view.id == id { Some(reason.to_owned()) } else { self.inherited_suspension(view) };
+            if let Some(reason) = reason {
+                Arc::make_mut(&mut self.suspensions).entry(view.id).or_insert(reason);
+            }
+        }
+    }
+
+    fn inherited_suspension(&self, view: &View) -> Option<String> {
+        let is_suspended =
+            |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
+        view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
+    }
+}

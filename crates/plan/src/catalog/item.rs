@@ -1,0 +1,81 @@
+//! What a catalog holds: tables and views, which have names, and questions, which don't.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use deltaflow_model::{Field, SortKey, Table, TableId, ViewId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Graph, Node, Relation, ViewPlan};
+
+/// Tables and views share one space of names, and one of ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    Table(Arc<Table>),
+    View(Arc<View>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ViewId,
+    pub name: String,
+    /// A standing query, rather than just a name for one.
+    pub materialized: bool,
+    /// The query's text.
+    pub sql: String,
+    /// Has a column for each of `fields`, and then any that only `order` needs, which clients never see.
+    pub relation: Relation,
+    pub fields: Vec<Field>,
+    /// The order in which its rows are listed.
+    pub order: Vec<SortKey>,
+    /// The names of the tables and views that `sql` mentions.
+    pub dependencies: BTreeSet<String>,
+    /// How many columns each of those tables had when `sql` was written. With more, it might mean something else.
+    pub table_widths: BTreeMap<TableId, usize>,
+}
+
+/// A one-off query that several cells must begin at one tick. It comes with its plan, and has no name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    pub graph: Graph,
+    pub plan: ViewPlan,
+    /// What it may hold on any one node, if its asker has a limit.
+    pub most_bytes: Option<u64>,
+}
+
+impl Question {
+    pub(super) fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.graph.iter().filter_map(|(_, node)| if let Node::Table(table) = node { Some(table.id) } else { None })
+    }
+}
+
+impl Item {
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+        }
+    }
+
+    pub fn fields(&self) -> &[Field] {
+        match self {
+            Self::Table(table) => &table.fields,
+            Self::View(view) => &view.fields,
+        }
+    }
+
+    pub fn as_table(&self) -> Option<&Arc<Table>> {
+        if let Self::Table(table) = self { Some(table) } else { None }
+    }
+
+    pub fn as_view(&self) -> Option<&Arc<View>> {
+        if let Self::View(view) = self { Some(view) } else { None }
+    }
+
+    pub(super) fn id(&self) -> u64 {
+        match self {
+            Self::Table(table) => table.id.0,
+            Self::View(view) => view.id.0,
+        }
+    }
+}
