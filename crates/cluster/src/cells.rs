@@ -13,7 +13,7 @@ use crate::checkpoint::{Incarnation, choose};
 use crate::mirror::Mirror;
 use crate::stats::Vitals;
 use crate::threads::Task;
-use crate::{Content, Feed, Host, ProcessStats, Topology, View};
+use crate::{Content, Feed, Host, ProcessStats, Topology, ViewFeed};
 
 /// What a lone process is called in metrics.
 const LOCAL: &str = "local";
@@ -59,12 +59,12 @@ impl Cells {
     }
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
-    pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<View>> {
+    pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<ViewFeed>> {
         self.feed_of(id).view(id, listed_at).await
     }
 
     /// The same, if it has been heard of yet.
-    pub fn view_if_heard(&self, id: ViewId) -> Option<Arc<View>> {
+    pub fn view_if_heard(&self, id: ViewId) -> Option<Arc<ViewFeed>> {
         self.feed_of(id).watch().borrow().views.get(&id).cloned()
     }
 

@@ -23,7 +23,7 @@ mod topology;
 pub use cells::Cells;
 pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
 pub use deltaflow_plan::Cut;
-pub use feed::{Advance, Content, Feed, Subscription, Update, View};
+pub use feed::{Advance, Content, Feed, Subscription, Update, ViewFeed};
 pub use host::Host;
 pub use placement::{Founder, Listeners, Seating, Seats, Standing, Worker};
 pub use recompute::recompute;

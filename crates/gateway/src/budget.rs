@@ -22,7 +22,7 @@ pub(crate) struct Budget {
 }
 
 /// The right to hold some bytes, until it is dropped.
-pub(crate) struct Share {
+pub(crate) struct Allowance {
     budget: Budget,
     bytes: usize,
     /// Of all the input that its token has here.
@@ -34,8 +34,8 @@ impl Budget {
         Self { limit_bytes, spent_bytes: Arc::default() }
     }
 
-    pub(crate) fn empty_share(&self, portion: Option<Portion>) -> Share {
-        Share { budget: self.clone(), bytes: 0, portion }
+    pub(crate) fn empty_allowance(&self, portion: Option<Portion>) -> Allowance {
+        Allowance { budget: self.clone(), bytes: 0, portion }
     }
 
     pub(crate) fn spent_bytes(&self) -> usize {
@@ -43,7 +43,7 @@ impl Budget {
     }
 }
 
-impl Share {
+impl Allowance {
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }
@@ -64,7 +64,7 @@ impl Share {
     }
 }
 
-impl Drop for Share {
+impl Drop for Allowance {
     fn drop(&mut self) {
         self.budget.spent_bytes.fetch_sub(self.bytes, Relaxed);
     }
@@ -75,9 +75,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_refused_share_takes_nothing_and_a_dropped_one_gives_all_back() {
+    fn a_refused_allowance_takes_nothing_and_a_dropped_one_gives_all_back() {
         let budget = Budget::new(100);
-        let (mut first, mut second) = (budget.empty_share(None), budget.empty_share(None));
+        let (mut first, mut second) = (budget.empty_allowance(None), budget.empty_allowance(None));
         first.grow(60).unwrap();
         assert_eq!(second.grow(16).unwrap_err().code, Code::Overloaded);
         second.grow(15).unwrap();
@@ -89,10 +89,10 @@ mod tests {
     fn one_token_leaves_half_however_it_divides_its_requests() {
         let (budget, token) = (Budget::new(1000), Arc::default());
         let take = |bytes| {
-            let mut share = budget.empty_share(Some(Portion::empty(&token)));
-            share.grow(bytes).ok().map(|()| share)
+            let mut allowance = budget.empty_allowance(Some(Portion::empty(&token)));
+            allowance.grow(bytes).ok().map(|()| allowance)
         };
-        let _held: Vec<Share> =
+        let _held: Vec<Allowance> =
             [100, 10, 1].into_iter().flat_map(|bytes| std::iter::from_fn(move || take(bytes))).collect();
         assert_eq!(budget.spent_bytes(), 500);
     }
@@ -100,9 +100,11 @@ mod tests {
     #[test]
     fn large_requests_leave_room_for_small_ones() {
         let budget = Budget::new(1000);
-        let take = |bytes| Some(budget.empty_share(None)).and_then(|mut share| share.grow(bytes).ok().map(|()| share));
-        let large: Vec<Share> = std::iter::from_fn(|| take(20)).collect();
-        let small: Vec<Share> = std::iter::from_fn(|| take(1)).collect();
+        let take = |bytes| {
+            Some(budget.empty_allowance(None)).and_then(|mut allowance| allowance.grow(bytes).ok().map(|()| allowance))
+        };
+        let large: Vec<Allowance> = std::iter::from_fn(|| take(20)).collect();
+        let small: Vec<Allowance> = std::iter::from_fn(|| take(1)).collect();
         assert_eq!((large.len(), small.len()), (42, 152));
     }
 }

@@ -10,7 +10,7 @@ use deltaflow_cluster::Cells;
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result};
 
-use crate::access::Locks;
+use crate::access::Gatekeeper;
 use crate::budget::Budget;
 use crate::intake::Intake;
 use crate::{Listener, http, kafka, postgres};
@@ -28,7 +28,7 @@ pub struct Gateway(Arc<Parts>);
 pub struct Parts {
     pub(crate) writer: Writer,
     pub(crate) cells: Cells,
-    pub(crate) locks: Locks,
+    pub(crate) gatekeeper: Gatekeeper,
     pub(crate) budget: Budget,
     pub(crate) counters: Counters,
     pub(crate) intake: Intake,
@@ -63,7 +63,7 @@ impl Gateway {
         Self(Arc::new(Parts {
             writer,
             cells,
-            locks: Locks::new(token),
+            gatekeeper: Gatekeeper::new(token),
             budget: Budget::new(IN_FLIGHT_BYTES),
             counters: Counters::default(),
             intake: Intake::default(),

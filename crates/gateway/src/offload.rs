@@ -6,22 +6,22 @@ use tokio::sync::Semaphore;
 pub(crate) const QUICK_ROWS: usize = 4096;
 
 /// Bounds the cores and the scratch memory that clients' requests can take from the workers.
-static TURNS: Semaphore = Semaphore::const_new(8);
-static TURNS_ASIDE: Semaphore = Semaphore::const_new(8);
+static PERMITS: Semaphore = Semaphore::const_new(8);
+static PERMITS_ASIDE: Semaphore = Semaphore::const_new(8);
 
 /// Does `work` on a thread that may block.
 pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    in_turn(&TURNS, work).await
+    with_permit(&PERMITS, work).await
 }
 
-/// The same, for work that may have been made never to end, and so must take none of the others' turns.
+/// The same, for work that may have been made never to end, and so must take none of the others' permits.
 pub(crate) async fn offload_aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    in_turn(&TURNS_ASIDE, work).await
+    with_permit(&PERMITS_ASIDE, work).await
 }
 
-async fn in_turn<T: Send + 'static>(turns: &'static Semaphore, work: impl FnOnce() -> T + Send + 'static) -> T {
-    let turn = turns.acquire().await.expect("the semaphore is never closed");
-    match tokio::task::spawn_blocking(move || (work(), turn).0).await {
+async fn with_permit<T: Send + 'static>(permits: &'static Semaphore, work: impl FnOnce() -> T + Send + 'static) -> T {
+    let permit = permits.acquire().await.expect("the semaphore is never closed");
+    match tokio::task::spawn_blocking(move || (work(), permit).0).await {
         Ok(done) => done,
         Err(failure) if failure.is_panic() => std::panic::resume_unwind(failure.into_panic()),
         // The runtime is shutting down, and this task is next.

@@ -22,6 +22,7 @@ mod facts;
 mod failures;
 mod family;
 mod frames;
+mod graph;
 mod heirs;
 mod inline;
 mod lower;
@@ -41,7 +42,8 @@ pub use connector::{Brokers, Connector, ConnectorId, ConnectorKind, Envelope, Fl
 pub use cut::{Cut, Place, Tier};
 pub use explain::explain;
 pub use frames::{Edge, Fold, Framed, Framing};
-pub use node::{Graph, Input, JoinKind, Node, NodeId, Recursion, Selection, ViewPlan};
+pub use graph::Graph;
+pub use node::{Input, JoinKind, Node, NodeId, Recursion, Selection, ViewPlan};
 pub use planner::{Migration, Planner};
 pub use relation::{JoinType, Operator, Relation, Window};
 pub use route::{Among, Home, Route};

@@ -8,14 +8,13 @@
 //!
 //! Throughout, values are equal if their representations are, and null equals null.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use deltaflow_model::{Layout, SortKey, Table, Value};
 use deltaflow_scalar::{Expr, Map};
 use serde::{Deserialize, Serialize};
 
-use crate::{Framing, Home, Ranking, Route, Tier, Top};
+use crate::{Framing, Home, Ranking, Route, Top};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Node {
@@ -115,20 +114,6 @@ pub struct Selection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(u128);
 
-/// A set of nodes that includes all their inputs.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Graph {
-    nodes: BTreeMap<NodeId, Entry>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Entry {
-    node: Node,
-    layouts: Vec<Layout>,
-    tier: Tier,
-    round: usize,
-}
-
 impl Node {
     pub fn id(&self) -> NodeId {
         NodeId(xxhash_rust::xxh3::xxh3_128(&postcard::to_stdvec(self).expect("a node is plain data")))
@@ -199,138 +184,6 @@ impl ViewPlan {
 impl Selection {
     pub(crate) fn of<'a>(node: NodeId, member: impl IntoIterator<Item = &'a Value>) -> Self {
         Self { node, member: member.into_iter().cloned().collect() }
-    }
-}
-
-impl Graph {
-    /// Adds a node whose inputs are here, unless it is here too.
-    pub fn add(&mut self, node: Node) -> NodeId {
-        let (id, layouts, tier) = (node.id(), self.layouts_of(&node), self.tier_of(&node));
-        let behind = node.inputs().into_iter().map(|input| self.round(input)).max().unwrap_or(0);
-        let round = behind + usize::from(self.crossing_of(&node).is_some());
-        self.nodes.entry(id).or_insert(Entry { node, layouts, tier, round });
-        id
-    }
-
-    pub fn node(&self, id: NodeId) -> &Node {
-        &self.nodes[&id].node
-    }
-
-    pub fn layouts(&self, id: NodeId) -> &[Layout] {
-        &self.nodes[&id].layouts
-    }
-
-    pub fn tier(&self, id: NodeId) -> Tier {
-        self.nodes[&id].tier
-    }
-
-    /// How many times, at most, rows have changed cells by the time that they reach the node.
-    pub fn round(&self, id: NodeId) -> usize {
-        self.nodes[&id].round
-    }
-
-    /// The node's input and its route, if rows come to it from other cells.
-    pub fn crossing(&self, id: NodeId) -> Option<(NodeId, &Route)> {
-        self.crossing_of(self.node(id))
-    }
-
-    pub fn contains(&self, id: NodeId) -> bool {
-        self.nodes.contains_key(&id)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> {
-        self.nodes.iter().map(|(&id, entry)| (id, &entry.node))
-    }
-
-    /// The key by which a join can look up the node's rows, if there is one.
-    pub fn arranged_by(&self, id: NodeId) -> Option<Vec<usize>> {
-        match self.node(id) {
-            Node::Table(table) if !table.key.is_empty() => Some(table.key.clone()),
-            Node::Arrange { key, .. } => Some(key.clone()),
-            Node::List { .. } => Some((0..self.layouts(id).len() - 1).collect()),
-            Node::Sum { keys, .. } => Some((0..*keys).collect()),
-            Node::Top { top: Top { group, .. }, .. } | Node::Number { group, .. } => Some(group.clone()),
-            _ => None,
-        }
-    }
-
-    /// The `roots` and all that they read, each once, and each after its inputs.
-    pub fn reachable(&self, roots: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
-        let (mut order, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
-        let mut stack: Vec<(NodeId, bool)> = roots.into_iter().map(|root| (root, false)).collect();
-        while let Some((id, inputs_done)) = stack.pop() {
-            if inputs_done {
-                order.push(id);
-            } else if seen.insert(id) {
-                stack.push((id, true));
-                stack.extend(self.node(id).inputs().into_iter().map(|input| (input, false)));
-            }
-        }
-        order
-    }
-
-    /// Adds `roots` and all that they read, from `other`.
-    pub fn import(&mut self, other: &Self, roots: impl IntoIterator<Item = NodeId>) {
-        for id in other.reachable(roots) {
-            self.nodes.entry(id).or_insert_with(|| other.nodes[&id].clone());
-        }
-    }
-
-    /// Forgets the nodes that `roots` do not need.
-    pub fn retain(&mut self, roots: impl IntoIterator<Item = NodeId>) {
-        let needed: std::collections::BTreeSet<_> = self.reachable(roots).into_iter().collect();
-        self.nodes.retain(|id, _| needed.contains(id));
-    }
-
-    /// Rows that every cell has need not be sent. Each keeps its own share of them.
-    fn crossing_of<'a>(&self, node: &'a Node) -> Option<(NodeId, &'a Route)> {
-        let route = node.route().filter(|route| matches!(route, Route::Across { .. }))?;
-        Some((node.inputs()[0], route)).filter(|&(input, _)| self.tier(input) != Tier::Every)
-    }
-
-    fn tier_of(&self, node: &Node) -> Tier {
-        match (node, node.route()) {
-            (Node::Table(table), _) => Tier::of_table(table),
-            (_, Some(Route::Across { to, .. })) => *to,
-            _ => node.inputs().into_iter().map(|input| self.tier(input)).max().unwrap_or(Tier::Every),
-        }
-    }
-
-    fn layouts_of(&self, node: &Node) -> Vec<Layout> {
-        let all_but = |input: NodeId, last: usize| {
-            let layouts = self.layouts(input);
-            layouts[..layouts.len() - last].to_vec()
-        };
-        match node {
-            Node::Table(table) => table.layouts(),
-            Node::Constant { layouts, .. } => layouts.clone(),
-            Node::Map { map, .. } => map.project.iter().map(|expr| expr.ty().layout()).collect(),
-            Node::Failures { input, blame, .. } => {
-                blame.iter().map(|&column| self.layouts(*input)[column]).chain([Layout::Word, Layout::Bytes]).collect()
-            }
-            Node::Broadcast { input } | Node::AtHome { input, .. } => all_but(*input, 0),
-            Node::Repeat { input } => all_but(*input, 1),
-            Node::Temporal { input } => all_but(*input, 2),
-            Node::Clock { input, .. } | Node::Series { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),
-            Node::Union(inputs) => self.layouts(inputs[0]).to_vec(),
-            Node::Join { left, right, kind: JoinKind::Inner } => [self.layouts(*left), self.layouts(*right)].concat(),
-            Node::Join { left, .. } => self.layouts(*left).to_vec(),
-            Node::Arrange { input, .. } | Node::Distinct { input } | Node::Top { input, .. } | Node::List { input } => {
-                all_but(input.node, 0)
-            }
-            Node::Sum { input, keys } => {
-                let (keys, summed) = self.layouts(input.node).split_at(*keys);
-                [keys, &[Layout::Word], summed].concat()
-            }
-            Node::Window { input, framing } => {
-                let layouts = self.layouts(input.node);
-                layouts.iter().copied().chain(framing.layouts(layouts)).collect()
-            }
-            Node::Recursion { input, recursion } => {
-                [&self.layouts(input.node)[..recursion.step.project.len()], &[Layout::Word, Layout::Bytes]].concat()
-            }
-            Node::Number { input, .. } => [self.layouts(input.node), &[Layout::Word]].concat(),
-        }
     }
 }
 

@@ -16,7 +16,7 @@ use super::driver::Request;
 use super::process::Saver;
 use super::{Cell, stopped};
 use crate::checkpoint::Head;
-use crate::feed::{History, Listing, View};
+use crate::feed::{History, Listing, ViewFeed};
 use crate::threads::blocking;
 
 /// While checkpoints fail, the log is kept for the last good one only so long: the disk may well be full.
@@ -79,9 +79,9 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
 /// There are none if that has happened all the same, as it can in a fast replay. Views that have ended need none.
 ///
 /// A history may run past `time`: a feed ignores the ticks that it is then given again.
-async fn histories(views: Vec<Arc<View>>, time: CommitTime) -> Option<Vec<(ViewId, History)>> {
+async fn histories(views: Vec<Arc<ViewFeed>>, time: CommitTime) -> Option<Vec<(ViewId, History)>> {
     let (count, mut histories) = (views.len(), Vec::new());
-    let reached = async |view: Arc<View>| view.reach(time).await.ok().map(|_| view);
+    let reached = async |view: Arc<ViewFeed>| view.reach(time).await.ok().map(|_| view);
     let mut arrivals = FuturesUnordered::from_iter(views.into_iter().map(reached)).ready_chunks(count.max(1));
     while let Some(arrived) = arrivals.next().await {
         let taken = arrived.into_iter().flatten().filter_map(|view| Some((view.id(), view.history()?)));

@@ -10,7 +10,7 @@ use deltaflow_plan::{Catalog, Migration};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-use crate::feed::{Content, Feed, View};
+use crate::feed::{Content, Feed, ViewFeed};
 use crate::post::Post;
 
 const MAX_ANSWER_BYTES: usize = 256 << 20;
@@ -28,8 +28,8 @@ pub(super) struct Publisher {
 
 /// Where a view's next report goes.
 enum Sink {
-    Content(Arc<View>),
-    Changes(Arc<View>),
+    Content(Arc<ViewFeed>),
+    Changes(Arc<ViewFeed>),
     Answer(oneshot::Sender<Result<Content>>),
 }
 

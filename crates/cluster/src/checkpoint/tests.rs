@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::manifest::{MANIFEST, Manifest};
 use super::*;
 use crate::feed::tests::{count, counters};
-use crate::feed::{Feed, View};
+use crate::feed::{Feed, ViewFeed};
 
 const CELL: Incarnation = Incarnation { nonce: 1, processes: 1, threads: 1 };
 
@@ -21,7 +21,7 @@ struct Bench {
     directory: TempDir,
     folder: Arc<Folder>,
     ledger: Ledger,
-    view: Arc<View>,
+    view: Arc<ViewFeed>,
     _feed: Feed,
 }
 

@@ -12,7 +12,7 @@ use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::{Feed, Listing, News, Roster, View};
+use super::{Feed, Listing, News, Roster, ViewFeed};
 use crate::threads::blocking_if;
 
 const FORMAT: Format = Format::new("bulletin", 2);
@@ -34,7 +34,7 @@ pub(crate) struct Bulletin {
 pub(crate) struct Follower {
     listing: watch::Receiver<Listing>,
     known: Positions,
-    roster_told: Option<Arc<BTreeMap<ViewId, Arc<View>>>>,
+    roster_told: Option<Arc<BTreeMap<ViewId, Arc<ViewFeed>>>>,
     /// Where the next bulletin begins, so that views take turns when not all fit.
     resume_at: ViewId,
     has_drawn_level: bool,
@@ -76,7 +76,7 @@ impl Follower {
         self.has_drawn_level
     }
 
-    fn gather(&mut self, views: &BTreeMap<ViewId, Arc<View>>) -> Vec<(ViewId, News)> {
+    fn gather(&mut self, views: &BTreeMap<ViewId, Arc<ViewFeed>>) -> Vec<(ViewId, News)> {
         let (mut gathered, mut bytes, mut has_more) = (Vec::new(), 0, false);
         for (&id, view) in views.range(self.resume_at..).chain(views.range(..self.resume_at)) {
             if bytes >= BULLETIN_BYTES {

@@ -23,7 +23,7 @@ pub(crate) use self::history::{History, Outline};
 pub use self::subscription::{Advance, Subscription};
 pub use self::update::Update;
 pub(crate) use self::view::News;
-pub use self::view::View;
+pub use self::view::ViewFeed;
 use crate::threads::blocking;
 
 const TIDY_EVERY: Duration = Duration::from_millis(500);
@@ -36,7 +36,7 @@ pub struct Feed(Arc<watch::Sender<Listing>>);
 #[derive(Clone, Default)]
 pub(crate) struct Listing {
     pub(crate) time: CommitTime,
-    pub(crate) views: Arc<BTreeMap<ViewId, Arc<View>>>,
+    pub(crate) views: Arc<BTreeMap<ViewId, Arc<ViewFeed>>>,
 }
 
 /// Each view that exists, and the reason if it is suspended.
@@ -56,7 +56,7 @@ impl Feed {
     }
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
-    pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<View>> {
+    pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<ViewFeed>> {
         let mut listing = self.watch();
         let settled = listing.wait_for(|listing| listing.views.contains_key(&id) || listing.time >= listed_at).await;
         settled.expect("we hold the sender").views.get(&id).cloned().ok_or_else(dropped)
@@ -100,7 +100,7 @@ impl Listing {
     fn enrol(&mut self, roster: Roster) {
         self.views.values().filter(|view| !roster.contains_key(&view.id())).for_each(|view| view.retire(dropped()));
         let enrolled = roster.into_iter().map(|(id, suspension)| {
-            let view = self.views.get(&id).cloned().unwrap_or_else(|| Arc::new(View::new(id)));
+            let view = self.views.get(&id).cloned().unwrap_or_else(|| Arc::new(ViewFeed::new(id)));
             suspension.into_iter().for_each(|reason| view.end(reason));
             (id, view)
         });

@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use deltaflow_model::{CommitTime, Result};
 
-use super::{Update, View};
+use super::{Update, ViewFeed};
 use crate::threads::blocking;
 
 pub struct Subscription {
-    views: Vec<Arc<View>>,
+    views: Vec<Arc<ViewFeed>>,
     after: CommitTime,
 }
 
@@ -24,8 +24,8 @@ pub struct Advance {
 
 impl Subscription {
     /// Waits until all the views are complete at `at_least` or later, and starts from the latest such time. Read each
-    /// view [as of](View::read_as_of) [`Self::position`] for the content that the changes will apply to.
-    pub async fn open(views: Vec<Arc<View>>, at_least: CommitTime) -> Result<Self> {
+    /// view [as of](ViewFeed::read_as_of) [`Self::position`] for the content that the changes will apply to.
+    pub async fn open(views: Vec<Arc<ViewFeed>>, at_least: CommitTime) -> Result<Self> {
         let mut after = common_time(&views, at_least).await?;
         // A view that began later than another's complete time has no content to show for it.
         for view in &views {
@@ -36,7 +36,7 @@ impl Subscription {
     }
 
     /// Starts from a time declared earlier, by any node. Fails with `HistoryGone` unless every view reaches back to it.
-    pub async fn resume(views: Vec<Arc<View>>, after: CommitTime) -> Result<Self> {
+    pub async fn resume(views: Vec<Arc<ViewFeed>>, after: CommitTime) -> Result<Self> {
         common_time(&views, after).await?;
         views.iter().try_for_each(|view| view.with_history(after, |_| ()))?;
         Ok(Self { views, after })
@@ -64,7 +64,7 @@ impl Subscription {
 
     /// Goes on with these `views`, of which some have taken the place of ours and agree with them on so many columns. It
     /// steps to `at_least` or later, when each that is new changes by the difference. No time before that is complete.
-    pub async fn hand_over(&mut self, views: Vec<(Arc<View>, usize)>, at_least: CommitTime) -> Result<Advance> {
+    pub async fn hand_over(&mut self, views: Vec<(Arc<ViewFeed>, usize)>, at_least: CommitTime) -> Result<Advance> {
         let (views, widths): (_, Vec<usize>) = views.into_iter().unzip();
         let next = Self::open(views, at_least.max(self.after.next())).await?;
         let (complete, mut updates) = (next.after, Vec::new());
@@ -87,7 +87,7 @@ impl Subscription {
 }
 
 /// Waits on one laggard at a time, so the cost is a load for each view, and a wake-up only for those that are behind.
-async fn common_time(views: &[Arc<View>], at_least: CommitTime) -> Result<CommitTime> {
+async fn common_time(views: &[Arc<ViewFeed>], at_least: CommitTime) -> Result<CommitTime> {
     assert!(!views.is_empty(), "a subscription follows at least one view");
     for view in views {
         view.reach(at_least).await?;

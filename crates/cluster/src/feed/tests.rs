@@ -13,7 +13,7 @@ const START: u64 = 1_000_000;
 const TICK_MS: usize = 50;
 
 /// A feed whose views all begin at [`START`].
-pub(crate) fn counters(views: u64) -> (Feed, Vec<Arc<View>>) {
+pub(crate) fn counters(views: u64) -> (Feed, Vec<Arc<ViewFeed>>) {
     let feed = Feed::new();
     feed.list(CommitTime(START), Some((0..views).map(|id| (ViewId(id), None)).collect()));
     let views: Vec<_> = feed.listing().views.values().cloned().collect();
@@ -22,7 +22,7 @@ pub(crate) fn counters(views: u64) -> (Feed, Vec<Arc<View>>) {
 }
 
 /// Ticks on for so many seconds, changing each time.
-pub(crate) fn count(view: &View, seconds: u64) {
+pub(crate) fn count(view: &ViewFeed, seconds: u64) {
     let from = view.complete().unwrap().0;
     for time in (from..=from + seconds * 1000).step_by(TICK_MS).skip(1) {
         step(view, time);
@@ -30,7 +30,7 @@ pub(crate) fn count(view: &View, seconds: u64) {
     view.tidy();
 }
 
-fn step(view: &View, time: u64) {
+fn step(view: &ViewFeed, time: u64) {
     view.advance(CommitTime(time), &rows(&[(view.complete().unwrap().0, -1), (time, 1)]));
 }
 
@@ -39,7 +39,7 @@ fn rows(rows: &[(u64, i64)]) -> Changes {
     Changes { rows: Chunk::from_rows(&[Layout::Word], rows), errors: Vec::new() }
 }
 
-async fn counter_at(view: &View, time: u64) -> Result<u64, Code> {
+async fn counter_at(view: &ViewFeed, time: u64) -> Result<u64, Code> {
     let content = view.read_as_of(CommitTime(time)).await.map_err(|error| error.code)?;
     assert_eq!(content.rows.diffs(), [1]);
     Ok(content.rows.column(0).words()[0] as u64)
@@ -53,7 +53,7 @@ fn relay(from: &Feed, follower: &mut Follower, to: &Feed) {
     }
 }
 
-fn mirror_of(feed: &Feed) -> (Feed, Follower, Arc<View>) {
+fn mirror_of(feed: &Feed) -> (Feed, Follower, Arc<ViewFeed>) {
     let (mirror, mut follower) = (Feed::new(), Follower::new(feed, Positions::new()));
     relay(feed, &mut follower, &mirror);
     let view = mirror.listing().views[&ViewId(0)].clone();

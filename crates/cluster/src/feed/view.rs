@@ -22,7 +22,7 @@ const ENCODINGS_KEPT: Duration = Duration::from_secs(1);
 /// Content of more rows than this is summed on a thread that may block.
 const INLINE_ROWS: usize = 4096;
 
-pub struct View {
+pub struct ViewFeed {
     id: ViewId,
     state: Mutex<State>,
     /// A copy of the history's, to be read with no lock. Zero before the view begins, and after it ends.
@@ -49,7 +49,7 @@ pub(crate) enum News {
     Changes { after: CommitTime, through: CommitTime, updates: Vec<Arc<Update>>, checksum: u64 },
 }
 
-impl View {
+impl ViewFeed {
     pub(super) fn new(id: ViewId) -> Self {
         Self { id, state: Mutex::new(State::CatchingUp), complete: AtomicU64::new(0), moved: Notify::new() }
     }

@@ -16,7 +16,7 @@ use deltaflow_plan::{CatalogChange, Relation};
 use deltaflow_sql::{Source, Statement};
 use tempfile::TempDir;
 
-use crate::{Cells, Host, Subscription, View, WorkerStats};
+use crate::{Cells, Host, Subscription, ViewFeed, WorkerStats};
 
 const SCHEMA: &str = "
     CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
@@ -127,7 +127,7 @@ impl World {
         loads.into_iter().map(|(hub, count)| (vec![hub, count], 1)).collect()
     }
 
-    async fn view(&self, cells: &Cells, name: &str) -> Result<Arc<View>> {
+    async fn view(&self, cells: &Cells, name: &str) -> Result<Arc<ViewFeed>> {
         let head = self.writer.head().await.unwrap();
         patiently(cells.view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
     }

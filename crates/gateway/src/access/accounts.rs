@@ -14,11 +14,11 @@ use tokio::sync::Semaphore;
 
 use super::Caller;
 use crate::Gateway;
-use crate::budget::Share;
+use crate::budget::Allowance;
 use crate::offload::{offload, offload_aside};
 
 /// How many of one token's statements may be parsed or bound at once.
-const TURNS: usize = 2;
+const PERMITS: usize = 2;
 
 /// By the token's digest, so that the new holder of a name never waits for the old one to leave.
 #[derive(Default)]
@@ -29,7 +29,7 @@ struct Account {
     connections: Arc<AtomicUsize>,
     input_bytes: Arc<AtomicUsize>,
     sql_bytes: Arc<AtomicUsize>,
-    turns: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
 }
 
 /// A part of one of an account's totals, until it is dropped.
@@ -48,23 +48,24 @@ impl Gateway {
     /// Counts a connection against its token's limit.
     pub(crate) fn seat(&self, token: &Arc<Token>) -> Result<Seat> {
         let limit = self.rights(&Caller::Holder(token.clone()))?.limits().map_or(u32::MAX, |it| it.connections);
-        let Some(portion) = Portion::within(&self.locks.accounts.of(token).connections, 1, limit as usize) else {
+        let Some(portion) = Portion::within(&self.gatekeeper.accounts.of(token).connections, 1, limit as usize) else {
             let message = format!("token \"{}\" has as many connections as its role allows: {limit}", token.name);
             return Err(Error::new(Code::Overloaded, message).with_hint("Close one, or raise its CONNECTION LIMIT."));
         };
         Ok(Seat { token: token.clone(), _portion: portion })
     }
 
-    /// An empty share of the room for input.
-    pub(crate) fn share(&self, caller: &Caller) -> Share {
-        let portion = |token| Portion::empty(&self.locks.accounts.of(token).input_bytes);
-        self.budget.empty_share(caller.limited().map(portion))
+    /// An empty allowance of the room for input.
+    pub(crate) fn allowance(&self, caller: &Caller) -> Allowance {
+        let portion = |token| Portion::empty(&self.gatekeeper.accounts.of(token).input_bytes);
+        self.budget.empty_allowance(caller.limited().map(portion))
     }
 
     /// The right to keep a statement, or its parameters or its answer, of this size.
     pub(crate) fn keep(&self, caller: &Caller, bytes: usize) -> Result<Option<Portion>> {
         let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else { return Ok(None) };
-        let portion = Portion::within(&self.locks.accounts.of(token).sql_bytes, bytes, limits.query_bytes as usize);
+        let portion =
+            Portion::within(&self.gatekeeper.accounts.of(token).sql_bytes, bytes, limits.query_bytes as usize);
         portion.map(Some).ok_or_else(|| {
             beyond(limits, "this token's statements and portals")
                 .with_hint("Send less at once, close what you have prepared, or have the MEMORY LIMIT raised.")
@@ -80,8 +81,8 @@ impl Gateway {
         let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else {
             return offload(work).await;
         };
-        let turn = self.locks.accounts.of(token).turns.clone().acquire_owned().await;
-        let outcome = offload_aside(move || (meter::within(limits.query_bytes as usize, work), turn).0).await;
+        let permit = self.gatekeeper.accounts.of(token).permits.clone().acquire_owned().await;
+        let outcome = offload_aside(move || (meter::within(limits.query_bytes as usize, work), permit).0).await;
         outcome.unwrap_or_else(|| Err(beyond(limits, "the statement's constants")))
     }
 }
@@ -90,8 +91,8 @@ impl Accounts {
     fn of(&self, token: &Token) -> Arc<Account> {
         let open = || {
             let (connections, input_bytes, sql_bytes) = Default::default();
-            let (name, turns) = (token.name.clone(), Arc::new(Semaphore::new(TURNS)));
-            Arc::new(Account { name, connections, input_bytes, sql_bytes, turns })
+            let (name, permits) = (token.name.clone(), Arc::new(Semaphore::new(PERMITS)));
+            Arc::new(Account { name, connections, input_bytes, sql_bytes, permits })
         };
         self.0.lock().entry(token.verifier.digest).or_insert_with(open).clone()
     }

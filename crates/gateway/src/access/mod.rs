@@ -31,7 +31,7 @@ pub(crate) enum Caller {
 }
 
 /// What a gateway needs, besides the catalog, to let callers in.
-pub(crate) struct Locks {
+pub(crate) struct Gatekeeper {
     /// Of the server's own token.
     pub owner: Option<Verifier>,
     accounts: Accounts,
@@ -49,7 +49,7 @@ impl Caller {
     }
 }
 
-impl Locks {
+impl Gatekeeper {
     pub(crate) fn new(token: Option<&str>) -> Self {
         let owner = token.map(|token| secret::verifier(secret::OWNER, token));
         Self { owner, accounts: Accounts::default(), changes: watch::Sender::new(()) }
@@ -59,7 +59,7 @@ impl Locks {
 impl Gateway {
     /// Whether it lets in whoever comes. A gateway that was started without its token must not open a locked cluster.
     pub(crate) fn is_open(&self) -> bool {
-        self.locks.owner.is_none() && self.writer.latest().catalog.access().tokens().is_empty()
+        self.gatekeeper.owner.is_none() && self.writer.latest().catalog.access().tokens().is_empty()
     }
 
     pub(crate) async fn identify(&self, presented: &[u8]) -> Result<Caller> {
@@ -67,7 +67,7 @@ impl Gateway {
             return Ok(Caller::Anyone);
         }
         let digest = secret::digest(presented);
-        if self.locks.owner.as_ref().is_some_and(|owner| secret::matches(owner, &digest)) {
+        if self.gatekeeper.owner.as_ref().is_some_and(|owner| secret::matches(owner, &digest)) {
             return Ok(Caller::Owner);
         }
         let name = secret::name(presented).ok_or_else(unauthorized)?;
@@ -106,7 +106,7 @@ impl Gateway {
 
     /// Marked whenever anyone's rights may have changed.
     pub(crate) fn access_changes(&self) -> watch::Receiver<()> {
-        self.locks.changes.subscribe()
+        self.gatekeeper.changes.subscribe()
     }
 
     /// Resolves once the caller's token is revoked.
@@ -128,9 +128,9 @@ impl Gateway {
         loop {
             let access = positions.borrow_and_update().catalog.access().clone();
             if !Arc::ptr_eq(&access, &known) {
-                self.locks.accounts.close_revoked(&access);
+                self.gatekeeper.accounts.close_revoked(&access);
                 known = access;
-                self.locks.changes.send_replace(());
+                self.gatekeeper.changes.send_replace(());
             }
             positions.changed().await.expect("the writer follows the log while it is held");
         }

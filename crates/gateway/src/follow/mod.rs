@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deltaflow_cluster::{Changes, Content, Subscription, Update};
+use deltaflow_cluster::{Changes, Content, Subscription, Update, ViewFeed};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::View;
@@ -45,7 +45,7 @@ pub(crate) struct Follower {
     encoding: Arc<dyn Encoding>,
     views: Vec<Arc<View>>,
     origins: Vec<ViewId>,
-    feeds: Vec<Arc<deltaflow_cluster::View>>,
+    feeds: Vec<Arc<ViewFeed>>,
     /// None if there are no views.
     subscription: Option<Subscription>,
     lateness: Option<Duration>,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_cluster::View as Feed;
+use deltaflow_cluster::ViewFeed;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Field, Result, ViewId};
 use deltaflow_plan::View;
@@ -41,7 +41,7 @@ impl Follower {
     }
 }
 
-pub(super) async fn feeds_of(gateway: &Gateway, views: &[Arc<View>], head: &Position) -> Result<Vec<Arc<Feed>>> {
+pub(super) async fn feeds_of(gateway: &Gateway, views: &[Arc<View>], head: &Position) -> Result<Vec<Arc<ViewFeed>>> {
     let mut feeds = Vec::new();
     for view in views {
         feeds.push(gateway.cells.view(view.id, head.time).await?);

@@ -12,15 +12,15 @@ use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
 
-use crate::budget::Share;
+use crate::budget::Allowance;
 
-/// A client that stalls in the middle of a body holds its share of the budget this long.
+/// A client that stalls in the middle of a body holds its allowance this long.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const MOST_BYTES_ON_TRUST: usize = 256 << 10;
 const MOST_DISCARDED_BYTES: usize = 256 << 20;
 
-/// Charges `share` for bytes as they arrive, so that merely announcing a large body takes none of the budget.
-pub(super) async fn read(request: Request, limit_bytes: usize, share: &mut Share) -> Result<Bytes> {
+/// Charges `allowance` for bytes as they arrive, so that merely announcing a large body takes none of the budget.
+pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut Allowance) -> Result<Bytes> {
     let announced_bytes = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
     if announced_bytes > limit_bytes {
         discard(request).await;
@@ -30,7 +30,7 @@ pub(super) async fn read(request: Request, limit_bytes: usize, share: &mut Share
     let mut stream = request.into_body().into_data_stream();
     while let Some(frame) = next_frame(&mut stream).await? {
         let fits = body.len() + frame.len() <= limit_bytes;
-        if let Err(refusal) = if fits { share.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {
+        if let Err(refusal) = if fits { allowance.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {
             drain(stream).await;
             return Err(refusal);
         }

@@ -20,7 +20,7 @@ use super::failure::{ErrorJson, RefusalJson};
 use super::{Failure, Name, Options, body};
 use crate::Gateway;
 use crate::access::Caller;
-use crate::budget::Share;
+use crate::budget::Allowance;
 use crate::decode::{Decoded, Format, MOST_BYTES};
 use crate::offload::offload_if;
 
@@ -63,7 +63,7 @@ struct Upload {
     /// The producer and the sequence.
     identity: Option<(String, i64)>,
     body: Bytes,
-    share: Share,
+    allowance: Allowance,
 }
 
 pub(super) async fn accept(
@@ -97,14 +97,14 @@ impl Upload {
         request: Request,
     ) -> Result<Self, Failure> {
         let (format, identity) = (format(request.headers()), identity(request.headers()));
-        let mut share = gateway.share(caller);
-        let body = body::read(request, MOST_BYTES, &mut share).await?;
+        let mut allowance = gateway.allowance(caller);
+        let body = body::read(request, MOST_BYTES, &mut allowance).await?;
         let Query(IngestOptions { op, on_error }) = options?;
         let op = match op {
             Operation::Upsert => Op::Upsert,
             Operation::Delete => Op::Delete,
         };
-        Ok(Self { format: format?, op, on_error, identity: identity?, body, share })
+        Ok(Self { format: format?, op, on_error, identity: identity?, body, allowance })
     }
 
     async fn deliver(mut self, gateway: &Gateway, caller: &Caller, name: &str) -> Result<Receipt, Failure> {
@@ -145,7 +145,7 @@ impl Upload {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
             return Err(Failure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
-        self.share.grow(batch.rows.heap_bytes())?;
+        self.allowance.grow(batch.rows.heap_bytes())?;
         if self.op == Op::Upsert {
             gateway.intake.arrived(table.id, &batch.rows);
         }

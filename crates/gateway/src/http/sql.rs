@@ -34,8 +34,8 @@ pub(super) async fn run(
         body::discard(request).await;
         return Err(refusal.into());
     }
-    let mut share = gateway.share(&caller);
-    let script = body::read(request, session::MOST_SCRIPT_BYTES, &mut share).await?;
+    let mut allowance = gateway.allowance(&caller);
+    let script = body::read(request, session::MOST_SCRIPT_BYTES, &mut allowance).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
     let answer =

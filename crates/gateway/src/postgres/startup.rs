@@ -148,7 +148,7 @@ impl AuthSource for Claim {
     async fn get_scram_secret(&self, login: &LoginInfo) -> PgWireResult<(ScramSecret, Option<()>)> {
         let user = login.user().unwrap_or_default();
         let (verifier, caller) = if user == secret::OWNER {
-            self.gateway.locks.owner.clone().map(|owner| (owner, Caller::Owner)).unzip()
+            self.gateway.gatekeeper.owner.clone().map(|owner| (owner, Caller::Owner)).unzip()
         } else {
             let head = self.gateway.writer.head().await.map_err(fatal)?;
             let token = head.catalog.access().tokens().get(user);

@@ -7,7 +7,7 @@ use deltaflow_log::Write;
 use deltaflow_model::{Chunk, Code, Column, Error, Op, Result, Table, ValueRef};
 use deltaflow_plan::{Catalog, Item};
 
-use crate::budget::Share;
+use crate::budget::Allowance;
 use crate::decode::MOST_BYTES;
 
 const MOST_ROWS: usize = 1_000_000;
@@ -16,7 +16,7 @@ pub(super) struct Changes {
     /// By name, since a table that is not yet committed may still be given another id.
     tables: BTreeMap<String, Pending>,
     rows: usize,
-    share: Share,
+    allowance: Allowance,
 }
 
 struct Pending {
@@ -26,8 +26,8 @@ struct Pending {
 }
 
 impl Changes {
-    pub(super) fn new(share: Share) -> Self {
-        Self { tables: BTreeMap::new(), rows: 0, share }
+    pub(super) fn new(allowance: Allowance) -> Self {
+        Self { tables: BTreeMap::new(), rows: 0, allowance }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -44,10 +44,10 @@ impl Changes {
             let (copies, size) = (diff.unsigned_abs() as usize, changes.row(row).map(stored_bytes).sum::<usize>());
             (self.rows, bytes) = (self.rows.saturating_add(copies), bytes.saturating_add(size.saturating_mul(copies)));
         }
-        if self.rows > MOST_ROWS || bytes > MOST_BYTES - self.share.bytes() {
+        if self.rows > MOST_ROWS || bytes > MOST_BYTES - self.allowance.bytes() {
             return Err(too_large());
         }
-        self.share.grow(bytes)?;
+        self.allowance.grow(bytes)?;
         refuse_nulls(&table, changes)?;
         if !changes.is_empty() {
             let pending = self.tables.entry(table.name.clone()).or_insert(Pending { table, chunks: Vec::new() });

@@ -60,7 +60,7 @@ impl Transaction {
     }
 
     fn empty(gateway: Gateway, caller: Caller, head: Position) -> Self {
-        let (catalog, changes) = (Catalog::clone(&head.catalog), Changes::new(gateway.share(&caller)));
+        let (catalog, changes) = (Catalog::clone(&head.catalog), Changes::new(gateway.allowance(&caller)));
         let (edits, definitions, basis, steps, calls, has_read, understudies) = Default::default();
         Self {
             gateway,

@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_cluster::{Changes, Content, Subscription};
+use deltaflow_cluster::{Changes, Content, Subscription, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_plan::{Connector, Outflow};
 
@@ -30,7 +30,7 @@ const IDLE_MARK_EVERY: Duration = Duration::from_secs(1);
 struct Sink<'a> {
     gateway: &'a Gateway,
     connector: &'a Connector,
-    feed: Arc<deltaflow_cluster::View>,
+    feed: Arc<ViewFeed>,
     encoder: Arc<Encoder>,
     outlet: Aside<Outlet>,
 }

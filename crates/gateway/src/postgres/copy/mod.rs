@@ -26,12 +26,12 @@ impl Connection {
     pub(super) async fn copy_in(&mut self, copy: CopyIn) -> Result<usize, Stop> {
         let width = copy.columns.len();
         self.socket.send(Backend::CopyInResponse(CopyInResponse::new(0, width as i16, vec![0; width]))).await?;
-        let (mut lines, mut share) = (Vec::new(), self.gateway.share(&self.session.caller));
+        let (mut lines, mut allowance) = (Vec::new(), self.gateway.allowance(&self.session.caller));
         loop {
             match receive(&mut self.socket, MOST_SCRIPT_BYTES).await.map_err(Stop::Broken)? {
                 Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MOST_BYTES => Err(too_large())?,
                 Some(Frontend::CopyData(piece)) => {
-                    share.grow(piece.data.len())?;
+                    allowance.grow(piece.data.len())?;
                     lines.extend_from_slice(&piece.data);
                 }
                 Some(Frontend::CopyDone(_)) => break,
