@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant};
 
-use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use parking_lot::Mutex;
 
 use super::disk::Disk;
@@ -134,11 +133,10 @@ impl Memory {
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
         let look = Look { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
         self.share_bytes.store(look.next_share(self.share_bytes.load(Relaxed)), Relaxed);
-        if self.may_have_spilled() || look.excess() > 0 {
-            // Left to itself the program's allocator gives back only whole huge pages, and only after some seconds.
-            // That is faster, but our pages die one here, one there.
-            mimalloc::option_set(mi_option_arena_purge_min_size, 64);
-            mimalloc::option_set(mi_option_purge_delay, if look.excess() > 0 { 50 } else { 500 });
+        if look.excess() > 0 {
+            // The program's allocator would give back only whole huge pages, which is faster, but pages die one here,
+            // one there.
+            mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
         }
     }
 
