@@ -30,7 +30,7 @@ Under `perf record` at 200,000 scans a second, checkpoints had 2.5% of the proce
 the kernel's writes. Splitting families and keeping the feed had 1.8%. We left both alone.
 
 **What is written.** State is immutable runs, and a feed is immutable updates, so a checkpoint remembers by address what it
-has written, and writes the rest. Things that die together share a file, and a file that is half dead has its survivors
+has written, and writes the rest. Things that die together share a file, dead pages are punched out of it, and one that is half dead all the same has its survivors
 written again. The last two checkpoints are kept. Plans are not saved, since they follow from the catalog, and a node
 finds its state by its hash: a release that plans a view differently recomputes just the nodes that differ.
 
@@ -49,5 +49,4 @@ and the allocator gave each huge pages of its own.
 | the same, without huge pages | 264 | 416 | 500 |
 | one reader and four decoders | 35 | 440 | 408 |
 
-**Choice.** Every 5 s, with one reader and four decoders. Look again when state is mostly on disk: a spilled run is then
-written twice, once to spill and once here, and a restart copies it back before it answers.
+**Choice.** Every 5 s, with one reader and four decoders. Where state is mostly on disk, workers read their cold pages from these same files: see [spilling](spilling.md).

@@ -1,13 +1,14 @@
 //! What the engine's folder holds, as anyone with a Parquet reader could tell.
 
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use parquet::file::metadata::ParquetMetaDataReader;
 use serde::Serialize;
 use walkdir::WalkDir;
 
-/// In a cluster, every copy counts.
+/// In a cluster, every copy counts. Holes in files do not.
 #[derive(Debug, Default, Serialize)]
 pub(super) struct Disk {
     pub bytes: u64,
@@ -21,7 +22,7 @@ impl Disk {
     pub(super) fn measure(folder: &Path) -> Self {
         let mut disk = Self::default();
         for entry in WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file()) {
-            let bytes = entry.metadata().map_or(0, |file| file.len());
+            let bytes = entry.metadata().map_or(0, |file| file.len().min(512 * file.blocks()));
             disk.bytes += bytes;
             if let Some(rows) = scans_in(entry.path()) {
                 disk.scan_bytes += bytes;
