@@ -1,7 +1,7 @@
 # `now()` without a clock in the query
 
 **Problem.** `promised_at < now()` changes a view with no input at all. Joining rows to a one-row clock would revisit every row at every
-tick. The contract says that comparisons against `now()` are never refused, and people write them under `OR`, in `CASE` and `FILTER`,
+tick. We promise that comparisons against `now()` are never refused, and people write them under `OR`, in `CASE` and `FILTER`,
 against `current_date`, and in months.
 
 **Choice.** Solve each comparison for `now()` when planning, so that each row knows when it comes and when it goes, and is touched
@@ -29,7 +29,7 @@ all coincide on other days, so that most rows are still parked once. A test runs
 and compares each with the same query asked once.
 
 **What can't be solved.** `now()` as a value, on both sides of one comparison, or compared through a float, a field or text. We
-refused these at first, which broke the contract's word. More rules would never have covered them all, so there is a fallback.
+refused these at first, which broke that promise. More rules would never have covered them all, so there is a fallback.
 
 | fallback | cost when the time moves | what else it needs |
 | --- | --- | --- |

@@ -82,7 +82,7 @@ outlasts 25 ms, each is made three times. We didn't count the reads.
 | four stores, hedging after three times the usual read (chosen; a later build) | 1,713 |
 | twenty stores | 1,067 |
 | twenty stores, the later build, and ticks of 100 ms | 918 |
-| segments split by squad, so that a cell reads only its share | not built |
+| segments split by squad, so that a cell reads only its share | [built later](a-share-for-each-cell.md) |
 
 The last is the real cure. The sequencer's limits on rows in flight had also been set for one cell, and made a backlog load at
 420,000 rows a second on any number of machines. They now grow with the squads, and it loads at 2,000,000.

@@ -16,10 +16,14 @@ applies each insert at once, and leaves it in place after `ROLLBACK`. That is a 
 
 **Choice.** Hold and rewrite. A table that the transaction inserted into becomes that table plus a constant, and a view over
 it becomes its query, so the workers never hear of anything uncommitted. With each read taken at the head of the log, that
-is `READ COMMITTED`, PostgreSQL's default; stricter levels are refused.
+is `READ COMMITTED`, PostgreSQL's default. Stricter levels were refused, until [`UPDATE`](changing-rows-that-were-read.md) brought what `SERIALIZABLE` needs.
 
 The same mechanism answers two other needs. The statements of one request are a transaction, as they are in PostgreSQL, so a
 script of 600 views is one catalog change, and `executemany` waits for one tick rather than for one a row.
+
+**Savepoints** came later, and keep no copy of anything. A transaction already lists its statements, so that it can run them again at its commit.
+A savepoint is a length of that list, and to roll back is to cut the list and run what is left. The price is that `ROLLBACK TO` takes as long as those
+statements did, and can fail as a commit can.
 
 **What it does not do.** In a tick, batches apply before the catalog changes, so a transaction that makes a table and fills
 it commits in two steps, and a failure between them leaves the table empty. The error says so. Refusing such transactions
