@@ -18,7 +18,7 @@ const MOST_EXAMPLES: usize = 20;
 impl Gateway {
     pub(crate) async fn verify(&self, head: Position, id: ViewId) -> Result<Answer> {
         let view = head.catalog.view(id).expect("it was just bound").clone();
-        let _turn = self.verifying.lock().await;
+        let _alone = self.verifying.lock().await;
         let names = head.catalog.tables_under(&view.relation);
         let tables = names.iter().filter_map(|name| head.catalog.get(name).and_then(Item::as_table));
         let replay = self.writer.replay(tables.map(|table| table.id).collect()).await?;

@@ -1,8 +1,9 @@
 //! Makes two cells out of whichever of a squad's workers are alive, with no coordinator.
 //!
-//! Each worker that is idle or leads keeps asking the others what they are doing. While there are fewer than two cells, the first idle
-//! worker founds one, and invites the next few to join it. A member belongs for exactly as long as its invitation's
-//! connection lasts, so one that dies, pauses or is cut off ends the cell for all, and they are idle again.
+//! Each worker that is idle or leads keeps asking the others what they are doing. While there are fewer than two cells,
+//! the first idle worker founds one, and invites the next few to join it. A member belongs for exactly as long as its
+//! invitation's connection lasts, so one that dies, pauses or is cut off ends the cell for all, and they are idle
+//! again.
 //!
 //! Nothing here needs agreement or a disk. Any cell computes the same from the same log, so a wrong count of cells
 //! costs only time or cores. All that must hold is that two cells' processes never mix: a worker has one seat, and

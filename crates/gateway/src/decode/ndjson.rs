@@ -35,7 +35,8 @@ fn lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     ends.scan(0, |start, end| Some(&body[std::mem::replace(start, end + 1)..end]))
 }
 
-/// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits, so that none is rounded on the way.
+/// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits,
+/// so that none is rounded on the way.
 pub(super) fn value<'a>(json: &'a str, ty: Type, scratch: &'a mut Scratch) -> Result<ValueRef<'a>> {
     let is_number = matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_));
     let text = match json.as_bytes() {

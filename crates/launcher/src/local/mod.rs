@@ -1,4 +1,5 @@
-//! This machine's nodes of a cluster, which may be all of them: each a process of its own, with its own folder and its own sockets.
+//! This machine's nodes of a cluster, which may be all of them: each a process of its own, with its own folder and its
+//! own sockets.
 //!
 //! ```text
 //! DIR/cluster.toml    the roster, which every node reads

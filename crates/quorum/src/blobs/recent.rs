@@ -1,6 +1,7 @@
 //! The blobs that a store was last given, kept in memory.
 //!
-//! Every cell asks for its share of each segment a moment after it was written. From the disk, each such read would wake a thread.
+//! Every cell asks for its share of each segment a moment after it was written. From the disk, each such read would
+//! wake a thread.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
