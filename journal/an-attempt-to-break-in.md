@@ -24,7 +24,7 @@ them in every outage. Comparing the feed's time with the log's leaks nothing, an
 
 ## Memory
 
-Peak resident memory of an unoptimised `serve --workers 2 --memory 2GiB`, which idles at 60 MB, under the default limit of 256 MB:
+Peak resident memory of a debug build of `serve --workers 2 --memory 2GiB`, which idles at 60 MB, under the default limit of 256 MB:
 
 | | bytes of SQL | before | after, MB |
 | --- | --- | --- | --- |
@@ -48,6 +48,9 @@ The first six never reached a worker: they were the gateway's. The seventh sat i
 
 The meter (`crates/scalar/src/meter.rs`) never changes an answer. A gateway that runs out refuses the statement, and a worker tries
 again with fewer rows. A join still sizes its pieces in rows, so the last line of the table stands, and `LOGIN` is still not for strangers.
+
+The main job pays nothing that we can measure. In four pairs of `deltaflow bench --rate 100000 --warmup 3 --seconds 15`, side by side on a busy
+machine, it took 1.89, 1.83, 1.88 and 1.76 cores without 83b140e, and 1.86, 1.85, 1.91 and 1.73 with it. Two pairs of debug builds, run in turn, had suggested 2 and 8% more.
 
 ## What held
 
