@@ -3,27 +3,30 @@
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use deltaflow_launcher::{ListedNode, Listing, Roster};
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::process::Command;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 /// Only a test that has failed waits this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 const PROGRAM: &str = env!("CARGO_BIN_EXE_deltaflow");
 
-/// A dozen processes are enough for a small machine.
-static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
+/// A dozen processes are enough for ten cores.
+static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 10).clamp(1, 3)))
+});
 
 pub(crate) struct Cluster {
     folder: TempDir,
     variables: Vec<(&'static str, String)>,
     _ports: Ports,
-    _turn: MutexGuard<'static, ()>,
+    _turn: SemaphorePermit<'static>,
 }
 
 pub(crate) fn deltaflow() -> Command {
@@ -34,7 +37,7 @@ pub(crate) fn deltaflow() -> Command {
 
 impl Cluster {
     pub(crate) async fn up(shape: &str, variables: &[(&'static str, String)]) -> Self {
-        let (turn, ports) = (ONE_AT_A_TIME.lock().await, Ports::reserve());
+        let (turn, ports) = (TURNS.acquire().await.unwrap(), Ports::reserve());
         let flags = format!("{shape} --threads 2 --base-port {}", ports.first);
         let cluster = Self { folder: TempDir::new().unwrap(), variables: variables.into(), _ports: ports, _turn: turn };
         cluster.run("up", &Vec::from_iter(flags.split(' '))).await;

@@ -109,8 +109,12 @@ impl Broker {
     pub(super) async fn trim(&self, topic: &str, partitions: impl IntoIterator<Item = i32>, before: i64) {
         let mut list = TopicPartitionList::new();
         partitions.into_iter().for_each(|it| list.add_partition_offset(topic, it, Offset::Offset(before)).unwrap());
-        let trimmed = self.admin().delete_records(&list, &patiently()).await.unwrap();
-        trimmed.elements().iter().for_each(|partition| partition.error().unwrap());
+        // A broker that has just started lists its partitions a moment before it leads them.
+        until("the broker trims the topic", async || {
+            let trimmed = self.admin().delete_records(&list, &patiently()).await.ok()?;
+            trimmed.elements().iter().all(|partition| partition.error().is_ok()).then_some(())
+        })
+        .await;
     }
 
     fn admin(&self) -> AdminClient<DefaultClientContext> {
