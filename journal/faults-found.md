@@ -88,8 +88,8 @@ time. We had thought of that as costing time alone. It is open to twins too, tho
 the checkpoint. That is true by the clock, but not for a view that is itself over 70 s behind, and no test failed without it.
 
 **Fix.** A checkpoint holds every view or is not saved, in a lone cell as in one of several, so there is one rule where there were two.
-Views that never catch up are suspended by their budgets, which bounds the wait. It costs a longer replay after a crash during a long
-catching up. The workers are asked only once every view has drawn level, so that they don't hold old runs meanwhile.
+A view that explodes or loses ground is suspended, which ends the wait. But a new view that is merely slow has no budget of time, and for
+as long as it catches up the log grows, as do a large cluster's letters and the replay after a crash. The workers are asked only once every view has drawn level, so that they don't hold old runs meanwhile.
 
 Writing the test found a second fault, by reading. Histories were taken after the slowest view had arrived, and if that took over a minute
 the others no longer reached back to the checkpoint. A cell of a large cluster saved it without them, and after a restart those views
