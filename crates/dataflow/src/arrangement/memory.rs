@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::disk::Disk;
 use super::page::Page;
-use super::share::{LEAST_FOR_ROWS, Look, SLACK};
+use super::share::{Look, SLACK, least_for_rows};
 
 /// The page to evict is the least recently used of so many, drawn at random. So using a page takes no lock.
 const CANDIDATES: usize = 16;
@@ -45,7 +45,7 @@ impl Memory {
     pub fn new(budget_bytes: usize, folder: PathBuf) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
-            share_bytes: AtomicUsize::new(budget_bytes / LEAST_FOR_ROWS),
+            share_bytes: AtomicUsize::new(least_for_rows(budget_bytes)),
             used_bytes: AtomicUsize::new(0),
             loose_bytes: AtomicUsize::new(0),
             has_run_short: false.into(),

@@ -5,9 +5,6 @@
 
 /// This fraction of the budget is kept free, for bursts.
 pub(super) const SLACK: usize = 16;
-/// Rows get this fraction of the budget even if that overruns it, since with less the engine falls behind, and its
-/// queues take what was saved.
-pub(super) const LEAST_FOR_ROWS: usize = 4;
 /// At each look the share shrinks by this fraction of the excess.
 const GIVE: usize = 8;
 
@@ -32,12 +29,19 @@ impl Look {
             Some(room) => self.used + room,
             None => share.min(self.used).saturating_sub(self.excess() / GIVE),
         };
-        next.max(self.pinned + self.budget / LEAST_FOR_ROWS)
+        next.max(self.pinned + least_for_rows(self.budget))
     }
 
     fn target(self) -> usize {
         self.budget - self.budget / SLACK
     }
+}
+
+/// Rows get this much even if it overruns the budget. With less, pages go before a checkpoint has saved them, the
+/// engine falls behind, and its queues take what was spared.
+pub(super) fn least_for_rows(budget: usize) -> usize {
+    const ENOUGH_BYTES: usize = 640 << 20;
+    ENOUGH_BYTES.clamp(budget / 8, budget / 4)
 }
 
 #[cfg(test)]
