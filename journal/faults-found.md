@@ -107,6 +107,15 @@ made many cheap rows.
 
 **Fix.** Maps now time their pieces. The fault has since failed whatever waits for half as long as the view does.
 
+## A store that was back still counted as down
+
+**Seen.** Schedule 32637 of the simulation, on 9f1ebf0, about one in 55,000: a batch got 503 with only one node down. No answer was wrong.
+
+**Cause.** One store had lost its power and come back, but a gateway's link to its former life had yet to be found dead. A second store went
+down, and a segment failed on that old link 2 ms before the new one was up. It was never sent again.
+
+**Fix.** A write that finds a store unavailable tries it once more, 100 ms later.
+
 ## The suite's own mistakes
 
 **An empty view that "was never so".** In CI, on 30f6dec, the first read over the PostgreSQL protocol found `shares` empty. It began before any

@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{COPIES, QUORUM, Request, Response, StoreProtocol, homes};
 use crate::hedge::{Hedging, hedged};
@@ -25,6 +25,7 @@ use crate::unavailable;
 
 /// A store that is dead or paused fails a call much sooner. This is for one whose disk has stalled.
 const PATIENCE: Duration = Duration::from_secs(30);
+const REDIALLED_WITHIN: Duration = Duration::from_millis(100);
 
 /// All of a cluster's stores, used as one.
 #[derive(Clone)]
@@ -96,6 +97,18 @@ impl Stores {
         }
     }
 
+    /// A link to a store that lost its power looks alive until it is used, though the store may be back by then. If
+    /// another is down, that must not count as two.
+    async fn ask_twice(&self, store: usize, request: &Request) -> Result<Response> {
+        match self.ask(store, request).await {
+            Err(error) if error.code == Code::Unavailable => {
+                sleep(REDIALLED_WITHIN).await;
+                self.ask(store, request).await
+            }
+            answer => answer,
+        }
+    }
+
     async fn ask(&self, store: usize, request: &Request) -> Result<Response> {
         let client = &self.clients[store];
         match timeout(PATIENCE, client.call(request)).await {
@@ -112,7 +125,7 @@ impl BlobStore for Stores {
         // Each write is a task of its own, so that the third goes on after we return.
         let write = |store| {
             let (stores, request) = (self.clone(), Request::Put(name.clone(), bytes.clone()));
-            tokio::spawn(async move { stores.ask(store, &request).await.map(|_| store) })
+            tokio::spawn(async move { stores.ask_twice(store, &request).await.map(|_| store) })
         };
         let mut writes: FuturesUnordered<_> = homes(name, self.len()).map(write).collect();
         let (mut synced, mut failures, mut roll_calls) = (Vec::new(), Vec::new(), FuturesUnordered::new());
