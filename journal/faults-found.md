@@ -114,7 +114,8 @@ made many cheap rows.
 **Cause.** One store had lost its power and come back, but a gateway's link to its former life had yet to be found dead. A second store went
 down, and a segment failed on that old link 2 ms before the new one was up. It was never sent again.
 
-**Fix.** A write that finds a store unavailable tries it once more, 100 ms later.
+**Fix.** A write that finds a store unavailable tries it once more, 100 ms later. That changes the schedule of the seed, so its passing proves
+nothing. A test of the stores, in which one fails once while another is down, fails without the fix.
 
 ## The suite's own mistakes
 

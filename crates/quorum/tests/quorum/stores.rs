@@ -29,17 +29,22 @@ enum Fate {
     Succeeds,
     Waits,
     Fails,
+    FailsOnce,
 }
 
 struct Disk {
     folder: Folder,
-    fate: watch::Receiver<Fate>,
+    fate: watch::Sender<Fate>,
 }
 
 #[async_trait::async_trait]
 impl BlobStore for Disk {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
-        let fails = *self.fate.clone().wait_for(|fate| *fate != Fate::Waits).await.unwrap() == Fate::Fails;
+        let fate = *self.fate.subscribe().wait_for(|fate| *fate != Fate::Waits).await.unwrap();
+        if fate == Fate::FailsOnce {
+            self.fate.send_replace(Fate::Succeeds);
+        }
+        let fails = fate != Fate::Succeeds;
         if fails { Err(Error::new(Code::Unavailable, "the disk is full")) } else { self.folder.put(name, bytes).await }
     }
 
@@ -73,7 +78,7 @@ impl Rig {
 
     async fn start(&mut self, number: usize) {
         let folder = Folder::open(&self.folder.path().join(number.to_string())).unwrap();
-        let disk = Arc::new(Disk { folder, fate: self.fates[number].subscribe() });
+        let disk = Arc::new(Disk { folder, fate: self.fates[number].clone() });
         let store = Store::open(disk, number, self.client.clone()).await.unwrap();
         let running = Running::on(&self.addresses[number], |listener, cluster| store.clone().run(listener, cluster));
         self.running[number] = Some((store, running));
@@ -222,4 +227,14 @@ async fn a_copy_that_was_lost_before_the_next_was_made_does_not_count() {
     rig.repair(0).await;
     rig.fates[1].send_replace(Fate::Succeeds);
     assert!(writing.await.unwrap().is_err() || copy.exists());
+}
+
+/// Found by the simulation, where it was the link to the store's former life that failed.
+#[tokio::test]
+async fn a_store_that_fails_once_while_another_is_down_does_not_fail_the_write() {
+    let mut rig = Rig::new().await;
+    rig.stop(0);
+    rig.fates[1].send_replace(Fate::FailsOnce);
+    let name = BlobName::new("segments/test", "txt", b"scan");
+    rig.client.put(&name, Bytes::from("scan")).await.unwrap();
 }
