@@ -46,5 +46,17 @@ has been dropped or has expired by the head.
 A span was at first of a key's first eight bytes, which are the same for all of `shipment-eu-000000001` and its like. Every
 file of such a table was then hit by every change. It is now of the first 32 bytes of all the key's columns.
 
+**At millions of rows a second** one thread was not enough: it read, encoded and waited for the stores in turn, and stopped gaining at
+2,000,000.
+
+| option | what it costs | |
+| --- | --- | --- |
+| each squad folds its own share | No limit to it, but a manifest would have many authors, who must agree and may each fail. Files by leaf, too. | not built |
+| each table is written out by a task while the next rows are read, several files at once (chosen) | Memory on one machine: 2 GB at 4,000,000 a second. | |
+
+How many files, and how many rows are gathered first, follow the number of squads, up to eight. A lone cell's folding stays on one core,
+where a burst on several would show in its p99. At 4,000,000 scans a second for 190 s, folds were published at most 2.6 s behind the head,
+on 1.6 cores, and the disk levelled off. The lead changed hands once meanwhile, and the new leader caught up.
+
 **Still open.** A large table whose keys are updated at random is rewritten whole every two million changes. Partition
 its files by key if that comes to matter.

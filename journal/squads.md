@@ -30,11 +30,23 @@ with S squads:
 | etcd | its members, the sequencers, the witnesses | 7 at most | 4 |
 
 So there is no tree. It took one change to the wire, a client that hangs up when unused, and a listener that tries a squad's
-workers one at a time until it hears two leaders. The price is that each cell reads every segment and keeps its share.
+workers one at a time until it hears two leaders. The price was that each cell read every segment and kept its share,
+until segments were [dealt](a-share-for-each-cell.md).
 
 Fifty squads make cells of eight, and that is as far as timely goes within 20 threads, since it takes two for each peer. We wanted
 to serve all of a cell's sockets from one pair of threads, but the constructor that this needs is private to timely, and we don't
-fork it. So at 1,000 nodes 190 workers are spares, where 100 would do.
+fork it. So at 1,000 nodes 190 workers were spares, where 100 would do.
+
+Then cells of eight proved too large for 64 MB. We had measured a leader after 100 s, and taken that for its size. But timely writes
+through two buffers of 1 MB for each peer and each direction, and an idle cell takes minutes to touch them all: a leader grew from 28 MB
+to 60 with only 17 squads to talk to. Its heap without them is 15 MB, of which 3 are a second copy of the catalog and 3 are links' buffers.
+
+| option | what it gives | |
+| --- | --- | --- |
+| no huge pages until a process knows its size; no standing thread to tidy the feed (done) | about 4 MB, and a thread | |
+| hand timely smaller buffers than it asks for | 25 MB, but against its contract, and every message would have to be torn to fit | not built |
+| our own sockets in place of timely's | 28 MB and 13 threads, and cells of nine | not built: a library that works, for a limit that we can meet |
+| cells of seven (chosen) | 4 MB and two threads. A hundred more workers are spares, 290 in all. | 59 MB, 16 threads |
 
 ## Few large cells or many small ones
 
@@ -89,14 +101,14 @@ The last is the real cure. The sequencer's limits on rows in flight had also bee
 
 ## At 10,000 nodes, on paper
 
-With cells of eight, that is 500 squads: 400 leaves and 100 mergers. In the order in which they would break:
+With squads of twenty, that is 500 squads: 400 leaves and 100 mergers. In the order in which they would break:
 
 | what | grows as | at 1,000 | at 10,000 | cure |
 | --- | --- | --- | --- | --- |
 | **a leader's peers**, and a store's | 2 S | 123 | 1,020 | Past about 1,200 nodes the limit of 128 is gone. Squads would be grouped by 50, with a relay between groups. Letters are opaque and may be repeated, so a relay needs no state. |
-| **reading the log** | 2 S × the rate × about 12 bytes | 0.6 GB/s at 500,000 a second, and twice that failed | 6 GB/s at the same rate | Split segments by squad, and have those relays regroup them. |
+| **reading the log** | 2 S × 8 requests a tick; the bytes follow the rate alone | 800 a tick | 8,000, each for a few rows | Have those relays ask for a group's shares at once. |
 | **letters** | 4 × leaves × mergers, and a few times 4 × mergers² | about 3,000 a tick | about 280,000, and 1,000 or more at each merger | A second layer of mergers, or relays that bundle. |
-| **folding** | the rate | saturated at 2,000,000 a second | the same | Let each squad fold its own share. |
+| **folding** | the rate | keeps up with 4,000,000 a second | the same, on one machine | Let each squad fold its own share. |
 | **the slowest squad** | the chance that some squad is down to one cell | at a failure every 10 s and 8 s to repair, a second failure in the same cell's twin comes about every half hour | ten times the failures, and as many times the pauses | Three cells a squad. |
 
 etcd and the sequencer's own work don't grow: a tick names segments, and never cells. The sequencer hears five reports a second
