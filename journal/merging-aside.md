@@ -30,4 +30,5 @@ Merges of under 16,384 rows stay with the worker. If the merger falls so far beh
 **Spreading them.** All workers hold about as much, so their largest merges come together. At 480 million scans that was seven mergers at full speed for 14 s, on eight cores that the
 workers needed, and live rows were a second late. A merge of over a million rows now gets a fifth of its thread's time, until one has waited a minute.
 
-**What it costs.** Large merges no longer count towards an operator's busy time, only towards its worker's. Dead rows stay a little longer.
+**What it costs.** Large merges no longer count towards an operator's busy time, only towards its worker's. Dead rows stay a little longer: spreading took a steady state of 24 million scans
+from 3,168 MB to 3,289, at the same 5.1 cores and much the same latency (one run each, side by side on a busy machine).

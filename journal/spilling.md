@@ -20,24 +20,66 @@ the first, and a merge for those of its next few pieces. The system is told to d
 
 A page is checksummed. If the disk returns something else, the worker fails and the cell restarts from a checkpoint. If the disk is full, the page stays in memory.
 
-**Measured.** [Sizing](../docs/sizing.md) has the plot. With a budget of 8 GiB the dataflow went on to 519 M scans and 19.5 GB, and peaked at 7.8 GiB. A scan took 8.4 µs
-at 80 M, all in memory, and 11.2 µs at 500 M.
+## The stall under expiry
 
-**It is not yet good enough with expiry.** `deltaflow bench --rate 400000 --hold 140000000 --steady --seconds 60 -- --memory 4GiB --workers 7`, with the load made on the same 8-core
-VM, at `8e37ad3`. The answers were right, and backlogs for the oldest tenth took at most 2.2 s. For 35 s the cell was under a second behind. Then its reads rose from 80 MB a second to 200,
-checkpoints stopped completing, and live rows came to be 14.7 s late. It peaked at 4.74 GB, against a budget of 4.29. We did not find out why. The moment is about when an eighth of the
-largest arrangements is dead, so we suspect the merges that then begin: they read cold pages on the workers' own threads, and their output and a checkpoint's old runs crowd out the hot pages. A run at
-540 M on 32 cores did not finish in the 14 minutes that we had.
+With 135 million scans held in 4 GiB, live rows came to be 14.7 s late (`8e37ad3`). Counting the reads, writes and merges of each second, by who did them, showed four causes.
 
-**What failed, and wrong guesses.**
-- Counting only the state is not a budget: `serve` had 1.6 GB besides. Now the keeper reads the resident size, and state gets what is left.
-- That still gave 2,930 MiB for a budget of 2,500, and rising. The allocator gives back only whole huge pages, and evicted pages die one here, one there. Told to give back
-  64 KiB, it stayed within 2,500 (on another machine, and for half as many scans). That costs about 4% of CPU time, so it begins only when memory runs short.
-- Punching a hole for each dead page made 400,000 discards in four minutes. Blocks are now used again, and punched only when 128 MB lie unused.
-- With 3,200 MiB for 160 M scans and expiry running, the engine crawled: it took in under 150,000 rows a second, read 130 MB a second, and overran by 8%. State was at its floor of
-  half the budget, and indexes had taken much of that. Merges were also waiting for the disk a page at a time, which we then fixed, but did not measure apart.
+1. **Merges ran inside ticks.** That slowed a run with nothing on disk as well. See [merging aside](merging-aside.md).
+2. **Checkpoints read cold pages back one at a time,** to write them a second time. One took up to two minutes, and all the while held on to runs that had been merged away,
+   and to the feed's old updates. The disk held three times the state.
+3. **Workers wrote pages out themselves** when the keeper fell behind: up to 7 s in every 2, over all seven, queueing for one file.
+4. **A change to a route** met every scan of its parcels, all over the disk. We put bursts of 48,000 reads a second down to that, and they ended with its cure. See [unread columns](unread-columns.md).
+
+Reading the pages of expiring rows, our first suspect, was no cause. It takes about 700 reads a second, or 3% of a worker's time.
+
+**One copy on disk.** Every page is in a checkpoint within seconds, and is mostly evicted much later. So the second and third causes have one cure.
+
+| option | why, or why not |
+| --- | --- |
+| read ahead in the checkpoint | quicker, but still two writes and a read of each page |
+| checkpoints point into the spill files | blocks are reused there, so safety would rest on an allocator that has to be rebuilt at each restart |
+| pages point into the checkpoint's files (chosen, `9476f7e`) | those never change, and an open file outlives its name |
+
+Evicting is now nearly always just forgetting. A stretch of pages that no checkpoint, reader or page has a lease on is punched out of its file, so the folder is about as large
+as the state. A restore still reads and checks every byte: if it checked lazily, a damaged stretch would be inherited by each later checkpoint, and crash every restart.
+The price is that damage to a checkpoint can now stop a running cell, if that has spilled.
+
+`deltaflow bench --rate 400000 --hold N --steady --seconds 120 -- --memory 4GiB --workers 7` (4,295 MB), on 8-core VMs that also made the load. One run each, answers right.
+The hosts took away 6 to 24% of the time, so a factor of two is noise. Where loading ended late, fewer scans were held than were asked for.
+
+| | million held | p50, ms | p99 | worst | peak, MB |
+| --- | --- | --- | --- | --- | --- |
+| `f9af81a` | 84 | 1,582 | 42,866 | 43,325 | 4,952 |
+| mergers | 99 | 503 | 6,861 | 7,570 | 4,689 |
+| one copy on disk (150 s) | 70 | 214 | 1,074 | 1,299 | 4,244 |
+| routes; state gives way by degrees; freed memory goes back after 50 ms (`0d3f490`) | 140 | 556 | 3,828 | 5,828 | 4,380 |
+| without that last (`8c65e53`) | 139 | 358 | 837 | 1,137 | 4,492 |
+| state may be squeezed further (`06d9116`) | 140 | 296 | 1,611 | 2,051 | 4,385 |
+
+[Performance](../docs/performance.md#state-larger-than-memory) has the runs at 500 million.
+
+## Keeping the budget
+
+Counting only the state is not a budget, so the keeper reads the resident size, and state gets what is left. At first it evicted the whole excess at each look. But an evicted page
+leaves a hole in the allocator's memory, and the resident size stays, so it went on until 800 MB were gone in a second. Now it gives up an eighth of the excess at a look (`share.rs`).
+
+**What the rest is.** A heap profile at 400,000 scans a second, with 3.5 GB resident: 1.85 GB of state, 0.45 of the feed's last minute, 0.1 of all else, and over 1 GB that was free but not given back.
+Pages, indexes and updates of similar sizes and very different lifetimes share the allocator's blocks. This is why small budgets are not kept, and nothing that we tried cured it:
+
+| tried | result |
+| --- | --- |
+| give back pieces of 64 KiB, and not only whole huge pages | 2,500 MiB in place of 2,930, for 4% of CPU time. Kept, once memory runs short |
+| give back after 50 ms, and not after seconds | 100 to 200 MB less, but 0.7 cores more in the kernel, just when the engine was behind. Taken out again |
+| no huge pages; collecting oftener; other rules for reclaiming and choosing blocks | within 5% |
+| leave rows only an eighth of a 2 GiB budget | pages went before they were saved, live rows were 9 s late, and the queues overran the budget by 16% anyway. With half, it was overrun by 27%, and they took 0.6 s |
+
+**Other wrong turns.**
+- Punching a hole for each dead page made 400,000 discards in four minutes. Spill blocks are now used again, and a checkpoint's holes are at least 256 KiB.
 - A checkpoint wrote each new run whole, so a merge that passed over gigabytes of cold pages had them all read and written again. It now reuses stretches of 64 pages.
-- We took the worst tick of the long run, 11.3 s, for a merge. It was one row: a busy route had changed, and was joined again with its two million parcels and their scans.
+- We took the worst tick of a long run, 11.3 s, for a merge. It was one row: a busy route had changed.
+- "Loading slows down as state grows" was mostly not about state. [The cells stood idle between helpings](backlogs-are-paced-by-the-cells.md).
 
-**Left.** The stall under expiry. That route, which is the planner's to fix. A checkpoint holds a second copy of what has spilled, and a restore reads it all; sharing files would make a restart
-independent of the size of the state. The indexes of cold pages could go to disk too, where keys are in order.
+**Text keys.** `workloads/text_keys.py` at 100,000 rows a second, for four minutes, on an 8-core VM (`d33087c`). Left alone, it took 3,290 MiB and 3.0 cores, with a p99 of 194 ms. Given 1,536 MiB, it
+peaked at 1,555 and took 3.7 cores, with a p99 of 188. But its reads had reached 3,000 a second and were rising, as they must where keys have no order.
+
+**Left.** Indexes take 5 bytes a scan and never spill; those of cold pages could, where keys are in order. A restore takes as long as reading the state. Pages want an allocator of their own.
