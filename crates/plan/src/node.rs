@@ -42,7 +42,7 @@ pub enum Node {
     Clock { input: NodeId, grain_ms: u64 },
     /// The rows of its input, indexed by `key`.
     Arrange { input: Input, key: Vec<usize> },
-    /// Matches the rows that two nodes hold on the same worker. Both are [arranged](Graph::arranged_by), by keys of
+    /// Matches the rows that two nodes hold on the same worker. Both are [arranged](crate::Graph::arranged_by), by keys of
     /// the same layouts. It keeps no state of its own.
     Join { left: NodeId, right: NodeId, kind: JoinKind },
     /// One copy of each row.
