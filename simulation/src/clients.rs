@@ -88,8 +88,17 @@ impl Clients {
         answer.map(drop)
     }
 
+    /// Nothing pins this base, so the log may move on while a slow network carries it. There is no other excuse.
     pub(crate) async fn load_base(&self) {
-        self.start_from_base(&self.cluster.log_of(&self.cluster.those(Role::Cell)[0]).await, None).await.unwrap();
+        let log = self.cluster.log_of(&self.cluster.those(Role::Cell)[0]).await;
+        let slow_until = self.cluster.machines.iter().filter_map(|it| it.ailments.lock().slow_network.end()).max();
+        match (self.start_from_base(&log, None).await, slow_until) {
+            (Err(error), Some(end)) if error.code == Code::HistoryGone => {
+                tokio::time::sleep_until(end).await;
+                self.start_from_base(&log, None).await.unwrap()
+            }
+            (outcome, _) => outcome.unwrap(),
+        };
     }
 
     /// Sends scans, some on the very edge of being late. With a name, it resends them too, even several copies at once.
