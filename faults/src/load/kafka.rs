@@ -1,7 +1,9 @@
 //! The clients on the far side of Kafka: one feeds a source, and the others add up what the sinks deliver.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::iter::repeat_n;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -10,6 +12,8 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde_json::{Value, json};
+use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use super::client::json_or_text;
 use super::{Client, nap};
@@ -80,12 +84,15 @@ pub(super) async fn drain(client: Client, broker: String, (view, columns): (&str
     partitions.set_all_offsets(Offset::Beginning).and_then(|()| consumer.assign(&partitions)).expect(VALID);
 
     let mut sum = Sum::default();
+    let mut hang = pin!(await_hang(&client, &broker, view));
     while !client.shared.stop.is_cancelled() || sum.complete() < client.shared.acknowledged.lock().1 {
         let Some(Ok((partition, record))) = consumer.poll(Duration::ZERO).map(|polled| {
             polled.map(|message| (message.partition() as usize, json_or_text(message.payload().unwrap_or_default())))
         }) else {
-            nap(20).await;
-            continue;
+            match timeout(Duration::from_millis(20), &mut hang).await {
+                Ok(event) => return client.shared.record(event),
+                Err(_) => continue,
+            }
         };
         let before = sum.complete();
         sum.add(partition, &record, columns);
@@ -94,6 +101,33 @@ pub(super) async fn drain(client: Client, broker: String, (view, columns): (&str
             client.shared.record(Event::Read { view: view.to_owned(), how: Reading::Sunk, exchange });
         }
     }
+}
+
+/// Ends only if, a minute after the load has stopped, a transaction from before then is still open. A broker that is killed
+/// amid a commit can forget to close it, and then nobody can. That is no fault of the sink's, unless fencing does close it.
+async fn await_hang(client: &Client, broker: &str, topic: &str) -> Event {
+    const LIMIT: Duration = Duration::from_secs(10);
+    let ends = |isolation| {
+        let consumer: BaseConsumer = settings(broker).set("isolation.level", isolation).create().expect(VALID);
+        let end = |partition| consumer.fetch_watermarks(topic, partition, LIMIT).ok().map(|(_, end)| end);
+        block_in_place(|| (0..PARTITIONS as i32).map(end).sum::<Option<i64>>())
+    };
+    client.shared.stop.cancelled().await;
+    let written = ends("read_uncommitted");
+    let is_open = || ends("read_committed").zip(written).is_some_and(|(closed, written)| closed < written);
+    nap(60_000).await;
+    if !is_open() {
+        return pending().await;
+    }
+    let fence: BaseProducer =
+        settings(broker).set("transactional.id", format!("deltaflow-sink-{topic}")).create().expect(VALID);
+    let is_fenced = block_in_place(|| fence.init_transactions(LIMIT)).is_ok();
+    nap(2_000).await;
+    if is_fenced && is_open() {
+        eprintln!("the broker has left a transaction hanging on {topic}, so that sink was checked only until then");
+        return Event::Note(format!("the broker has left a transaction hanging on {topic}"));
+    }
+    Event::Breach(Violation { promise: Promise::Progress, what: format!("a sink left a transaction open on {topic}") })
 }
 
 const VALID: &str = "these settings are valid";
