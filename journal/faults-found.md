@@ -117,7 +117,29 @@ down, and a segment failed on that old link 2 ms before the new one was up. It w
 **Fix.** A write that finds a store unavailable tries it once more, 100 ms later. That changes the schedule of the seed, so its passing proves
 nothing. A test of the stores, in which one fails once while another is down, fails without the fix.
 
+## A killed broker leaves a transaction hanging
+
+**Seen.** `faults run --bin B --drives --kafka JARS`, with `--shape serve --seed 443 --seconds 660` on 9f1ebf0, and with `--isolate --seed 1
+--seconds 720` on 79182f6. After `kill-broker` one sink delivered nothing more, and said that another producer had a transaction open on
+its topic. Nothing that it had delivered was wrong.
+
+**Cause.** Kafka's, by its own files, and the same both times. Its log of transactions has the commit as prepared just before the kill, and as
+complete just after the restart. Yet none of the three partitions has the marker that closes it, so every consumer of committed records
+stops there. The sink fenced its predecessors hundreds of times, to no effect, since the coordinator knew of nothing that was open.
+
+**Choice.** The sink stays as it is. Its next commit would close the old transaction too, but it can't know that the old one wasn't aborted.
+**So this is not mended.** The suite now fences the topic itself once a transaction has been open for a minute after the load: if that
+closes it the sink is to blame, and if not the broker. For a while (ddb225f) it let the second case pass, and the one who checked that change
+refused it as a weaker test. Both are breaches. That diagnosis has yet to meet a real hang, which 431 kills in 22 runs did not bring back.
+
 ## The suite's own mistakes
+
+**A read that outlasted its base.** Schedule 70298 of the simulation ends by reading the log's oldest fold, which it doesn't pin, and did so
+over a link that was still slow. That took 14 s, the log moved on, and it was rightly told so. In just that case it now waits until the
+network is well, and must then succeed.
+
+**A read with no candidate.** An empty read by the PostgreSQL protocol, begun before any batch was acknowledged, had no time to be
+compared at. The stamps of views' creations now count too.
 
 **An empty view that "was never so".** In CI, on 30f6dec, the first read over the PostgreSQL protocol found `shares` empty. It began before any
 batch was acknowledged, so that was right as of the view's creation. But such a read names no time, and the check tried only the stamps of

@@ -90,7 +90,7 @@ pub(super) async fn drain(client: Client, broker: String, (view, columns): (&str
             polled.map(|message| (message.partition() as usize, json_or_text(message.payload().unwrap_or_default())))
         }) else {
             match timeout(Duration::from_millis(20), &mut hang).await {
-                Ok(event) => return client.shared.record(event),
+                Ok(violation) => return client.shared.record(Event::Breach(violation)),
                 Err(_) => continue,
             }
         };
@@ -104,8 +104,8 @@ pub(super) async fn drain(client: Client, broker: String, (view, columns): (&str
 }
 
 /// Ends only if, a minute after the load has stopped, a transaction from before then is still open. A broker that is killed
-/// amid a commit can forget to close it, and then nobody can. That is no fault of the sink's, unless fencing does close it.
-async fn await_hang(client: &Client, broker: &str, topic: &str) -> Event {
+/// amid a commit can forget to close it, and then nobody can. It is a breach either way, but a fence of our own tells whose.
+async fn await_hang(client: &Client, broker: &str, topic: &str) -> Violation {
     const LIMIT: Duration = Duration::from_secs(10);
     let ends = |isolation| {
         let consumer: BaseConsumer = settings(broker).set("isolation.level", isolation).create().expect(VALID);
@@ -123,11 +123,12 @@ async fn await_hang(client: &Client, broker: &str, topic: &str) -> Event {
         settings(broker).set("transactional.id", format!("deltaflow-sink-{topic}")).create().expect(VALID);
     let is_fenced = block_in_place(|| fence.init_transactions(LIMIT)).is_ok();
     nap(2_000).await;
-    if is_fenced && is_open() {
-        eprintln!("the broker has left a transaction hanging on {topic}, so that sink was checked only until then");
-        return Event::Note(format!("the broker has left a transaction hanging on {topic}"));
-    }
-    Event::Breach(Violation { promise: Promise::Progress, what: format!("a sink left a transaction open on {topic}") })
+    let what = if is_fenced && is_open() {
+        format!("a sink is stuck behind a transaction that the broker has left hanging on {topic}")
+    } else {
+        format!("a sink left a transaction open on {topic}")
+    };
+    Violation { promise: Promise::Progress, what }
 }
 
 const VALID: &str = "these settings are valid";
