@@ -16,9 +16,10 @@ for etcd, the stores and the sequencers. Each lane ran `deltaflow bench --http G
 The workers took 7.5 cores, the gateways 4.3 and the log 1.2. The killed sequencer was back in 1.7 s, with 2.5 million
 [receipts](saving-receipts.md), and the store in 4.1 s.
 
-**Worse runs.** With all of it and the load on one machine of 32 shared cores, it misses. Commit 13ed5d4 had a p50 of 2.4 s and a
+**Worse runs.** With all of it and the load on one machine of 32 shared cores, it missed at first. Commit 13ed5d4 had a p50 of 2.4 s and a
 worst of 9.6 s, and 2e0a1c9 had 666 ms and 1,576, with the machine 84% busy, counting 11% that its host took. There the gateways
-took 6 cores and the load 5.7. A run of 15 s on another such machine, with 6 threads a worker, had 363 ms and 892.
+took 6 cores and the load 5.7. A run of 15 s on another such machine, with 6 threads a worker, had 363 ms and 892. Once large merges
+were [out of the ticks](where-a-row-waits.md), and with a quieter host, 79182f6 had 119 ms and 447. Nothing had been done to make the gateways faster.
 
 **Where a gateway's time goes.** A small request costs 50 to 80 microseconds, and no part stands out: a sixth for Arrow, an
 eighth each for the socket's write and the allocator, and the rest in hyper, axum and the scheduler, mostly missing the cache,

@@ -47,4 +47,4 @@ In a cluster of twelve the stages are much the same, but for 4 ms more for the t
 155 ms to sync just as a checkpoint was finished on the same disk.
 
 **When a gateway is paused or cut off**, the rows that were sent to it wait 590 ms for their tick, and then take the usual 60. Of that, 500 is the
-client's patience. So the worst is now about 660 ms, where it had been 903.
+client's patience. So the worst is now 660 to 750 ms, where it had been 903.
