@@ -1,10 +1,12 @@
 //! Feeds arbitrary bytes to every parser that faces a client, a peer or a disk.
 //!
-//! Invariant: no input makes a target panic, hang or exhaust memory. `cargo xtask fuzz TARGET` searches for one that
-//! does. `fuzz/corpus/TARGET` holds a few inputs to start from and each one that ever did, which `cargo test` replays.
+//! Invariant: no input makes a target panic, or costs more than [`cost`] allows. `cargo xtask fuzz TARGET` searches
+//! for one that does. `fuzz/corpus/TARGET` holds a few inputs to start from and each one that ever did, which
+//! `cargo test` replays.
 //!
 //! A fuzzer can't forge a checksum, so the targets for our own formats begin behind it.
 
+pub mod cost;
 mod server;
 mod sql;
 mod stored;

@@ -3,6 +3,7 @@
 
 use std::sync::LazyLock;
 
+use deltaflow_fuzz::cost::run_within_limits;
 use deltaflow_fuzz::{TARGETS, Target};
 
 static TARGET: LazyLock<Target> = LazyLock::new(|| {
@@ -11,4 +12,6 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
     found.unwrap_or_else(|| panic!("FUZZ_TARGET must be one of {:?}", TARGETS.map(|(name, _)| name))).1
 });
 
-libfuzzer_sys::fuzz_target!(init: LazyLock::force(&TARGET), |bytes: &[u8]| TARGET(bytes));
+libfuzzer_sys::fuzz_target!(init: TARGET(&[]), |bytes: &[u8]| {
+    run_within_limits(*TARGET, bytes);
+});

@@ -8,7 +8,7 @@ const COVERAGE: &str = "-Coverflow-checks -Cpasses=sancov-module -Cllvm-args=-sa
 /// Naming the target keeps the counters out of build scripts, which couldn't link with them.
 const RUN: &str =
     "run --release -p deltaflow-fuzz --features libfuzzer --target host-tuple --target-dir target/fuzz --";
-const LIMITS: &str = "-max_total_time=300 -max_len=2048 -timeout=10 -rss_limit_mb=2048";
+const LIMITS: &str = "-max_total_time=300 -max_len=65536 -timeout=10 -rss_limit_mb=2048";
 
 /// `options` are libFuzzer's, and override the limits.
 pub(crate) fn finds_nothing(target: &str, options: &[String]) -> bool {
