@@ -132,6 +132,16 @@ stops there. The sink fenced its predecessors hundreds of times, to no effect, s
 closes it the sink is to blame, and if not the broker. For a while (ddb225f) it let the second case pass, and the one who checked that change
 refused it as a weaker test. Both are breaches. That diagnosis has yet to meet a real hang, which 431 kills in 22 runs did not bring back.
 
+**Mended later.** The reasoning above was too narrow: the sink need not know how the old transaction was meant to end. We weighed three ways.
+
+| option | what is wrong with it |
+| --- | --- |
+| Commit it, if another partition shows it committed | It misses a worse case. If the sink's *next* transaction is aborted, that marker aborts the hanging one too, and some partitions lack changes with nothing left open to show it. |
+| Abort it, and send a `reset` | It is right, but consumers lose the history, and a large view is sent again whole. |
+| Abort it, and resume each partition from its own last mark | Chosen. It also covers the worse case, which lost changes unnoticed, because the sink read the first partition's mark alone. |
+
+Since kills so seldom bring the hang about, the test makes it: it stops a real broker and cuts the last commit marker from a partition's file.
+
 ## The suite's own mistakes
 
 **A read that outlasted its base.** Schedule 70298 of the simulation ends by reading the log's oldest fold, which it doesn't pin, and did so

@@ -102,6 +102,11 @@ impl Secret {
     pub fn variable(&self) -> String {
         format!("DELTAFLOW_SECRET_{}", self.0.to_ascii_uppercase())
     }
+
+    /// The variable that lists the brokers to which this secret may be sent.
+    pub fn brokers_variable(&self) -> String {
+        format!("DELTAFLOW_BROKERS_FOR_{}", self.0.to_ascii_uppercase())
+    }
 }
 
 impl fmt::Display for ConnectorKind {

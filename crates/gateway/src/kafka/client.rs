@@ -45,8 +45,8 @@ pub(super) struct Context {
 
 /// A client of any kind, with the settings that all share, and then its `own`.
 pub(super) fn connect<C: FromClientConfigAndContext<Context>>(brokers: &Brokers, own: &[(&str, &str)]) -> Result<C> {
-    let [password, tls_key] = [&brokers.password, &brokers.tls_key].map(|it| it.as_ref().map(reveal).transpose());
-    let (password, tls_key) = (password?, tls_key?);
+    let password = brokers.password.as_ref().map(|secret| reveal(secret, brokers)).transpose()?;
+    let tls_key = brokers.tls_key.as_ref().map(|secret| reveal(secret, brokers)).transpose()?;
     let protocol = match (brokers.sasl_mechanism.is_some(), brokers.tls) {
         (false, false) => "plaintext",
         (false, true) => "ssl",
@@ -192,8 +192,22 @@ impl ProducerContext for Context {
     }
 }
 
-fn reveal(secret: &Secret) -> Result<String> {
-    let variable = secret.variable();
-    let missing = || Error::new(Code::UndefinedObject, format!("this gateway was started without {variable}"));
-    std::env::var(&variable).ok().filter(|value| !value.is_empty()).ok_or_else(missing)
+/// Reads a secret for a client of these `brokers`. Whoever starts the gateway says which brokers a secret is for, so that
+/// SQL cannot send it to a listener of its own choice.
+fn reveal(secret: &Secret, brokers: &Brokers) -> Result<String> {
+    let value = required_variable(&secret.variable())?;
+    let allowed = required_variable(&secret.brokers_variable())?;
+    let is_allowed = |address: &str| allowed.split(',').any(|entry| entry.trim() == address.trim());
+    match brokers.addresses.split(',').find(|address| !is_allowed(address)) {
+        None => Ok(value),
+        Some(address) => {
+            let message = format!("{} does not list the broker {address}", secret.brokers_variable());
+            Err(Error::new(Code::Forbidden, message))
+        }
+    }
+}
+
+fn required_variable(name: &str) -> Result<String> {
+    let missing = || Error::new(Code::UndefinedObject, format!("this gateway was started without {name}"));
+    std::env::var(name).ok().filter(|value| !value.is_empty()).ok_or_else(missing)
 }

@@ -247,6 +247,12 @@ impl LocalCluster {
             .arg(&data);
         let token = token.filter(|_| name.role == Role::Gateway);
         command.env_remove("DELTAFLOW_TOKEN").envs(token.map(|token| ("DELTAFLOW_TOKEN", token)));
+        // Only gateways run connectors, so no other node is given their secrets.
+        for (variable, _) in std::env::vars_os().filter(|_| name.role != Role::Gateway) {
+            if variable.as_encoded_bytes().starts_with(b"DELTAFLOW_SECRET_") {
+                command.env_remove(variable);
+            }
+        }
 
         // In a group of its own, it is spared when the terminal interrupts the command that started it.
         let log = File::options().append(true).create(true).open(self.log_file(name))?;

@@ -85,8 +85,33 @@ impl Broker {
 
     /// The same by way of TLS, where the user `marrow` must give [`PASSWORD`].
     pub(super) fn locked_topic(&self, topic: &str) -> String {
-        let (port, authority) = (self.ports.first + 2, self.file("certificate.pem"));
-        format!("brokers = 'localhost:{port}', topic = '{topic}', tls = true, tls_authority = '{authority}'")
+        let authority = self.file("certificate.pem");
+        format!("brokers = '{}', topic = '{topic}', tls = true, tls_authority = '{authority}'", self.locked_address())
+    }
+
+    pub(super) fn locked_address(&self) -> String {
+        format!("localhost:{}", self.ports.first + 2)
+    }
+
+    /// Takes the last commit marker out of a partition of a stopped broker, as a kill during a commit sometimes does. The
+    /// coordinator still counts the transaction as complete, so it hangs.
+    pub(super) fn lose_last_marker(&self, topic: &str, partition: usize) {
+        // A batch begins with its first offset and the length of the rest. Its attributes say if it is a marker.
+        const LENGTH: std::ops::Range<usize> = 8..12;
+        const ATTRIBUTES_LOW_BYTE: usize = 22;
+        const IS_MARKER: u8 = 1 << 5;
+
+        let path = self.folder.path().join(format!("data-0/{topic}-{partition}/00000000000000000000.log"));
+        let log = fs::read(&path).unwrap();
+        let mut batch = 0;
+        let mut last_marker = None;
+        while let Some(header) = log.get(batch..=batch + ATTRIBUTES_LOW_BYTE) {
+            if header[ATTRIBUTES_LOW_BYTE] & IS_MARKER != 0 {
+                last_marker = Some(batch);
+            }
+            batch += LENGTH.end + u32::from_be_bytes(header[LENGTH].try_into().unwrap()) as usize;
+        }
+        fs::write(path, &log[..last_marker.expect("a transaction has ended")]).unwrap();
     }
 
     pub(super) fn client(&self, settings: &[(&str, &str)]) -> ClientConfig {

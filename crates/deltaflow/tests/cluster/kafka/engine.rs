@@ -18,6 +18,8 @@ pub(super) struct Engine {
     /// Holds its data and its log.
     pub folder: TempDir,
     pub sql: Sql,
+    /// The broker to which its secrets may be sent.
+    trusted_broker: String,
 }
 
 pub(super) struct Sql(pub Client);
@@ -25,12 +27,13 @@ pub(super) struct Sql(pub Client);
 impl Engine {
     pub(super) fn beside(broker: &Broker) -> Self {
         let (folder, address) = (TempDir::new().unwrap(), format!("127.0.0.1:{}", broker.ports.first + 3));
-        Self { process: serve(&folder, &address), folder, sql: Sql::at(vec![address]) }
+        let trusted_broker = broker.locked_address();
+        Self { process: serve(&folder, &address, &trusted_broker), folder, sql: Sql::at(vec![address]), trusted_broker }
     }
 
     pub(super) async fn crash_and_restart(&mut self) {
         self.process.kill().await.unwrap();
-        self.process = serve(&self.folder, &self.sql.0.addresses()[0]);
+        self.process = serve(&self.folder, &self.sql.0.addresses()[0], &self.trusted_broker);
     }
 }
 
@@ -80,10 +83,11 @@ impl Sql {
     }
 }
 
-fn serve(folder: &TempDir, address: &str) -> Child {
+fn serve(folder: &TempDir, address: &str, trusted_broker: &str) -> Child {
     let log = File::options().append(true).create(true).open(folder.path().join("log")).unwrap();
     let mut command = deltaflow();
     command.args(["serve", "--workers", "2", "--pg", "127.0.0.1:0", "--http", address, "--data"]);
     command.envs([("DELTAFLOW_SECRET_RIGHT", PASSWORD), ("DELTAFLOW_SECRET_WRONG", WRONG_PASSWORD)]);
+    command.envs([("DELTAFLOW_BROKERS_FOR_RIGHT", trusted_broker), ("DELTAFLOW_BROKERS_FOR_WRONG", trusted_broker)]);
     command.arg(folder.path().join("data")).env("DELTAFLOW_LOG", "debug").stderr(log).spawn().unwrap()
 }

@@ -62,6 +62,52 @@ async fn a_sink_fences_a_rival_and_its_successor_carries_on_from_it() {
     assert_eq!((topic.content(), topic.resets.len()), (json!([load(1, 7, 1), load(2, 8, 1), load(1, 9, 1)]), 1));
 }
 
+#[tokio::test]
+async fn a_sink_ends_a_transaction_that_the_broker_left_hanging() {
+    let hanging: [(&str, &[usize]); 2] = [("everywhere", &[0, 1, 2]), ("in_part", &[1, 2])];
+    let mut broker = Broker::with(&hanging.map(|(sink, _)| sink)).await;
+    let engine = Engine::beside(&broker);
+    let sql = &engine.sql;
+    let stop = async |sink| {
+        sql.run(&format!("ALTER SINK {sink} PAUSE")).await;
+        sql.shows(sink, |line| line["status"] == "paused").await;
+    };
+    sql.run(SCHEMA).await;
+    for (sink, _) in hanging {
+        let create = format!("CREATE SINK {sink} FROM loads INTO KAFKA ({})", broker.topic(sink));
+        sql.has_delivered(sink, sql.run(&create).await).await;
+    }
+
+    // Rows keep coming while the sinks stop, so that their last transactions carry changes for every partition.
+    let mut parcels = 4;
+    let insert_for_ever = async {
+        loop {
+            let rows = format!("SELECT n, n % 50, 1 FROM generate_series({}, {}) n", parcels + 1, parcels + 50);
+            parcels += 50;
+            sql.run(&format!("INSERT INTO parcels {rows}")).await;
+        }
+    };
+    let stop_all = async {
+        for (sink, _) in hanging {
+            sql.has_delivered(sink, sql.run("SELECT count(*) FROM parcels").await).await;
+            stop(sink).await;
+        }
+    };
+    tokio::select! { () = stop_all => {}, () = insert_for_ever => {} }
+    broker.kill(0).await;
+    for (sink, partitions) in hanging {
+        partitions.iter().for_each(|&partition| broker.lose_last_marker(sink, partition));
+    }
+    broker.start().await;
+
+    for (sink, _) in hanging {
+        sql.has_delivered(sink, sql.run(&format!("ALTER SINK {sink} RESUME")).await).await;
+        let expected = sql.rows("SELECT hub, parcels FROM loads ORDER BY hub::text || ','").await;
+        let expected = expected.as_array().unwrap().iter().map(|row| json!([1, {"hub": row[0], "parcels": row[1]}]));
+        assert_eq!(Topic::read(&broker, sink).content(), serde_json::Value::from_iter(expected));
+    }
+}
+
 /// Nobody remembers what was delivered: the view has forgotten that time, and the process is a new one.
 #[tokio::test]
 async fn after_an_outage_longer_than_the_views_history_a_sink_sends_the_difference() {

@@ -104,6 +104,8 @@ async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() 
     engine.sql.run("ALTER SOURCE s SET (password = SECRET right)").await;
     engine.sql.comes_to("SELECT * FROM routes ORDER BY id", json!([[1, "d"], [3, "e"]])).await;
     assert_eq!(engine.sql.rows("SELECT * FROM s_refused").await, json!([]));
+    engine.sql.run(&format!("ALTER SOURCE s SET (brokers = '{},localhost:1')", broker.locked_address())).await;
+    engine.sql.fails_with("s", "DELTAFLOW_BROKERS_FOR_RIGHT does not list the broker localhost:1").await;
 
     // What `SHOW` says is in the ticks, and the log is at its most talkative.
     let mut grep = Command::new("grep");

@@ -11,7 +11,9 @@ use deltaflow_plan::Connector;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 
+use super::progress::Progress;
 use super::records::{Change, Delivery, Mark};
+use super::replay;
 use crate::kafka::client::{Context, PATIENCE, connect, count_partitions};
 
 const COUNT_PARTITIONS_EVERY: Duration = Duration::from_secs(10);
@@ -26,7 +28,20 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
-    pub(super) fn seize(Connector { brokers, topic, .. }: &Connector) -> Result<Self> {
+    /// Fences every earlier outlet of this topic, and aborts a transaction of theirs that the broker has left hanging.
+    pub(super) fn seize(sink: &Connector) -> Result<Self> {
+        let outlet = Self::fence(sink)?;
+        let hanging = replay::partitions_with_open_transactions(sink)?;
+        if hanging.is_empty() {
+            return Ok(outlet);
+        }
+        tracing::warn!("sink \"{}\" aborts a transaction that is hanging on partitions {hanging:?}", sink.name);
+        outlet.abort_on(&hanging).map_err(|error| outlet.failure(error))?;
+        // The broker writes the abort markers after it has answered. Fencing waits until it has.
+        Self::fence(sink)
+    }
+
+    fn fence(Connector { brokers, topic, .. }: &Connector) -> Result<Self> {
         // Named for the topic, so that a sink that was dropped is fenced by the one that takes its place.
         let id = format!("deltaflow-sink-{topic}");
         let settings = [
@@ -45,19 +60,36 @@ impl Outlet {
         seized.map_err(|error| outlet.failure(error)).map(|()| outlet)
     }
 
-    /// Returns the mark once it is committed.
-    pub(super) fn deliver(&mut self, delivery: Delivery<impl Iterator<Item = (CommitTime, Change)>>) -> Result<Mark> {
-        let Delivery { resets, changes, mark } = delivery;
+    /// A partition keeps one open transaction for each producer id, which we share with earlier outlets. So the marker
+    /// that aborts a new transaction of ours also aborts an old one that the coordinator has forgotten.
+    fn abort_on(&self, partitions: &[usize]) -> KafkaResult<()> {
+        self.producer.begin_transaction()?;
+        partitions.iter().try_for_each(|&partition| self.send(partition, None, b"{}"))?;
+        self.drain()?;
+        self.producer.abort_transaction(PATIENCE)
+    }
+
+    /// Leaves out the changes that the topic has by its `progress`, and returns the mark once it is committed.
+    pub(super) fn deliver(
+        &mut self,
+        delivery: Delivery<impl Iterator<Item = (CommitTime, Change)>>,
+        progress: &Progress,
+    ) -> Result<Mark> {
+        let Delivery { resets, changes, mut mark } = delivery;
+        assert!(!progress.has_reached(mark.complete), "mark {} would go back on a partition", mark.complete);
         let transact = || {
             if self.counted_at.elapsed() > COUNT_PARTITIONS_EVERY {
                 self.count_partitions()?;
             }
+            mark.partitions = self.partitions;
             self.producer.begin_transaction()?;
             if resets {
                 self.broadcast(&mark.reset_value())?;
             }
             for (time, (subject, diff)) in changes {
-                self.send(subject.partition(self.partitions), subject.key.as_deref(), &subject.value(time, diff))?;
+                if let Some(partition) = progress.destination(&subject, time, self.partitions) {
+                    self.send(partition, subject.key.as_deref(), &subject.value(time, diff))?;
+                }
             }
             self.broadcast(&mark.value())?;
             self.drain()?;

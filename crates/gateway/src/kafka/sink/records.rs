@@ -1,9 +1,9 @@
 //! What a sink's records look like, and how they add up. No I/O in here.
 //!
 //! ```text
-//! {"reset":1000}                                            on every partition
-//! {"time":1000,"diff":1,"row":{"hub":7,"scans":120}}        on the partition that its key chooses
-//! {"complete":1000,"sealed":null,"checksum":"5c1f..."}      on every partition
+//! {"reset":1000}                                                         on every partition
+//! {"time":1000,"diff":1,"row":{"hub":7,"scans":120}}                     on the partition that its key chooses
+//! {"complete":1000,"sealed":null,"partitions":3,"checksum":"5c1f..."}    on every partition
 //! ```
 //!
 //! Rows are compared and summed as the very text that was sent, so nothing has to be parsed back into a value.
@@ -35,6 +35,8 @@ pub(super) struct Delivery<Changes> {
 pub(super) struct Mark {
     pub complete: CommitTime,
     sealed: Option<i64>,
+    /// How many partitions the mark was sent to, or zero if it has not been sent yet.
+    pub partitions: usize,
     /// Of the view's content at that time.
     pub checksum: u64,
 }
@@ -99,7 +101,7 @@ impl Encoder {
 
     pub(super) fn mark(&self, complete: CommitTime, checksum: u64) -> Mark {
         let sealed = self.lateness.map(|lateness| deltaflow_log::sealed(complete, lateness).0.div_euclid(1000));
-        Mark { complete, sealed, checksum }
+        Mark { complete, sealed, partitions: 0, checksum }
     }
 }
 
@@ -125,8 +127,9 @@ impl Subject {
 
 impl Mark {
     pub(super) fn value(&self) -> String {
-        let (Self { complete, checksum, .. }, sealed) = (self, serde_json::Value::from(self.sealed));
-        format!("{{\"complete\":{complete},\"sealed\":{sealed},\"checksum\":\"{checksum:016x}\"}}")
+        let Self { complete, partitions, checksum, .. } = self;
+        let sealed = serde_json::Value::from(self.sealed);
+        format!(r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"}}"#)
     }
 
     /// For the delivery that ends with this.
@@ -148,13 +151,15 @@ impl Parsed {
             error: Option<&'a RawValue>,
             complete: Option<CommitTime>,
             sealed: Option<i64>,
+            partitions: Option<usize>,
             checksum: Option<&'a str>,
         }
         let members: Members<'_> = serde_json::from_slice(value?).ok()?;
         let member = match members {
             Members { reset: Some(time), .. } => return Some(Self::Reset(time)),
-            Members { complete: Some(complete), sealed, checksum: Some(digits), .. } => {
-                return Some(Self::Mark(Mark { complete, sealed, checksum: u64::from_str_radix(digits, 16).ok()? }));
+            Members { complete: Some(complete), sealed, partitions, checksum: Some(digits), .. } => {
+                let checksum = u64::from_str_radix(digits, 16).ok()?;
+                return Some(Self::Mark(Mark { complete, sealed, partitions: partitions?, checksum }));
             }
             Members { row: Some(row), .. } => format!("\"row\":{row}"),
             Members { error, .. } => format!("\"error\":{}", error?),

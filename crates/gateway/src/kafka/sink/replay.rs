@@ -1,12 +1,13 @@
 //! Reads back what a topic's consumers have been given. Only for whoever has just seized it, so that it stands still.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use deltaflow_model::Result;
 use deltaflow_plan::Connector;
 use rdkafka::Message;
 
+use super::progress::Progress;
 use super::records::{Mark, Parsed, Sum};
 use crate::kafka::aside::Aside;
 use crate::kafka::client::{Consumer, PATIENCE, Polled};
@@ -21,22 +22,34 @@ pub(super) struct Replay {
     unfinished: BTreeSet<usize>,
     heard_at: Instant,
     sum: Sum,
-    last_mark: Option<Mark>,
+    /// By partition.
+    last_marks: BTreeMap<usize, Mark>,
 }
 
-/// Every mark goes to every partition, so the first will do.
-pub(super) fn last_mark(sink: &Connector) -> Result<Option<Mark>> {
+/// Finds the last committed mark of every partition, reading further back only on those where it has found none.
+pub(super) fn progress(sink: &Connector) -> Result<Progress> {
+    let mut marks = BTreeMap::new();
     let mut look_back = FIRST_LOOK_BACK;
     loop {
         let (mut replay, extents) = Replay::open(sink)?;
-        let (first, end) = extents[0];
-        replay.follow([(0, first.max(end - look_back))])?;
+        let unmarked = extents.iter().enumerate().filter(|(partition, _)| !marks.contains_key(partition));
+        replay.follow(unmarked.map(|(partition, &(first, end))| (partition, first.max(end - look_back))))?;
         while !replay.read_on()? {}
-        if replay.last_mark.is_some() || end - look_back <= first {
-            return Ok(replay.last_mark);
+        marks.append(&mut replay.last_marks);
+        let is_settled = |(partition, &(first, end))| marks.contains_key(&partition) || end - look_back <= first;
+        if extents.iter().enumerate().all(is_settled) {
+            return Ok(Progress::new((0..extents.len()).map(|partition| marks.remove(&partition)).collect()));
         }
         look_back *= 64;
     }
+}
+
+/// The partitions on which a consumer of committed records stops before the end.
+pub(super) fn partitions_with_open_transactions(sink: &Connector) -> Result<Vec<usize>> {
+    let written = Consumer::new(sink, &[("isolation.level", "read_uncommitted")])?.extents()?;
+    let committed = Consumer::new(sink, &[])?.extents()?;
+    let is_open = |&partition: &usize| committed[partition].1 < written[partition].1;
+    Ok((0..written.len().min(committed.len())).filter(is_open).collect())
 }
 
 impl Replay {
@@ -54,14 +67,19 @@ impl Replay {
     /// Also gives the extent of each partition.
     fn open(sink: &Connector) -> Result<(Self, Vec<(i64, i64)>)> {
         let consumer = Consumer::new(sink, &[("enable.partition.eof", "true")])?;
-        let written = Consumer::new(sink, &[("isolation.level", "read_uncommitted")])?.extents()?;
-        let extents = consumer.extents()?;
-        // Marks of ours that lay behind it could not be seen, and their changes would be sent again.
-        if written.iter().zip(&extents).any(|((_, written), (_, readable))| readable < written) {
+        // Marks of ours that lay behind an open transaction could not be seen, and their changes would be sent again.
+        if !partitions_with_open_transactions(sink)?.is_empty() {
             return Err(consumer.failure("another producer has a transaction open on it"));
         }
-        let (unfinished, sum) = Default::default();
-        Ok((Self { consumer, unfinished, heard_at: Instant::now(), sum, last_mark: None }, extents))
+        let extents = consumer.extents()?;
+        let replay = Self {
+            consumer,
+            unfinished: BTreeSet::new(),
+            heard_at: Instant::now(),
+            sum: Sum::default(),
+            last_marks: BTreeMap::new(),
+        };
+        Ok((replay, extents))
     }
 
     fn follow(&mut self, starts: impl IntoIterator<Item = (usize, i64)>) -> Result<()> {
@@ -74,7 +92,7 @@ impl Replay {
         while !self.unfinished.is_empty() && began.elapsed() < STRETCH {
             match self.consumer.poll(STRETCH)? {
                 Polled::Record(record) => match Parsed::of(record.key(), record.payload()) {
-                    Some(Parsed::Mark(mark)) => self.last_mark = Some(mark),
+                    Some(Parsed::Mark(mark)) => _ = self.last_marks.insert(record.partition() as usize, mark),
                     Some(other) => self.sum.add(other),
                     None => {}
                 },
