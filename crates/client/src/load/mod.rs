@@ -2,11 +2,12 @@
 //!
 //! It keeps no state. The producer's name comes from the table and from how the file begins, and a batch's sequence
 //! from its place in the file, so the engine knows a repeat for what it is. A file whose first batch differs is
-//! another file.
+//! another file. `--again` adds a label to the name, so that the same file counts as a new one.
 
 mod batches;
 
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
@@ -30,9 +31,12 @@ pub struct Options {
     /// By default, the file's extension says.
     #[arg(long)]
     format: Option<Format>,
-    /// Leaves out malformed rows, in place of stopping at the first batch that has one.
+    /// Leaves out malformed rows, in place of stopping at the first batch that has one. Refused rows are then no failure.
     #[arg(long)]
     skip_bad_rows: bool,
+    /// Loads the file even if it was loaded before. To carry on after an interruption, give the label that this prints.
+    #[arg(long, value_name = "LABEL", require_equals = true)]
+    again: Option<Option<u64>>,
     #[command(flatten)]
     target: Target,
 }
@@ -47,7 +51,7 @@ struct Tally {
     unchecked: u64,
 }
 
-pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options) -> Result<()> {
+pub async fn run(Options { table, file, format, skip_bad_rows, again, target }: Options) -> Result<()> {
     let client = target.connect().await?;
     let id = client.definition(&table).await?.id;
     let mut batches =
@@ -56,7 +60,8 @@ pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options
     // A role's token may use only producers that begin with its own name.
     let owner = client.token().and_then(|token| token.split_once('~')).filter(|(_, it)| it.len() == SECRET_DIGITS);
     let owner = owner.map(|(name, _)| format!("{name}/")).unwrap_or_default();
-    let mut producer = Producer::new(client, format!("{owner}load-{:016x}", xxh3_64_with_seed(beginning, id)));
+    let label = again.map_or(String::new(), |label| format!("-{}", label.unwrap_or_else(new_label)));
+    let mut producer = Producer::new(client, format!("{owner}load-{:016x}{label}", xxh3_64_with_seed(beginning, id)));
 
     let (path, mut tally) = (format!("/v1/tables/{table}/rows"), Tally::default());
     let path = if skip_bad_rows { path + "?on_error=skip" } else { path };
@@ -102,7 +107,21 @@ pub async fn run(Options { table, file, format, skip_bad_rows, target }: Options
     if tally.refused > 0 && tally.refused < tally.passed {
         println!("To add those, put them in a file of their own: a mended copy of this one may repeat the rest.");
     }
+    // A script must not take it for success when the table may not hold what the file says.
+    if tally.loaded == 0 && tally.passed > tally.refused {
+        bail!("nothing was loaded, because this file was loaded before. To load it once more, add --again");
+    }
+    if tally.refused > 0 && (tally.loaded == 0 || !skip_bad_rows) {
+        bail!("{refused} rows of the file are not in the table");
+    }
     Ok(())
+}
+
+/// Picks a label for `--again` that no earlier load has used, and tells the user.
+fn new_label() -> u64 {
+    let label = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    eprintln!("If this is interrupted, carry on with --again={label}");
+    label
 }
 
 impl Tally {

@@ -23,12 +23,14 @@ fn deltaflow(engine: &Engine, arguments: &[&str]) -> Command {
     command
 }
 
-/// All that it prints.
+/// All that it prints. It must fail just when it prints an error.
 async fn load(engine: &Engine, name: &str, content: impl AsRef<[u8]>, flags: &[&str]) -> String {
     let folder = TempDir::new().unwrap();
     fs::write(folder.path().join(name), content).unwrap();
     let output = deltaflow(engine, &["load", "t", name]).args(flags).current_dir(&folder).output().await.unwrap();
-    String::from_utf8([output.stderr, output.stdout].concat()).unwrap()
+    let report = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
+    assert_eq!(output.status.success(), !report.to_lowercase().contains("error: "), "{report}");
+    report
 }
 
 #[tokio::test]
@@ -40,6 +42,24 @@ async fn a_load_that_stops_at_a_bad_row_carries_on_once_it_is_mended() {
 
     assert_eq!(load(&engine, "t.csv", &file, &[]).await, "10,000 rows loaded, 40,000 loaded before, 0 refused\n");
     assert!(engine.get("/v1/views/totals").await.text.contains("[[50000,50000]]"));
+}
+
+#[tokio::test]
+async fn a_load_that_loads_nothing_fails_and_says_how_to_load_again() {
+    let engine = Engine::with(SCHEMA).await;
+    load(&engine, "t.csv", "n\n1\n2\n", &[]).await;
+    engine.sql("DELETE FROM t").await.expect(200);
+    let repeated = load(&engine, "t.csv", "n\n1\n2\n", &[]).await;
+    assert!(repeated.contains("nothing was loaded") && repeated.contains("--again"), "{repeated}");
+
+    let again = load(&engine, "t.csv", "n\n1\n2\n", &["--again"]).await;
+    assert!(again.ends_with("2 rows loaded, 0 loaded before, 0 refused\n"), "{again}");
+    let label = again.split_whitespace().find(|word| word.starts_with("--again=")).unwrap();
+    assert!(load(&engine, "t.csv", "n\n1\n2\n", &[label]).await.contains("nothing was loaded"));
+    assert!(engine.get("/v1/views/totals").await.text.contains("[[2,2]]"));
+
+    let refused = load(&engine, "t.csv", "n\nmany\n", &["--skip-bad-rows"]).await;
+    assert!(refused.contains("1 rows of the file are not in the table"), "{refused}");
 }
 
 #[tokio::test]
