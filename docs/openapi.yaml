@@ -498,7 +498,7 @@ components:
           additionalProperties: { type: array, items: { type: string } }
     Status:
       type: object
-      required: [time, views, operators, squads]
+      required: [time, views, connectors, operators, squads]
       properties:
         time: { $ref: "#/components/schemas/Time" }
         views:
@@ -511,6 +511,14 @@ components:
               changes_per_s: { type: integer }
               absorbed_rows: { type: [integer, "null"], description: While it catches up. }
               trouble: { type: [string, "null"] }
+        connectors:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              kind: { type: string, enum: [source, sink] }
+              is_stalled: { type: boolean, description: It is neither running nor paused. }
         operators:
           type: object
           description: By id.

@@ -40,6 +40,7 @@ export type WorkerNode = {
 export type Status = {
   time: number;
   views: ViewStatus[];
+  connectors: { name: string; kind: "source" | "sink"; is_stalled: boolean }[];
   operators: Record<string, { busy_s: number; rows: number; bytes: number; spilled_bytes: number }>;
   squads: WorkerNode[][];
 };

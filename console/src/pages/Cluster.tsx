@@ -134,7 +134,7 @@ function Refused({ inputs }: { inputs?: Input[] }) {
   );
 }
 
-function worriesOf(squads: Loaded[][], others: OtherNode[], { views, time }: Status) {
+function worriesOf(squads: Loaded[][], others: OtherNode[], { views, connectors, time }: Status) {
   const some = (names: string[], predicate: string) => {
     const more = names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : "";
     return names.length ? [`${predicate}: ${names.slice(0, MOST_NAMED).join(", ")}${more}.`] : [];
@@ -153,6 +153,14 @@ function worriesOf(squads: Loaded[][], others: OtherNode[], { views, time }: Sta
     ...some(
       names(views, (view) => view.trouble),
       "Stopped",
+    ),
+    ...some(
+      names(connectors, ({ kind, is_stalled }) => is_stalled && kind === "source"),
+      "Sources that are not running (SHOW SOURCES says why)",
+    ),
+    ...some(
+      names(connectors, ({ kind, is_stalled }) => is_stalled && kind === "sink"),
+      "Sinks that are not running (SHOW SINKS says why)",
     ),
     ...some(
       names(views, ({ complete }) => complete && time - complete > STALE_MS),

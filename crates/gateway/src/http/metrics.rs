@@ -13,7 +13,7 @@ use deltaflow_log::Position;
 use deltaflow_plan::{Catalog, ConnectorKind};
 
 use crate::Gateway;
-use crate::kafka::{self, Standing};
+use crate::kafka::Standing;
 
 const MOST_NODES_BY_OPERATOR: usize = 32;
 
@@ -127,10 +127,8 @@ fn connectors(page: &mut Page, position: &Position) {
     };
     page.family("source_lag_records", "Records that a source has yet to commit.", lags(ConnectorKind::Source, 1.0));
     page.family("sink_lag_seconds", "How far a sink's topic trails the log.", lags(ConnectorKind::Sink, 0.001));
-    let stalled = standings.iter().map(|(connector, standing)| {
-        let is_stalled = !matches!(standing.state, kafka::State::Running | kafka::State::Paused);
-        (labels([("connector", &connector.name)]), f64::from(is_stalled))
-    });
+    let stalled =
+        standings.iter().map(|(it, standing)| (labels([("connector", &it.name)]), f64::from(standing.is_stalled())));
     page.family("connector_stalled", "A source or sink that is neither running nor paused.", stalled);
 }
 

@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::lease::Candidate;
 use self::status::Gauge;
-pub(crate) use self::status::{Standing, State, list};
+pub(crate) use self::status::{Standing, list};
 use crate::Gateway;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);

@@ -14,7 +14,7 @@ use crate::read::Answer;
 const LONGEST_ERROR_BYTES: usize = 500;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum State {
+pub(super) enum State {
     /// No gateway has it, or one has and is finding its place.
     #[default]
     Starting,
@@ -38,7 +38,7 @@ pub(super) struct Report {
 pub(super) struct Gauge(Mutex<Report>);
 
 pub(crate) struct Standing {
-    pub state: State,
+    state: State,
     /// A source's in records, and a sink's in milliseconds.
     pub lag: Option<u64>,
     gateway: Option<String>,
@@ -94,6 +94,11 @@ impl Standing {
         };
         let lag = report.records_behind.or(report.delivered.map(|time| position.time.0.saturating_sub(time.0)));
         Self { state, lag, gateway, report }
+    }
+
+    /// Whether it should be running and is not.
+    pub(crate) fn is_stalled(&self) -> bool {
+        !matches!(self.state, State::Running | State::Paused)
     }
 }
 

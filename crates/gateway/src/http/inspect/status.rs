@@ -8,11 +8,12 @@ use axum::extract::State;
 use deltaflow_cluster::{ProcessStats, WorkerStats};
 use deltaflow_log::Position;
 use deltaflow_model::Code;
-use deltaflow_plan::View;
+use deltaflow_plan::{Connector, View};
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::Gateway;
+use crate::kafka::Standing;
 
 #[derive(Default, Serialize)]
 struct Cost {
@@ -35,7 +36,10 @@ pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
     let squads = Vec::from_iter(gateway.cells.squads().iter().map(|names| squad(names, &processes)));
     let latest = gateway.writer.latest();
     let views = Vec::from_iter(latest.catalog.materialized_views().map(|it| view(&gateway, &latest, it, &processes)));
-    Json(json!({ "time": latest.time, "views": views, "operators": operators, "squads": squads }))
+    let connectors = Vec::from_iter(latest.catalog.connectors().map(|it| connector(it, &latest)));
+    Json(
+        json!({ "time": latest.time, "views": views, "connectors": connectors, "operators": operators, "squads": squads }),
+    )
 }
 
 pub(super) async fn other_nodes(State(gateway): State<Gateway>) -> Json<Value> {
@@ -58,6 +62,12 @@ fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessS
         "absorbed_rows": absorbed.map(|&(_, rows)| rows).max(),
         "trouble": latest.catalog.suspension(view.id).map(String::from).or(ending.map(|error| error.message)),
     })
+}
+
+/// A connector's error is left out, since it may name brokers and topics, which only administrators may see.
+fn connector(connector: &Connector, latest: &Position) -> Value {
+    let is_stalled = Standing::of(connector, latest).is_stalled();
+    json!({ "name": connector.name, "kind": connector.kind().to_string(), "is_stalled": is_stalled })
 }
 
 /// `names` are by rank.
