@@ -1,4 +1,4 @@
-//! Runs plans on timely workers, with their state in differential traces.
+//! Runs plans on worker threads, with their state in differential traces.
 //!
 //! ```text
 //!             Command                                                          Report
