@@ -49,28 +49,68 @@ impl Census {
 
     /// The members of the cell that worker `me` should found, if any, with itself first.
     pub(super) fn cell_to_found(&self, me: usize) -> Option<Vec<usize>> {
-        let is_wanted = self.cells_beside(me).filter(|cell| cell.fits).count() < self.seats.cells_a_side();
         let members = Vec::from_iter(self.free_beside(me, &[]).take(self.seats.processes_per_cell));
-        (is_wanted && self.seats.fit(&members) && members[0] == me).then_some(members)
+        if self.is_wanted_beside(me) && self.seats.fit(&members) && members[0] == me {
+            return Some(members);
+        }
+        self.temporary_twin().filter(|members| members[0] == me)
+    }
+
+    /// The members of a cell of any shape, its leader first, that would let a lone cell of an old shape make way.
+    ///
+    /// Say that four workers in cells of two are to become two in cells of one, and the cell of workers 2 and 3 has just
+    /// ended. The other cell holds both workers that stay, and must not stop while it has no twin. So worker 3, though
+    /// it is draining, founds one. The highest ranks are taken, since those are the least needed by the new cells.
+    fn temporary_twin(&self) -> Option<Vec<usize>> {
+        let lone = self.cells().exactly_one().ok().filter(|cell| !cell.fits)?;
+        if self.could_found(&[]) {
+            return None;
+        }
+        let mut members = Vec::new();
+        for worker in (0..self.standings.len()).rev().filter(|&worker| self.is_idle(worker)) {
+            // A worker is taken only if the lone cell could still be replaced without it.
+            let mut without_members = self.clone();
+            members.iter().chain([&worker]).for_each(|&member| without_members.standings[member] = Standing::Assisting);
+            if members.len() < self.seats.processes_per_cell && without_members.could_found(lone.members) {
+                members.push(worker);
+            }
+        }
+        (!members.is_empty()).then_some(members)
     }
 
     /// Whether there are cells enough without the one that `me` leads, as after a partition has healed. A cell that has
-    /// yet to catch up doesn't count.
+    /// yet to catch up doesn't count, and nor does one of an old shape, which may be about to make way.
     pub(super) fn is_surplus(&self, me: usize) -> bool {
         let Some(mine) = self.cell_of(me) else { return false };
         let precedence = |cell: &Cell<'_>| (!cell.fits, !cell.caught_up, cell.leader);
-        let is_better = |cell: &Cell<'_>| cell.caught_up && precedence(cell) < precedence(&mine);
+        let is_better = |cell: &Cell<'_>| cell.fits && cell.caught_up && precedence(cell) < precedence(&mine);
         self.cells_beside(me).filter(is_better).count() >= self.seats.cells_a_side()
     }
 
     /// Whether the cell that `me` leads is of an old shape, and should now give its workers to one of the new. Twins
     /// take turns at this, and each leaves the other to carry on.
+    ///
+    /// If every worker outside the cell is gone, it makes way all the same. That costs a pause, but until then the squad
+    /// could not lose a worker, and nothing else would ever change that.
     pub(super) fn should_make_way(&self, me: usize) -> bool {
         let Some(mine) = self.cell_of(me).filter(|mine| !mine.fits) else { return false };
-        let carries_on = |cell: Cell<'_>| cell.caught_up && (cell.fits || cell.leader > me || !mine.caught_up);
-        self.cells().any(carries_on)
+        let goes_later = |cell: &Cell<'_>| cell.leader > me || !self.is_in_the_way(cell);
+        let carries_on = |cell: Cell<'_>| cell.caught_up && (cell.fits || goes_later(&cell) || !mine.caught_up);
+        let is_gone = |worker: usize| worker >= self.seats.staying && self.standings[worker] == Standing::Absent;
+        let is_all_that_is_left =
+            (0..self.standings.len()).all(|worker| mine.members.contains(&worker) || is_gone(worker));
+        (self.cells().any(carries_on) || is_all_that_is_left)
             && self.cells().all(|cell| cell.caught_up || !cell.fits)
-            && self.free_beside(me, mine.members).count() >= self.seats.processes_per_cell
+            && self.is_in_the_way(&mine)
+    }
+
+    /// Whether a cell of the present shape could be founded once `cell` has ended. If two old cells each hold a part of
+    /// every possible new one, both count.
+    fn is_in_the_way(&self, cell: &Cell<'_>) -> bool {
+        let old_cells = || self.cells().filter(|cell| !cell.fits);
+        let in_old_cells = Vec::from_iter(old_cells().flat_map(|cell| cell.members).copied());
+        let must_all_end = self.all_answered() && !old_cells().any(|cell| self.could_found(cell.members));
+        self.could_found(if must_all_end { &in_old_cells } else { cell.members })
     }
 
     pub(super) fn has_senior(&self, me: usize) -> bool {
@@ -114,12 +154,28 @@ impl Census {
         self.cells().filter(move |cell| self.seats.are_on_one_side(cell.leader, me))
     }
 
+    /// Whether a cell of the present shape is wanted and could be founded, if the `released` workers were idle too.
+    fn could_found(&self, released: &[usize]) -> bool {
+        (0..self.seats.staying).any(|founder| {
+            self.is_wanted_beside(founder)
+                && self.free_beside(founder, released).count() >= self.seats.processes_per_cell
+        })
+    }
+
+    /// Whether this worker's side has too few cells of the present shape.
+    fn is_wanted_beside(&self, me: usize) -> bool {
+        self.cells_beside(me).filter(|cell| cell.fits).count() < self.seats.cells_a_side()
+    }
+
     /// Those who could join a cell on this worker's side, if the `released` were idle too.
     fn free_beside(&self, me: usize, released: &[usize]) -> impl Iterator<Item = usize> {
-        let is_invited = move |worker: &usize| self.cells().any(|cell| cell.members.contains(worker));
-        let is_idle = move |worker: &usize| self.standings.get(*worker) == Some(&Standing::Idle) && !is_invited(worker);
-        let is_free = move |worker: &usize| is_idle(worker) || released.contains(worker);
+        let is_free = move |worker: &usize| self.is_idle(*worker) || released.contains(worker);
         (0..self.seats.staying).filter(is_free).filter(move |&worker| self.seats.are_on_one_side(worker, me))
+    }
+
+    /// Whether the worker is in no cell, and has not been invited to one.
+    fn is_idle(&self, worker: usize) -> bool {
+        self.standings.get(worker) == Some(&Standing::Idle) && !self.cells().any(|cell| cell.members.contains(&worker))
     }
 }
 

@@ -38,6 +38,7 @@ fn story(start: &str, machines: &str, processes_per_cell: usize) -> String {
             return steps.join(" ");
         }
         steps.push(next);
+        assert!(steps.len() < 20, "it never settles: {steps:?}");
     }
 }
 
@@ -102,6 +103,39 @@ fn workers_are_added_while_one_cell_or_another_carries_on() {
 fn workers_are_drained_while_one_cell_or_another_carries_on() {
     assert_eq!(story("ABAB", "mn", 1), "ABAB .B.B pB.B PB.B P... Pq.. PQ..");
     assert_eq!(story("aaBB", "mm", 1), "aaBB ..BB p.BB PqBB PQBB PQ..");
+}
+
+#[test]
+fn a_draining_worker_stands_in_for_a_twin_that_was_lost_during_a_resize() {
+    assert_eq!(story("AA..", "mm", 1), "AA.. AA.p AA.P ...P q..P Qr.P QR.P QR..");
+    assert_eq!(story("AA.-", "mm", 1), "AA.- AAp- AAP- ..P- q.P- QrP- QRP- QR.-");
+}
+
+#[test]
+fn a_cell_makes_way_without_a_twin_only_if_every_other_worker_is_gone() {
+    assert_eq!(story("AA--", "mm", 1), "AA-- ..-- p.-- Pq-- PQ--");
+}
+
+/// Tries every way in which one or two old cells can lie among up to eight workers.
+#[test]
+fn a_resize_ends_with_twins_and_never_stops_the_last_cell_wherever_the_old_cells_are() {
+    for (machines, processes_per_cell) in
+        [("mm", 1), ("mn", 1), ("mmm", 1), ("mmmm", 2), ("mnmn", 2), ("mnmnm", 2), ("mmmmmm", 3), ("mnmnmn", 3)]
+    {
+        for workers in machines.len()..=8 {
+            for letters in std::iter::repeat_n(['A', 'B', '.'], workers).multi_cartesian_product() {
+                let start = String::from_iter(letters);
+                let size = |cell: char| start.matches(cell).count();
+                if size('A') == 0 || 2 * size('A') > workers || ![0, size('A')].contains(&size('B')) {
+                    continue;
+                }
+                let story = story(&start, machines, processes_per_cell);
+                let end = census(story.rsplit(' ').next().unwrap(), machines, processes_per_cell);
+                assert!(end.is_whole().is_ok(), "{machines}: {story}");
+                assert!(story.split(' ').all(|step| step.contains(char::is_uppercase)), "{machines}: {story}");
+            }
+        }
+    }
 }
 
 /// Found by the simulation.

@@ -1,5 +1,10 @@
 //! Clusters whose work is shared among squads. Loopback addresses stand for machines.
 
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tokio::time::sleep;
+
 use crate::load::Load;
 use crate::rig::Cluster;
 
@@ -44,4 +49,35 @@ async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
         3,
         "each squad began once, and its state has moved since"
     );
+}
+
+#[tokio::test]
+async fn a_resize_ends_though_workers_pause_and_die_during_it() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let load = Load::start(&cluster).await;
+    let once_the_roster_has = async |processes_per_cell| {
+        while cluster.roster().processes_per_cell() != processes_per_cell {
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(Duration::from_millis(500)).await;
+    };
+
+    let kill_one_that_stays = async {
+        once_the_roster_has(2).await;
+        cluster.kill(&["worker-1"]).await;
+    };
+    tokio::join!(cluster.run("resize", &["--nodes", "14", "--processes-per-cell", "2"]), kill_one_that_stays);
+
+    // After a restart the cells are of workers 0 and 1, and of 2 and 3. So the first holds both workers that will stay.
+    cluster.run("down", &[]).await;
+    cluster.run("up", &[]).await;
+    let pause_one_that_drains = async {
+        once_the_roster_has(1).await;
+        cluster.signal("worker-3", Signal::STOP);
+    };
+    tokio::join!(cluster.run("resize", &["--nodes", "12"]), pause_one_that_drains);
+
+    cluster.kill(&["worker-0"]).await;
+    load.carries_on().await;
+    load.finish().await;
 }
