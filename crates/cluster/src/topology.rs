@@ -66,7 +66,8 @@ impl Topology {
 }
 
 impl WorkerAddress {
+    /// The greeting names the worker, so a node whose list is in another order can't take it for one of another squad.
     pub(crate) fn client(&self, cluster: ClusterId) -> Client<Control> {
-        Client::on_demand(&self.control, cluster)
+        Client::on_demand(&self.control, cluster.qualified(self.name.as_bytes()))
     }
 }

@@ -55,6 +55,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up { dir, shape, token } => {
             let cluster = LocalCluster::open_or_create(&dir, &shape)?;
+            cluster.check_layout().await?;
             cluster.start(&cluster.names(), token.as_deref())?;
             cluster.wait_for(&cluster.names()).await?;
             let listing = cluster.listing()?;
@@ -67,6 +68,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Start { dir, name } => {
             let cluster = LocalCluster::open(&dir)?;
+            cluster.check_layout().await?;
             cluster.start(&[name], None)?;
             cluster.wait_for(&[name]).await?;
             println!("{name} has caught up");

@@ -25,7 +25,7 @@ pub use local::LocalCluster;
 pub use machine::{cores, usual_memory};
 pub use node::{Address, NodeName, Role};
 pub use process::Process;
-pub use roster::Roster;
+pub use roster::{Roster, WITNESS_FOLDER, layout_on_disk};
 pub use security::Security;
 pub use shape::{Resize, Shape};
 pub use status::Status;

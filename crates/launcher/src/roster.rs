@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use deltaflow_quorum::Witnesses;
+use deltaflow_quorum::{Layout, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -112,8 +112,8 @@ impl Roster {
     /// Whether running nodes can go over to the workers of the `next` roster, or else why not.
     pub fn check_change(&self, next: &Self) -> Result<()> {
         next.check()?;
-        let division = |it: &Self| (it.id(), it.squads(), it.mergers.unwrap_or(0));
-        ensure!(division(self) == division(next), "`name`, `squads` and `mergers` can't change while nodes run");
+        ensure!(self.name == next.name, "a cluster's `name` can't change");
+        next.check_layout(&self.layout())?;
         let are_in_place = self.workers.iter().zip(&next.workers).all(|(now, next)| now == next);
         ensure!(are_in_place, "workers can be added and removed only at the end of their list");
         Ok(())
@@ -123,8 +123,30 @@ impl Roster {
         self.squads.unwrap_or(1)
     }
 
+    /// The id with which nodes greet each other. It covers the name and the layout.
     pub fn id(&self) -> ClusterId {
-        ClusterId::named(&self.name)
+        self.layout().cluster_id(&self.name)
+    }
+
+    /// The part of the roster that the cluster's log records, and that every node must agree on.
+    pub fn layout(&self) -> Layout {
+        let listed = |addresses: &[Address]| Vec::from_iter(addresses.iter().map(Address::first));
+        let mut witnesses = listed(self.addresses(self.witness_role()));
+        witnesses.truncate(Witnesses::COUNT);
+        Layout {
+            squads: self.squads(),
+            mergers: self.mergers.unwrap_or(0),
+            stores: listed(&self.stores),
+            bucket: self.bucket.clone(),
+            witnesses,
+            etcd: listed(&self.etcd),
+        }
+    }
+
+    /// Fails, with the keys that differ and what to do, unless this roster has the `recorded` layout.
+    pub fn check_layout(&self, recorded: &Layout) -> Result<()> {
+        let outcome = self.layout().check_against(recorded);
+        outcome.map_err(|error| anyhow!("{}\nhint: {}", error.message, error.hint.unwrap_or_default()))
     }
 
     pub fn processes_per_cell(&self) -> usize {
@@ -165,6 +187,14 @@ impl Roster {
             Role::Worker => &self.workers,
         }
     }
+}
+
+/// The folder within a node's data folder where a witness keeps its ledger.
+pub const WITNESS_FOLDER: &str = "witness";
+
+/// The layout that the log states, if the node whose folder is `data` is a witness and holds a tick.
+pub fn layout_on_disk(data: &Path) -> Option<Layout> {
+    Witness::layout_in(&data.join(WITNESS_FOLDER))
 }
 
 /// Beyond this, a cell spends its ticks on keeping its processes in step.

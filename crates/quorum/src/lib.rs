@@ -14,12 +14,14 @@ pub mod etcd;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod hedge;
+mod layout;
 mod ticks;
 
 use deltaflow_model::{Code, Error};
 
 pub use blobs::{Bucket, Store, Stores};
 pub use clock::MedianClock;
+pub use layout::{Layout, TicksWithLayout};
 pub use ticks::{Ticks, Witness, Witnesses};
 
 fn unavailable(message: impl Into<String>) -> Error {

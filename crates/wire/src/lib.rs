@@ -46,6 +46,11 @@ impl ClusterId {
     pub fn named(name: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
     }
+
+    /// An id for links whose two ends must also agree on `detail`, such as the name of the node that is being called.
+    pub fn qualified(self, detail: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64_with_seed(detail, self.0))
+    }
 }
 
 /// Why a conversation failed. A request that met any of these may or may not have been carried out.
@@ -59,7 +64,7 @@ pub enum Error {
     Closed,
     #[error("the peer gave no answer")]
     Unanswered,
-    #[error("the peer belongs to another cluster")]
+    #[error("the peer belongs to another cluster, or its configuration differs from this node's")]
     Stranger,
     #[error("no secure link could be set up: {0}")]
     Untrusted(Arc<io::Error>),

@@ -100,8 +100,9 @@ impl Node {
     async fn run(self: Arc<Self>, control: TcpListener) -> Error {
         let node = self.clone();
         let handle = move |request, replies| service::handle(node.clone(), request, replies);
+        let own_id = self.cluster.qualified(self.name.as_bytes());
         tokio::select! {
-            () = deltaflow_wire::serve::<Control, _, _>(control, self.cluster, handle) => unreachable!("serving never ends"),
+            () = deltaflow_wire::serve::<Control, _, _>(control, own_id, handle) => unreachable!("serving never ends"),
             error = self.seating.take_part(&*self) => error,
         }
     }

@@ -3,6 +3,7 @@
 //! Nodes may start in any order, and with any disk. Each dials the others until they answer, and catches up by itself.
 
 mod folder;
+mod layout;
 mod neighbours;
 mod roles;
 mod topology;
@@ -74,16 +75,21 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     roster.check_exposure()?;
     process::keep_files_private();
     let _claim = Claim::stake(&data, &roster.name, name)?;
+    layout::check_own_ledger(&roster, &data)?;
     tracing::info!("starting {name} of cluster {} at {address}", roster.name);
 
     if matches!(name.role, Role::Store | Role::Sequencer) {
         process::use_huge_pages(false);
     }
 
-    let node = Node { number: name.number, address, data, config, roster };
+    let node = Node { name, address, data, config, roster: roster.clone(), witness: Default::default() };
     let serving = async {
         match name.role {
-            Role::Etcd => node.become_etcd(refound).await,
+            Role::Etcd => {
+                // etcd takes over the process, after which nothing of ours is left to go on asking.
+                layout::check_once(&roster).await?;
+                node.become_etcd(refound).await
+            }
             Role::Store => node.run_store().await,
             Role::Sequencer => node.run_sequencer().await,
             Role::Worker => node.run_worker().await,
@@ -92,6 +98,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     };
     tokio::select! {
         outcome = serving => outcome,
+        refusal = layout::refusal(&roster) => Err(refusal),
         outcome = process::interrupted() => outcome,
     }
 }

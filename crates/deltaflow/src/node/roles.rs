@@ -3,18 +3,18 @@
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use deltaflow_cluster::{Cells, Host, Listeners, Worker};
 use deltaflow_gateway::{Gateway, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp};
-use deltaflow_launcher::{Address, Role, Roster};
+use deltaflow_launcher::{Address, NodeName, Role, Roster, WITNESS_FOLDER};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Link, Log, Sequencer, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
-use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, Witness, Witnesses};
+use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
 use tokio::net::{TcpListener, lookup_host};
 
 use super::neighbours::Rostered;
@@ -26,13 +26,14 @@ use crate::serve::{load_tls, memory_bytes};
 const RESTORE_POLL: Duration = Duration::from_millis(250);
 
 pub(super) struct Node {
-    /// Its place among those of its role.
-    pub(super) number: usize,
+    pub(super) name: NodeName,
     pub(super) address: Address,
     pub(super) data: PathBuf,
     /// The file that the roster came from.
     pub(super) config: Option<PathBuf>,
     pub(super) roster: Roster,
+    /// Its witness, once that has started, if it has one.
+    pub(super) witness: OnceLock<Arc<Witness>>,
 }
 
 impl Node {
@@ -43,7 +44,7 @@ impl Node {
         drop(listen(self.address.first()).await?);
         let member = Member {
             members: self.roster.etcd.iter().map(Address::as_etcd_member).collect(),
-            number: self.number,
+            number: self.name.number,
             folder: self.data.join("etcd"),
             cluster_name: self.roster.name.clone(),
             tls: self.roster.security.certificates().map(|certificates| MemberTls {
@@ -57,7 +58,7 @@ impl Node {
 
     pub(super) async fn run_store(self) -> Result<()> {
         let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
-        let store = Store::open(Arc::new(disk), self.number, self.stores()).await.map_err(explain)?;
+        let store = Store::open(Arc::new(disk), self.name.number, self.stores()).await.map_err(explain)?;
         tokio::spawn(store.clone().run(listen(self.address.first()).await?, self.roster.id()));
         let witness = self.start_witness(Role::Store).await?;
         self.report(move || {
@@ -71,14 +72,14 @@ impl Node {
         let witness = self.start_witness(Role::Sequencer).await?;
         let clock = Arc::new(MedianClock::start(Arc::new(SystemClock), &self.witnesses()));
         let tick = self.roster.tick_ms.map_or(TICK, Duration::from_millis);
-        if let Some(backup) = self.roster.restore.as_ref().filter(|_| self.number == 0) {
+        if let Some(backup) = self.roster.restore.as_ref().filter(|_| self.name.number == 0) {
             let log = self.reach_log().await?;
             // Once it has begun, the backup may be deleted.
             if !log.has_begun().await.map_err(explain)? {
                 backup::restore(&log, backup, &*clock).await?;
             }
         }
-        let sequencer = Arc::new(Sequencer::ticking_every(tick, self.log().await?, clock, self.number as u32));
+        let sequencer = Arc::new(Sequencer::ticking_every(tick, self.log().await?, clock, self.name.number as u32));
         tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.roster.id()));
         let check = {
             let sequencer = sequencer.clone();
@@ -97,7 +98,7 @@ impl Node {
         let (control, exchange) = (listen(self.address.first()).await?, listen(self.address.second()).await?);
         let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(self.roster.memory));
         let topology = self.topology();
-        let worker = Worker::start(host, topology.subscribe(), self.number, Listeners { control, exchange });
+        let worker = Worker::start(host, topology.subscribe(), self.name.number, Listeners { control, exchange });
         let worker = Arc::new(worker);
         let check = {
             let worker = worker.clone();
@@ -132,26 +133,28 @@ impl Node {
     }
 
     async fn start_witness(&self, role: Role) -> Result<Option<Arc<Witness>>> {
-        if role != self.roster.witness_role() || self.number >= Witnesses::COUNT {
+        if role != self.roster.witness_role() || self.name.number >= Witnesses::COUNT {
             return Ok(None);
         }
         let witness = Witness::open(
-            &self.data.join("witness"),
-            self.number,
+            &self.data.join(WITNESS_FOLDER),
+            self.name.number,
             self.witnesses(),
             self.etcd(),
             Arc::new(SystemClock),
         );
         let witness = witness.context("cannot open the witness's ledger")?;
         tokio::spawn(witness.clone().run(listen(self.address.second()).await?, self.roster.id()));
-        Ok(Some(witness))
+        Ok(Some(self.witness.get_or_init(|| witness).clone()))
     }
 
     async fn report<F>(&self, check: impl Fn() -> F + Send + Sync + 'static) -> Result<()>
     where
         F: Future<Output = CaughtUp> + Send + 'static,
     {
-        health::serve(listen(self.address.health()).await?, self.roster.id(), check).await;
+        let witness = self.witness.get().cloned();
+        let layout = move || witness.as_ref()?.layout();
+        health::serve(listen(self.address.health()).await?, &self.roster, self.name, check, layout).await;
         Ok(())
     }
 
@@ -168,7 +171,8 @@ impl Node {
             Some(url) => Arc::new(Bucket::open(url, &self.roster.name).await.map_err(explain)?),
             None => Arc::new(self.stores()),
         };
-        Ok(Log { blobs, ticks: Arc::new(Ticks::new(self.etcd(), self.witnesses())) })
+        let ticks = TicksWithLayout { ticks: Ticks::new(self.etcd(), self.witnesses()), layout: self.roster.layout() };
+        Ok(Log { blobs, ticks: Arc::new(ticks) })
     }
 
     fn stores(&self) -> Stores {

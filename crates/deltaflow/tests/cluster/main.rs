@@ -7,6 +7,7 @@ mod changes;
 mod counters;
 mod drivers;
 mod kafka;
+mod layout;
 mod load;
 mod rig;
 mod secure;

@@ -45,11 +45,17 @@ impl Cluster {
     }
 
     pub(crate) async fn run(&self, verb: &str, arguments: &[&str]) {
+        self.try_run(verb, arguments).await.unwrap_or_else(|said| panic!("{said}"));
+    }
+
+    /// Runs `deltaflow cluster VERB`. If that fails, gives all that it printed.
+    pub(crate) async fn try_run(&self, verb: &str, arguments: &[&str]) -> Result<(), String> {
         println!("cluster {verb} {}", arguments.join(" "));
         let mut command = deltaflow();
         command.args(["cluster", verb]).arg(self.folder.path()).args(arguments).envs(self.variables.clone());
         let output = timeout(PATIENCE, command.output()).await.expect("the command ends").unwrap();
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        if output.status.success() { Ok(()) } else { Err(said) }
     }
 
     pub(crate) async fn start(&self, node: &str) {
@@ -61,7 +67,11 @@ impl Cluster {
     }
 
     pub(crate) fn roster(&self) -> Roster {
-        Roster::read(&self.folder.path().join("cluster.toml")).unwrap()
+        Roster::read(&self.roster_file()).unwrap()
+    }
+
+    pub(crate) fn roster_file(&self) -> PathBuf {
+        self.folder.path().join("cluster.toml")
     }
 
     pub(crate) fn signal(&self, node: &str, signal: Signal) {
@@ -98,7 +108,7 @@ impl Cluster {
         fs::read_to_string(self.node(node).data.with_extension("log")).unwrap()
     }
 
-    fn node(&self, name: &str) -> ListedNode {
+    pub(crate) fn node(&self, name: &str) -> ListedNode {
         self.listing().node(name.parse().unwrap()).unwrap().clone()
     }
 }

@@ -28,7 +28,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::network::Network;
 use crate::status::NodeStatus;
-use crate::{Address, ListedNode, Listing, NodeName, Process, Role, Roster, Shape, Status, cores, health, machine};
+use crate::{
+    Address, ListedNode, Listing, NodeName, Process, Role, Roster, Shape, Status, cores, health, layout_on_disk,
+    machine,
+};
 
 const ROSTER_FILE: &str = "cluster.toml";
 const GATEWAYS_HOST: &str = "127.0.0.1";
@@ -97,6 +100,18 @@ impl LocalCluster {
         let is_as_asked = shape.tls()?.is_none_or(|asked| Some(asked) == cluster.roster.security.tls);
         ensure!(is_as_asked, "{place} holds a cluster that was made without TLS, or with another folder for it");
         Ok(cluster)
+    }
+
+    /// Fails if the roster's file has been edited so that it no longer has the layout that the cluster's log states.
+    pub async fn check_layout(&self) -> Result<()> {
+        let nodes = self.listing()?.nodes;
+        let mut recorded = nodes.iter().find_map(|node| layout_on_disk(&self.folder.join(node.name.to_string())));
+        if recorded.is_none() && !nodes.is_empty() {
+            self.certify()?;
+            recorded = health::ask_for_layout(&self.roster).await;
+        }
+        let outcome = recorded.map_or(Ok(()), |recorded| self.roster.check_layout(&recorded));
+        outcome.with_context(|| format!("cannot use {}", self.folder.join(ROSTER_FILE).display()))
     }
 
     /// Of the nodes on this machine.

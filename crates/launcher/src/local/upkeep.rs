@@ -9,24 +9,35 @@ use itertools::Itertools;
 use super::{LocalCluster, write_roster};
 use crate::{NodeName, Resize, Role};
 
+/// Enough for a few unrelated failures, while a worker that exits at every start is still reported within seconds.
+const MAX_RESTARTS_DURING_RESIZE: usize = 5;
+
 impl LocalCluster {
     /// Rewrites the roster, which the workers act on by themselves, and starts or stops this machine's share of the
     /// difference. The drained workers' folders hold nothing that is still needed, but are left alone.
     pub async fn resize(&mut self, resize: &Resize) -> Result<()> {
+        self.check_layout().await?;
         self.roster = resize.roster(&self.roster, |node| self.network.as_ref().map(|network| network.host(node)))?;
         self.roster.check_exposure()?;
         write_roster(&self.folder, &self.roster)?;
         let (here, staying) = (self.names(), self.roster.workers.len() - self.roster.draining.unwrap_or(0));
         let workers = |numbers: std::ops::Range<usize>| numbers.map(|number| NodeName { role: Role::Worker, number });
         let draining = Vec::from_iter(workers(staying..self.roster.workers.len()).filter(|name| here.contains(name)));
-        self.start(&Vec::from_iter(workers(0..staying).filter(|name| here.contains(name))), None)?;
 
-        let mut listing = self.listing()?;
-        let running = draining.iter().copied().filter(|&name| listing.is_alive(name));
-        self.wait_for(&Vec::from_iter(workers(0..staying).chain(running))).await?;
+        // The workers that stay say when every cell has the new shape, so a draining one may hang or die meanwhile.
+        // One that stays and dies is started again, as it would be if the operator repeated the command.
+        let staying_here = Vec::from_iter(workers(0..staying).filter(|name| here.contains(name)));
+        let mut restarts = 0..MAX_RESTARTS_DURING_RESIZE;
+        loop {
+            self.start(&staying_here, None)?;
+            match self.wait_for(&Vec::from_iter(workers(0..staying))).await {
+                Err(error) if restarts.next().is_some() => eprintln!("{error:#}\nstarting it again"),
+                outcome => break outcome?,
+            }
+        }
 
         let _lock = self.lock()?;
-        listing = self.listing()?;
+        let mut listing = self.listing()?;
         let drained = Vec::from_iter(listing.nodes.extract_if(.., |node| draining.contains(&node.name)));
         join_all(drained.iter().map(|node| node.process.kill())).await;
         if let Some(network) = &self.network {
@@ -40,6 +51,7 @@ impl LocalCluster {
 
     /// Stops and starts each of this machine's nodes: a worker of every squad at once, and the others one by one.
     pub async fn restart(&self, mut on_wave: impl FnMut(&[NodeName])) -> Result<()> {
+        self.check_layout().await?;
         self.certify()?;
         let names = self.names();
         self.wait_for(&Vec::from_iter(self.roster.nodes().map(|(name, _)| name))).await?;

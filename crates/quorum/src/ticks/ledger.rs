@@ -27,6 +27,10 @@ impl Ledger {
         self.first + self.ticks.len() as TickIndex
     }
 
+    pub(super) fn last(&self) -> Option<&Bytes> {
+        self.ticks.back()
+    }
+
     /// Nothing, unless the tick at `from` is held.
     pub(super) fn starting_at(&self, from: TickIndex) -> impl Iterator<Item = &Bytes> {
         self.ticks.range(self.offset(from).unwrap_or(self.ticks.len())..)

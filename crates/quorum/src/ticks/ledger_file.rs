@@ -65,6 +65,11 @@ impl LedgerFile {
     }
 }
 
+/// The ledger in `folder`, if there is one that can be read. This changes nothing, so its witness may be running.
+pub(super) fn peek(folder: &Path) -> Option<Ledger> {
+    replay(&fs::read(folder.join(FILE_NAME)).ok()?).ok()
+}
+
 pub(crate) fn replay(mut bytes: &[u8]) -> Result<Ledger, FormatError> {
     let mut ledger = Ledger::default();
     while let Some((length, rest)) = bytes.split_first_chunk()

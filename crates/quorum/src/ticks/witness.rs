@@ -18,10 +18,10 @@ use tokio::time::{sleep, timeout};
 
 use super::Witnesses;
 use super::ledger::{Entry, Ledger};
-use super::ledger_file::LedgerFile;
+use super::ledger_file::{self, LedgerFile};
 use super::protocol::{Request, Statement, WitnessProtocol};
 use crate::etcd::Etcd;
-use crate::unavailable;
+use crate::{Layout, unavailable};
 
 const MOST_TICKS_PER_READ: usize = 1024;
 /// If one witness dies just as another has missed an offer, readers wait this long.
@@ -55,6 +55,16 @@ impl Witness {
         let (file, ledger) = (Arc::new(Mutex::new(file)), watch::Sender::new(ledger));
         let (has_caught_up, audited) = (watch::Sender::new(false), AtomicU64::new(0));
         Ok(Arc::new(Self { number, witnesses, etcd, clock, ledger, file, has_caught_up, audited }))
+    }
+
+    /// The layout that this witness's latest tick states, if it holds any tick.
+    pub fn layout(&self) -> Option<Layout> {
+        Layout::of_tick(self.ledger.borrow().last()?)
+    }
+
+    /// The layout that the latest tick in a witness's `folder` states, whether or not that witness is running.
+    pub fn layout_in(folder: &Path) -> Option<Layout> {
+        Layout::of_tick(ledger_file::peek(folder)?.last()?)
     }
 
     /// Serves and keeps up with its peers, until dropped.
