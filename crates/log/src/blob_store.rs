@@ -63,7 +63,17 @@ impl BlobName {
 
     /// The number that the log puts first in a stem, by which it can tell garbage without reading it.
     pub(crate) fn number(&self) -> Option<u64> {
-        self.0.rsplit('/').next()?.split(['-', '.']).next()?.parse().ok()
+        self.number_at(0)
+    }
+
+    /// For a blob of a fold, the epoch of the lease that it was written under.
+    pub(crate) fn epoch(&self) -> Option<u64> {
+        self.number_at(1)
+    }
+
+    fn number_at(&self, place: usize) -> Option<u64> {
+        let stem = self.0.rsplit('/').next()?.split('.').next()?;
+        stem.split('-').nth(place)?.parse().ok()
     }
 
     /// Whether these are the bytes that were named.

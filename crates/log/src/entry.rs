@@ -9,6 +9,7 @@ use deltaflow_model::CommitTime;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
+use crate::archive::FoldLease;
 use crate::{BlobName, Bookmark, TickIndex};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub(crate) struct Entry {
     pub throttled: bool,
     /// Repeated in every tick, so that the last one alone tells where to start reading.
     pub archive: Archive,
+    /// Who may publish the next fold.
+    pub fold_lease: FoldLease,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,12 +74,22 @@ pub(crate) struct Archive {
 }
 
 impl Entry {
-    pub(crate) const FORMAT: Format = Format::new("tick", 2);
+    pub(crate) const FORMAT: Format = Format::new("tick", 3);
 
     /// The tick that begins a restored log, and does nothing but publish what that starts with.
     pub(crate) fn first(time: CommitTime, archive: Archive) -> Self {
         let (admitted, bookmarks, change) = Default::default();
-        Self { index: 0, time, author: 0, admitted, bookmarks, change, throttled: false, archive }
+        Self {
+            index: 0,
+            time,
+            author: 0,
+            admitted,
+            bookmarks,
+            change,
+            throttled: false,
+            archive,
+            fold_lease: FoldLease::default(),
+        }
     }
 
     /// Every segment that it admits, in the order that they apply.

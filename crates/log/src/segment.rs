@@ -18,7 +18,7 @@ use crate::sequencer::traffic::{Claim, Guard};
 use crate::share::{Accepted, Share};
 use crate::{BlobName, Bookmark};
 
-const FORMAT: Format = Format::new("segment", 6);
+const FORMAT: Format = Format::new("segment", 7);
 pub(crate) const FOLDER: &str = "segments";
 pub(crate) const ROWS_EXTENSION: &str = "rows";
 
@@ -52,8 +52,9 @@ pub(crate) enum Cargo {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct BatchHeader {
-    /// How many rows were accepted. A batch with none is here only to learn whether it is a duplicate.
-    pub rows: usize,
+    /// The [weight](deltaflow_model::weight) of the rows that were accepted. A batch with none is here only to learn
+    /// whether it is a duplicate.
+    pub weight: usize,
     pub origin: Option<Origin>,
     pub bookmark: Option<Arc<Bookmark>>,
 }
@@ -152,9 +153,9 @@ impl Header {
         matches!(self.cargo, Cargo::Batches { backlog: true, .. })
     }
 
-    /// How many rows the batches have that were not passed over.
-    pub(crate) fn applied_rows(&self, admission: &Admission) -> usize {
+    /// The weight of the batches that were not passed over.
+    pub(crate) fn applied_weight(&self, admission: &Admission) -> usize {
         let batches = (0..).zip(self.batches());
-        batches.filter(|&(place, _)| admission.passed_over(place).is_none()).map(|(_, batch)| batch.rows).sum()
+        batches.filter(|&(place, _)| admission.passed_over(place).is_none()).map(|(_, batch)| batch.weight).sum()
     }
 }

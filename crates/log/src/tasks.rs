@@ -1,8 +1,10 @@
 //! What the shells need from the runtime.
 
 use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+use std::time::Duration;
 
-use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Ends when dropped.
@@ -10,6 +12,25 @@ pub(crate) type Task<T = ()> = AbortOnDropHandle<T>;
 
 pub(crate) fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Task<T> {
     AbortOnDropHandle::new(tokio::spawn(future))
+}
+
+/// Runs a task, and those that it spawns, on a thread apart from those that serve ticks. Sending a blob means copying it
+/// and computing its checksum, once for each store, and a tick that waited behind that would be overdue.
+///
+/// A single-threaded runtime is a test's, which keeps the task so that a simulation replays exactly.
+pub(crate) fn spawn_apart(future: impl Future<Output = ()> + Send + 'static) -> Task {
+    /// Threads for blocking work take jobs in turn, so with a long wait all those that one burst started would stay.
+    const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(250);
+    // It is never shut down, since a connection that the task opened may have come to be shared with other tasks.
+    static APART: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("fold").thread_keep_alive(SPARE_THREAD_LINGERS).enable_all();
+        builder.build().expect("the system lets a process start one more thread")
+    });
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return spawn(future);
+    }
+    AbortOnDropHandle::new(APART.spawn(future))
 }
 
 /// Runs work that computes or blocks for long, away from the threads that serve sockets.

@@ -147,11 +147,6 @@ impl Chunk {
         columns.into_iter().for_each(|index| self.columns[index].make_mut().overwrite(positions, source.column(index)));
     }
 
-    /// Cuts the chunk into pieces of at most `rows` rows.
-    pub fn pieces(&self, rows: usize) -> impl Iterator<Item = Self> {
-        (0..self.len()).step_by(rows).map(move |start| self.slice(start..self.len().min(start + rows)))
-    }
-
     /// A hash of each row's values in `columns`, the same on every machine and in every version.
     pub fn hashes(&self, columns: impl IntoIterator<Item = usize>) -> Vec<u64> {
         let mut hashes = vec![0; self.len()];

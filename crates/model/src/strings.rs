@@ -32,6 +32,9 @@ const MOST_WASTE: usize = 4;
 const BLOCK: usize = 96;
 
 impl Strings {
+    /// What each string takes, besides the room in the heap that a long one has.
+    pub(crate) const VIEW_BYTES: usize = size_of::<View>();
+
     pub fn with_capacity(strings: usize) -> Self {
         Self { views: Vec::with_capacity(strings), heap: Heap::default() }
     }
@@ -177,6 +180,16 @@ impl Strings {
 
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.views) + self.heap.len()
+    }
+
+    /// Whether any string may be too long for its view.
+    pub(crate) fn may_be_long(&self) -> bool {
+        !self.heap.is_empty()
+    }
+
+    /// The length of each string that is too long for its view, and zero for each of the others.
+    pub(crate) fn long_lengths(&self) -> impl Iterator<Item = usize> {
+        self.views.iter().map(|view| if view[INLINE] == IN_HEAP { place(view).len() } else { 0 })
     }
 
     /// Makes good the views from `start` on, which point into `source`.

@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{MANIFEST_EXTENSION, Manifest, SNAPSHOTS, TABLES};
+use super::{FoldLease, MANIFEST_EXTENSION, Manifest, SNAPSHOTS, TABLES};
 use crate::entry::Entry;
 use crate::log::{patiently, unreadable};
 use crate::{BlobName, BlobStore, Clock, Log, Position, TickIndex};
@@ -105,7 +105,8 @@ impl Log {
 
     async fn publishable(&self, mut manifest: Manifest) -> Result<Manifest> {
         let bytes = manifest.encode();
-        let put = || self.put_snapshot(manifest.generation, MANIFEST_EXTENSION, bytes.clone());
+        let put =
+            || self.put_snapshot(manifest.generation, FoldLease::default().epoch, MANIFEST_EXTENSION, bytes.clone());
         manifest.name = Some(patiently(put).await?);
         Ok(manifest)
     }

@@ -6,13 +6,15 @@ use deltaflow_model::{Chunk, Op, Result, Table, TableId};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
+use super::FoldLease;
 use super::manifest::Mark;
 use super::shelf::Shelf;
 use crate::segment::Write;
 use crate::{BlobName, Log, Position, TickIndex};
 
 const FILES_AT_ONCE: usize = 3;
-const ROWS_A_BATCH: usize = 100_000;
+/// The greatest weight of a batch: 100,000 narrow rows, or 25 MB of wide ones.
+const BATCH_WEIGHT: usize = 100_000;
 
 /// Every table's content at a position. Keep it with [`Progress::keep_from`](crate::Progress::keep_from) while reading.
 pub struct Base {
@@ -45,7 +47,7 @@ impl Log {
             let files = manifest.tables.get(&table.id).into_iter().flat_map(|files| files.blobs());
             blobs.extend(files.map(|blob| (table.clone(), blob.clone())));
         }
-        let shelf = Shelf::new(self.clone(), &manifest);
+        let shelf = Shelf::new(self.clone(), &manifest, FoldLease::default().epoch);
         let read = move |(table, blob): (Arc<Table>, BlobName)| {
             let shelf = shelf.clone();
             async move { Ok(stream::iter(as_writes(&table, &shelf.read(&table, &blob).await?)).map(Ok)) as Result<_> }
@@ -63,12 +65,13 @@ impl Base {
 }
 
 fn as_writes(table: &Table, changes: &Chunk) -> Vec<Write> {
-    let runs = changes.diffs().chunk_by(|left, right| left == right).flat_map(|run| run.chunks(ROWS_A_BATCH));
-    let mut end = 0;
-    let write = |run: &[i64]| {
-        end += run.len();
+    let mut writes = Vec::new();
+    let mut start = 0;
+    for run in changes.diffs().chunk_by(|left, right| left == right) {
         let op = if run[0] > 0 { Op::Upsert } else { Op::Delete };
-        (table.id, op, changes.slice(end - run.len()..end).with_diffs(vec![1; run.len()]))
-    };
-    runs.map(write).collect()
+        let rows = changes.slice(start..start + run.len()).with_diffs(vec![1; run.len()]);
+        writes.extend(rows.pieces(BATCH_WEIGHT).map(|rows| (table.id, op, rows)));
+        start += run.len();
+    }
+    writes
 }

@@ -43,7 +43,12 @@ struct Draft {
 
 impl Log {
     /// The layers of the fold that follows `parent`. The ledger is lent to another thread meanwhile.
-    pub(super) async fn save_memory(&self, parent: &Manifest, ledger: Ledger) -> Result<(Vec<Layer>, Ledger)> {
+    pub(super) async fn save_memory(
+        &self,
+        parent: &Manifest,
+        epoch: u64,
+        ledger: Ledger,
+    ) -> Result<(Vec<Layer>, Ledger)> {
         let mut layers = parent.memory.clone();
         let (mut layers, drafts, ledger) = offload(move || {
             let drafts = revise(&mut layers, &ledger);
@@ -51,7 +56,7 @@ impl Log {
         })
         .await;
         for Draft { bytes, end, receipts } in drafts {
-            let blob = self.put_snapshot(parent.generation + 1, "receipts", bytes).await?;
+            let blob = self.put_snapshot(parent.generation + 1, epoch, "receipts", bytes).await?;
             layers.push(Layer { blob, end, receipts });
         }
         layers.sort_by_key(|layer| layer.end);

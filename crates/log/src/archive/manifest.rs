@@ -19,7 +19,7 @@ use crate::sequencer::Ledger;
 use crate::tasks::offload;
 use crate::{BlobName, Log, Position, TickIndex};
 
-const FORMAT: Format = Format::new("manifest", 8);
+const FORMAT: Format = Format::new("manifest", 9);
 
 /// A base is at least this old, so that a cell that starts from it can rebuild its views' last minute of changes.
 const BASE_AGE: Duration = Duration::from_secs(60);

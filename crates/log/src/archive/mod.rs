@@ -1,8 +1,8 @@
 //! Keeps the log bounded: folds its rows into Parquet, saves its receipts, and deletes what that makes needless.
 //!
 //! Invariant: a fold only writes new blobs, and counts for nothing until a tick names its [`Manifest`]. A tick does so
-//! only if the fold was built on the manifest before. So a kill at any instant leaves mere garbage, and of two
-//! archivists that both think they are in charge, one just wastes its effort.
+//! only if the fold was built on the manifest before, under the present [`FoldLease`]. So a kill at any instant leaves
+//! mere garbage, and of two archivists that both think they are in charge, one just wastes its effort.
 //!
 //! See `journal/folding-into-parquet.md`.
 
@@ -10,11 +10,13 @@ mod backup;
 mod base;
 mod duckdb;
 mod layers;
+mod lease;
 mod manifest;
 mod net;
 mod parquet;
 mod periods;
 mod shelf;
+mod size;
 mod sweep;
 mod table_files;
 mod tables;
@@ -28,26 +30,41 @@ use tokio::sync::{mpsc, watch};
 
 pub use self::backup::Inventory;
 pub use self::base::Base;
+pub(crate) use self::lease::{Candidate, FoldLease};
 pub(crate) use self::manifest::Manifest;
 use self::tables::Tables;
 use crate::entry::Archive;
 use crate::sequencer::Ledger;
-use crate::tasks::{Task, spawn};
+use crate::tasks::{Task, spawn_apart};
 use crate::{BlobName, Log, Position, TickIndex};
 
 pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const MANIFEST_EXTENSION: &str = "manifest";
-const TABLES: &str = "tables";
+pub(crate) const TABLES: &str = "tables";
 
 /// In running time. It is also about as much of the log as a starting sequencer or gateway has to read.
 const FOLD_EVERY: Duration = Duration::from_secs(10);
-const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 /// Follows the log like any other reader, so nothing waits for it. Stops when dropped.
 pub(crate) struct Archivist {
     outlook: watch::Sender<Outlook>,
-    offers: mpsc::Receiver<Archive>,
+    epoch: u64,
+    offers: mpsc::Receiver<Offer>,
     _task: Task,
+}
+
+/// What a tick says that gives a sequencer the lease.
+#[derive(Clone, Copy)]
+pub(crate) struct Grant {
+    pub epoch: u64,
+    /// Of the last fold that had been published by then. Every later one is of this epoch or a higher one.
+    pub generation: u64,
+}
+
+/// A finished fold, and the epoch of the lease that it was written under.
+pub(crate) struct Offer {
+    pub epoch: u64,
+    pub archive: Archive,
 }
 
 /// What the sequencer knows of the present, which the archivist may be far behind.
@@ -59,30 +76,33 @@ pub(crate) struct Outlook {
 }
 
 impl Archivist {
-    pub(crate) fn start(log: Log, outlook: Outlook) -> Self {
+    /// Folds until something fails. The next attempt takes a new lease, and so can delete whatever this one left behind.
+    pub(crate) fn start(log: Log, grant: Grant, outlook: Outlook) -> Self {
         let (outlook, latest) = watch::channel(outlook);
         let (offer, offers) = mpsc::channel(1);
-        let folding = Folding { log, outlook: latest, offer };
-        let task = spawn(async move {
-            loop {
-                if let Err(error) = folding.run().await {
-                    match error.code {
-                        Code::Unavailable | Code::HistoryGone => tracing::info!("folding will be tried again: {error}"),
-                        _ => tracing::error!("cannot fold the log, so it will grow: {error}"),
-                    }
-                    tokio::time::sleep(RETRY_AFTER).await;
+        let folding = Folding { log, outlook: latest, grant, offer };
+        let task = spawn_apart(async move {
+            if let Err(error) = folding.run().await {
+                match error.code {
+                    Code::Unavailable | Code::HistoryGone => tracing::info!("folding will be tried again: {error}"),
+                    _ => tracing::error!("cannot fold the log, so it will grow: {error}"),
                 }
             }
         });
-        Self { outlook, offers, _task: task }
+        Self { outlook, epoch: grant.epoch, offers, _task: task }
+    }
+
+    /// The epoch of the lease that it works under.
+    pub(crate) fn epoch(&self) -> u64 {
+        self.epoch
     }
 
     pub(crate) fn update(&self, outlook: Outlook) {
         self.outlook.send_replace(outlook);
     }
 
-    /// The next finished fold, for a tick to publish. Cancel safe.
-    pub(crate) async fn offer(&mut self) -> Option<Archive> {
+    /// The next finished fold, for a tick to publish, or `None` once it has stopped. Cancel safe.
+    pub(crate) async fn offer(&mut self) -> Option<Offer> {
         self.offers.recv().await
     }
 }
@@ -90,14 +110,17 @@ impl Archivist {
 struct Folding {
     log: Log,
     outlook: watch::Receiver<Outlook>,
-    offer: mpsc::Sender<Archive>,
+    grant: Grant,
+    offer: mpsc::Sender<Offer>,
 }
 
 impl Folding {
     async fn run(&self) -> Result<()> {
         let (published, ledger) = self.log.last_fold().await?;
-        sweep::sweep(&self.log, &published).await;
-        let mut tables = Tables::new(self.log.clone(), &published, self.outlook.borrow().head.clone());
+        assert!(published.generation >= self.grant.generation, "the last fold is no older than a tick that was read");
+        sweep::sweep(&self.log, &published, self.grant.epoch).await;
+        let mut tables =
+            Tables::new(self.log.clone(), &published, self.grant.epoch, self.outlook.borrow().head.clone());
         let outcome = self.build_on(published, ledger, &mut tables).await;
         tables.abandon().await;
         outcome
@@ -114,7 +137,7 @@ impl Folding {
             if tick.entry.archive.generation > published.generation {
                 let Some(ours) = offered.take().filter(|ours| ours.name == tick.entry.archive.manifest) else { break };
                 published = ours;
-                sweep::sweep(&self.log, &published).await;
+                sweep::sweep(&self.log, &published, self.grant.epoch).await;
             }
             let is_due = ledger.position.running >= published.position.running + FOLD_EVERY;
             if is_due && offered.is_none() && tables.can_finish(&ledger.position) {
@@ -125,7 +148,7 @@ impl Folding {
                     self.outlook.borrow().head.time.since(ledger.position.time)
                 );
                 tables.next_generation();
-                self.offer.send(manifest.archive()).await.ok();
+                self.offer.send(Offer { epoch: self.grant.epoch, archive: manifest.archive() }).await.ok();
                 offered = Some(manifest);
             }
         }
@@ -135,9 +158,9 @@ impl Folding {
     /// Saves the tables and the ledger.
     async fn fold(&self, parent: &Manifest, tables: &mut Tables, ledger: Ledger) -> Result<(Manifest, Ledger)> {
         let generation = parent.generation + 1;
-        let save = |extension, bytes| self.log.put_snapshot(generation, extension, bytes);
+        let save = |extension, bytes| self.log.put_snapshot(generation, self.grant.epoch, extension, bytes);
         let files = tables.finish(&ledger.position).await?;
-        let (memory, ledger) = self.log.save_memory(parent, ledger).await?;
+        let (memory, ledger) = self.log.save_memory(parent, self.grant.epoch, ledger).await?;
         let script = save("sql", duckdb::script(&files, &ledger.position).into()).await?;
 
         let pinned_from = self.outlook.borrow().pinned_from;
@@ -148,7 +171,7 @@ impl Folding {
 }
 
 impl Log {
-    async fn put_snapshot(&self, generation: u64, extension: &str, bytes: Bytes) -> Result<BlobName> {
-        self.put(BlobName::new(&format!("{SNAPSHOTS}/{generation:010}"), extension, &bytes), bytes).await
+    async fn put_snapshot(&self, generation: u64, epoch: u64, extension: &str, bytes: Bytes) -> Result<BlobName> {
+        self.put(BlobName::new(&format!("{SNAPSHOTS}/{generation:010}-{epoch}"), extension, &bytes), bytes).await
     }
 }

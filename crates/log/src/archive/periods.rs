@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use deltaflow_model::{Chunk, CommitTime, EventTime, Table};
 
+use super::size::RowSizes;
+
 /// A table's retention is cut into this many periods, and no file holds rows from two.
 const PERIODS: u32 = 16;
 const SHORTEST_PERIOD: Duration = Duration::from_secs(5);
-const FILE_ROWS: usize = 1 << 20;
 
 /// Without a retention there is one period, which never ends.
 #[derive(Clone, Copy)]
@@ -51,6 +52,11 @@ impl Periods {
                 }
             }
         }
-        periods.values().flat_map(|period| period.chunks(FILE_ROWS)).map(<[u32]>::to_vec).collect()
+        let sizes = RowSizes::of(rows);
+        let mut files = Vec::new();
+        for period in periods.values() {
+            files.extend(sizes.files(period.iter().copied()).into_iter().map(|file| period[file].to_vec()));
+        }
+        files
     }
 }

@@ -8,7 +8,7 @@ use deltaflow_wire::Format;
 
 use super::{Manifest, TABLES, parquet};
 use crate::log::{damaged, unreadable};
-use crate::tasks::{offload, unique_id};
+use crate::tasks::offload;
 use crate::{BlobName, Log, TickIndex};
 
 const CHANGES_FORMAT: Format = Format::new("table changes", 2);
@@ -21,17 +21,17 @@ pub(super) struct Shelf {
     /// The tick after the manifest whose files we started with.
     needed_by: TickIndex,
     generation: u64,
-    /// Keeps our blobs apart from those of a rival, who may write the very same bytes.
-    author: u64,
+    /// Of the lease that we write under. It keeps our blobs apart from those of a rival, who may write the same bytes.
+    epoch: u64,
     /// For this generation, which has not been offered yet.
     written: Arc<Mutex<Vec<BlobName>>>,
 }
 
 impl Shelf {
-    /// Reads this manifest's files, and writes those of the next.
-    pub(super) fn new(log: Log, manifest: &Manifest) -> Self {
+    /// Reads this manifest's files, and writes those of the next under the lease of this `epoch`.
+    pub(super) fn new(log: Log, manifest: &Manifest, epoch: u64) -> Self {
         let (needed_by, generation) = (manifest.position.next, manifest.generation + 1);
-        Self { log, needed_by, generation, author: unique_id(), written: Arc::default() }
+        Self { log, needed_by, generation, epoch, written: Arc::default() }
     }
 
     pub(super) fn generation(&self) -> u64 {
@@ -43,7 +43,17 @@ impl Shelf {
         self.written = Arc::default();
     }
 
-    /// No sweep takes these until another fold has been published, and that may need the room.
+    /// Deletes a blob that another has replaced, if it was never offered. A fold that has much to catch up on may rewrite
+    /// a table many times, and must not need room for every version. Any other blob is left for the sweep.
+    pub(super) async fn discard(&self, blob: &BlobName) {
+        if self.written().contains(blob)
+            && let Err(error) = self.log.blobs.delete(std::slice::from_ref(blob)).await
+        {
+            tracing::debug!("a file that was replaced is left for the sweep: {error}");
+        }
+    }
+
+    /// No sweep takes these until a tick has a new lease, and on a full disk that tick may need the room.
     pub(super) async fn abandon(self) {
         let written = std::mem::take(&mut *self.written());
         if let Err(error) = self.log.blobs.delete(&written).await {
@@ -78,8 +88,8 @@ impl Shelf {
 
     async fn put(&self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
         let name = {
-            let (Self { generation, author, .. }, mut written) = (self, self.written());
-            let path = format!("{TABLES}/{}/{generation:010}-{author:016x}-{}", table.id.0, written.len());
+            let (Self { generation, epoch, .. }, mut written) = (self, self.written());
+            let path = format!("{TABLES}/{}/{generation:010}-{epoch}-{}", table.id.0, written.len());
             let name = BlobName::new(&path, extension, &bytes);
             written.push(name.clone());
             name

@@ -7,6 +7,8 @@
 //!   that no tick can admit any more.
 //! - Any other blob's is the generation that wrote it. If that has been published and the blob is not needed, no later
 //!   fold can come to need it, since each builds on the one before.
+//! - Such a blob's second number is the epoch of the lease that it was written under. Once a tick has a higher epoch, no
+//!   later tick publishes a fold of that one. So if a manifest from that tick or later does not need it, none ever will.
 
 use std::collections::BTreeSet;
 
@@ -15,16 +17,20 @@ use deltaflow_model::Result;
 use super::{Manifest, SNAPSHOTS, TABLES};
 use crate::{BlobName, Log, segment};
 
-/// Whatever is missed is found by the next sweep.
-pub(super) async fn sweep(log: &Log, published: &Manifest) {
+/// `published` must be no older than the last fold as of some tick whose lease has this `epoch`. Whatever is missed is
+/// found by the next sweep.
+pub(super) async fn sweep(log: &Log, published: &Manifest, epoch: u64) {
     let oldest = published.oldest();
     let needed: BTreeSet<&BlobName> = published.needed_blobs().collect();
-    let is_superseded = |blob: &BlobName, generation| generation <= published.generation && !needed.contains(blob);
+    let is_superseded = |generation| generation <= published.generation;
+    let is_abandoned = |blob: &BlobName| blob.epoch().is_some_and(|written_under| written_under < epoch);
+    let is_garbage =
+        |blob: &BlobName, generation| (is_superseded(generation) || is_abandoned(blob)) && !needed.contains(blob);
     let outcomes = [
         if oldest.next > 0 { log.ticks.trim(oldest.next).await } else { Ok(()) },
         delete(log, segment::FOLDER, |_, admit_by| admit_by <= oldest.time.0).await,
-        delete(log, TABLES, is_superseded).await,
-        delete(log, SNAPSHOTS, is_superseded).await,
+        delete(log, TABLES, is_garbage).await,
+        delete(log, SNAPSHOTS, is_garbage).await,
     ];
     for error in outcomes.into_iter().filter_map(Result::err) {
         tracing::warn!("cannot delete what the log no longer needs: {error}");

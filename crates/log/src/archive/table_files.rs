@@ -16,16 +16,21 @@ use serde::{Deserialize, Serialize};
 use super::net::{KeySpan, Net};
 use super::periods::Periods;
 use super::shelf::Shelf;
+use super::size::{FILE_BYTES, LEAST_ROW_BYTES, RowSizes, estimate};
 use crate::BlobName;
 use crate::tasks::offload;
 
-/// Files with fewer rows are merged, once there are enough of them in a period.
-const SMALL_FILE_ROWS: usize = 100_000;
+/// Smaller files are merged, once there are enough of them in a period. It is the size of 100,000 narrow rows. Like every
+/// size here, it is an [`estimate`].
+const SMALL_FILE_BYTES: usize = 100_000 * LEAST_ROW_BYTES;
 const SMALL_FILES_MERGED: usize = 8;
-/// Changes are set aside if they would have more than this many rows rewritten for each of theirs,
+const _: () = assert!(SMALL_FILES_MERGED * SMALL_FILE_BYTES <= FILE_BYTES, "small files merge into one");
+/// Changes are set aside if they would have more than this many bytes rewritten for each of theirs,
 const REWRITES_A_CHANGE: usize = 4;
-/// but no more of them than fit in memory, and for no more than ten minutes' worth of folds.
+/// but no more of them than fit in memory, and for no more than ten minutes' worth of folds. The limit in bytes is about
+/// what two million narrow rows take in memory.
 const MAX_DEFERRED_ROWS: usize = 2_000_000;
+const MAX_DEFERRED_BYTES: usize = 128 << 20;
 const MAX_DEFERRED_GENERATIONS: u64 = 60;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,6 +44,7 @@ pub(super) struct TableFiles {
 struct RowFile {
     blob: BlobName,
     rows: usize,
+    bytes: usize,
     keys: KeySpan,
     /// The latest event time in it. Without a retention, the end of time.
     newest: EventTime,
@@ -48,6 +54,7 @@ struct RowFile {
 struct ChangeFile {
     blob: BlobName,
     rows: usize,
+    bytes: usize,
     /// The keys of the earlier rows that it may remove.
     hits: KeySpan,
     generation: u64,
@@ -82,29 +89,37 @@ impl TableFiles {
             (KeySpan::hit_by(&table, &changes), changes)
         })
         .await;
-        let (rows, generation) = (changes.len(), clerk.shelf.generation());
+        let generation = clerk.shelf.generation();
         let all_hits = self.deferred.iter().fold(hits, |span, deferred| span.union(deferred.hits));
-        if self.is_time_to_apply(rows, all_hits, generation) {
+        if self.is_time_to_apply(&changes, all_hits, generation) {
             self.apply(changes, all_hits, &clerk).await?;
-        } else if rows > 0 {
-            let blob = clerk.shelf.write_changes(&clerk.table, changes).await?;
-            self.deferred.push(ChangeFile { blob, rows, hits, generation });
+        } else {
+            for file in RowSizes::of(&changes).files(changes.positions()) {
+                let changes = changes.slice(file);
+                let rows = changes.len();
+                let bytes = estimate(&changes);
+                let blob = clerk.shelf.write_changes(&clerk.table, changes).await?;
+                self.deferred.push(ChangeFile { blob, rows, bytes, hits, generation });
+            }
         }
         self.merge_small_files(&clerk).await.map(|()| self)
     }
 
-    fn is_time_to_apply(&self, new_rows: usize, hits: KeySpan, generation: u64) -> bool {
-        let changed = new_rows + self.deferred.iter().map(|changes| changes.rows).sum::<usize>();
-        let rewritten: usize = self.files.iter().filter(|file| file.keys.overlaps(hits)).map(|file| file.rows).sum();
+    fn is_time_to_apply(&self, latest: &Chunk, hits: KeySpan, generation: u64) -> bool {
+        let rows = latest.len() + self.deferred.iter().map(|changes| changes.rows).sum::<usize>();
+        let bytes = estimate(latest) + self.deferred.iter().map(|changes| changes.bytes).sum::<usize>();
+        let rewritten: usize = self.files.iter().filter(|file| file.keys.overlaps(hits)).map(|file| file.bytes).sum();
         let is_overdue =
             self.deferred.first().is_some_and(|first| first.generation + MAX_DEFERRED_GENERATIONS <= generation);
-        rewritten <= SMALL_FILE_ROWS + REWRITES_A_CHANGE * changed || changed >= MAX_DEFERRED_ROWS || is_overdue
+        let is_too_much = rows >= MAX_DEFERRED_ROWS || bytes >= MAX_DEFERRED_BYTES;
+        rewritten <= SMALL_FILE_BYTES + REWRITES_A_CHANGE * bytes || is_too_much || is_overdue
     }
 
     async fn apply(&mut self, latest: Chunk, hits: KeySpan, clerk: &Clerk) -> Result<()> {
         let mut changes = Vec::new();
         for deferred in std::mem::take(&mut self.deferred) {
             changes.push(clerk.read(&deferred.blob).await?);
+            clerk.shelf.discard(&deferred.blob).await;
         }
         changes.push(latest);
         let table = clerk.table.clone();
@@ -119,13 +134,16 @@ impl TableFiles {
 
     async fn merge_small_files(&mut self, clerk: &Clerk) -> Result<()> {
         let mut small: BTreeMap<Option<i64>, Vec<BlobName>> = BTreeMap::new();
-        for file in self.files.iter().filter(|file| file.rows < SMALL_FILE_ROWS) {
+        for file in self.files.iter().filter(|file| file.bytes < SMALL_FILE_BYTES) {
             small.entry(clerk.periods.of(file.newest)).or_default().push(file.blob.clone());
         }
         for group in small.values().flat_map(|blobs| blobs.chunks_exact(SMALL_FILES_MERGED)) {
             let parts = clerk.together(group.iter().map(|blob| clerk.read(blob)).collect()).await?;
             self.files.retain(|file| !group.contains(&file.blob));
             self.files.extend(clerk.write(offload(move || Chunk::concat(&parts)).await).await?);
+            for blob in group {
+                clerk.shelf.discard(blob).await;
+            }
         }
         Ok(())
     }
@@ -140,7 +158,11 @@ impl Clerk {
     async fn rewrite(&self, file: RowFile, net: Arc<Net>) -> Result<Vec<RowFile>> {
         let rows = self.read(&file.blob).await?;
         let survivors = offload(move || net.remove_from(&rows)).await;
-        if survivors.len() < file.rows { self.write(survivors).await } else { Ok(vec![file]) }
+        if survivors.len() == file.rows {
+            return Ok(vec![file]);
+        }
+        self.shelf.discard(&file.blob).await;
+        self.write(survivors).await
     }
 
     async fn write(&self, rows: Chunk) -> Result<Vec<RowFile>> {
@@ -151,12 +173,12 @@ impl Clerk {
 
     async fn write_one(&self, rows: Arc<Chunk>, positions: Vec<u32>) -> Result<RowFile> {
         let (table, periods, count) = (self.table.clone(), self.periods, positions.len());
-        let (keys, newest, rows) = offload(move || {
+        let (keys, newest, bytes, rows) = offload(move || {
             let rows = if count == rows.len() { Chunk::clone(&rows) } else { rows.gather(&positions) };
-            (KeySpan::of(&table, &rows), periods.newest(&rows), rows)
+            (KeySpan::of(&table, &rows), periods.newest(&rows), estimate(&rows), rows)
         })
         .await;
-        Ok(RowFile { blob: self.shelf.write_rows(&self.table, rows).await?, rows: count, keys, newest })
+        Ok(RowFile { blob: self.shelf.write_rows(&self.table, rows).await?, rows: count, bytes, keys, newest })
     }
 
     async fn together<T>(&self, jobs: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {

@@ -42,9 +42,9 @@ struct Held {
 }
 
 impl Tables {
-    pub(super) fn new(log: Log, published: &Manifest, horizon: Position) -> Self {
+    pub(super) fn new(log: Log, published: &Manifest, epoch: u64, horizon: Position) -> Self {
         Self {
-            shelf: Shelf::new(log, published),
+            shelf: Shelf::new(log, published, epoch),
             horizon,
             files: published.tables.clone(),
             writing: BTreeMap::new(),
@@ -66,7 +66,7 @@ impl Tables {
         let is_doomed = |id: TableId| id.0 < catalog.next_id() && catalog.table(id).is_none();
         for (id, op, rows) in batches.into_iter().filter(|&(id, ..)| !is_doomed(id)) {
             let held = self.held.entry(id).or_default();
-            held.bytes += rows.heap_bytes();
+            held.bytes += rows.value_bytes();
             held.changes.push(if op == Op::Delete { rows.negate() } else { rows });
         }
         if self.held.values().map(|held| held.bytes).sum::<usize>() > HELD_BYTES_A_HAND * self.hands

@@ -14,8 +14,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_model::Result;
 
-use super::{check_room, create_folder, failed, sync_folder, write_whole};
-use crate::archive::MANIFEST_EXTENSION;
+use super::{check_room, check_room_for_fold, create_folder, failed, sync_folder, write_whole};
+use crate::archive::{MANIFEST_EXTENSION, TABLES};
 use crate::tasks::offload;
 use crate::{BlobName, BlobStore};
 
@@ -100,6 +100,8 @@ impl Files {
         if name.holds_rows() {
             check_room(&self.root, 2 * bytes.len() as u64 + self.unfolded_bytes.load(Ordering::Relaxed))?;
             self.unfolded_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        } else if name.as_str().starts_with(TABLES) {
+            check_room_for_fold(&self.root, bytes.len() as u64)?;
         } else if name.extension() == MANIFEST_EXTENSION {
             self.unfolded_bytes.store(0, Ordering::Relaxed);
         }

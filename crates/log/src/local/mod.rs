@@ -73,9 +73,26 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
 
 /// Fails as a full disk would, if writing this much under `folder` would eat into the log's reserve.
 pub fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
+    check_room_leaving(folder, bytes, |reserve| reserve)
+}
+
+/// The same for a table's file. A fold may use the reserve, but a large file must leave half of it, since it takes a tick
+/// to begin the attempt that deletes the files of a failed one. A small file leaves less, so that dropping a table
+/// still frees a disk that something else has filled.
+fn check_room_for_fold(folder: &Path, bytes: u64) -> io::Result<()> {
+    const BYTES_LEFT_A_BYTE: u64 = 8;
+    check_room_leaving(folder, bytes, |reserve| (reserve / 2).min(BYTES_LEFT_A_BYTE * bytes))
+}
+
+/// `left` says how many bytes must stay free, given the size of the reserve.
+fn check_room_leaving(folder: &Path, bytes: u64, left: impl FnOnce(u64) -> u64) -> io::Result<()> {
     let disk = rustix::fs::statvfs(folder)?;
     let (size, free) = (disk.f_blocks.saturating_mul(disk.f_frsize), disk.f_bavail.saturating_mul(disk.f_frsize));
-    if free.saturating_sub(RESERVE_BYTES.min(size / 8)) < bytes { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    if free.saturating_sub(left(RESERVE_BYTES.min(size / 8))) < bytes {
+        Err(ErrorKind::StorageFull.into())
+    } else {
+        Ok(())
+    }
 }
 
 fn sync_folder(path: &Path) -> io::Result<()> {

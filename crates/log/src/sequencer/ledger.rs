@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::receipts::Receipts;
 use super::traffic::Traffic;
+use crate::archive::FoldLease;
 use crate::entry::{Archive, Entry, PassedOver, Stamp};
 use crate::segment::Header;
 use crate::{BlobName, Position};
@@ -18,6 +19,7 @@ const TIDY_EVERY_TICKS: u64 = 512;
 pub(crate) struct Ledger {
     pub position: Position,
     pub archive: Archive,
+    pub fold_lease: FoldLease,
     pub memory: Memory,
     pub traffic: Traffic,
 }
@@ -46,6 +48,7 @@ impl Ledger {
 
         self.position.advance(entry, headers.last().and_then(|header| header.change()).map(Arc::as_ref));
         self.archive.clone_from(&entry.archive);
+        self.fold_lease = entry.fold_lease;
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let is_applied = admission.passed_over(0) != Some(PassedOver::Outdated);
             let is_wrong = is_applied && header.guard().is_some_and(|guard| self.traffic.contradicts(guard));

@@ -25,8 +25,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 pub(crate) use self::ledger::Ledger;
 use self::proposer::Proposer;
 pub use self::proposer::TICK;
-use crate::archive::Archivist;
-use crate::entry::{Archive, Entry};
+use crate::archive::{Archivist, Offer};
+use crate::entry::Entry;
 use crate::link::Message;
 use crate::segment::Header;
 use crate::tasks::{Task, spawn, unique_id};
@@ -36,7 +36,7 @@ use crate::{Appended, Clock, Link, Log, TickIndex};
 const PREFETCH_TICKS: usize = 16;
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Gives stamps, or stands by to. While it leads, it also folds and trims the log. Stops when dropped.
+/// Gives stamps, or stands by to. While it holds the lease for that, it also folds and trims the log. Stops when dropped.
 pub struct Sequencer {
     log: Log,
     link: Link,
@@ -113,8 +113,14 @@ impl Shell {
                 biased;
                 outcome = &mut appending => check(outcome)?,
                 Some(entries) = entries.next() => {
+                    let was_leading = proposer.is_leading();
                     self.follow(&mut proposer, &entries.into_iter().collect::<Result<Vec<_>>>()?).await?;
                     appending = Fuse::terminated();
+                    match (was_leading, proposer.is_leading()) {
+                        (false, true) => tracing::info!("this sequencer now leads"),
+                        (true, false) => tracing::info!("another sequencer now leads"),
+                        _ => {}
+                    }
                     self.appoint(&mut archivist, &proposer);
                 }
                 () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
@@ -124,7 +130,13 @@ impl Shell {
                     }
                 }
                 Some(message) = self.messages.recv() => proposer.hear(message, Instant::now()),
-                Some(archive) = offer(&mut archivist) => proposer.offer(archive),
+                (epoch, offer) = next_offer(&mut archivist) => match offer {
+                    Some(offer) => proposer.offer(offer),
+                    None => {
+                        proposer.release_lease(epoch);
+                        archivist = None;
+                    }
+                },
             }
         }
     }
@@ -150,18 +162,16 @@ impl Shell {
         Ok(())
     }
 
-    /// Only the leader folds, since only it could publish the result.
+    /// Runs an archivist for as long as this sequencer holds one lease, whether or not it leads meanwhile.
     fn appoint(&self, archivist: &mut Option<Archivist>, proposer: &Proposer) {
-        if proposer.is_leading() {
-            let outlook = proposer.outlook(Instant::now());
-            if let Some(archivist) = archivist {
-                archivist.update(outlook);
-            } else {
-                tracing::info!("this sequencer now leads");
-                *archivist = Some(Archivist::start(self.log.clone(), outlook));
-            }
-        } else if archivist.take().is_some() {
-            tracing::info!("another sequencer now leads");
+        let Some(grant) = proposer.grant() else {
+            *archivist = None;
+            return;
+        };
+        let outlook = proposer.outlook(Instant::now());
+        match archivist {
+            Some(archivist) if archivist.epoch() == grant.epoch => archivist.update(outlook),
+            _ => *archivist = Some(Archivist::start(self.log.clone(), grant, outlook)),
         }
     }
 }
@@ -183,8 +193,12 @@ async fn recover(log: &Log) -> Result<Ledger> {
     Ok(ledger)
 }
 
-async fn offer(archivist: &mut Option<Archivist>) -> Option<Archive> {
-    archivist.as_mut()?.offer().await
+/// The archivist's epoch with its next fold, or with `None` once it has stopped. Waits for ever if there is no archivist.
+async fn next_offer(archivist: &mut Option<Archivist>) -> (u64, Option<Offer>) {
+    match archivist {
+        Some(archivist) => (archivist.epoch(), archivist.offer().await),
+        None => std::future::pending().await,
+    }
 }
 
 /// Whether an append won is learned by reading the log, so all that matters here is whether to go on.

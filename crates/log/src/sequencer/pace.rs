@@ -5,6 +5,9 @@
 //! live row ever queues behind more than one. Helpings grow for cells that digest them within a tick. In a
 //! bulk load a second one waits at the cells, which would otherwise stand idle for half of the time.
 //!
+//! Rows are measured by their [weight](deltaflow_model::weight), so a limit of 250,000 is that many narrow rows, or 64 MB
+//! of wide ones.
+//!
 //! See `journal/backlogs-are-paced-by-the-cells.md`.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,7 +25,7 @@ use crate::segment::Header;
 /// Input is held back while the fastest cell is this far behind, by any measure.
 const MAX_LAG: Duration = Duration::from_secs(2);
 const MAX_LAG_TICKS: u64 = 40;
-const MAX_LAG_ROWS: usize = 1_000_000;
+const MAX_LAG_WEIGHT: usize = 1_000_000;
 /// While it is further behind than this, the strain grows by a step for each tick beyond. While it is less far behind,
 /// the strain eases by half a step. See `journal/tick-length.md`.
 const EASY_LAG_TICKS: u64 = 2;
@@ -31,10 +34,10 @@ const STRAIN_STEP: Duration = Duration::from_millis(10);
 const PASSING_STRAIN: Duration = Duration::from_millis(100);
 const MAX_RESPITE: Duration = Duration::from_millis(150);
 /// What one tick may admit. The segment that crosses a limit still gets in.
-const LIVE_ROWS_A_TICK: usize = 250_000;
+const LIVE_WEIGHT_A_TICK: usize = 250_000;
 /// How many rows of backlogs may be undigested, to begin with and at the most.
-const LEAST_HELPING_ROWS: usize = 50_000;
-const MOST_HELPING_ROWS: usize = 400_000;
+const LEAST_HELPING_WEIGHT: usize = 50_000;
+const MOST_HELPING_WEIGHT: usize = 400_000;
 /// It is a bulk load while no more than one row in so many is live, and the cells are never further behind than this.
 const BULK_ROWS_TO_ONE_LIVE: usize = 5;
 const BULK_LAG_TICKS: u64 = 8;
@@ -50,9 +53,9 @@ pub(super) struct Pace {
     cells: BTreeMap<u64, (Report, Instant)>,
     /// The latest ticks, oldest first.
     loads: VecDeque<Load>,
-    helping_rows: usize,
+    helping_weight: usize,
     strain: Duration,
-    /// Every count of rows above is for each of them.
+    /// Every weight above is for each of them.
     squads: usize,
 }
 
@@ -60,15 +63,15 @@ struct Load {
     index: TickIndex,
     at: Instant,
     lag: u64,
-    rows: usize,
-    backlog_rows: usize,
+    weight: usize,
+    backlog_weight: usize,
 }
 
-/// The rows that the next tick may admit.
+/// The weight of the rows that the next tick may admit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Budget {
-    pub live_rows: usize,
-    pub backlog_rows: usize,
+    pub live_weight: usize,
+    pub backlog_weight: usize,
 }
 
 impl Pace {
@@ -77,7 +80,7 @@ impl Pace {
             started: now,
             cells: BTreeMap::new(),
             loads: VecDeque::new(),
-            helping_rows: LEAST_HELPING_ROWS,
+            helping_weight: LEAST_HELPING_WEIGHT,
             strain: Duration::ZERO,
             squads: 1,
         }
@@ -91,14 +94,15 @@ impl Pace {
     pub(super) fn record(&mut self, entry: &Entry, headers: &[Arc<Header>], now: Instant) {
         let index = entry.index;
         self.squads = self.cells.values().map(|(report, _)| report.squad + 1).max().unwrap_or(1);
-        self.helping_rows =
-            self.next_helping_rows(index, now).clamp(LEAST_HELPING_ROWS * self.squads, MOST_HELPING_ROWS * self.squads);
+        self.helping_weight = self
+            .next_helping_weight(index, now)
+            .clamp(LEAST_HELPING_WEIGHT * self.squads, MOST_HELPING_WEIGHT * self.squads);
         self.strain = self.next_strain(index, now).min(PASSING_STRAIN + MAX_RESPITE);
-        let mut load = Load { index, at: now, lag: self.lag(index, now), rows: 0, backlog_rows: 0 };
+        let mut load = Load { index, at: now, lag: self.lag(index, now), weight: 0, backlog_weight: 0 };
         for (admission, header) in entry.admitted.iter().zip(headers) {
-            let rows = header.applied_rows(admission);
-            load.rows += rows;
-            load.backlog_rows += if header.is_backlog() { rows } else { 0 };
+            let weight = header.applied_weight(admission);
+            load.weight += weight;
+            load.backlog_weight += if header.is_backlog() { weight } else { 0 };
         }
         self.loads.push_back(load);
         self.loads.pop_front_if(|oldest| oldest.index + MAX_LAG_TICKS < index);
@@ -141,34 +145,34 @@ impl Pace {
         let lag = self.lag(next, now);
         let undigested = || self.undigested(next, lag);
         let is_stale = undigested().next().is_some_and(|oldest| now - oldest.at >= MAX_LAG);
-        let is_swamped = undigested().map(|load| load.rows).sum::<usize>() >= MAX_LAG_ROWS * self.squads;
+        let is_swamped = undigested().map(|load| load.weight).sum::<usize>() >= MAX_LAG_WEIGHT * self.squads;
         if is_stale || is_swamped || lag >= MAX_LAG_TICKS {
             return Budget::default();
         }
-        let most_backlog_rows = self.helping_rows + if self.is_bulk_load() { self.helping_rows } else { 0 };
-        let backlog_rows = most_backlog_rows.saturating_sub(undigested().map(|load| load.backlog_rows).sum());
-        Budget { live_rows: LIVE_ROWS_A_TICK * self.squads, backlog_rows }
+        let most_backlog_weight = self.helping_weight + if self.is_bulk_load() { self.helping_weight } else { 0 };
+        let backlog_weight = most_backlog_weight.saturating_sub(undigested().map(|load| load.backlog_weight).sum());
+        Budget { live_weight: LIVE_WEIGHT_A_TICK * self.squads, backlog_weight }
     }
 
     /// It takes a few helpings to show that the cells are quick enough.
     fn is_bulk_load(&self) -> bool {
-        let live_rows: usize = self.loads.iter().map(|load| load.rows - load.backlog_rows).sum();
-        let backlog_rows: usize = self.loads.iter().map(|load| load.backlog_rows).sum();
-        backlog_rows >= (BULK_ROWS_TO_ONE_LIVE * live_rows).max(3 * self.helping_rows)
+        let live_weight: usize = self.loads.iter().map(|load| load.weight - load.backlog_weight).sum();
+        let backlog_weight: usize = self.loads.iter().map(|load| load.backlog_weight).sum();
+        backlog_weight >= (BULK_ROWS_TO_ONE_LIVE * live_weight).max(3 * self.helping_weight)
             && self.loads.iter().all(|load| load.lag <= BULK_LAG_TICKS)
     }
 
     /// Doubles when a whole helping took under a tick, and halves when one takes over two, or none has come of late.
-    fn next_helping_rows(&self, next: TickIndex, now: Instant) -> usize {
+    fn next_helping_weight(&self, next: TickIndex, now: Instant) -> usize {
         let lag = self.lag(next, now);
         let is_heavy = self.undigested(next, lag).any(|load| load.has_backlog() && load.index + 2 <= next);
-        let was_whole = self.loads.back().is_some_and(|last| last.backlog_rows >= self.helping_rows);
+        let was_whole = self.loads.back().is_some_and(|last| last.backlog_weight >= self.helping_weight);
         if was_whole && self.applied(now) >= Some(next) {
-            self.helping_rows * 2
+            self.helping_weight * 2
         } else if is_heavy || !self.loads.iter().any(Load::has_backlog) {
-            self.helping_rows / 2
+            self.helping_weight / 2
         } else {
-            self.helping_rows
+            self.helping_weight
         }
     }
 
@@ -187,13 +191,13 @@ impl Pace {
 
 impl Load {
     fn has_backlog(&self) -> bool {
-        self.backlog_rows > 0
+        self.backlog_weight > 0
     }
 }
 
 impl Budget {
     /// What is left for segments of this one's kind.
     pub(super) fn left_for(&mut self, header: &Header) -> &mut usize {
-        if header.is_backlog() { &mut self.backlog_rows } else { &mut self.live_rows }
+        if header.is_backlog() { &mut self.backlog_weight } else { &mut self.live_weight }
     }
 }

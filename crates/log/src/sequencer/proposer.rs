@@ -13,8 +13,8 @@ use tokio::time::Instant;
 use super::ledger::Ledger;
 use super::pace::{Budget, Pace};
 use super::receipts::Receipts;
-use crate::archive::Outlook;
-use crate::entry::{Admission, Archive, Entry, PassedOver, Stamp};
+use crate::archive::{Candidate, Grant, Offer, Outlook};
+use crate::entry::{Admission, Entry, PassedOver, Stamp};
 use crate::link::Message;
 use crate::segment::{Cargo, Header, Notice};
 use crate::{BlobName, Bookmark};
@@ -45,7 +45,8 @@ pub(super) struct Proposer {
     /// In the order that they came.
     waiting: Vec<Notice>,
     /// A finished fold, waiting to be published.
-    offer: Option<Archive>,
+    offer: Option<Offer>,
+    candidate: Candidate,
     /// Whether the last tick was ours.
     leading: bool,
     /// When we last proposed a tick, or saw another's.
@@ -69,6 +70,7 @@ impl Proposer {
             pace,
             waiting,
             offer,
+            candidate: Candidate::new(id),
             leading: false,
             quiet_since: now,
             empty_ticks: 0,
@@ -90,9 +92,27 @@ impl Proposer {
         }
     }
 
-    /// A fold is published only if no other has been since the one that it builds on. That is what fences folders.
-    pub(super) fn offer(&mut self, archive: Archive) {
-        self.offer = Some(archive);
+    /// Takes a finished fold, for a tick to publish.
+    pub(super) fn offer(&mut self, offer: Offer) {
+        self.offer = Some(offer);
+    }
+
+    /// The lease under which this sequencer may fold, if it holds one.
+    pub(super) fn grant(&self) -> Option<Grant> {
+        let Ledger { fold_lease, archive, .. } = &self.ledger;
+        self.candidate.holds(*fold_lease).then_some(Grant { epoch: fold_lease.epoch, generation: archive.generation })
+    }
+
+    /// Gives up the lease of this `epoch`, under which a fold has failed.
+    pub(super) fn release_lease(&mut self, epoch: u64) {
+        self.candidate.release(epoch);
+    }
+
+    /// The offer, if it was written under the present lease and builds on the last fold that was published.
+    fn publishable(&self) -> Option<&Offer> {
+        let Ledger { fold_lease, archive, .. } = &self.ledger;
+        let offer = self.offer.as_ref().filter(|offer| offer.epoch == fold_lease.epoch);
+        offer.filter(|offer| offer.archive.generation == archive.generation + 1)
     }
 
     /// When to call [`propose`](Self::propose), if nothing happens first.
@@ -104,6 +124,9 @@ impl Proposer {
         };
         let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
         let wait = if is_overlooked && !self.proposed {
+            PROMPT
+        } else if !self.leading && !self.proposed && self.publishable().is_some() {
+            // Only this sequencer knows of its fold, so it takes the lead to publish it.
             PROMPT
         } else if !self.leading {
             longest + OVERDUE + OVERDUE_A_RANK * self.rank
@@ -120,15 +143,14 @@ impl Proposer {
     /// The next tick, unless nobody can say what time it is.
     pub(super) fn propose(&mut self, clock: Option<CommitTime>, now: Instant) -> Option<Entry> {
         (self.quiet_since, self.proposed) = (now, true);
-        let Ledger { position, archive, .. } = &self.ledger;
+        let Ledger { position, archive, fold_lease, .. } = &self.ledger;
         let time = clock?.max(position.time.next());
 
         let budget = self.pace.budget(position.next, now);
-        let throttled = budget.live_rows == 0;
+        let throttled = budget.live_weight == 0;
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| notice.header.change().is_none()).collect();
         rows.sort_by_key(|notice| precedence(&notice.header));
 
-        let offer = self.offer.as_ref().filter(|offer| offer.generation == archive.generation + 1);
         let mut bookmarks = Vec::new();
         Some(Entry {
             index: position.next,
@@ -138,12 +160,15 @@ impl Proposer {
             bookmarks,
             change: self.choose_change(time),
             throttled,
-            archive: offer.unwrap_or(archive).clone(),
+            archive: self.publishable().map_or(archive, |offer| &offer.archive).clone(),
+            fold_lease: self.candidate.propose(*fold_lease, time),
         })
     }
 
     /// Takes in a tick that was read from the log. `headers` has one for each of its segments.
     pub(super) fn apply(&mut self, entry: &Entry, headers: &[Arc<Header>], now: Instant) {
+        let is_published = entry.archive.generation > self.ledger.archive.generation;
+        self.candidate.observe(self.ledger.fold_lease, entry.fold_lease, is_published);
         self.ledger.apply(entry, headers);
         self.pace.record(entry, headers, now);
         self.empty_ticks = if headers.is_empty() { self.empty_ticks.saturating_add(1) } else { 0 };
@@ -217,7 +242,7 @@ impl Proposer {
             passed_over.extend(is_outdated.then_some((0, PassedOver::Outdated)));
             traffic.record(header, !is_outdated, time);
             let admission = Admission { segment: segment.clone(), first_order, passed_over };
-            *left = left.saturating_sub(header.applied_rows(&admission));
+            *left = left.saturating_sub(header.applied_weight(&admission));
             Some(admission)
         };
         notices.iter().filter_map(admit).collect()

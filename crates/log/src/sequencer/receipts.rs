@@ -67,7 +67,7 @@ impl Receipts {
     /// Notes a batch to which there was no objection.
     pub(crate) fn record(&mut self, batch: &BatchHeader, stamp: Stamp, running: Duration) {
         let Some(Origin { ref producer, sequence, digest }) = batch.origin else { return };
-        if batch.rows == 0 {
+        if batch.weight == 0 {
             self.refused.insert((producer.clone(), sequence), stamp.judged_at);
             return;
         }

@@ -1,6 +1,7 @@
 //! Stores in memory, for tests that run hours of the log in a moment.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ pub(super) struct Memory {
     appended: Arc<Notify>,
     sees_everything: bool,
     reads_take: Duration,
+    fold_writes_take: Duration,
+    /// While this is set, ticks cannot be appended through this handle or its clones.
+    pub(super) cannot_append: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -43,6 +47,19 @@ impl Memory {
         Self { reads_take, ..self.clone() }.log()
     }
 
+    /// The stores as seen from a node of its own, where each blob of a fold takes this long to write.
+    pub(super) fn slow_to_fold(&self, fold_writes_take: Duration) -> Self {
+        Self { fold_writes_take, cannot_append: Arc::default(), ..self.clone() }
+    }
+
+    /// The size of the largest blob that has ever been in a folder.
+    pub(super) fn largest_ever(&self, folder: &str) -> usize {
+        self.with(|contents| {
+            let blobs = contents.blobs.iter().chain(&contents.deleted);
+            blobs.filter(|(name, _)| name.as_str().starts_with(folder)).map(|(_, bytes)| bytes.len()).max().unwrap()
+        })
+    }
+
     pub(super) fn names(&self, folder: &str) -> Vec<BlobName> {
         self.with(|contents| contents.blobs.keys().filter(|name| name.as_str().starts_with(folder)).cloned().collect())
     }
@@ -62,6 +79,9 @@ impl Memory {
 impl BlobStore for Memory {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
         name.verify(&bytes)?;
+        if !self.fold_writes_take.is_zero() && !name.as_str().starts_with(crate::segment::FOLDER) {
+            tokio::time::sleep(self.fold_writes_take).await;
+        }
         self.with(|contents| contents.blobs.insert(name.clone(), bytes));
         Ok(())
     }
@@ -90,6 +110,9 @@ impl BlobStore for Memory {
 #[async_trait]
 impl TickStore for Memory {
     async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
+        if self.cannot_append.load(Ordering::Relaxed) {
+            return Err(Error::new(Code::Unavailable, "cut off"));
+        }
         let ticks = &mut self.contents.lock().unwrap().ticks;
         if index != ticks.len() as u64 {
             return Ok(Appended::Lost);

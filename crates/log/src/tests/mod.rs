@@ -3,12 +3,14 @@
 mod admission;
 mod backups;
 mod bookmarks;
+mod fold_leases;
 mod folding;
 mod local;
 mod memory;
 mod receipts;
 mod shares;
 mod turns;
+mod wide_rows;
 
 use std::sync::Arc;
 use std::time::Duration;

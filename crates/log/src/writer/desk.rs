@@ -27,11 +27,11 @@ use crate::segment::Notice;
 const WRITES_A_LANE: usize = 4;
 /// Late rows go with the live ones while they are few. A batch may take half of the room that is left for that, so a
 /// scanner whose clock is slow finds some even while trucks upload in small batches.
-const LATE_ROWS_IN_LIVE: usize = 20_000;
-/// A batch with no event time is a backlog if it has this many rows.
-const BULK_ROWS: usize = 10_000;
+const LATE_WEIGHT_IN_LIVE: usize = 20_000;
+/// A batch with no event time is a backlog if its rows have this [weight](deltaflow_model::weight).
+const BULK_WEIGHT: usize = 10_000;
 /// The rest of a backlog waits here, since in a segment it would grow too old to admit and have to be written again.
-const BACKLOG_ROWS_IN_FLIGHT: usize = 150_000;
+const BACKLOG_WEIGHT_IN_FLIGHT: usize = 150_000;
 const LONGEST_QUEUED: Duration = Duration::from_secs(30);
 const REPEAT_NOTICE_AFTER: Duration = Duration::from_millis(70);
 /// What the requests that await an answer may hold. Backlogs leave a quarter of it to live rows.
@@ -56,7 +56,7 @@ pub(super) struct Desk {
     /// By lane.
     gather_until: [Instant; 3],
     held_bytes: usize,
-    late_rows_in_live: usize,
+    late_weight_in_live: usize,
     effects: Vec<Effect>,
 }
 
@@ -92,15 +92,17 @@ struct Ticket {
     caller: Caller,
     arrived: Instant,
     attempts: u32,
-    /// What it counts for in `late_rows_in_live`.
-    late_rows: usize,
+    /// Of the request's rows.
+    weight: usize,
+    /// What it counts for in `late_weight_in_live`.
+    late_weight: usize,
 }
 
 /// A segment whose fate is not yet known.
 struct Flight {
     lane: Lane,
     judged_at: CommitTime,
-    rows: usize,
+    weight: usize,
     tickets: Vec<Ticket>,
     /// Once it is durable: its notice, and when that was last sent.
     announced: Option<(Notice, Instant)>,
@@ -117,7 +119,7 @@ impl Desk {
             cadence: Cadence::new(),
             gather_until: [now; 3],
             held_bytes: 0,
-            late_rows_in_live: 0,
+            late_weight_in_live: 0,
             effects: Vec::new(),
         }
     }
@@ -141,16 +143,16 @@ impl Desk {
     }
 
     fn enqueue(&mut self, request: Arc<Request>, caller: Caller, now: Instant) {
-        let rows = request.rows();
-        let (lane, late_rows) = match request.is_late(&self.position) {
+        let weight = request.weight();
+        let (lane, late_weight) = match request.is_late(&self.position) {
             _ if request.goes_solo() => (Lane::Solo, 0),
-            Some(true) if self.late_rows_in_live + 2 * rows < LATE_ROWS_IN_LIVE => (Lane::Live, rows),
+            Some(true) if self.late_weight_in_live + 2 * weight < LATE_WEIGHT_IN_LIVE => (Lane::Live, weight),
             Some(true) => (Lane::Backlog, 0),
-            None if rows >= BULK_ROWS => (Lane::Backlog, 0),
+            None if weight >= BULK_WEIGHT => (Lane::Backlog, 0),
             Some(false) | None => (Lane::Live, 0),
         };
-        self.late_rows_in_live += late_rows;
-        let ticket = Ticket { request, caller, arrived: now, attempts: 0, late_rows };
+        self.late_weight_in_live += late_weight;
+        let ticket = Ticket { request, caller, arrived: now, attempts: 0, weight, late_weight };
 
         let is_stuck = |flight: &Flight| self.position.time.since(flight.judged_at) > SHED_AFTER;
         let cells_lag = self.throttled && self.flights.values().any(is_stuck);
@@ -167,7 +169,8 @@ impl Desk {
         let flights = || self.flights.values().filter(|flight| flight.lane == lane);
         !self.queues[lane as usize].is_empty()
             && flights().filter(|flight| flight.announced.is_none()).count() < WRITES_A_LANE
-            && (lane != Lane::Backlog || flights().map(|flight| flight.rows).sum::<usize>() < BACKLOG_ROWS_IN_FLIGHT)
+            && (lane != Lane::Backlog
+                || flights().map(|flight| flight.weight).sum::<usize>() < BACKLOG_WEIGHT_IN_FLIGHT)
     }
 
     fn draft(&mut self, lane: Lane, now: Instant) {
@@ -181,17 +184,19 @@ impl Desk {
                 let requests = tickets.iter().map(|ticket| ticket.request.clone()).collect();
                 let draft = Draft { number: self.drafts, lane, judged_at: self.position.clone(), requests };
                 self.effects.push(Effect::Write(draft));
-                let (judged_at, rows) = (self.position.time, tickets.iter().map(|ticket| ticket.request.rows()).sum());
-                self.flights.insert(self.drafts, Flight { lane, judged_at, rows, tickets, announced: None });
+                let judged_at = self.position.time;
+                let weight = tickets.iter().map(|ticket| ticket.weight).sum();
+                self.flights.insert(self.drafts, Flight { lane, judged_at, weight, tickets, announced: None });
             }
         }
     }
 
     /// One segment's worth of requests, with each table's together so that they pack into one run.
     fn gather(&mut self, lane: Lane) -> Vec<Ticket> {
-        let (mut tickets, mut rows) = (Vec::new(), 0);
+        let mut tickets = Vec::new();
+        let mut weight = 0;
         while let Some(ticket) = self.queues[lane as usize]
-            .pop_front_if(|next| tickets.is_empty() || rows + next.request.rows() < lane.segment_rows())
+            .pop_front_if(|next| tickets.is_empty() || weight + next.weight < lane.segment_weight())
         {
             let catalog = &self.position.catalog;
             if matches!(&*ticket.request, Request::Change(change) if change.version != catalog.version()) {
@@ -199,7 +204,7 @@ impl Desk {
             } else if let Err(error) = ticket.request.check(catalog) {
                 self.answer(ticket, Err(error));
             } else {
-                rows += ticket.request.rows();
+                weight += ticket.weight;
                 tickets.push(ticket);
             }
         }
@@ -282,7 +287,7 @@ impl Desk {
 
     fn answer(&mut self, ticket: Ticket, outcome: Result<Outcome>) {
         self.held_bytes -= ticket.request.bytes();
-        self.late_rows_in_live -= ticket.late_rows;
+        self.late_weight_in_live -= ticket.late_weight;
         self.effects.push(Effect::Answer(ticket.caller, outcome));
     }
 }

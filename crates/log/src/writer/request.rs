@@ -16,6 +16,8 @@ use crate::{Bookmark, Position};
 const LATE_AFTER: Duration = Duration::from_secs(10);
 /// Roughly what a request holds on to besides its rows.
 const OVERHEAD_BYTES: usize = 512;
+/// A request is stored in one segment, which must fit in one message of 1 GiB. This leaves room for how it is encoded.
+const MAX_REQUEST_BYTES: usize = 768 << 20;
 
 pub(super) enum Request {
     Rows {
@@ -57,8 +59,8 @@ pub(super) struct Draft {
 }
 
 impl Lane {
-    /// Requests are gathered into one segment while it has fewer rows than this.
-    pub(super) fn segment_rows(self) -> usize {
+    /// Requests are gathered into one segment while their rows weigh less than this: 51 MB of wide rows if they are live.
+    pub(super) fn segment_weight(self) -> usize {
         match self {
             Self::Live => 200_000,
             Self::Backlog => 50_000,
@@ -91,12 +93,23 @@ impl Request {
         self.writes().iter().map(|(.., rows)| rows.len()).sum()
     }
 
+    /// The [weight](deltaflow_model::weight) of its rows.
+    pub(super) fn weight(&self) -> usize {
+        weight_of(self.writes())
+    }
+
     pub(super) fn bytes(&self) -> usize {
         OVERHEAD_BYTES + self.writes().iter().map(|(.., rows)| rows.heap_bytes()).sum::<usize>()
     }
 
     /// Whether it could be applied to this catalog. Nothing enters the log unless it could.
     pub(super) fn check(&self, catalog: &Catalog) -> Result<()> {
+        let bytes: usize = self.writes().iter().map(|(.., rows)| rows.value_bytes()).sum();
+        if bytes > MAX_REQUEST_BYTES {
+            let message = format!("the rows come to {} MiB, which is too much to commit at once", bytes >> 20);
+            let hint = format!("Write them in several transactions of at most {} MiB.", MAX_REQUEST_BYTES >> 20);
+            return Err(Error::new(Code::TooLarge, message).with_hint(hint));
+        }
         match self {
             Self::Change(change) => catalog.clone().apply(change),
             Self::Claim(_) => Ok(()),
@@ -127,10 +140,10 @@ impl Draft {
                 }
                 Request::Rows { writes, origin, all_or_nothing, .. } => {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
-                    let rows = judged.iter().map(|(.., rows)| rows.len()).sum();
-                    let rows = if *all_or_nothing && rows < request.rows() { 0 } else { rows };
-                    batches.push(BatchHeader { rows, origin: origin.clone(), bookmark: None });
-                    accepted.extend(judged.into_iter().filter(|_| rows > 0).map(accept));
+                    let rows: usize = judged.iter().map(|(.., rows)| rows.len()).sum();
+                    let weight = if *all_or_nothing && rows < request.rows() { 0 } else { weight_of(&judged) };
+                    batches.push(BatchHeader { weight, origin: origin.clone(), bookmark: None });
+                    accepted.extend(judged.into_iter().filter(|_| weight > 0).map(accept));
                 }
                 Request::Marked { writes, bookmark, divert } => {
                     let judged = writes
@@ -138,8 +151,11 @@ impl Draft {
                         .map(|write| self.judge(write))
                         .chain(self.diverted(writes, divert).map(|write| self.judged_at.fit(write)));
                     let judged: Vec<Write> = judged.filter(|(.., rows)| !rows.is_empty()).collect();
-                    let rows = judged.iter().map(|(.., rows)| rows.len()).sum();
-                    batches.push(BatchHeader { rows, origin: None, bookmark: Some(bookmark.clone()) });
+                    batches.push(BatchHeader {
+                        weight: weight_of(&judged),
+                        origin: None,
+                        bookmark: Some(bookmark.clone()),
+                    });
                     accepted.extend(judged.into_iter().map(accept));
                 }
             }
@@ -174,6 +190,10 @@ impl Draft {
     fn table(&self, id: TableId) -> &Table {
         self.judged_at.catalog.table(id).expect("requests are checked before they are drafted")
     }
+}
+
+fn weight_of(writes: &[Write]) -> usize {
+    writes.iter().map(|(.., rows)| rows.weight()).sum()
 }
 
 pub(super) fn table(catalog: &Catalog, id: TableId) -> Result<&Arc<Table>> {

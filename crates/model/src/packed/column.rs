@@ -107,6 +107,11 @@ impl PackedColumn {
         size_of::<Self>() + values + self.nulls.as_deref().map_or(0, size_of_val)
     }
 
+    /// The total length of the distinct long strings.
+    pub(super) fn long_string_bytes(&self) -> usize {
+        if let Encoding::Long(_, texts) = &self.values { texts.unpacked_bytes() } else { 0 }
+    }
+
     /// Whether each of `len` rows can be read without going astray.
     pub(super) fn is_sound(&self, packed: &BitRows, len: usize) -> bool {
         let is_held = |field: &Field| packed.holds(len, *field);

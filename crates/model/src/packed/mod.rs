@@ -17,7 +17,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use self::bits::{BitRows, Field, Loom};
 pub use self::bits::{PackedWords, bounds};
 use self::column::PackedColumn;
-use crate::{Chunk, ColumnBuilder, Diff, Layout, Value};
+use crate::size::fixed_row_bytes;
+use crate::{Chunk, ColumnBuilder, Diff, Layout, Value, weight};
 
 /// Equal values take no room, so a few bytes could stand for more rows than memory holds. The buffer is padded to rule
 /// that out.
@@ -81,6 +82,17 @@ impl Packed {
 
     pub fn heap_bytes(&self) -> usize {
         self.rows.bytes() + self.columns.iter().map(PackedColumn::heap_bytes).sum::<usize>()
+    }
+
+    /// About how many bytes the rows take once unpacked. A long string counts once, since the rows that have it share it.
+    pub fn unpacked_bytes(&self) -> usize {
+        let fixed = self.len * fixed_row_bytes(self.columns.iter().map(PackedColumn::layout));
+        fixed + self.columns.iter().map(PackedColumn::long_string_bytes).sum::<usize>()
+    }
+
+    /// The [`weight`] of the rows once unpacked.
+    pub fn weight(&self) -> usize {
+        weight(self.len, self.unpacked_bytes())
     }
 
     /// Whether every row can be read without going astray.

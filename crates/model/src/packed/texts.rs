@@ -67,6 +67,11 @@ impl Texts {
         self.bytes.len() + self.places.bytes()
     }
 
+    /// The total length of the strings, with the beginnings that they borrow.
+    pub(super) fn unpacked_bytes(&self) -> usize {
+        self.bytes.len() + (0..self.len).map(|index| self.places.get(self.fields[1], index) as usize).sum::<usize>()
+    }
+
     pub(super) fn is_sound(&self) -> bool {
         let is_held = self.len <= self.places.bytes() && self.fields.iter().all(|&f| self.places.holds(self.len, f));
         is_held && (0..self.len).flat_map(|index| self.parts(index)).all(|part| self.bytes.get(part).is_some())
