@@ -25,5 +25,5 @@ pub use protocol::{Changes, Command, NodeStats, Opening, Report, STATE_VERSION, 
 pub use worker::Heritage;
 
 /// About how many rows an operator handles before the worker may turn to another: enough to spread the fixed cost of
-/// a chunk thin, and few enough to stay in cache.
-const PIECE_ROWS: usize = 8192;
+/// a chunk thin, and few enough to stay in cache. It is a [weight](deltaflow_model::weight), so for wide rows it is 2 MiB.
+const PIECE_WEIGHT: usize = 8192;

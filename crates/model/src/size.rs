@@ -68,6 +68,11 @@ impl Chunk {
         weight(self.len(), self.value_bytes())
     }
 
+    /// The [`weight`] of the memory that the chunk holds on to, which takes no pass over the rows.
+    pub fn heap_weight(&self) -> usize {
+        weight(self.len(), self.heap_bytes())
+    }
+
     /// Cuts the chunk into pieces that each weigh at most `limit`, or are one row.
     pub fn pieces(&self, limit: usize) -> impl Iterator<Item = Self> {
         let fixed = self.fixed_row_bytes();

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_log::{Position, Progress};
 use deltaflow_model::{CommitTime, Error, ViewId};
+use deltaflow_plan::Place;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Semaphore, oneshot};
@@ -19,7 +20,8 @@ use crate::checkpoint::Head;
 use crate::feed::{History, Listing, ViewFeed};
 use crate::threads::blocking;
 
-/// While checkpoints fail, the log is kept for the last good one only so long: the disk may well be full.
+/// While checkpoints fail, a cell that is one of several keeps the log for its last good one this long, since starting
+/// without a checkpoint may make every other cell start again too.
 const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
 
 pub(super) async fn keep_saving(
@@ -41,13 +43,22 @@ pub(super) async fn keep_saving(
         let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
         // A slow disk is given a rest between one checkpoint and the next.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
-        if saved || position.running > last_saved.running + LOG_KEPT_AT_MOST {
+        if saved || gives_up_last_checkpoint(cell.post.place(), position.running - last_saved.running) {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
             let older = std::mem::replace(&mut last_saved, position);
             keep_log_for(&older, progress);
             cell.post.note_saved(older.time);
         }
     }
+}
+
+/// Whether a cell whose checkpoints have been failing for so long stops keeping the log for the last good one.
+///
+/// A cell that computes everything does so at once. The likely cause is a full disk, which under `serve` is the log's
+/// own, and which would stay full for as long as the log was kept. The checkpoint can still be used for the minute that
+/// the log is kept in any case, and after that the views can be computed again from the tables.
+fn gives_up_last_checkpoint(place: Place, failing_for: Duration) -> bool {
+    place.is_whole() || failing_for > LOG_KEPT_AT_MOST
 }
 
 /// Keeps the ticks that follow a checkpoint, and the one before, by which the checkpoint knows its log.

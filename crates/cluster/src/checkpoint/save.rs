@@ -12,7 +12,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use deltaflow_dataflow::{Contents, Lease, Page, Run, STATE_VERSION, Sheaf, TraceId, WorkerState};
-use deltaflow_model::ViewId;
+use deltaflow_model::{ViewId, ranges_within};
 use itertools::Itertools;
 
 use super::folder::{DataFile, Folder};
@@ -24,6 +24,9 @@ const LARGE_BYTES: usize = 4 << 20;
 /// A part is read with all its files open. Beyond so many, the smallest are written again, into one.
 const MOST_FILES: usize = 500;
 const PAGES_IN_PIECE: usize = 64;
+/// A piece is encoded, sent and decoded whole, and dozens are read ahead. It ends at this size, which is more than
+/// `PAGES_IN_PIECE` of narrow rows usually come to, unless it is a single page or update.
+const PIECE_BYTES: usize = 4 << 20;
 
 /// What the last part saved or loaded holds, and where.
 #[derive(Default)]
@@ -140,7 +143,8 @@ impl Saving<'_> {
                 self.new.stretches.insert(address(&rest[0]), Arc::clone(&stretch));
                 (stretch.pages.len(), stretch.extent)
             } else {
-                let most = rest.len().min(PAGES_IN_PIECE);
+                let sizes = rest.iter().take(PAGES_IN_PIECE).map(|page| page.row_bytes());
+                let most = ranges_within(PIECE_BYTES, sizes)[0].end;
                 let pages = &rest[..(1..most).find(|&at| self.written_already(&rest[at..]).is_some()).unwrap_or(most)];
                 (pages.len(), self.pages(pages, Bundle::for_size(run.bytes()))?)
             };
@@ -172,6 +176,10 @@ impl Saving<'_> {
         let base = self.updates(std::slice::from_ref(&base), Bundle::for_size(base.bytes()))?;
         let (old, updates) = (self.old, Vec::from(updates));
         let stretches = updates.split_inclusive(|update| old.stored.contains_key(&address(update)));
+        let stretches = stretches.flat_map(|stretch| {
+            let pieces = ranges_within(PIECE_BYTES, stretch.iter().map(|update| update.bytes()));
+            pieces.into_iter().map(|piece| &stretch[piece])
+        });
         let stretches = stretches.map(|stretch| self.updates(stretch, Bundle::Updates));
         Ok(StoredView { id, outline, base, stretches: stretches.collect::<io::Result<_>>()? })
     }

@@ -113,7 +113,7 @@ impl History {
     pub(super) fn wants_rebase(&self) -> bool {
         let pending = || self.between(self.base.time(), self.outline.complete);
         pending().next().is_some_and(|oldest| self.outline.complete.since(oldest.time()) > REBASE_WITHIN)
-            || pending().map(|update| update.rows() + UPDATE_WEIGHT_ROWS).sum::<usize>() > self.base.rows()
+            || pending().map(|update| update.weight() + UPDATE_WEIGHT_ROWS).sum::<usize>() > self.base.weight()
     }
 
     pub(super) fn rebase(&mut self, base: Arc<Update>) {
@@ -148,8 +148,8 @@ impl History {
 }
 
 impl Recipe {
-    pub(super) fn rows(&self) -> usize {
-        self.updates.iter().fold(self.base.rows(), |rows, update| rows + update.rows() + UPDATE_WEIGHT_ROWS)
+    pub(super) fn weight(&self) -> usize {
+        self.updates.iter().fold(self.base.weight(), |sum, update| sum + update.weight() + UPDATE_WEIGHT_ROWS)
     }
 
     pub(super) fn cook(self) -> Content {

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
 use deltaflow_dataflow::Changes;
-use deltaflow_model::{CommitTime, Diff, Error};
+use deltaflow_model::{CommitTime, Diff, Error, weight};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,11 @@ impl Update {
     /// How many rows and errors change.
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    /// The [weight](deltaflow_model::weight) of its changes, going by their packed size.
+    pub fn weight(&self) -> usize {
+        weight(self.rows, self.packed.len())
     }
 
     /// Roughly its size on the wire.

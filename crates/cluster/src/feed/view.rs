@@ -20,7 +20,7 @@ use crate::threads::blocking_if;
 /// How long an update's encodings are kept for other subscribers.
 const ENCODINGS_KEPT: Duration = Duration::from_secs(1);
 /// Content of more rows than this is summed on a thread that may block.
-const INLINE_ROWS: usize = 4096;
+const INLINE_WEIGHT: usize = 4096;
 
 pub struct ViewFeed {
     id: ViewId,
@@ -90,7 +90,7 @@ impl ViewFeed {
             }
             _ => Err(error),
         })?;
-        Ok(blocking_if(recipe.rows() > INLINE_ROWS, || recipe.cook()).await)
+        Ok(blocking_if(recipe.weight() > INLINE_WEIGHT, || recipe.cook()).await)
     }
 
     /// Why the view will declare nothing further, if that is so.

@@ -164,3 +164,27 @@ async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
     assert_eq!(patiently(triples.read(stamp)).await.unwrap_err().code, Code::ViewSuspended);
     auditor.audit(&mut world).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_whose_checkpoints_fail_does_not_keep_the_log_from_being_trimmed() {
+    let mut world = World::hurried().await;
+    let _cells = start(&world, "cell", 1);
+    let stamp = world.churn().await;
+    world.checkpointed("cell", stamp).await;
+
+    // With a file in the place of their folder, checkpoints fail as they would on a full disk.
+    let folder = world.checkpoints("cell");
+    for attempt in 0.. {
+        fs::rename(&folder, folder.with_extension(attempt.to_string())).unwrap();
+        if fs::write(&folder, "").is_ok() {
+            break;
+        }
+    }
+    world.churn().await;
+    let after_failure = world.writer.latest();
+    while world.log.contains(&after_failure).await.is_ok() {
+        let kept_for = world.writer.latest().running - after_failure.running;
+        assert!(kept_for < Duration::from_secs(300), "the log is still kept for the last checkpoint");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

@@ -25,8 +25,8 @@ use super::waste::is_worth_merging;
 const ROWS_IN_UNIT: usize = 32;
 /// Runs are merged early if that is rid of one row for so many that it rewrites.
 const PRICE: usize = 4;
-/// A merge of fewer rows takes about a millisecond, and they are still in the worker's cache.
-const FEWEST_ROWS_ASIDE: usize = 16_384;
+/// A merge of less weight takes about a millisecond, and its rows are still in the worker's cache.
+const LEAST_WEIGHT_ASIDE: usize = 16_384;
 /// With more runs than this the merger is not keeping up, and the worker lends a hand.
 const MOST_RUNS: usize = 64;
 
@@ -94,7 +94,7 @@ impl Pile {
         if self.merging.is_empty() && runs.len() > 1 && is_due() {
             let merge = Arc::new(Merge::new(format, runs, *since));
             self.merging.push((0..runs.len(), Arc::clone(&merge)));
-            if merge.rows < FEWEST_ROWS_ASIDE { self.finish(0) } else { merger::hand_over(&merge) }
+            if merge.weight < LEAST_WEIGHT_ASIDE { self.finish(0) } else { merger::hand_over(&merge) }
         }
     }
 

@@ -13,7 +13,7 @@ use super::mark::Mark;
 use super::page::{PAGE_ROWS, Page};
 use super::rank::Rank;
 use super::run::Run;
-use crate::PIECE_ROWS;
+use crate::PIECE_WEIGHT;
 
 const PIECES_AHEAD: usize = 3;
 
@@ -42,9 +42,9 @@ impl Cursor {
         Self { format: Arc::clone(format), lanes: runs.iter().filter_map(lane).collect() }
     }
 
-    /// The next piece, made of at most `rows` rows of each run. It may be empty, if they all cancel.
-    pub(crate) fn next_piece(&mut self, rows: usize) -> Option<Chunk> {
-        let cuts = self.cuts(|lane| lane.passed + rows)?;
+    /// The next piece, for which each run gives rows of about this `weight` at most. It may be empty, if they all cancel.
+    pub(crate) fn next_piece(&mut self, weight: usize) -> Option<Chunk> {
+        let cuts = self.cuts(|lane| lane.run.reach(lane.passed, weight))?;
         self.pass(cuts);
         let (ranks, piece) = self.take_passed();
         let has = |sign: i64| piece.diffs().iter().any(|diff| diff.signum() == sign);
@@ -58,13 +58,15 @@ impl Cursor {
         })
     }
 
-    /// Passes rows until the next piece has about `rows`, or until what comes next is a whole page that no other run's
+    /// Passes rows until the next piece has about this `weight`, or until what comes next is a whole page that no other run's
     /// rows fall within. Such a page is returned, and is in no piece.
-    pub(super) fn pass_until_page(&mut self, rows: usize) -> Option<Arc<Page>> {
-        if self.lanes.iter().map(|lane| lane.end - lane.start).sum::<usize>() < PAGE_ROWS / 2 {
+    pub(super) fn pass_until_page(&mut self, weight: usize) -> Option<Arc<Page>> {
+        let is_little = |size: fn(&Lane) -> usize| self.lanes.iter().map(size).sum::<usize>() < PAGE_ROWS / 2;
+        // Rows are counted first, since weighing them takes a look at each page.
+        if is_little(|lane| lane.end - lane.start) && is_little(|lane| lane.run.weight_of(lane.start..lane.end)) {
             self.lanes.iter_mut().for_each(|lane| lane.passed = lane.end);
         }
-        while self.passed_rows() < rows {
+        while self.passed_weight() < weight {
             let cuts = self.cuts(|lane| lane.run.page_end(lane.passed))?;
             let lone_page = self.lone_page(&cuts);
             if lone_page.is_some() && self.passed_rows() > 0 {
@@ -81,7 +83,7 @@ impl Cursor {
 
     /// The rows that have been passed and their ranks, just as they lie in the runs.
     pub(super) fn take_passed(&mut self) -> (Vec<Rank>, Chunk) {
-        if self.passed_rows() >= PAGE_ROWS {
+        if self.passed_weight() >= PAGE_ROWS {
             self.read_ahead();
         }
         let mut ranks = Vec::with_capacity(self.passed_rows());
@@ -130,11 +132,15 @@ impl Cursor {
     fn lone_page(&self, cuts: &[usize]) -> Option<Arc<Page>> {
         let (lane, &cut) = self.lanes.iter().zip(cuts).filter(|&(lane, &cut)| cut > lane.passed).exactly_one().ok()?;
         let (page, rows) = lane.run.extents(lane.passed..cut).next()?;
-        (rows.len() == page.len && page.len >= PAGE_ROWS / 2).then(|| Arc::clone(page))
+        (rows.len() == page.len && page.weight() >= PAGE_ROWS / 2).then(|| Arc::clone(page))
     }
 
     fn pass(&mut self, cuts: Vec<usize>) {
         self.lanes.iter_mut().zip(cuts).for_each(|(lane, cut)| lane.passed = cut);
+    }
+
+    fn passed_weight(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.run.weight_of(lane.start..lane.passed)).sum()
     }
 
     fn passed_rows(&self) -> usize {
@@ -146,6 +152,6 @@ impl Iterator for Cursor {
     type Item = Chunk;
 
     fn next(&mut self) -> Option<Chunk> {
-        self.next_piece(PIECE_ROWS / 2)
+        self.next_piece(PIECE_WEIGHT / 2)
     }
 }

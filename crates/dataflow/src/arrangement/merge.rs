@@ -16,8 +16,8 @@ use super::run::Run;
 use super::waste::forgotten_rows;
 
 pub(super) struct Merge {
-    /// Of the runs that go in.
-    pub(super) rows: usize,
+    /// The [weight](deltaflow_model::weight) of the runs that go in.
+    pub(super) weight: usize,
     pub(super) memory: Arc<Memory>,
     format: Arc<Format>,
     since: CommitTime,
@@ -36,7 +36,7 @@ impl Merge {
     pub(super) fn new(format: &Arc<Format>, runs: &[Arc<Run>], since: CommitTime) -> Self {
         let unmerged = Cursor::new(format, runs, |run| forgotten_rows(format, run, since)..run.len());
         Self {
-            rows: runs.iter().map(|run| run.len()).sum(),
+            weight: runs.iter().map(|run| run.weight()).sum(),
             memory: Arc::clone(runs[0].memory()),
             format: Arc::clone(format),
             since,

@@ -17,8 +17,8 @@ use super::merge::Merge;
 const NICENESS: i32 = 5;
 /// The thread ends when it has had nothing to do for so long.
 const LINGERS: Duration = Duration::from_secs(2);
-/// Merges of so many rows come to all workers together, and at full speed would take every core for seconds.
-const HUGE_ROWS: usize = 1 << 20;
+/// Merges of this weight come to all workers together, and at full speed would take every core for seconds.
+const HUGE_WEIGHT: usize = 1 << 20;
 /// So after each spell of work on one, the merger leaves it alone for several times as long,
 const SPELL: Duration = Duration::from_millis(2);
 const RESTS_A_SPELL: u32 = 4;
@@ -74,7 +74,7 @@ impl Merger {
                 merge.memory.make_room();
                 merge.advance();
             }
-            if merge.rows >= HUGE_ROWS {
+            if merge.weight >= HUGE_WEIGHT {
                 rested = Instant::now() + RESTS_A_SPELL * began.elapsed().min(10 * SPELL);
             }
             let busy = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
@@ -90,8 +90,8 @@ impl Merger {
             let waiting = merges.as_mut()?;
             waiting.retain(|(merge, _)| merge.upgrade().is_some_and(|merge| !merge.is_over()));
             let is_ready = Instant::now() >= rested || waiting.iter().any(|(_, since)| since.elapsed() > PATIENCE);
-            match waiting.iter().filter_map(|(merge, _)| merge.upgrade()).min_by_key(|merge| merge.rows) {
-                Some(smallest) if smallest.rows < HUGE_ROWS || is_ready => return Some(smallest),
+            match waiting.iter().filter_map(|(merge, _)| merge.upgrade()).min_by_key(|merge| merge.weight) {
+                Some(smallest) if smallest.weight < HUGE_WEIGHT || is_ready => return Some(smallest),
                 Some(_) => _ = self.has_news.wait_until(&mut merges, rested),
                 None if has_lingered => *merges = None,
                 None => has_lingered = self.has_news.wait_for(&mut merges, LINGERS).timed_out(),

@@ -44,7 +44,7 @@ pub use self::sheaf::{Contents, Lease, Sheaf};
 pub(crate) use self::snapshot::{Found, Snapshot};
 pub(crate) use self::trace::Reader;
 use self::trace::Trace;
-use crate::PIECE_ROWS;
+use crate::PIECE_WEIGHT;
 
 /// So many deferred chunks make a run, however small they are.
 const MOST_DEFERRED: usize = 32;
@@ -193,7 +193,7 @@ impl Arrangement {
     pub(crate) fn tidy(&self) {
         const PRICE: usize = 2;
         let Head { trace, released_before, .. } = &mut *self.head.borrow_mut();
-        if trace.size().rows >= 8 * PIECE_ROWS && !trace.is_merging_most() {
+        if trace.size().rows >= 8 * PIECE_WEIGHT && !trace.is_merging_most() {
             trace.forget_before(*released_before);
             if waste::is_worth_merging(&self.format, &trace.latest().runs, *released_before, PRICE) {
                 while trace.exert() {}

@@ -1,11 +1,11 @@
-//! A few thousand sorted rows: packed, in memory or on disk, behind an index that is always in memory.
+//! A few thousand sorted rows, or fewer if they are wide: packed, in memory or on disk, behind an index that is always in memory.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use deltaflow_model::{Chunk, Packed};
+use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Packed};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,12 @@ use super::memory::Memory;
 use super::rank::Rank;
 
 pub(super) const PAGE_ROWS: usize = 2048;
+/// Wide rows are divided into pages of between this size and twice it, so that reading one row back from disk stays cheap.
+const PAGE_BYTES: usize = PAGE_ROWS * NARROW_ROW_BYTES;
+/// A page's last row is never spilled. With this many rows to a page, that is at most a sixteenth of the state.
+const FEWEST_ROWS: usize = 16;
+/// However few rows it has, a page of twice this size is divided. It holds `FEWEST_ROWS` of 1 MiB each.
+const LARGE_PAGE_BYTES: usize = 16 << 20;
 
 /// The unit in which a [`Run`](super::Run) is merged, spilled and saved. Many runs may have it, one after another.
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +48,8 @@ pub struct Page {
 #[derive(Debug, Default)]
 struct Rows {
     bytes: usize,
+    /// Once unpacked.
+    weight: usize,
     held: RwLock<Option<Packed>>,
     spilled: Mutex<Option<Arc<Spilled>>>,
 }
@@ -132,8 +140,28 @@ impl Page {
         size_of::<Self>() + self.index.heap_bytes() + size_of_val(&*self.last.values)
     }
 
-    pub(super) fn row_bytes(&self) -> usize {
+    /// The size of its packed rows, whether they are in memory or on disk.
+    pub fn row_bytes(&self) -> usize {
         self.rows.bytes
+    }
+
+    /// The [weight](deltaflow_model::weight) of all its rows.
+    #[inline]
+    pub(super) fn weight(&self) -> usize {
+        self.rows.weight
+    }
+
+    /// About the weight of so many of its `rows`.
+    #[inline]
+    pub(super) fn weight_of(&self, rows: usize) -> usize {
+        if self.rows.weight == self.len { rows } else { (rows * self.rows.weight).div_ceil(self.len) }
+    }
+
+    /// Into how many pages its rows should be divided: one, unless they are wide.
+    pub(super) fn pages_needed(&self) -> usize {
+        let bytes = self.rows.weight * NARROW_ROW_BYTES;
+        let wanted = (bytes / PAGE_BYTES).min(self.len / FEWEST_ROWS);
+        wanted.max(bytes / LARGE_PAGE_BYTES).clamp(1, self.len)
     }
 
     #[inline]
@@ -168,7 +196,12 @@ impl Rows {
 
 impl From<Packed> for Rows {
     fn from(rows: Packed) -> Self {
-        Self { bytes: rows.heap_bytes(), held: RwLock::new(Some(rows)), spilled: Mutex::default() }
+        Self {
+            bytes: rows.heap_bytes(),
+            weight: rows.weight(),
+            held: RwLock::new(Some(rows)),
+            spilled: Mutex::default(),
+        }
     }
 }
 

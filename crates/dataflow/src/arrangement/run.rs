@@ -6,6 +6,8 @@ use std::hint::black_box;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use deltaflow_model::Chunk;
+
 use super::Size;
 use super::format::{Format, Sorted};
 use super::index::{Sieve, bisect, gallop};
@@ -21,12 +23,14 @@ pub struct Run {
     /// For each page, its sieve and the position after its last row. Kept apart, so that a search stays in cache.
     outlines: Vec<(Sieve, usize)>,
     size: Size,
+    /// The [weight](deltaflow_model::weight) of its rows.
+    weight: usize,
     memory: Arc<Memory>,
 }
 
 impl Run {
     pub fn new(memory: &Arc<Memory>) -> Self {
-        Self { pages: Vec::new(), outlines: Vec::new(), size: Size::default(), memory: Arc::clone(memory) }
+        Self { pages: Vec::new(), outlines: Vec::new(), size: Size::default(), weight: 0, memory: Arc::clone(memory) }
     }
 
     /// Appends a page whose rows come after all that are here.
@@ -34,6 +38,7 @@ impl Run {
         page.settle(&self.memory);
         let Page { len: rows, retractions, replacements, .. } = *page;
         self.size += Size { rows, retractions, replacements, bytes: page.index_bytes() + page.row_bytes() };
+        self.weight += page.weight();
         self.outlines.push((page.index.sieve.clone(), self.size.rows));
         self.pages.push(page);
     }
@@ -68,15 +73,63 @@ impl Run {
         &self.memory
     }
 
+    pub(super) fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Whether any page weighs more than its number of rows.
+    pub(super) fn has_wide_rows(&self) -> bool {
+        self.weight > self.size.rows
+    }
+
+    /// About the weight of the rows at `positions`.
+    pub(super) fn weight_of(&self, positions: Range<usize>) -> usize {
+        if !self.has_wide_rows() {
+            return positions.len();
+        }
+        self.extents(positions).map(|(page, rows)| page.weight_of(rows.len())).sum()
+    }
+
+    /// The position after as many rows from `start` on as have about this `weight`, and at least one. It may be past the end.
+    pub(super) fn reach(&self, start: usize, mut weight: usize) -> usize {
+        if !self.has_wide_rows() {
+            return start + weight;
+        }
+        let mut end = start;
+        for (page, rows) in self.extents(start..self.len()) {
+            let Some(left) = weight.checked_sub(page.weight_of(rows.len())) else {
+                end += weight * page.len / page.weight();
+                break;
+            };
+            end += rows.len();
+            weight = left;
+        }
+        end.max(start + 1)
+    }
+
     /// Appends rows that come after all that are here, in pages of even size.
-    pub(super) fn push_rows(&mut self, format: &Format, Sorted { ranks, rows }: &Sorted) {
-        let (stored, pages) = (format.strip_key(rows), rows.len().div_ceil(PAGE_ROWS));
-        for page in 0..pages {
-            let (start, end) = (rows.len() * page / pages, rows.len() * (page + 1) / pages);
-            let middle = start + chasm(&ranks[start..end]);
+    pub(super) fn push_rows(&mut self, format: &Format, sorted: &Sorted) {
+        let stored = format.strip_key(&sorted.rows);
+        let rows = sorted.rows.len();
+        for Range { start, end } in divide(0..rows, rows.div_ceil(PAGE_ROWS)) {
+            let middle = start + chasm(&sorted.ranks[start..end]);
             for range in [start..middle, middle..end].into_iter().filter(|range| !range.is_empty()) {
-                let last = Mark::of_row(format, ranks[range.end - 1], rows, range.end - 1, format.stored_order().len());
-                self.push_page(Arc::new(Page::new(ranks, &stored, range, last)));
+                self.push_range(format, sorted, &stored, range);
+            }
+        }
+    }
+
+    /// Appends some of the `sorted` rows as one page, or as several if it proves too large. The size is known only once
+    /// the rows are packed, since a long string that many of them have is stored once.
+    fn push_range(&mut self, format: &Format, sorted: &Sorted, stored: &Chunk, range: Range<usize>) {
+        let Sorted { ranks, rows } = sorted;
+        let last = Mark::of_row(format, ranks[range.end - 1], rows, range.end - 1, format.stored_order().len());
+        let page = Page::new(ranks, stored, range.clone(), last);
+        match page.pages_needed() {
+            1 => self.push_page(Arc::new(page)),
+            pages => {
+                drop(page);
+                divide(range, pages).for_each(|part| self.push_range(format, sorted, stored, part));
             }
         }
     }
@@ -204,6 +257,12 @@ impl Run {
     fn start_of(&self, page: usize) -> usize {
         page.checked_sub(1).map_or(0, |previous| self.outlines[previous].1)
     }
+}
+
+/// So many `parts` of `range`, as even as they can be.
+fn divide(range: Range<usize>, parts: usize) -> impl Iterator<Item = Range<usize>> {
+    let start_of = move |part: usize| range.start + range.len() * part / parts;
+    (0..parts).map(move |part| start_of(part)..start_of(part + 1))
 }
 
 /// The row after a gap that takes up most of the span of `ranks`, or else zero. New keys and expiring ones make such a

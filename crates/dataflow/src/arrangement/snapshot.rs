@@ -15,7 +15,7 @@ use super::mark::Mark;
 use super::page::Page;
 use super::rank::Rank;
 use super::run::Run;
-use crate::PIECE_ROWS;
+use crate::PIECE_WEIGHT;
 
 /// So many pages are held in memory at once while rows are read from them.
 const PAGES_AT_ONCE: usize = 32;
@@ -113,7 +113,7 @@ impl Snapshot {
                 }
                 let (start, end) = waiting.pop()?;
                 let hits = self.locate(&groups, (start as u32..end as u32).collect(), self.format.is_unique);
-                if hits.iter().map(|hit| hit.rows.len()).sum::<usize>() <= 4 * PIECE_ROWS {
+                if hits.iter().map(|hit| hit.page.weight_of(hit.rows.len())).sum::<usize>() <= 4 * PIECE_WEIGHT {
                     let mut found = self.resolve(&groups, &hits, &columns);
                     found.rows = found.rows.spread(&self.format.layouts, &columns);
                     let cancels = found.rows.diffs().iter().any(|&diff| diff < 0);

@@ -186,3 +186,44 @@ fn content_is_merged_as_it_comes_though_a_reader_waits_for_it() {
     }
     assert!(reader.before(opening.next()).runs.len() < 100);
 }
+
+/// Rows of a key and a text of `width` bytes. The texts differ in their last bytes only, so they pack into little.
+fn wide_rows(keys: impl Iterator<Item = i64>, width: usize) -> Chunk {
+    let row = |key: i64| ([key.into(), Value::Bytes([vec![b'x'; width], key.to_be_bytes().into()].concat())], 1);
+    Chunk::from_rows(&[Layout::Word, Layout::Bytes], keys.map(row))
+}
+
+#[test]
+fn pages_and_pieces_of_wide_rows_are_bounded_in_bytes() {
+    const MIB: usize = 1 << 20;
+    const ROWS: i64 = 3000;
+    let format = Format::new(&[Layout::Word, Layout::Bytes], &[0], &[]);
+    let arrangement = Arrangement::new(format, &Memory::unbounded(), CommitTime(0), Vec::new());
+    for part in 0..3 {
+        arrangement.apply(CommitTime(1 + part as u64), &wide_rows((part..ROWS).step_by(3), 20_000));
+    }
+    let snapshot = arrangement.latest();
+    let merged = super::merge::Merge::new(snapshot.format(), &snapshot.runs, CommitTime(0)).finish().unwrap();
+    for run in snapshot.runs.iter().chain([&merged]) {
+        assert!(run.pages().iter().all(|page| page.rows().unpacked_bytes() <= MIB));
+    }
+
+    let all = wide_rows(0..ROWS, 20_000);
+    let keys = Rc::new(arrangement.format().groups(arrangement.format().sort(&all)));
+    let found = snapshot.clone().lookup_in_pieces(keys, [0, 1].into()).map(|found| found.rows);
+    let merged = Snapshot { runs: vec![merged], ..snapshot.clone() };
+    for pieces in [Vec::from_iter(snapshot.scan()), Vec::from_iter(merged.scan()), Vec::from_iter(found)] {
+        assert!(pieces.iter().all(|piece| piece.value_bytes() <= 9 * MIB));
+        assert_eq!(pieces.iter().map(Chunk::checksum).fold(0, u64::wrapping_add), all.checksum());
+    }
+}
+
+#[test]
+fn a_long_string_that_many_rows_share_does_not_make_their_pages_small() {
+    let text = deltaflow_model::Column::repeat(Layout::Bytes, ValueRef::Bytes(&[b'x'; 100_000]), 2000);
+    let rows = Chunk::new(vec![Vec::from_iter(0..2000).into(), text], vec![1; 2000]);
+    let format = Format::new(&rows.layouts(), &[0], &[]);
+    let arrangement = Arrangement::new(format, &Memory::unbounded(), CommitTime(0), Vec::new());
+    arrangement.apply(CommitTime(1), &rows);
+    assert_eq!(arrangement.latest().runs[0].pages().len(), 1);
+}

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use deltaflow_model::{Chunk, CommitTime, Packed};
 use deltaflow_plan::{Cut, Route, Tier};
 
-use super::{BATCH_ROWS, Load};
+use super::{BATCH_WEIGHT, Load};
 
 pub(crate) struct Export {
     cut: Cut,
@@ -20,7 +20,7 @@ pub(crate) struct Export {
 #[derive(Default)]
 struct Loading {
     undivided: Vec<Chunk>,
-    undivided_rows: usize,
+    undivided_weight: usize,
     /// By cell.
     loads: BTreeMap<usize, Load>,
     bytes: usize,
@@ -35,9 +35,9 @@ impl Export {
     /// Says how many bytes it now holds, or `None` if that has hardly changed.
     pub(crate) fn add(&mut self, time: CommitTime, rows: Chunk) -> Option<usize> {
         let mut loading = self.times.remove(&time).unwrap_or_default();
-        loading.undivided_rows += rows.len();
+        loading.undivided_weight += rows.heap_weight();
         loading.undivided.push(rows);
-        let is_enough = loading.undivided_rows >= BATCH_ROWS;
+        let is_enough = loading.undivided_weight >= BATCH_WEIGHT;
         if is_enough {
             self.divide(&mut loading);
         }
@@ -58,7 +58,7 @@ impl Export {
     }
 
     fn divide(&self, loading: &mut Loading) {
-        if std::mem::take(&mut loading.undivided_rows) > 0 {
+        if std::mem::take(&mut loading.undivided_weight) > 0 {
             let rows = Chunk::concat(&std::mem::take(&mut loading.undivided));
             for (cell, share) in self.cut.divide(&rows, &self.route, self.to) {
                 let packed = Packed::new(&share);

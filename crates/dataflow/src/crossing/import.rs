@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use deltaflow_model::{CommitTime, Packed};
 use deltaflow_plan::{Among, NodeId, Route};
 
-use super::{BATCH_ROWS, unpack};
+use super::{BATCH_WEIGHT, unpack};
 use crate::worker::Arrival;
 
 pub(crate) struct Import {
@@ -27,11 +27,11 @@ impl Import {
 
     /// Adds a batch to each worker's `arrivals`, and says whether more are left.
     pub(crate) fn unload(&mut self, arrivals: &mut [Vec<Arrival>]) -> bool {
-        let mut room = BATCH_ROWS;
+        let mut room = BATCH_WEIGHT;
         while let Some((time, waiting)) = self.times.front_mut().filter(|_| room > 0) {
             let mut batch = Vec::new();
             while let Some(rows) = waiting.pop_if(|_| room > 0) {
-                room = room.saturating_sub(rows.len());
+                room = room.saturating_sub(rows.weight());
                 batch.push(rows);
             }
             let mut shares = vec![Vec::new(); arrivals.len()];

@@ -26,11 +26,11 @@ pub(crate) use self::export::Export;
 pub(crate) use self::import::Import;
 pub(crate) use self::incoming::Incoming;
 pub(crate) use self::outgoing::Outgoing;
-use crate::PIECE_ROWS;
+use crate::PIECE_WEIGHT;
 use crate::collector::Event;
 
-/// How many rows of a strand are dealt with before the others get a turn.
-const BATCH_ROWS: usize = 4 * PIECE_ROWS;
+/// The weight of the rows of a strand that are dealt with before the others get a turn.
+const BATCH_WEIGHT: usize = 4 * PIECE_WEIGHT;
 
 /// Some of what one cell has for another at one time.
 #[derive(Clone, Debug, Serialize, Deserialize)]

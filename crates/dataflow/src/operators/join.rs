@@ -13,7 +13,7 @@ use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder};
 use deltaflow_plan::JoinKind;
 
 use super::{Intake, Operator, Pieces, one};
-use crate::PIECE_ROWS;
+use crate::PIECE_WEIGHT;
 use crate::arrangement::{Format, Found, Groups, Picks, Reader, Snapshot, Sorted};
 
 pub(super) struct Join {
@@ -168,11 +168,11 @@ impl Iterator for Pairs {
 
     fn next(&mut self) -> Option<Chunk> {
         let (mut next, mut paired) = self.next?;
-        let capacity = PIECE_ROWS.min(2 * self.found.rows.len());
+        let capacity = PIECE_WEIGHT.min(2 * self.found.rows.len());
         let (mut changed, mut found) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
-        while let Some(&group) = self.found.groups.get(next).filter(|_| changed.len() < PIECE_ROWS) {
+        while let Some(&group) = self.found.groups.get(next).filter(|_| changed.len() < PIECE_WEIGHT) {
             let rows = self.changes.rows_of(group as usize);
-            let end = rows.end.min(rows.start + paired + PIECE_ROWS);
+            let end = rows.end.min(rows.start + paired + PIECE_WEIGHT);
             for row in rows.start + paired..end {
                 changed.push(row as u32);
                 found.push(next as u32);

@@ -3,7 +3,7 @@
 use deltaflow_model::{Chunk, CommitTime};
 
 use super::{Intake, Operator, Pieces};
-use crate::PIECE_ROWS;
+use crate::PIECE_WEIGHT;
 
 /// Knows which column to count up to.
 pub(super) struct Series(pub(super) usize);
@@ -23,7 +23,7 @@ pub(super) fn expand(rows: Chunk, count: usize) -> impl Iterator<Item = Chunk> {
     let counts = rows.column(count).words().to_vec();
     let mut pairs = (0..).zip(counts).flat_map(|(row, count)| (1..=count).map(move |number| (row, number)));
     std::iter::from_fn(move || {
-        let (picks, numbers): (Vec<u32>, Vec<i64>) = pairs.by_ref().take(PIECE_ROWS).unzip();
+        let (picks, numbers): (Vec<u32>, Vec<i64>) = pairs.by_ref().take(PIECE_WEIGHT).unzip();
         let picked = (!picks.is_empty()).then(|| rows.gather(&picks))?;
         Some(picked.with_columns([picked.columns(), &[numbers.into()]].concat()))
     })

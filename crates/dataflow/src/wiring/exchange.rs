@@ -8,17 +8,19 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, ranges_within};
 use deltaflow_plan::{Among, Route};
 use serde::{Deserialize, Serialize};
 
 use super::Outlet;
 use super::switchboard::{ExchangeId, Outbox};
-use crate::PIECE_ROWS;
+use crate::PIECE_WEIGHT;
 use crate::operators::{Intake, Operator, Pieces, Preparation};
 
 /// Rows may be very long, and what is held here is charged to nobody.
 const MOST_HELD_BYTES: usize = 16 << 20;
+/// What is sent at once weighs no more: 32 MiB of wide rows, or more narrow ones than a worker has in an ordinary tick.
+const MESSAGE_WEIGHT: usize = 16 * PIECE_WEIGHT;
 
 /// One worker's rows, among all that were sent at once. Within a process they are not copied until they arrive.
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,14 +47,27 @@ pub(super) struct Receiver {
     pub(super) outlet: Outlet,
 }
 
-impl Operator for Sender {
-    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+impl Sender {
+    fn send(&self, time: CommitTime, rows: Chunk) {
         let outbox = &mut *self.outbox.borrow_mut();
-        let (sent, shares) =
-            self.route.deal(&(self.prepare)(Chunk::concat(&changes[0])), Among::Workers(outbox.workers()));
+        let (sent, shares) = self.route.deal(&(self.prepare)(rows), Among::Workers(outbox.workers()));
         let sent = Arc::new(sent);
         for (worker, rows) in shares {
             outbox.send(worker, self.id, time, Share { sent: Arc::clone(&sent), rows });
+        }
+    }
+}
+
+impl Operator for Sender {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let changes = &changes[0];
+        for group in ranges_within(MESSAGE_WEIGHT, changes.iter().map(Chunk::heap_weight)) {
+            match &changes[group] {
+                [large] if large.heap_weight() > MESSAGE_WEIGHT => {
+                    large.pieces(MESSAGE_WEIGHT).for_each(|piece| self.send(time, piece));
+                }
+                group => self.send(time, Chunk::concat(group)),
+            }
         }
         Box::new(std::iter::empty())
     }
@@ -76,7 +91,7 @@ impl Receiver {
         self.held_rows += share.rows.len();
         self.held_bytes += share.sent.heap_bytes() * share.rows.len() / share.sent.len().max(1);
         self.held.push((time, share));
-        if self.held_rows >= PIECE_ROWS || self.held_bytes >= MOST_HELD_BYTES {
+        if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= MOST_HELD_BYTES {
             self.pass_on();
         }
     }

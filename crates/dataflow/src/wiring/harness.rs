@@ -15,7 +15,7 @@ use super::{Meter, Outlet, Subscription};
 use crate::operators::{Intake, Operator, Pieces, Preparation};
 
 const SLICE: Duration = Duration::from_millis(2);
-const FEW_ROWS: usize = 512;
+const LITTLE_WEIGHT: usize = 512;
 
 pub(crate) struct Harness {
     pub(super) operator: Box<dyn Operator>,
@@ -128,19 +128,19 @@ impl Harness {
     /// Sends on some of a step's output. Small pieces go as one, since every reader pays for each.
     fn emit(&mut self, began: Instant) {
         let (time, pieces) = self.emitting.as_mut().expect("a step has begun");
-        let (time, mut gathered, mut rows) = (*time, Vec::new(), 0);
+        let (time, mut gathered, mut weight) = (*time, Vec::new(), 0);
         for drawn in 1.. {
             let Some(piece) = pieces.next() else {
                 self.emitting = None;
                 break;
             };
-            rows += piece.len();
+            weight += piece.heap_weight();
             gathered.extend(Some(piece).filter(|piece| !piece.is_empty()));
-            if rows >= FEW_ROWS || drawn > 1 && began.elapsed() > SLICE {
+            if weight >= LITTLE_WEIGHT || drawn > 1 && began.elapsed() > SLICE {
                 break;
             }
         }
-        if rows > 0 {
+        if !gathered.is_empty() {
             self.outlet.send(time, &Chunk::concat(&gathered));
         }
     }

@@ -7,26 +7,26 @@ use std::collections::VecDeque;
 
 use deltaflow_model::Chunk;
 
-use crate::PIECE_ROWS;
+use crate::PIECE_WEIGHT;
 
-const PART_ROWS: usize = 2 * PIECE_ROWS;
+const PART_WEIGHT: usize = 2 * PIECE_WEIGHT;
 
 pub(super) struct Waiting {
     ports: usize,
     /// Each with the input that it is for.
     arrived: VecDeque<(usize, Chunk)>,
-    arrived_rows: usize,
+    arrived_weight: usize,
     /// Set aside from the parts taken so far, since the additions that they undo may be yet to come.
     retractions: VecDeque<(usize, Chunk)>,
 }
 
 impl Waiting {
     pub(super) fn new(ports: usize) -> Self {
-        Self { ports, arrived: VecDeque::new(), arrived_rows: 0, retractions: VecDeque::new() }
+        Self { ports, arrived: VecDeque::new(), arrived_weight: 0, retractions: VecDeque::new() }
     }
 
     pub(super) fn push(&mut self, port: usize, changes: Chunk) {
-        self.arrived_rows += changes.len();
+        self.arrived_weight += changes.heap_weight();
         self.arrived.push_back((port, changes));
     }
 
@@ -42,29 +42,31 @@ impl Waiting {
     pub(super) fn take_all(&mut self) -> Vec<Vec<Chunk>> {
         let mut changes = vec![Vec::new(); self.ports];
         self.arrived.drain(..).chain(self.retractions.drain(..)).for_each(|(port, chunk)| changes[port].push(chunk));
-        self.arrived_rows = 0;
+        self.arrived_weight = 0;
         changes
     }
 
     /// By port. Nothing, if there is little so far and more may come.
     pub(super) fn take_part(&mut self, is_complete: bool) -> Option<Vec<Vec<Chunk>>> {
-        if self.arrived_rows <= 2 * PART_ROWS {
+        if self.arrived_weight <= 2 * PART_WEIGHT {
             if !is_complete {
                 return None;
             } else if self.retractions.is_empty() {
                 return Some(self.take_all());
             }
         }
-        let (mut part, mut rows) = (vec![Vec::new(); self.ports], 0);
-        while rows < PART_ROWS {
+        let mut part = vec![Vec::new(); self.ports];
+        let mut weight = 0;
+        while weight < PART_WEIGHT {
             if let Some((port, chunk)) = self.arrived.pop_front() {
-                (self.arrived_rows, rows) = (self.arrived_rows - chunk.len(), rows + chunk.len());
+                self.arrived_weight -= chunk.heap_weight();
+                weight += chunk.heap_weight();
                 let [additions, retractions] =
                     [1, -1].map(|sign| chunk.filter(|row| chunk.diffs()[row].signum() == sign));
                 part[port].push(additions);
                 self.retractions.extend(Some((port, retractions)).filter(|(_, retractions)| !retractions.is_empty()));
             } else if let Some((port, chunk)) = self.retractions.pop_front() {
-                rows += chunk.len();
+                weight += chunk.heap_weight();
                 part[port].push(chunk);
             } else {
                 break;

@@ -204,7 +204,7 @@ impl Follower {
 
     async fn update(&self, view: usize, update: Arc<Update>) -> Bytes {
         let (view, encoding) = (self.views[view].clone(), self.encoding.clone());
-        offload_if(update.rows() > QUICK_ROWS, move || {
+        offload_if(update.weight() > QUICK_ROWS, move || {
             let encode = |changes: &Changes| {
                 let changes = visible(&view, changes);
                 let mut out =
