@@ -8,7 +8,7 @@ use deltaflow_model::{CommitTime, Error, Result, ViewId};
 use deltaflow_plan::{Cut, Relation};
 use tokio::sync::watch;
 
-use crate::cell::{Cell, Restored, restore};
+use crate::cell::{Cell, Restored, restore, superseded};
 use crate::checkpoint::{Incarnation, choose};
 use crate::mirror::Mirror;
 use crate::stats::Vitals;
@@ -28,14 +28,23 @@ enum Place {
 }
 
 impl Cells {
-    /// Starts one cell in this process, on the current Tokio runtime.
+    /// Starts one cell in this process, on the current Tokio runtime. With no `threads` it computes nothing, so that
+    /// the catalog can be changed although the log holds something that would kill the process.
     pub fn local(host: Host, threads: usize) -> Self {
-        let (cell, helm) = Cell::new(&host, Vitals::default());
+        let (cell, mut helm) = Cell::new(&host, Vitals::default());
         let task = Task::spawn(async move {
-            let incarnation = Incarnation::new(1, threads);
-            let restored = restore_best(&host, incarnation).await;
-            let shape = Shape { place: host.place, memory: host.memory.clone(), ..Shape::alone(threads) };
-            helm.lead(&host, incarnation, shape, restored).await
+            if threads == 0 {
+                return std::future::pending().await;
+            }
+            loop {
+                let incarnation = Incarnation::new(1, threads);
+                let restored = restore_best(&host, incarnation).await;
+                let shape = Shape { place: host.place, memory: host.memory.clone(), ..Shape::alone(threads) };
+                let ending = helm.lead(&host, incarnation, shape, restored).await;
+                if ending != superseded() {
+                    return ending;
+                }
+            }
         });
         Self(Arc::new(Place::Local(cell, task)))
     }

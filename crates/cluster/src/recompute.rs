@@ -28,7 +28,7 @@ pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, 
     let mut run = Run::start();
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
     run.send(Command::Install { graph: graph.clone(), tables: tables.clone(), views: Vec::new() });
-    while let Some(batches) = replay.next(time).await? {
+    while let Some(batches) = replay.next(time, &catalog).await? {
         let fit = |(id, op, rows): Write| (id, op, catalog.table(id).expect("it was asked for").fit(rows));
         run.load(batches.into_iter().map(fit).collect()).await?;
     }

@@ -18,7 +18,7 @@ use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 use crate::collector::Event;
 use crate::peer::Peer;
 use crate::worker::{self, Leader, Order};
-use crate::{Command, Heritage, Inbox, Memory, Report, WorkerState, WorkerStats, collector};
+use crate::{Command, Held, Heritage, Inbox, Memory, Opening, Report, WorkerState, WorkerStats, collector};
 
 /// This process's part of a cell. Dropping it stops the workers, and the other processes see it fail.
 ///
@@ -33,6 +33,8 @@ pub struct Engine {
     tables: BTreeMap<TableId, Table>,
     /// The nodes in a checkpoint of another size, until the first install.
     inherited: Option<BTreeSet<NodeId>>,
+    /// From the last [`Command::Hold`].
+    held: (Held, Opening),
     threads: Option<WorkerGuards<()>>,
     collector: Option<JoinHandle<()>>,
     sockets: Vec<TcpStream>,
@@ -93,6 +95,7 @@ impl Engine {
             events: None,
             tables: BTreeMap::new(),
             inherited: restored.first().and_then(|state| state.heritage.as_ref()).map(Heritage::nodes),
+            held: (Held::default(), Opening::Content),
             threads: None,
             collector: None,
             sockets: Vec::new(),
@@ -128,12 +131,17 @@ impl Engine {
                     let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
                     self.tables.insert(table.id, table.clone());
                 }
-                let graph = self.shared.place.cut.apply(graph, views.iter_mut().map(|(_, plan, _)| plan));
+                let mut graph = self.shared.place.cut.apply(graph, views.iter_mut().map(|(_, plan, _)| plan));
+                let (held, held_opening) = &self.held;
+                graph.import(&held.graph, held.nodes.iter().copied());
+                let opening = views.first().map_or(*held_opening, |&(.., opening)| opening);
+                let held = held.nodes.clone();
                 let heirs =
                     |saved: BTreeSet<_>| graph.heirs().into_iter().filter(move |(node, _)| saved.contains(node));
                 let heirs = self.inherited.take().into_iter().flat_map(heirs).collect();
-                vec![Order::Install { graph: Arc::new(graph), tables, views, heirs }; self.workers]
+                vec![Order::Install { graph: Arc::new(graph), tables, views, held, opening, heirs }; self.workers]
             }
+            Command::Hold { held, opening } => return self.held = (held, opening),
             Command::Drop { tables, views } => {
                 self.tables.retain(|table, _| !tables.contains(table));
                 vec![Order::Drop { tables, views }; self.workers]

@@ -21,7 +21,9 @@ mod worker;
 pub use arrangement::{Contents, Lease, Memory, Page, Run, Sheaf};
 pub use crossing::{Inbox, Parcel};
 pub use engine::{Engine, Shape};
-pub use protocol::{Changes, Command, NodeStats, Opening, Report, STATE_VERSION, TraceId, WorkerState, WorkerStats};
+pub use protocol::{
+    Changes, Command, Held, NodeStats, Opening, Report, STATE_VERSION, TraceId, WorkerState, WorkerStats,
+};
 pub use worker::Heritage;
 
 /// About how many rows an operator handles before the worker may turn to another: enough to spread the fixed cost of

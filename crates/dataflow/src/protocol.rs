@@ -21,10 +21,22 @@ pub enum Command {
     /// What they send each other can't be made up for later, so either all the views open with their content, in every
     /// cell, or this cell has restored all that they need.
     Install { graph: Graph, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
+    /// From the next install on, runs these nodes too, and no longer those that were held before. Those that aren't running
+    /// begin to send rows between cells as `opening` says, which must be as for the views of that install.
+    Hold { held: Held, opening: Opening },
     /// Frees whatever only these used.
     Drop { tables: Vec<TableId>, views: Vec<ViewId> },
     /// Has each worker report the state of the tables and of `views`, once it has got there and without stopping.
     Checkpoint { views: Vec<ViewId> },
+}
+
+/// Nodes that run although no view reads them yet, because other cells are running them.
+#[derive(Clone, Debug, Default)]
+pub struct Held {
+    /// The nodes and all that they read, in the form that [`Cut::apply`](deltaflow_plan::Cut::apply) gives them.
+    pub graph: Graph,
+    /// The nodes to run.
+    pub nodes: Vec<NodeId>,
 }
 
 /// What is first reported of a view.

@@ -35,7 +35,8 @@ pub struct Options {
     /// The secret that clients must present. Without one, whoever can connect may do anything.
     #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
     pub token: Option<String>,
-    /// How many threads maintain the views.
+    /// How many threads maintain the views. With 0 no view is maintained, so that whatever kills the server can be dropped
+    /// or purged.
     #[arg(long, value_name = "N", default_value_t = default_workers())]
     pub workers: usize,
     /// How much memory to use, such as 4GiB. State that doesn't fit goes to disk [default: half the machine's].
@@ -68,8 +69,12 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
         let server = Server::start(&options, Arc::new(SystemClock))?;
-        server.ready().await?;
-        tracing::info!(http = %server.http, pg = %server.pg, workers = options.workers, "ready");
+        if options.workers == 0 {
+            tracing::warn!(http = %server.http, pg = %server.pg, "running with no workers: no view will answer");
+        } else {
+            server.ready().await?;
+            tracing::info!(http = %server.http, pg = %server.pg, workers = options.workers, "ready");
+        }
         Err(server.failed().await)
     };
     tokio::select! {
@@ -110,7 +115,6 @@ impl Options {
 impl Server {
     /// Returns once clients can connect, which may be well before it has recovered. Needs a tokio runtime.
     pub fn start(options: &Options, clock: Arc<dyn Clock>) -> anyhow::Result<Self> {
-        anyhow::ensure!(options.workers > 0, "there must be at least one worker");
         let log = Log::open(&options.data).map_err(process::explain)?;
         let (http, pg) = (options.listen(options.http)?, options.listen(options.pg)?);
 

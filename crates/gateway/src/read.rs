@@ -37,7 +37,7 @@ impl Gateway {
         });
         let content = unbroken(content.await?).map_err(|error| {
             let detail = format!("A row breaks view \"{}\", so it has no answer at this time.", view.name);
-            error.with_detail(detail).with_hint("Delete or replace the row, and the view will recover.")
+            error.with_detail(detail).with_hint(how_to_mend(&head.catalog, view))
         })?;
         Ok(Answer::sorted(content, view.fields.clone(), view.order.clone()).await)
     }
@@ -112,6 +112,16 @@ pub(crate) fn declared(time: CommitTime, head: &Position) -> Result<CommitTime> 
     }
     Err(Error::new(Code::BadRequest, format!("time {time} has not come yet: the log is at {}", head.time))
         .with_hint("Give a time that was declared complete, in milliseconds since the Unix epoch."))
+}
+
+/// The hint for a view that a row breaks.
+fn how_to_mend(catalog: &Catalog, view: &View) -> String {
+    let is_append_only = |name: &String| catalog.get(name).and_then(Item::as_table).is_some_and(|it| it.append_only);
+    let mut hint = String::from("Delete or replace the row, and the view will recover.");
+    if catalog.tables_under(&view.relation).iter().any(is_append_only) {
+        hint += " If its table is append-only, an administrator can remove it with PURGE FROM table WHERE condition.";
+    }
+    hint
 }
 
 fn unbroken(content: Content) -> Result<Content> {

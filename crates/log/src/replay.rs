@@ -1,7 +1,11 @@
 //! Everything that has been written to some tables, for a reader who is not a cell: the latest fold, and the ticks since.
 
-use deltaflow_model::{CommitTime, Result, TableId};
+use std::sync::Arc;
 
+use deltaflow_model::{CommitTime, Result, TableId};
+use deltaflow_plan::Catalog;
+
+use crate::tasks::offload;
 use crate::{Base, Link, Log, Progress, Reader, Write};
 
 /// Keeps what it needs of the log for as long as it lasts.
@@ -12,6 +16,8 @@ pub struct Replay {
     /// Once the base has been read.
     ticks: Option<Reader>,
     time: CommitTime,
+    /// As of `time`.
+    catalog: Arc<Catalog>,
     _pin: Progress,
 }
 
@@ -19,23 +25,33 @@ impl Replay {
     pub(crate) async fn open(log: Log, link: Link, tables: Vec<TableId>) -> Result<Self> {
         let (base, pin) = (log.latest_base(&tables).await?, Progress::start(link, 0));
         pin.keep_from(base.position.next);
-        Ok(Self { log, tables, time: base.position.time, base, ticks: None, _pin: pin })
+        let catalog = base.position.catalog.clone();
+        Ok(Self { log, tables, time: base.position.time, catalog, base, ticks: None, _pin: pin })
     }
 
     /// Batches which, applied in order to empty tables, give their content at the tick `until`, and some expired rows.
-    pub async fn next(&mut self, until: CommitTime) -> Result<Option<Vec<Write>>> {
+    /// `latest` is a catalog that has had every purge of these tables up to that tick, and no later one.
+    pub async fn next(&mut self, until: CommitTime, latest: &Arc<Catalog>) -> Result<Option<Vec<Write>>> {
+        let Some((earlier, batches)) = self.next_as_written(until).await? else { return Ok(None) };
+        let latest = latest.clone();
+        Ok(Some(offload(move || latest.without_purged_rows(&earlier, batches)).await))
+    }
+
+    /// The next batches, and the catalog that they were written under.
+    async fn next_as_written(&mut self, until: CommitTime) -> Result<Option<(Arc<Catalog>, Vec<Write>)>> {
         if self.ticks.is_none()
             && let Some(write) = self.base.next().await?
         {
-            return Ok(Some(vec![write]));
+            return Ok(Some((self.catalog.clone(), vec![write])));
         }
         let ticks = self.ticks.get_or_insert_with(|| self.log.read_after(self.base.position.clone()));
         while self.time < until {
             let mut tick = ticks.next().await?;
             self.time = tick.position.time;
+            let earlier = std::mem::replace(&mut self.catalog, tick.position.catalog);
             tick.batches.retain(|(table, ..)| self.tables.contains(table));
             if !tick.batches.is_empty() {
-                return Ok(Some(tick.batches));
+                return Ok(Some((earlier, tick.batches)));
             }
         }
         assert_eq!(self.time, until, "a replay ends at a tick that is no earlier than its fold");

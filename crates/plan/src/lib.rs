@@ -36,7 +36,7 @@ mod top;
 
 pub use access::{ADMIN, Access, AccessEdit, Limits, MONITOR, Privilege, Role, Token, Verifier};
 pub use aggregate::{Aggregate, AggregateFunction};
-pub use catalog::{Build, Catalog, CatalogChange, Edit, Item, Question, View};
+pub use catalog::{Build, Catalog, CatalogChange, Edit, Item, Purge, Question, View};
 pub use choice::{Choice, choose_plans, choose_plans_for_crowds_of};
 pub use connector::{Brokers, Connector, ConnectorId, ConnectorKind, Envelope, Flow, Inflow, Outflow, Secret};
 pub use cut::{Cut, Place, Tier};

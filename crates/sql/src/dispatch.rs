@@ -28,7 +28,8 @@ impl Parsed {
             Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
             Syntax::Verify(_) => Some(Statement::verdict_fields()),
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
-            Syntax::Connector(_) => None,
+            Syntax::Connector(_) | Syntax::CancelQuery(_) => None,
+            Syntax::Purge { table, condition } => binder.purge(table, condition).map(|_| None)?,
             Syntax::ListConnectors(kind) => Some(show::connector_fields(*kind)),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
             Syntax::Session(Control::Show(name)) => one_line(name),
@@ -89,6 +90,8 @@ impl Parsed {
                 Item::View(view) if view.materialized => Ok(Statement::Verify(view.id)),
                 other => Err(names::wrong_kind(other, "materialized view")),
             },
+            Syntax::Purge { table, condition } => define::purge(catalog, binder.purge(table, condition)?),
+            &Syntax::CancelQuery(id) => define::cancel_query(catalog, id),
             Syntax::FinalView(view) => define::create_view(catalog, view, true),
             Syntax::Subscribe { views, after, copy } => {
                 Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })

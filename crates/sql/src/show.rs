@@ -50,6 +50,16 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
             [("name", Type::Text), ("role", Type::Text)],
             catalog.access().tokens().values().map(|token| [text(&token.name), text(&token.role)]),
         ),
+        // An id is text, since it is too large for a `bigint`.
+        Listing::Queries => answer(
+            [("id", Type::Text), ("asked_at", Type::TimestampTz), ("tables", Type::Text), ("operators", Type::Int8)],
+            catalog.questions().iter().sorted_by_key(|(_, query)| query.asked_at).map(|(id, query)| {
+                let tables = query.tables().filter_map(|table| catalog.table(table)).map(|table| &table.name);
+                let tables = tables.sorted().dedup().join(", ");
+                let operators = query.graph.iter().count() as i64;
+                [text(&id.0.to_string()), query.asked_at.as_event_time().0.into(), text(&tables), operators.into()]
+            }),
+        ),
         Listing::Columns(name) => {
             let fields = names::look_up(catalog, &names::relation(name)?)?.fields().iter();
             answer(

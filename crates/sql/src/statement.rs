@@ -7,7 +7,7 @@ use crate::{CopyIn, Spelling, Write};
 
 #[derive(Debug)]
 pub enum Statement {
-    /// `CREATE`, `ALTER` or `DROP`. There are no edits if `IF [NOT] EXISTS` found nothing to do.
+    /// `CREATE`, `ALTER`, `DROP`, `PURGE` or `CANCEL QUERY`. There are no edits if `IF [NOT] EXISTS` found nothing to do.
     Define {
         tag: &'static str,
         edits: Vec<Edit>,

@@ -2,14 +2,15 @@
 //!
 //! Its tables it can load from the log. But its views need all that the other cells have sent since the views began,
 //! and that is soon released. So it starts a new *build*: every cell ends, and begins again from one of the log's bases.
-//! That is a minute old, so the views come back with their history, and subscribers see only a pause.
+//! That is a minute old, so the views come back with their history, and subscribers see only a pause. A purge begins a
+//! new build too, even where there is only one cell.
 //!
 //! Invariant: cells of different builds take nothing from each other, and no checkpoint outlives its build.
 
 use std::time::Duration;
 
-use deltaflow_log::{Base, Progress, Writer};
-use deltaflow_model::Result;
+use deltaflow_log::{Base, Position, Progress, Writer};
+use deltaflow_model::{Code, Error, Result};
 use deltaflow_plan::{Build, Edit};
 
 use super::amend::amend;
@@ -17,14 +18,32 @@ use crate::Host;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
-/// The log's latest build. It never gives up, since a good checkpoint might then be passed over.
+/// The log's latest build.
 pub(super) async fn latest(writer: &Writer) -> Build {
+    head(writer).await.catalog.build()
+}
+
+/// The head of the log. It never gives up, since a good checkpoint might then be passed over.
+pub(super) async fn head(writer: &Writer) -> Position {
     loop {
         match writer.head().await {
-            Ok(head) => return head.catalog.build(),
+            Ok(head) => return head,
             Err(_) => tokio::time::sleep(RETRY_AFTER).await,
         }
     }
+}
+
+/// Resolves once the log has a later build than this. A cell that is stuck would never read as far as the tick that says so.
+pub(super) async fn until_superseded(writer: &Writer, build: Build) -> Error {
+    match writer.positions().wait_for(|position| position.catalog.build() > build).await {
+        Ok(_) => superseded(),
+        Err(_) => super::stopped(),
+    }
+}
+
+/// Why a cell ends when a new build begins.
+pub(crate) fn superseded() -> Error {
+    Error::new(Code::Unavailable, "every cell is to start again from the log's tables")
 }
 
 /// The latest build and its base. If the log no longer has that, there has to be a new one.

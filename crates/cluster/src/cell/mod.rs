@@ -15,6 +15,7 @@ mod checkpoints;
 mod currency;
 mod driver;
 mod footprint;
+mod lookahead;
 mod memory;
 mod newcomers;
 mod opening;
@@ -33,7 +34,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_plan::Relation;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
-pub(crate) use self::build::rebuild;
+pub(crate) use self::build::{rebuild, superseded};
 use self::driver::{Driver, Request};
 pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{Process, STATS_EVERY};
@@ -98,7 +99,14 @@ impl Cell {
 
 impl Helm {
     /// Runs the cell's first process until something fails. With nothing `restored`, it starts from the log's tables.
-    pub(crate) async fn lead(self, host: &Host, incarnation: Incarnation, shape: Shape, restored: Restored) -> Error {
+    /// A cell that is the only one may be led again after it was [`superseded`], and its feed then goes on.
+    pub(crate) async fn lead(
+        &mut self,
+        host: &Host,
+        incarnation: Incarnation,
+        shape: Shape,
+        restored: Restored,
+    ) -> Error {
         let Self { cell, requests, parts_saved } = self;
         let Restored { part, ledger, progress } = restored;
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.cell));
@@ -113,12 +121,14 @@ impl Helm {
 
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
-        let saving = checkpoints::keep_saving(&cell, saver, &parts_saved, &progress, opened.position.clone());
+        let saving = checkpoints::keep_saving(cell, saver, parts_saved, &progress, opened.position.clone());
+        let superseded = build::until_superseded(&writer, opened.build);
         let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), cell.vitals.clone());
         tokio::select! {
             error = driver.run(reader, requests, &progress, done) => error,
             error = saving => error,
-            error = currency::keep_checking(&cell, &writer, done_watch) => error,
+            error = currency::keep_checking(cell, &writer, done_watch) => error,
+            error = superseded => error,
         }
     }
 }

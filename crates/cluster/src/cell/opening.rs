@@ -3,12 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{Command, Opening, WorkerState};
+use deltaflow_dataflow::{Command, Held, Opening, WorkerState};
 use deltaflow_log::{Base, Position, Progress, Writer};
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{Build, Migration, Planner};
+use deltaflow_plan::{Build, Planner};
 
 use super::checkpoints::keep_log_for;
+use super::lookahead::Lookahead;
 use super::publisher::Publisher;
 use super::{Process, build};
 use crate::Host;
@@ -34,6 +35,7 @@ pub(super) struct Opened {
     pub(super) position: Position,
     pub(super) planner: Arc<Planner>,
     pub(super) build: Build,
+    pub(super) lookahead: Lookahead,
 }
 
 /// Loads what one `process` of a `cell` needs of a checkpoint. An error says why that must be passed over.
@@ -72,7 +74,7 @@ async fn load(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
 
 /// Makes sure that the log goes on from `position`, and will still do so when the loading is done.
 async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<Progress> {
-    if !host.place.is_whole() && build::latest(&Writer::start(host.log.clone(), host.link.clone())).await != build {
+    if build::latest(&Writer::start(host.log.clone(), host.link.clone())).await != build {
         return Err(io::Error::other("the cells have started again since it was taken"));
     }
     let progress = Progress::start(host.link.clone(), host.place.cell);
@@ -92,49 +94,58 @@ pub(super) async fn open(
     publisher: &Publisher,
 ) -> Result<Opened> {
     let opening = if head.is_some() { Opening::Changes } else { Opening::Content };
-    let (opened, views) = match head {
+    let (opened, held, views) = match head {
         Some(Head { build, position, views, letters, .. }) => {
+            let (opened, held) = plan(position, build, host, writer).await?;
+            let position = &opened.position;
             publisher.post.open(build, process.inbox(), letters, position.time.next());
             publisher.post.note_saved(position.time);
-            (Opened { planner: plan(&position).await, position, build }, views)
+            (opened, held, views)
         }
         None => {
             let (build, base) = match host.place.is_whole() {
-                true => (Build::default(), host.log.base().await?),
+                true => (build::latest(writer).await, host.log.base().await?),
                 false => build::join(host, writer, progress).await?,
             };
             progress.keep_from(base.position.next);
             publisher.post.open(build, process.inbox(), Kept::default(), base.position.time);
-            let (position, planner) = (base.position.clone(), plan(&base.position).await);
-            load_tables(base, planner.everything(), process, publisher).await?;
-            (Opened { position, planner, build }, Vec::new())
+            let (opened, held) = plan(base.position.clone(), build, host, writer).await?;
+            load_tables(base, &opened, process, publisher).await?;
+            (opened, held, Vec::new())
         }
     };
     publisher.list(opened.position.time, &opened.position.catalog);
     let listed = publisher.feed.listing().views;
     for (id, history) in views {
-        if let Some(view) = listed.get(&id) {
+        if let Some(view) = listed.get(&id).filter(|_| opened.planner.plan(id).is_some()) {
             view.hear(News::Whole(history));
         }
     }
     process.send(Command::Tick { time: opened.position.time, batches: Vec::new() });
+    process.send(Command::Hold { held, opening });
     publisher.migrate(opened.planner.everything(), opening).into_iter().for_each(|command| process.send(command));
     publisher.feed.pulse();
     Ok(opened)
 }
 
-async fn plan(position: &Position) -> Arc<Planner> {
-    let catalog = position.catalog.clone();
-    blocking(move || {
+/// Plans what exists at `position` and lasts until the head of the log. Fails if `build` is no longer the latest.
+async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) -> Result<(Opened, Held)> {
+    let head = build::head(writer).await;
+    if head.catalog.build() != build {
+        return Err(build::superseded());
+    }
+    let mut lookahead = Lookahead::new(head, host.place.cut);
+    let plan = move || {
         let mut planner = Planner::default();
-        planner.follow(&catalog);
-        Arc::new(planner)
-    })
-    .await
+        let (_, held) = lookahead.follow(&mut planner, &position);
+        (Opened { position, planner: Arc::new(planner), build, lookahead }, held)
+    };
+    Ok(blocking(plan).await)
 }
 
 /// Fills the tables at made-up times, long before the base's own, which no view is there to see.
-async fn load_tables(mut base: Base, plans: Migration, process: &mut Process, publisher: &Publisher) -> Result<()> {
+async fn load_tables(mut base: Base, opened: &Opened, process: &mut Process, publisher: &Publisher) -> Result<()> {
+    let plans = opened.planner.everything();
     if plans.tables.is_empty() {
         return Ok(());
     }
@@ -144,7 +155,8 @@ async fn load_tables(mut base: Base, plans: Migration, process: &mut Process, pu
     process.send(Command::Install { graph: plans.graph, tables: plans.tables, views: Vec::new() });
     while let Some(batch) = base.next().await? {
         time = time.next();
-        process.send(Command::Tick { time, batches: vec![batch] });
+        let batches = opened.lookahead.without_purged_rows(&opened.position.catalog, vec![batch]).await;
+        process.send(Command::Tick { time, batches });
         tokio::select! {
             _ = applied.wait_for(|applied| applied.0 + BATCHES_IN_FLIGHT > time.0) => {}
             error = process.failed() => return Err(error),

@@ -15,7 +15,7 @@ use crate::feed::{Outline, Update};
 use crate::post::Sack;
 
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 4);
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 9);
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 10);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {

@@ -28,7 +28,7 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Pa
     if members.iter().any(|&member| member >= squad.len()) {
         return Error::new(Code::Cancelled, "workers have been removed");
     }
-    let (cell, helm) = Cell::new(&node.host, node.vitals.clone());
+    let (cell, mut helm) = Cell::new(&node.host, node.vitals.clone());
     node.leading.send_replace(Some((cell.clone(), members.clone())));
     let incarnation = Incarnation::new(members.len(), node.topology.borrow().threads);
     let start_from = legacy::choose_start(node, incarnation, &squad, &members, passed_over).await;

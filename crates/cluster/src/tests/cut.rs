@@ -111,3 +111,39 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     until(async || world.writer.head().await.unwrap().catalog.questions().is_empty()).await;
     assert_eq!(world.writer.latest().catalog.version(), version, "a query never makes a definition start again");
 }
+
+/// The first view starts an operator that takes rows from both leaves, the second comes to share it, and the first is
+/// dropped. One cell misses some of that, and leaves the first view out when it replays, while the others have run it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_that_leaves_out_a_dropped_view_still_agrees_about_the_operators_that_it_shared() {
+    let mut world = World::new().await;
+    let (mut layers, mut auditor) = settled(&mut world).await;
+    for (round, (cell, is_checkpointed)) in
+        [(0, false), (FRONT, false), (1, true), (FRONT, true)].into_iter().enumerate()
+    {
+        // Each round has operators of its own, and the same answer as `loads`.
+        let query = format!("SELECT hub, count(*) FROM parcels WHERE id > -1 - {round} GROUP BY hub");
+        let create = |name: &str| format!("CREATE MATERIALIZED VIEW {name}_{round} AS {query}");
+        if is_checkpointed {
+            let created = world.define(&create("first")).await;
+            world.checkpointed(&cell.to_string(), created).await;
+        }
+        layers.cells.remove(cell);
+        if !is_checkpointed {
+            world.define(&create("first")).await;
+        }
+        world.define(&create("second")).await;
+        world.define(&format!("DROP MATERIALIZED VIEW first_{round}")).await;
+        layers.cells.insert(cell, start_cell(&world, cell, 2));
+        layers.connect();
+
+        auditor.resume(&world, layers.front()).await;
+        let stamp = auditor.audit(&mut world).await;
+        let second = world.view(layers.front(), &format!("second_{round}")).await.unwrap();
+        let content = patiently(second.read(stamp)).await.unwrap();
+        assert_eq!(add(Rows::new(), &content.rows), world.loads_at(content.time));
+        for cell in 0..CUT.cells() {
+            world.checkpointed(&cell.to_string(), stamp).await;
+        }
+    }
+}

@@ -25,13 +25,13 @@ impl Worker {
         graph: &Graph,
         tables: &[NodeId],
         views: Vec<(ViewId, ViewPlan, Opening)>,
+        opening: Opening,
         heirs: &Heirs,
     ) {
         let selected = views.iter().flat_map(|(_, plan, _)| plan.selections()).map(|selection| selection.node);
         // Tables come first, since their older shapes follow them.
-        let mut new = graph.reachable(selected.chain(tables.iter().copied()));
+        let mut new = graph.reachable(selected.chain(self.held.iter().chain(tables).copied()));
         new.retain(|&id| !self.graph.contains(id));
-        let opening = views.first().map_or(Opening::Content, |&(.., opening)| opening);
         new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, heirs.get(&id).cloned()));
         self.installs += 1;
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));

@@ -49,6 +49,10 @@ pub(crate) enum Order {
         graph: Arc<Graph>,
         tables: Vec<NodeId>,
         views: Vec<(ViewId, ViewPlan, Opening)>,
+        /// All the nodes that are to run although no view reads them.
+        held: Vec<NodeId>,
+        /// What the new nodes first send between cells.
+        opening: Opening,
         heirs: Heirs,
     },
     Drop {
@@ -92,6 +96,8 @@ struct Worker {
     /// What other cells send to a node.
     imports: BTreeMap<NodeId, Outlet>,
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
+    /// The nodes that run although no view reads them. See [`Held`](crate::Held).
+    held: Vec<NodeId>,
     sinks: BTreeMap<SinkId, Sink>,
     agenda: Agenda,
     background: Background,
@@ -149,6 +155,7 @@ impl Worker {
             relays: BTreeMap::new(),
             imports: BTreeMap::new(),
             views: BTreeMap::new(),
+            held: Vec::new(),
             sinks: BTreeMap::new(),
             background: Background::default(),
             restored: state.traces.into_iter().collect(),
@@ -172,7 +179,10 @@ impl Worker {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Tick { time, rows } => self.tick(time, rows),
-            Order::Install { graph, tables, views, heirs } => self.install(&graph, &tables, views, &heirs),
+            Order::Install { graph, tables, views, held, opening, heirs } => {
+                self.held = held;
+                self.install(&graph, &tables, views, opening, &heirs);
+            }
             Order::Drop { tables, views } => self.remove(&tables, views),
             Order::Checkpoint { views } => {
                 let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
@@ -230,10 +240,10 @@ impl Worker {
         }
     }
 
-    /// The nodes of the tables and of `views`.
+    /// The nodes of the tables and of `views`, and those that are held.
     fn roots<'a>(&self, views: impl Iterator<Item = &'a (ViewPlan, Vec<SinkId>)>) -> Vec<NodeId> {
         let selected = views.flat_map(|(plan, _)| plan.selections()).map(|selection| selection.node);
-        self.tables.values().map(|(node, _)| *node).chain(selected).collect()
+        self.tables.values().map(|(node, _)| *node).chain(selected).chain(self.held.iter().copied()).collect()
     }
 
     /// Tells the collector of something that every worker does.

@@ -9,6 +9,7 @@ mod drivers;
 mod kafka;
 mod layout;
 mod load;
+mod poison;
 mod rig;
 mod secure;
 mod servers;

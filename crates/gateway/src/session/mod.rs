@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, ViewId};
-use deltaflow_plan::{Privilege, View, explain};
+use deltaflow_plan::{Edit, Privilege, View, explain};
 pub(crate) use deltaflow_sql::Settings;
 use deltaflow_sql::{Control, CopyIn, Description, Parsed, Source, Spelling, Statement, Write};
 use tokio::sync::watch;
@@ -140,7 +140,16 @@ impl Session {
             }
             Statement::Session(control) => self.control(control).await,
             Statement::Define { tag, edits } => {
+                // A purge removes what is committed, so other statements beside it would not see it or be seen by it.
+                let is_purge = edits.iter().any(|edit| matches!(edit, Edit::Purge(_)));
+                if is_purge && (self.block != Block::Outside || !self.transaction.is_empty()) {
+                    return Err(Error::new(Code::NotSupported, "PURGE cannot run inside a transaction")
+                        .with_hint("Send it by itself."));
+                }
                 self.transaction.define(call.clone(), edits)?;
+                if is_purge {
+                    self.finish().await?;
+                }
                 Ok(Outcome::Done(tag.into()))
             }
             statement @ (Statement::Select { .. } | Statement::CopyOut { .. } | Statement::Write(_)) => {

@@ -116,6 +116,10 @@ impl Transaction {
     pub(super) async fn refresh(&mut self) -> Result<()> {
         self.head = self.gateway.writer.head().await?;
         if self.head.catalog.version() == self.catalog.version() {
+            // One-off queries come and go within a version.
+            if self.definitions.is_empty() {
+                self.catalog = Catalog::clone(&self.head.catalog);
+            }
             return Ok(());
         }
         (self.catalog, self.edits) = (Catalog::clone(&self.head.catalog), Vec::new());

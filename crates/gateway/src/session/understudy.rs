@@ -14,6 +14,7 @@ use deltaflow_plan::{Catalog, CatalogChange, Edit, Item, View, choose_plans};
 
 use super::Session;
 use crate::Gateway;
+use crate::gateway::no_cell;
 use crate::offload::offload;
 
 /// A view that takes less than this to reach the head of the log has drawn level.
@@ -60,7 +61,11 @@ impl Understudies {
             let (head, began) = (self.gateway.writer.head().await?, Instant::now());
             for view in self.views.iter().filter_map(|&id| head.catalog.view(id)).filter(|view| view.materialized) {
                 let level = async { self.gateway.cells.view(view.id, head.time).await?.reach(head.time).await };
-                self.gateway.while_cells_live(level).await?;
+                match self.gateway.while_cells_live(level).await {
+                    // With no working cell nobody is reading the old view, and replacing it may be what lets a cell start.
+                    Err(error) if error == no_cell() => return Ok(()),
+                    outcome => outcome?,
+                };
             }
             if began.elapsed() < LEVEL {
                 break;

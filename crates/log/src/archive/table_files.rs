@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, EventTime, Result, Table};
+use deltaflow_plan::Purge;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +106,21 @@ impl TableFiles {
         self.merge_small_files(&clerk).await.map(|()| self)
     }
 
+    /// Reads every file, and rewrites those that hold a purged row.
+    pub(super) async fn purge(mut self, purge: &Arc<Purge>, clerk: &Clerk) -> Result<Self> {
+        // The changes that were set aside decide which rows the table holds, and may hold purged rows themselves.
+        if let Some(hits) = self.deferred.iter().map(|changes| changes.hits).reduce(KeySpan::union) {
+            self.apply(Chunk::empty(&clerk.table.layouts()), hits, clerk).await?;
+        }
+        let rewrite = |file| {
+            let purge = purge.clone();
+            clerk.rewrite(file, move |rows| purge.remove_from(rows))
+        };
+        let rewrites = std::mem::take(&mut self.files).into_iter().map(rewrite).collect();
+        self.files.extend(clerk.together(rewrites).await?.into_iter().flatten());
+        Ok(self)
+    }
+
     fn is_time_to_apply(&self, latest: &Chunk, hits: KeySpan, generation: u64) -> bool {
         let rows = latest.len() + self.deferred.iter().map(|changes| changes.rows).sum::<usize>();
         let bytes = estimate(latest) + self.deferred.iter().map(|changes| changes.bytes).sum::<usize>();
@@ -126,7 +142,10 @@ impl TableFiles {
         let net = Arc::new(offload(move || Net::of(&table, &Chunk::concat(&changes))).await);
 
         let hit = self.files.extract_if(.., |file| file.keys.overlaps(hits));
-        let rewrites = hit.map(|file| clerk.rewrite(file, net.clone()).boxed());
+        let rewrites = hit.map(|file| {
+            let net = net.clone();
+            clerk.rewrite(file, move |rows| net.remove_from(rows)).boxed()
+        });
         let jobs = [clerk.write(net.added.clone()).boxed()].into_iter().chain(rewrites).collect();
         self.files.extend(clerk.together(jobs).await?.into_iter().flatten());
         Ok(())
@@ -154,10 +173,14 @@ impl Clerk {
         self.shelf.read(&self.table, blob).await
     }
 
-    /// The files that take this one's place.
-    async fn rewrite(&self, file: RowFile, net: Arc<Net>) -> Result<Vec<RowFile>> {
+    /// The files that take this one's place, given a function that leaves out some of its rows.
+    async fn rewrite(
+        &self,
+        file: RowFile,
+        keep: impl FnOnce(&Chunk) -> Chunk + Send + 'static,
+    ) -> Result<Vec<RowFile>> {
         let rows = self.read(&file.blob).await?;
-        let survivors = offload(move || net.remove_from(&rows)).await;
+        let survivors = offload(move || keep(&rows)).await;
         if survivors.len() == file.rows {
             return Ok(vec![file]);
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Op, Result, Table, TableId};
+use deltaflow_plan::Purge;
 
 use super::Manifest;
 use super::periods::Periods;
@@ -78,6 +79,17 @@ impl Tables {
         Ok(())
     }
 
+    /// Takes a purge at the tick that follows `position`, after the batches of that tick.
+    pub(super) async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
+        let table = &purge.table;
+        self.write_out(table, position).await?;
+        self.settle(table.id).await?;
+        let files = self.files.remove(&table.id).unwrap_or_default();
+        let files = files.purge(purge, &self.clerk(table, position)).await?;
+        self.files.insert(table.id, files);
+        Ok(())
+    }
+
     pub(super) fn can_finish(&self, position: &Position) -> bool {
         position.next >= self.horizon.next
     }
@@ -109,11 +121,15 @@ impl Tables {
             self.settle_all().await?;
         }
         let (files, held) = (self.files.remove(&table.id), self.held.remove(&table.id));
-        let periods = Periods::new(table, position.time.max(self.horizon.time));
-        let clerk = Clerk { table: table.clone(), periods, shelf: self.shelf.clone(), hands: self.hands };
+        let clerk = self.clerk(table, position);
         let changes = held.unwrap_or_default().changes.into_iter().map(|rows| table.fit(rows)).collect();
         self.writing.insert(table.id, spawn(files.unwrap_or_default().absorb(changes, clerk)));
         Ok(())
+    }
+
+    fn clerk(&self, table: &Arc<Table>, position: &Position) -> Clerk {
+        let periods = Periods::new(table, position.time.max(self.horizon.time));
+        Clerk { table: table.clone(), periods, shelf: self.shelf.clone(), hands: self.hands }
     }
 
     async fn settle_all(&mut self) -> Result<()> {

@@ -62,6 +62,9 @@ impl Ledger {
                 receipts.record(batch, stamp, self.position.running);
             }
         }
+        for purge in headers.iter().filter_map(|header| header.change()).flat_map(|change| change.purges()) {
+            self.traffic.record_purge(purge.table.id, entry.time);
+        }
         if entry.index.is_multiple_of(TIDY_EVERY_TICKS) {
             receipts.tidy(&self.position);
             self.traffic.tidy(&self.position.catalog);

@@ -77,6 +77,11 @@ impl Traffic {
         }
     }
 
+    /// Takes in a purge at `time`, which outdates what was read of its table as any other write does.
+    pub(super) fn record_purge(&mut self, table: TableId, time: CommitTime) {
+        self.written.insert(table, time);
+    }
+
     /// Whether a write that it knows of has broken the guard. Those that it has forgotten, another sequencer may know.
     pub(super) fn contradicts(&self, guard: &Guard) -> bool {
         guard.tables.iter().any(|table| self.written.get(table).is_some_and(|&time| time > guard.since))

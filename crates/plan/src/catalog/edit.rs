@@ -7,7 +7,7 @@ use std::sync::Arc;
 use deltaflow_model::{Code, Error, Result, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
-use super::{Build, Catalog, Item, Question, View};
+use super::{Build, Catalog, Item, Purge, Question, View};
 use crate::{AccessEdit, Choice, Connector};
 
 /// Edits that take effect together, in order.
@@ -47,6 +47,16 @@ pub enum Edit {
     /// Takes the place of the view with its name, under [`Catalog::next_id`]. Edits of the same kind must follow for the
     /// views that depend on that.
     Replace(Arc<View>),
+    /// Removes rows from a table, and begins the next [`Build`]. An [`Edit::Replace`] must follow for each view that
+    /// depends on the table.
+    Purge(Arc<Purge>),
+}
+
+impl CatalogChange {
+    /// The purges among its edits.
+    pub fn purges(&self) -> impl Iterator<Item = &Arc<Purge>> {
+        self.edits.iter().filter_map(|edit| if let Edit::Purge(purge) = edit { Some(purge) } else { None })
+    }
 }
 
 impl Catalog {
@@ -83,6 +93,7 @@ impl Catalog {
             Edit::Disconnect(name) => drop(Arc::make_mut(&mut self.connectors).remove(name)),
             Edit::Widen(table) => self.widen(table),
             Edit::Replace(view) => self.replace(view)?,
+            Edit::Purge(purge) => self.purge(purge),
             Edit::Access(edit) => Arc::make_mut(&mut self.access).edit(edit)?,
         }
         Ok(())
@@ -123,6 +134,7 @@ impl Catalog {
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
         Arc::make_mut(&mut self.origins).remove(&ViewId(id));
+        Arc::make_mut(&mut self.purges).retain(|_, purge| purge.table.id.0 != id);
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
         Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table.0 != id));
     }

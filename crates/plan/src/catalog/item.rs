@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltaflow_model::{Field, SortKey, Table, TableId, ViewId};
+use deltaflow_model::{CommitTime, Field, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Graph, Node, Relation, ViewPlan};
@@ -41,10 +41,13 @@ pub struct Question {
     pub plan: ViewPlan,
     /// What it may hold on any one node, if its asker has a limit.
     pub most_bytes: Option<u64>,
+    /// The last tick that the cell that was asked had read, for an administrator to tell how old the query is.
+    pub asked_at: CommitTime,
 }
 
 impl Question {
-    pub(super) fn tables(&self) -> impl Iterator<Item = TableId> {
+    /// The tables that it reads, directly or by way of views. One that has gained columns may come twice.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.graph.iter().filter_map(|(_, node)| if let Node::Table(table) = node { Some(table.id) } else { None })
     }
 }

@@ -6,6 +6,7 @@
 mod alter;
 mod edit;
 mod item;
+mod purge;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::edit::{CatalogChange, Edit};
 pub use self::item::{Item, Question, View};
+pub use self::purge::Purge;
 use crate::{Access, Choice, Connector, Role};
 
 /// A snapshot, which is cheap to clone.
@@ -31,6 +33,8 @@ pub struct Catalog {
     suspensions: Arc<BTreeMap<ViewId, String>>,
     questions: Arc<BTreeMap<ViewId, Arc<Question>>>,
     build: Build,
+    /// Each purge of a table that still exists, by the number of the build that it began.
+    purges: Arc<BTreeMap<u64, Arc<Purge>>>,
     /// They have names of their own.
     connectors: Arc<BTreeMap<String, Arc<Connector>>>,
     access: Arc<Access>,
@@ -121,6 +125,19 @@ impl Catalog {
             ids: Arc::new(ids),
             ..Self::default()
         }
+    }
+
+    /// This catalog without the tables, views and questions that are gone in a `later` one, and with the views suspended
+    /// that are suspended there. `None` if that would change nothing. It is for planning, not for editing.
+    pub fn surviving_in(&self, later: &Self) -> Option<Self> {
+        let mut surviving = self.clone();
+        Arc::make_mut(&mut surviving.items).retain(|id, _| later.items.contains_key(id));
+        Arc::make_mut(&mut surviving.ids).retain(|_, id| later.items.contains_key(id));
+        Arc::make_mut(&mut surviving.questions).retain(|id, _| later.questions.contains_key(id));
+        let suspended = later.suspensions.iter().filter(|&(&id, _)| self.view(id).is_some());
+        Arc::make_mut(&mut surviving.suspensions).extend(suspended.map(|(&id, reason)| (id, reason.clone())));
+        let counts = |catalog: &Self| [catalog.items.len(), catalog.questions.len(), catalog.suspensions.len()];
+        (counts(&surviving) != counts(self)).then_some(surviving)
     }
 
     /// Each has a view that still exists.

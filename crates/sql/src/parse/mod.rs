@@ -10,7 +10,7 @@ mod height;
 mod respell;
 mod session;
 
-use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::ConnectorKind;
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
@@ -57,6 +57,13 @@ pub(crate) enum Syntax {
     ListConnectors(ConnectorKind),
     Copy(CopySyntax),
     Verify(ast::ObjectName),
+    /// `PURGE FROM table WHERE condition`.
+    Purge {
+        table: ast::ObjectName,
+        condition: Box<ast::Expr>,
+    },
+    /// `CANCEL QUERY id`.
+    CancelQuery(ViewId),
     List(Listing),
     Session(Control),
 }
@@ -71,6 +78,7 @@ pub(crate) enum Listing {
     Roles,
     Grants,
     Tokens,
+    Queries,
 }
 
 /// The statements of `script`, leaving out empty ones. A syntax error anywhere fails them all.
@@ -142,6 +150,13 @@ fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
         copy::parse(parser).map(Syntax::Copy)
     } else if take_words(parser, &["verify"]) {
         parser.parse_object_name(false).map(Syntax::Verify)
+    } else if take_words(parser, &["purge"]) {
+        parser.expect_keyword_is(Keyword::FROM)?;
+        let table = parser.parse_object_name(false)?;
+        parser.expect_keyword_is(Keyword::WHERE)?;
+        Ok(Syntax::Purge { table, condition: Box::new(parser.parse_expr()?) })
+    } else if take_words(parser, &["cancel", "query"]) {
+        parser.parse_literal_uint().map(|id| Syntax::CancelQuery(ViewId(id)))
     } else if take_words(parser, &["explain"]) {
         explain(parser)
     } else if let Some(access) = access::parse(parser)? {
@@ -191,6 +206,8 @@ fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
         Some(Listing::Grants)
     } else if take_words(parser, &["show", "tokens"]) {
         Some(Listing::Tokens)
+    } else if take_words(parser, &["show", "queries"]) {
+        Some(Listing::Queries)
     } else if take_words(parser, &["show", "columns", "from"]) {
         Some(Listing::Columns(parser.parse_object_name(false)?))
     } else {

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use super::footprint::Footprint;
+use super::lookahead::Lookahead;
 use super::newcomers::Newcomers;
 use super::opening::Opened;
 use super::pace::{Pace, Pacer};
@@ -23,6 +24,7 @@ use super::process::{Process, STATS_EVERY};
 use super::publisher::{GREET_EVERY, Publisher};
 use super::queries::{Queries, Query};
 use super::stall::Headway;
+use super::superseded;
 use crate::Host;
 use crate::stats::Vitals;
 use crate::threads::blocking;
@@ -45,6 +47,7 @@ pub(super) struct Driver {
     position: Position,
     planner: Arc<Planner>,
     build: Build,
+    lookahead: Lookahead,
     /// Of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
     pacer: Pacer,
@@ -66,7 +69,7 @@ impl Driver {
     pub(super) fn new(
         process: Process,
         publisher: Publisher,
-        Opened { position, planner, build }: Opened,
+        Opened { position, planner, build, lookahead }: Opened,
         host: Host,
         writer: Writer,
         vitals: Vitals,
@@ -79,6 +82,7 @@ impl Driver {
             position,
             planner,
             build,
+            lookahead,
             footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
             newcomers: Newcomers::default(),
             running: Duration::ZERO,
@@ -96,7 +100,7 @@ impl Driver {
     pub(super) async fn run(
         mut self,
         mut reader: Reader,
-        mut requests: mpsc::Receiver<Request>,
+        requests: &mut mpsc::Receiver<Request>,
         progress: &Progress,
         done: watch::Sender<CommitTime>,
     ) -> Error {
@@ -111,14 +115,14 @@ impl Driver {
             tokio::select! {
                 error = self.process.failed() => return error,
                 tick = reader.next(), if pace.has_room => match tick {
-                    Ok(tick) if tick.position.catalog.build() > self.build && !self.host.place.is_whole() => {
-                        return Error::new(Code::Unavailable, "every cell is to start again from the log's tables");
-                    }
+                    Ok(tick) if tick.position.catalog.build() > self.build => return superseded(),
                     Ok(tick) => self.apply(tick).await,
                     Err(error) => return error,
                 },
-                Some(request) = requests.recv() => match request {
+                Some(request) = requests.recv(), if !self.lookahead.is_leaving_out() => match request {
                     Request::Query(query) => self.begin_query(query).await,
+                    // The request was left over from before the cell was superseded.
+                    Request::Checkpoint(answer) if answer.is_closed() => {}
                     Request::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
@@ -141,6 +145,7 @@ impl Driver {
 
     async fn apply(&mut self, Tick { position, batches, change }: Tick) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
+        let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
         let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
         self.pacer.note_sent(self.running, position.time, position.next, rows);
         if change.is_some() {
@@ -152,16 +157,21 @@ impl Driver {
         if change.is_none() {
             return self.publisher.feed.list(self.position.time, None);
         }
-        let (mut planner, catalog) = (std::mem::take(&mut self.planner), self.position.catalog.clone());
-        let migration;
-        (migration, self.planner) = blocking(move || (Arc::make_mut(&mut planner).follow(&catalog), planner)).await;
+        let mut planner = std::mem::take(&mut self.planner);
+        let mut lookahead = std::mem::take(&mut self.lookahead);
+        let position = self.position.clone();
+        let follow = move || (lookahead.follow(Arc::make_mut(&mut planner), &position), planner, lookahead);
+        let ((migration, held), planner, lookahead) = blocking(follow).await;
+        self.planner = planner;
+        self.lookahead = lookahead;
+        self.process.send(Command::Hold { held, opening: Opening::Content });
         self.migrate(migration);
     }
 
     fn migrate(&mut self, migration: Migration) {
         for view in &migration.dropped_views {
             self.footprints.remove(view);
-            let reason = "the query was stopped: it went over its budget, or what it reads was dropped";
+            let reason = "the query was stopped: it went over its budget or was cancelled, or what it reads was dropped or purged";
             self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
         }
         self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
@@ -177,7 +187,9 @@ impl Driver {
             Ok(planned) => planned,
             Err(error) => return drop(answer.send(Err(error))),
         };
-        let question = now.is_none().then(|| Question { graph: graph.clone(), plan: plan.clone(), most_bytes });
+        let asked_at = self.position.time;
+        let question =
+            now.is_none().then(|| Question { graph: graph.clone(), plan: plan.clone(), most_bytes, asked_at });
         let id = self.queries.begin(abandoned, most_bytes, question);
         self.publisher.expect_answer(id, answer);
         if now.is_some() {

@@ -7,14 +7,14 @@ mod update;
 use std::sync::Arc;
 
 use deltaflow_model::{Code, Error, Field, Result, Table};
-use deltaflow_plan::{Operator, Ranking, Relation, Window};
+use deltaflow_plan::{Operator, Purge, Ranking, Relation, Window};
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr};
 
 use super::scope::{Column, Scope};
 use super::{Binder, Clause, Query};
-use crate::algebra::{Rows, check_size};
+use crate::algebra::{Rows, Variable, check_size};
 use crate::errors::{syntax, unsupported};
 use crate::{Verb, names};
 
@@ -49,6 +49,23 @@ impl Binder<'_> {
         };
         check_size(&writing.relation)?;
         Ok(Some(writing))
+    }
+
+    /// Binds `PURGE`. Each node applies the condition by itself, at its own time, so it may depend on nothing but the row.
+    pub(crate) fn purge(&mut self, name: &ast::ObjectName, condition: &ast::Expr) -> Result<Purge> {
+        let target = self.target(name, None)?;
+        let condition = self.in_new_level(Clause::From, |binder| {
+            let (rows, scope) =
+                binder.rows_named(&target, &target.name, Operator::Table(target.table.clone()).into())?;
+            binder.level().scope = scope;
+            Ok(rows.place(Expr::and(binder.optional_condition(Some(condition), Clause::Where)?)))
+        })?;
+        // Whatever is still a variable stands for a subquery.
+        if condition.mentions_now() || Variable::all_in(&condition).next().is_some() {
+            return Err(unsupported("a subquery or now() in PURGE")
+                .with_hint("Write the values out: the condition may depend on nothing but the row."));
+        }
+        Ok(Purge { table: target.table, condition })
     }
 
     fn target(&self, name: &ast::ObjectName, alias: Option<&ast::Ident>) -> Result<Target> {

@@ -1,0 +1,59 @@
+//! A purge takes rows out of the log's files, and counts as a write to its table.
+
+use deltaflow_plan::Purge;
+use deltaflow_scalar::{Comparison, Expr};
+use tokio::time::sleep;
+
+use super::*;
+use crate::Reading;
+
+/// Purges the rows whose id is `from` or more.
+fn purge_ids(table: Table, from: i64) -> Edit {
+    let condition = Expr::bigint(from).compare(Comparison::Le, Expr::Column(0, Type::Int8));
+    Edit::Purge(Arc::new(Purge { table: Arc::new(table), condition }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn purged_rows_leave_every_file_and_later_ones_stay() {
+    for key in [vec![], vec![0]] {
+        let table = Table { key: key.clone(), lateness: None, ..scans() };
+        let stores = Memory::default();
+        let server = Server::start(stores.log(), RuntimeClock::from(START));
+        server.create(table.clone()).await;
+        let write = async |ids: Vec<i64>| {
+            let rows = rows(ids.into_iter().map(|id| (id, START)));
+            server.writer.transact(vec![(SCANS, Op::Upsert, rows)]).await.unwrap()
+        };
+
+        // At the purge some rows are in Parquet, some are set aside if there is a key, and some are in segments.
+        write(Vec::from_iter(10..120_010)).await;
+        sleep(Duration::from_secs(20)).await;
+        write(vec![0, 500]).await;
+        sleep(Duration::from_secs(20)).await;
+        write(vec![1, 600]).await;
+        let bytes_before = stores.bytes();
+        server.edit(purge_ids(table, 12)).await;
+        write(vec![700]).await;
+        sleep(Duration::from_secs(100)).await;
+
+        let mut base = stores.log().base().await.unwrap();
+        let mut ids: Vec<i64> = Vec::new();
+        while let Some((_, op, rows)) = base.next().await.unwrap() {
+            assert_eq!(op, Op::Upsert);
+            ids.extend(rows.column(0).words());
+        }
+        ids.sort_unstable();
+        assert_eq!(ids, [0, 1, 10, 11, 700], "with the key {key:?}");
+        assert!(stores.bytes() < bytes_before / 2, "{} of {bytes_before} bytes are left", stores.bytes());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_rest_on_a_read_from_before_a_purge_are_passed_over() {
+    let server = Server::with(scans()).await;
+    let time = server.writer.head().await.unwrap().time;
+    server.edit(purge_ids(scans(), 0)).await;
+    let writes = vec![(SCANS, Op::Upsert, rows([(1, time)]))];
+    let stamp = server.writer.transact_if(writes, Reading { tables: vec![SCANS], time }, None).await.unwrap();
+    assert_eq!(stamp, None);
+}

@@ -1,0 +1,105 @@
+//! Removes rows from a table by a condition, without the help of any worker.
+//!
+//! A purge replaces every view that reads its table, and begins a new [`Build`](super::Build), so every cell starts again
+//! from the log's tables. On the way to the purge's tick, a cell leaves the rows out of whatever it reads. Nobody can
+//! tell that they left early, because the views that would have shown them are never built.
+//! See `journal/leaving-a-poisoned-log.md`.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Chunk, Column, Op, Table, TableId, ValueRef};
+use deltaflow_scalar::{Expr, Map};
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+
+/// Removes the rows that a table holds at one tick, and for which a condition is true.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    /// The table, with the columns that it had at that tick.
+    pub table: Arc<Table>,
+    /// It depends on the row alone. A row on which it fails is kept.
+    pub condition: Expr,
+}
+
+impl Purge {
+    /// The `rows` that are kept, in their order.
+    pub fn remove_from(&self, rows: &Chunk) -> Chunk {
+        let is_purged = self.matches(rows);
+        rows.filter(|row| !is_purged[row])
+    }
+
+    /// For each of the `rows`, whether the condition is true of it.
+    fn matches(&self, rows: &Chunk) -> Vec<bool> {
+        // Each row carries its position through the filter as its diff.
+        let numbered = self.table.fit(rows.clone()).with_diffs(rows.positions().map(i64::from).collect());
+        let passed = Map { filter: vec![self.condition.clone()], project: Vec::new() }.apply(&numbered).rows;
+        let mut matches = vec![false; rows.len()];
+        for &position in passed.diffs() {
+            matches[position as usize] = true;
+        }
+        matches
+    }
+
+    /// The batches to apply in place of one that came before the purge, so that the table never holds a purged row.
+    ///
+    /// In a table with a key, a purged row has still replaced its predecessor, so it becomes a delete. If the rows `(1, 'ok')`
+    /// and then `(1, 'bad')` were written, and `'bad'` is purged, no row must be left with the key 1.
+    fn rewrite(&self, op: Op, rows: Chunk) -> Vec<(Op, Chunk)> {
+        let key = &self.table.key;
+        // A condition on the key alone says the same of every write to that key, as it does of every copy in a multiset.
+        if key.is_empty() || self.condition.columns().iter().all(|column| key.contains(column)) {
+            return vec![(op, self.remove_from(&rows))];
+        }
+        if op == Op::Delete {
+            return vec![(op, rows)];
+        }
+
+        // Only the last row for each key counts. Once the others are gone, the order of the rows no longer matters.
+        let (mut last_rows, groups) = rows.group(key.iter().copied());
+        for (row, group) in rows.positions().zip(groups) {
+            last_rows[group as usize] = row;
+        }
+        let rows = rows.gather(&last_rows);
+        let is_purged = self.matches(&rows);
+
+        // A delete has nulls outside the key, so the values that did the harm go no further.
+        let purged = rows.filter(|row| is_purged[row]);
+        let key_or_nulls = |(at, layout)| match key.contains(&at) {
+            true => purged.column(at).clone(),
+            false => Column::repeat(layout, ValueRef::Null, purged.len()),
+        };
+        let deletes = purged.with_columns(purged.layouts().into_iter().enumerate().map(key_or_nulls).collect());
+        vec![(Op::Delete, deletes), (Op::Upsert, rows.filter(|row| !is_purged[row]))]
+    }
+}
+
+impl Catalog {
+    /// The purges that this catalog has had since it was `earlier`, oldest first.
+    pub fn purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
+        self.purges.range(earlier.build.number + 1..).map(|(_, purge)| purge)
+    }
+
+    /// Rewrites `batches`, which were written under the catalog `earlier`, to leave out the rows purged since then.
+    pub fn without_purged_rows(
+        &self,
+        earlier: &Self,
+        mut batches: Vec<(TableId, Op, Chunk)>,
+    ) -> Vec<(TableId, Op, Chunk)> {
+        for purge in self.purges_since(earlier) {
+            for (table, op, rows) in std::mem::take(&mut batches) {
+                let rewritten = if table == purge.table.id { purge.rewrite(op, rows) } else { vec![(op, rows)] };
+                let nonempty = rewritten.into_iter().filter(|(_, rows)| !rows.is_empty());
+                batches.extend(nonempty.map(|(op, rows)| (table, op, rows)));
+            }
+        }
+        batches
+    }
+
+    /// Records a purge. The one-off queries that read its table end, since they began while it held the rows.
+    pub(super) fn purge(&mut self, purge: &Arc<Purge>) {
+        self.build.number += 1;
+        Arc::make_mut(&mut self.purges).insert(self.build.number, purge.clone());
+        Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table != purge.table.id));
+    }
+}
