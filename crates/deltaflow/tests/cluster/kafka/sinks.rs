@@ -68,10 +68,6 @@ async fn a_sink_ends_a_transaction_that_the_broker_left_hanging() {
     let mut broker = Broker::with(&hanging.map(|(sink, _)| sink)).await;
     let engine = Engine::beside(&broker);
     let sql = &engine.sql;
-    let stop = async |sink| {
-        sql.run(&format!("ALTER SINK {sink} PAUSE")).await;
-        sql.shows(sink, |line| line["status"] == "paused").await;
-    };
     sql.run(SCHEMA).await;
     for (sink, _) in hanging {
         let create = format!("CREATE SINK {sink} FROM loads INTO KAFKA ({})", broker.topic(sink));
@@ -90,8 +86,10 @@ async fn a_sink_ends_a_transaction_that_the_broker_left_hanging() {
     let stop_all = async {
         for (sink, _) in hanging {
             sql.has_delivered(sink, sql.run("SELECT count(*) FROM parcels").await).await;
-            stop(sink).await;
+            sql.run(&format!("ALTER SINK {sink} PAUSE")).await;
         }
+        // Work that is under way may still finish, and the broker then takes a moment to write its markers.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     };
     tokio::select! { () = stop_all => {}, () = insert_for_ever => {} }
     broker.kill(0).await;
@@ -104,7 +102,9 @@ async fn a_sink_ends_a_transaction_that_the_broker_left_hanging() {
         sql.has_delivered(sink, sql.run(&format!("ALTER SINK {sink} RESUME")).await).await;
         let expected = sql.rows("SELECT hub, parcels FROM loads ORDER BY hub::text || ','").await;
         let expected = expected.as_array().unwrap().iter().map(|row| json!([1, {"hub": row[0], "parcels": row[1]}]));
-        assert_eq!(Topic::read(&broker, sink).content(), serde_json::Value::from_iter(expected));
+        let topic = Topic::read(&broker, sink);
+        assert_eq!(topic.content(), serde_json::Value::from_iter(expected));
+        assert_eq!(topic.resets.len(), 1, "the view is not sent again");
     }
 }
 
