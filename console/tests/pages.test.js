@@ -76,7 +76,8 @@ test("the console, from signing in to a view that falls silent", async (t) => {
   });
 
   await t.test("all is not well while a source cannot reach its brokers", async () => {
-    const sql = (body) => fetch(`${origin}/v1/sql`, { method: "POST", headers: { Authorization: "Bearer sesame" }, body });
+    const sql = (body) =>
+      fetch(`${origin}/v1/sql`, { method: "POST", headers: { Authorization: "Bearer sesame" }, body });
     await sql("CREATE SOURCE trucks INTO scans FROM KAFKA (brokers = '127.0.0.1:1', topic = 'scans')");
     await see(/Sources that are not running.*trucks/);
     await sql("DROP SOURCE trucks");
