@@ -15,6 +15,7 @@ tests:
       - { series: deltaflow_rows_refused_total, values: 0+1x40 140+100x60 }
       - { series: 'deltaflow_worker_busy_seconds_total{node="worker-0", worker="0"}', values: 0+5x40 214+14x60 }
       - { series: 'deltaflow_checkpoint_age_seconds{node="worker-0"}', values: 5x40 20+15x60 }
+      - { series: 'deltaflow_checkpoint_age_seconds{node="worker-1"}', values: Inf Inf 5x38 Inf+0x60 }
       - { series: 'deltaflow_connector_stalled{connector="feed"}', values: 0x20 1 0x18 1x60 }
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[10m])
@@ -66,6 +67,11 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, node: worker-0 }
             exp_annotations: { summary: "worker-0 would replay over ten minutes if it restarted" }
+      - alertname: CheckpointMissing
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: worker-1 }
+            exp_annotations: { summary: "worker-1 has no checkpoint to restart from" }
       - alertname: ConnectorStalled
         eval_time: 12m
         exp_alerts:

@@ -47,6 +47,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} has no time to spare" }
       - alert: CheckpointOld
-        expr: max by (node) (deltaflow_checkpoint_age_seconds) > 600
+        expr: max by (node) (deltaflow_checkpoint_age_seconds) > 600 < +Inf
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} would replay over ten minutes if it restarted" }
+      - alert: CheckpointMissing
+        expr: max by (node) (deltaflow_checkpoint_age_seconds) == +Inf
+        for: 5m # a replaced worker with 9 GB of state took two minutes to save its first
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} has no checkpoint to restart from" }

@@ -31,14 +31,16 @@ impl Cells {
     /// Starts one cell in this process, on the current Tokio runtime. With no `threads` it computes nothing, so that
     /// the catalog can be changed although the log holds something that would kill the process.
     pub fn local(host: Host, threads: usize) -> Self {
-        let (cell, mut helm) = Cell::new(&host, Vitals::default());
+        let vitals = Vitals::default();
+        let (cell, mut helm) = Cell::new(&host, vitals.clone());
         let task = Task::spawn(async move {
             if threads == 0 {
                 return std::future::pending().await;
             }
             loop {
                 let incarnation = Incarnation::new(1, threads);
-                let restored = restore_best(&host, incarnation).await;
+                vitals.lock().checkpoint_taken = None;
+                let restored = restore_best(&host, incarnation, &vitals).await;
                 let shape = Shape { place: host.place, memory: host.memory.clone(), ..Shape::alone(threads) };
                 let ending = helm.lead(&host, incarnation, shape, restored).await;
                 if ending != superseded() {
@@ -127,11 +129,11 @@ impl Cells {
 }
 
 /// The latest checkpoint in the host's folder that will load, or else nothing.
-async fn restore_best(host: &Host, incarnation: Incarnation) -> Restored {
+async fn restore_best(host: &Host, incarnation: Incarnation, vitals: &Vitals) -> Restored {
     let held: Vec<_> = host.folder.parts().await.into_iter().map(|part| (0, part)).collect();
     let mut passed_over = HashSet::new();
     while let Some(choice) = choose(incarnation, &[0], &held, &passed_over) {
-        match restore(host, choice.checkpoint, incarnation, 0, |part| host.folder.read(part)).await {
+        match restore(host, choice.checkpoint, incarnation, 0, vitals, |part| host.folder.read(part)).await {
             Ok(restored) => return restored,
             Err(error) => tracing::warn!("passing over {}: {error}", choice.checkpoint),
         }

@@ -21,12 +21,23 @@ pub struct ProcessStats {
     /// If it leads a cell, the ranks in its squad of that cell's processes.
     pub members: Vec<usize>,
     pub workers: Vec<WorkerStats>,
-    /// How long ago its latest checkpoint was taken. None until it has saved one.
+    /// Whether it is a spare, which is in no cell and so has no state to save.
+    pub is_spare: bool,
+    /// Whether it is a spare, or else has a checkpoint, saved the last that it tried to, and if it leads is current.
+    pub is_in_order: bool,
+    /// How long ago the latest checkpoint on its own disk was taken. None if it has none for its present cell.
     pub checkpoint_age: Option<Duration>,
     /// How far the cell trails the log. Only its first process knows.
     pub lag: Option<Duration>,
     /// The views that have yet to begin, and the rows that each has absorbed so far. Only from the first process.
     pub catching_up: Vec<(ViewId, u64)>,
+}
+
+impl ProcessStats {
+    /// Of a worker that is in no cell.
+    pub(crate) fn of_spare(node: &str) -> Self {
+        Self { is_spare: true, is_in_order: true, ..Readings::default().stats(node, Vec::new()) }
+    }
 }
 
 /// What one process's workers hold, for judging views against their budgets.
@@ -45,7 +56,10 @@ pub(crate) struct Readings {
     pub(crate) workers: Vec<WorkerStats>,
     /// The latest from each of the cell's other processes, in its first.
     pub(crate) members: BTreeMap<usize, Usage>,
+    /// Of the latest checkpoint that this process saved, or that it restored from its own disk.
     pub(crate) checkpoint_taken: Option<Instant>,
+    /// Why its latest attempt to save a checkpoint failed, if it did.
+    pub(crate) checkpoint_failure: Option<String>,
     pub(crate) lag: Option<Duration>,
     pub(crate) catching_up: Vec<(ViewId, u64)>,
     /// The cell has completed all that the log held at this moment.
@@ -56,11 +70,22 @@ impl Readings {
     pub(crate) fn stats(&self, node: &str, members: Vec<usize>) -> ProcessStats {
         ProcessStats {
             node: node.to_owned(),
+            is_spare: false,
+            is_in_order: self.checkpoint_trouble().is_none() && (members.is_empty() || self.is_caught_up()),
             members,
             workers: self.workers.clone(),
             checkpoint_age: self.checkpoint_taken.map(|taken| taken.elapsed()),
             lag: self.lag,
             catching_up: self.catching_up.clone(),
+        }
+    }
+
+    /// Why this process could not be relied on to restart from its own disk, as the predicate of a sentence.
+    pub(crate) fn checkpoint_trouble(&self) -> Option<String> {
+        match (&self.checkpoint_failure, self.checkpoint_taken) {
+            (Some(failure), _) => Some(format!("cannot save its checkpoints: {failure}")),
+            (None, None) => Some("has no checkpoint of its own yet".into()),
+            (None, Some(_)) => None,
         }
     }
 

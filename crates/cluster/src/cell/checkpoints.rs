@@ -31,9 +31,8 @@ pub(super) async fn keep_saving(
     progress: &Progress,
     mut last_saved: Position,
 ) -> Error {
-    // Among other squads, the twin of a cell that began with no checkpoint is waiting for its first.
-    let is_awaited = !cell.post.place().is_whole() && cell.post.saved(cell.post.build().await) == CommitTime::default();
-    let mut rest = if is_awaited { saver.every / 5 } else { saver.every };
+    // The first comes early. A process that had none has not caught up until then, and a new twin may be waiting for it.
+    let mut rest = saver.every / 5;
     loop {
         tokio::time::sleep(rest).await;
         // Once asked, the workers hold on to their runs until the slowest view is done. So let that catch up first.

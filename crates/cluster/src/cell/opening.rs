@@ -2,9 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use deltaflow_dataflow::{Command, Held, Opening, WorkerState};
-use deltaflow_log::{Base, Position, Progress, Writer};
+use deltaflow_log::{Base, Clock, Position, Progress, SystemClock, Writer};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::{Build, Planner};
 
@@ -16,6 +17,7 @@ use crate::Host;
 use crate::checkpoint::{CheckpointId, Head, Incarnation, Ledger, Loading, Part, PartId, Pieces};
 use crate::feed::News;
 use crate::post::Kept;
+use crate::stats::Vitals;
 use crate::threads::blocking;
 
 /// How many batches of the tables' rows may be in flight.
@@ -39,11 +41,14 @@ pub(super) struct Opened {
 }
 
 /// Loads what one `process` of a `cell` needs of a checkpoint. An error says why that must be passed over.
+///
+/// If the process's own disk holds all that it loaded, `vitals` are told that it has a checkpoint.
 pub(crate) async fn restore<Fetch: Future<Output = io::Result<Pieces>>>(
     host: &Host,
     checkpoint: CheckpointId,
     cell: Incarnation,
     process: usize,
+    vitals: &Vitals,
     pieces: impl Fn(PartId) -> Fetch,
 ) -> io::Result<Restored> {
     let Incarnation { processes, threads, .. } = checkpoint.by;
@@ -53,6 +58,10 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Pieces>>>(
         parts.push((process, load(host, id, pieces(id).await?).await?));
     }
     if checkpoint.by.is_shaped_like(cell) {
+        if host.folder.parts().await.contains(&PartId { checkpoint, process }) {
+            let age = SystemClock.now().map(|now| now.since(checkpoint.time)).unwrap_or_default();
+            vitals.lock().checkpoint_taken = Instant::now().checked_sub(age);
+        }
         return Ok(parts.remove(0).1);
     }
     let states = parts.iter_mut().flat_map(|(process, old)| (*process * threads..).zip(old.part.workers.drain(..)));

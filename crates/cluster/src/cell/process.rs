@@ -125,12 +125,13 @@ impl Saver {
         (time, states.map(|states| states.into_values().collect()))
     }
 
-    /// Says whether it worked. If not, the only cost is a longer replay after the next restart.
+    /// Says whether it worked. If not, the next restart will replay more, and the worker no longer counts as caught up.
     pub(super) async fn save(&mut self, time: CommitTime, workers: Vec<WorkerState>, head: Option<Head>) -> bool {
         let id = PartId { checkpoint: CheckpointId { time, by: self.incarnation }, process: self.process };
         let (mut ledger, folder, taken) = (std::mem::take(&mut self.ledger), self.folder.clone(), Instant::now());
         let outcome;
         (outcome, self.ledger) = blocking(move || (ledger.save(&folder, id, Part { workers, head }), ledger)).await;
+        self.vitals.lock().checkpoint_failure = outcome.as_ref().err().map(ToString::to_string);
         match &outcome {
             Ok(()) => {
                 tracing::debug!("saved {} in {:.0?}", id.checkpoint, taken.elapsed());

@@ -28,6 +28,8 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Pa
     if members.iter().any(|&member| member >= squad.len()) {
         return Error::new(Code::Cancelled, "workers have been removed");
     }
+    // The readings may still be those of a cell that this worker assisted.
+    *node.vitals.lock() = Default::default();
     let (cell, mut helm) = Cell::new(&node.host, node.vitals.clone());
     node.leading.send_replace(Some((cell.clone(), members.clone())));
     let incarnation = Incarnation::new(members.len(), node.topology.borrow().threads);
@@ -125,7 +127,7 @@ async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(S
         None => Restored::default(),
         Some(Choice { checkpoint, sources }) => {
             let pieces = |part: PartId| legacy::pieces(node, &charter.squad[sources[part.process]], part);
-            let restored = restore(&node.host, *checkpoint, charter.incarnation, process, pieces).await;
+            let restored = restore(&node.host, *checkpoint, charter.incarnation, process, &node.vitals, pieces).await;
             restored.map_err(|error| Ending::CannotRestore(format!("{checkpoint}, held by {sources:?}: {error}")))?
         }
     };

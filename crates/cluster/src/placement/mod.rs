@@ -86,8 +86,30 @@ impl Worker {
     }
 
     /// Whether the cluster could now lose any worker of this one's squad, or else why not.
+    ///
+    /// Its cells must have caught up with the log, and each of their processes must have a checkpoint on its own disk.
+    /// The reason names the workers that are at fault, since this one may be well.
     pub async fn caught_up(&self) -> Result<(), String> {
-        Seating::caught_up(&*self.node).await
+        let squad = self.node.squad();
+        let questions = squad.iter().map(async |worker| self.node.peer(worker).call(&Request::CheckpointTrouble).await);
+        let (cells, answers) = tokio::join!(Seating::caught_up(&*self.node), futures::future::join_all(questions));
+
+        let mut silent = Vec::new();
+        let mut troubles = Vec::new();
+        for (worker, answer) in squad.iter().zip(answers) {
+            match answer {
+                Ok(Response::CheckpointTrouble(trouble)) => {
+                    troubles.extend(trouble.map(|it| format!("{} {it}", worker.name)))
+                }
+                _ => silent.push(worker.name.as_str()),
+            }
+        }
+        match cells {
+            Err(why_not) if silent.is_empty() => Err(why_not),
+            Err(why_not) => Err(format!("no answer from {}, and {why_not}", silent.join(", "))),
+            // A silent worker is then a spare, which the cells do without.
+            Ok(()) => troubles.into_iter().next().map_or(Ok(()), Err),
+        }
     }
 
     /// Resolves if the log can't be read, for a reason that trying again won't cure. The process should then exit.

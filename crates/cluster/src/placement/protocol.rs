@@ -18,7 +18,7 @@ use crate::stats::{ProcessStats, Usage};
 pub(crate) struct Control;
 
 impl Protocol for Control {
-    const FORMAT: Format = Format::new("worker conversation", 8);
+    const FORMAT: Format = Format::new("worker conversation", 9);
     /// Giving up on a member costs its whole cell a restart, and while we wait the twin is doing the work.
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
@@ -52,6 +52,8 @@ pub(crate) enum Request {
         at_least: CommitTime,
         most_bytes: Option<u64>,
     },
+    /// Whether it could restart from its own disk.
+    CheckpointTrouble,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +77,8 @@ pub(crate) enum Response {
     /// The letters that were asked for have been released.
     TooOld,
     Answer(Result<Content>),
+    /// None from a worker whose checkpoints are in order, and from one that is in no cell.
+    CheckpointTrouble(Option<String>),
 }
 
 /// All that a process must know to take its place in a cell.

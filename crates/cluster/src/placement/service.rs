@@ -13,7 +13,7 @@ use crate::cell::Cell;
 use crate::checkpoint::PartId;
 use crate::courier;
 use crate::feed::{Follower, Positions};
-use crate::stats::Readings;
+use crate::stats::ProcessStats;
 
 /// A checkpoint is drawn from the twin that is doing all the serving, so it gets only so much of its disk and network.
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
@@ -25,7 +25,11 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
         Request::Stats => Some(Response::Stats(match node.standing() {
             Standing::Leading { members, .. } => node.vitals.lock().stats(&node.name, members),
             Standing::Assisting => node.vitals.lock().stats(&node.name, Vec::new()),
-            Standing::Idle | Standing::Absent => Readings::default().stats(&node.name, Vec::new()),
+            Standing::Idle | Standing::Absent => ProcessStats::of_spare(&node.name),
+        })),
+        Request::CheckpointTrouble => Some(Response::CheckpointTrouble(match node.standing() {
+            Standing::Leading { .. } | Standing::Assisting => node.vitals.lock().checkpoint_trouble(),
+            Standing::Idle | Standing::Absent => None,
         })),
         Request::Parts => Some(Response::Parts(node.host.folder.parts().await)),
         Request::Fetch(part) => return send_part(&node, part, &replies).await,

@@ -27,6 +27,12 @@ impl Cluster {
         Self::cut(world, Cut::WHOLE, workers, processes_per_cell).await
     }
 
+    /// Waits until worker `index` says that it has not caught up, for a reason that has these words.
+    async fn complains(&self, index: usize, words: &str) {
+        let worker = &self.nodes[index].as_ref().unwrap().worker;
+        until(async || worker.caught_up().await.is_err_and(|why_not| why_not.contains(words))).await;
+    }
+
     async fn cut(world: &World, cut: Cut, workers: usize, processes_per_cell: usize) -> Self {
         let ports: Vec<_> = (0..workers).map(|_| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap())).collect();
         let address = |(index, ports): (usize, &[TcpListener; 2])| {
@@ -223,4 +229,27 @@ async fn a_squad_that_loses_every_checkpoint_has_all_cells_start_again_and_a_sub
         cluster.whole().await;
     }
     assert!(world.writer.head().await.unwrap().catalog.build().base > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_squad_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_and_says_which() {
+    let world = World::new().await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    cluster.kill(1);
+    cluster.complains(0, "no answer from worker-1").await;
+
+    // With a file in the place of its folder, it restores from its twin and then fails to save.
+    let folder = world.checkpoints("worker-1");
+    until(async || std::fs::remove_dir_all(&folder).and_then(|()| std::fs::write(&folder, "")).is_ok()).await;
+    cluster.revive(&world, 1);
+    for index in 0..2 {
+        cluster.complains(index, "worker-1 cannot save its checkpoints").await;
+    }
+    let gateway = cluster.gateway();
+    let is_shown = |it: &crate::ProcessStats| it.node == "worker-1" && !it.is_in_order && it.checkpoint_age.is_none();
+    until(async || gateway.stats().await.iter().any(is_shown)).await;
+
+    std::fs::remove_file(&folder).unwrap();
+    cluster.whole().await;
+    assert!(!world.host("worker-1").folder.parts().await.is_empty());
 }

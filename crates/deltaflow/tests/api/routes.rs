@@ -79,6 +79,19 @@ async fn metrics_tell_of_each_worker() {
     assert!(page.contains("\ndeltaflow_rows_accepted_total 2\n"), "{page}");
 }
 
+#[tokio::test]
+async fn metrics_tell_of_a_worker_that_has_no_checkpoint() {
+    // With a file in the place of their folder, no checkpoint can be saved.
+    let data = tempfile::tempdir().unwrap();
+    std::fs::write(data.path().join("checkpoints"), "").unwrap();
+    let command = tokio::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_child, client) = crate::restart::launch(command, data.path()).await;
+    let page = client.get("/metrics").await.text;
+    let has = |name, value| page.lines().any(|line| line.starts_with(name) && line.ends_with(value));
+    assert!(has("deltaflow_checkpoint_age_seconds{", " +Inf"), "{page}");
+    assert!(has("deltaflow_node_in_order{", " 0"), "{page}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_openapi_description_is_true_and_whole() {
     // A backup waits for a fold, which takes a clock that runs.

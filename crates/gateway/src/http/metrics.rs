@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::header;
@@ -69,12 +68,16 @@ fn operators(page: &mut Page, processes: &[ProcessStats]) {
 }
 
 fn cells(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
-    let mut family = |name, help, span: fn(&ProcessStats) -> Option<Duration>| {
-        let sample = |process: &ProcessStats| Some((labels([("node", &process.node)]), span(process)?.as_secs_f64()));
+    let mut family = |name, help, seconds: fn(&ProcessStats) -> Option<f64>| {
+        let sample = |process: &ProcessStats| Some((labels([("node", &process.node)]), seconds(process)?));
         page.family(name, help, processes.iter().filter_map(sample));
     };
-    family("checkpoint_age_seconds", "How much commit time a restart would replay.", |process| process.checkpoint_age);
-    family("cell_lag_seconds", "How far a cell trails the log.", |process| process.lag);
+    family(
+        "checkpoint_age_seconds",
+        "How much commit time a restart would replay: +Inf with no checkpoint.",
+        |process| (!process.is_spare).then(|| process.checkpoint_age.map_or(f64::INFINITY, |age| age.as_secs_f64())),
+    );
+    family("cell_lag_seconds", "How far a cell trails the log.", |process| Some(process.lag?.as_secs_f64()));
     let catching_up = processes.iter().flat_map(|process| {
         process.catching_up.iter().filter_map(|&(view, rows)| {
             Some((labels([("node", &process.node), ("view", &catalog.view(view)?.name)]), rows as f64))
@@ -99,11 +102,11 @@ fn views(page: &mut Page, gateway: &Gateway) {
 async fn nodes(page: &mut Page, gateway: &Gateway, processes: &[ProcessStats]) {
     let others = gateway.call_the_roll().await.into_iter().map(|(name, health)| (name, health.is_ok()));
     let workers = gateway.cells.squads().into_iter().flatten().map(|name| {
-        let is_up = processes.iter().any(|process| process.node == name);
-        (name, is_up)
+        let is_in_order = processes.iter().any(|process| process.node == name && process.is_in_order);
+        (name, is_in_order)
     });
     let samples = others.chain(workers).map(|(name, is_well)| (labels([("node", &name)]), f64::from(is_well)));
-    page.family("node_in_order", "Whether a worker answers, or another node has caught up.", samples);
+    page.family("node_in_order", "Whether a node answers and has caught up.", samples);
 }
 
 fn clients(page: &mut Page, gateway: &Gateway) {
@@ -141,6 +144,7 @@ impl Page {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         _ = writeln!(self.0, "# HELP deltaflow_{name} {help}\n# TYPE deltaflow_{name} {kind}");
         for (labels, value) in samples {
+            let value: &dyn Display = if value == f64::INFINITY { &"+Inf" } else { &value };
             _ = writeln!(self.0, "deltaflow_{name}{labels} {value}");
         }
     }
