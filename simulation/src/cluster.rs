@@ -175,8 +175,9 @@ impl Wiring<'_> {
         let machine = &self.process.machine;
         let disk =
             Paced { folder: Folder::open(&machine.disk.root.join("blobs")).unwrap(), process: self.process.clone() };
+        let ticks = Arc::new(Ticks::new(self.etcd(), self.witnesses()));
         // This fails only if the power just has.
-        let Ok(store) = Store::open(Arc::new(disk), machine.number, self.stores()).await else { return };
+        let Ok(store) = Store::open(Arc::new(disk), machine.number, self.stores(), ticks).await else { return };
         let witness = (machine.number < Witnesses::COUNT).then(|| {
             let folder = machine.disk.root.join("witness");
             Witness::open(&folder, machine.number, self.witnesses(), self.etcd(), machine.clone()).unwrap()

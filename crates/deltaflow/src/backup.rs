@@ -73,7 +73,10 @@ async fn open(place: &str) -> Result<Box<dyn BlobStore>> {
     }
     ensure!(!place.contains("://"), "{place} is neither a folder nor of the form s3://BUCKET/PREFIX");
     // An engine deletes whatever in its folder it has no use for.
-    ensure!(!Path::new(place).join("ticks").exists(), "{place} is an engine's own folder, and no place for backups");
+    ensure!(
+        !Path::new(place).join("ticks").try_exists()?,
+        "{place} is an engine's own folder, and no place for backups"
+    );
     Ok(Box::new(Folder::open(place.as_ref()).map_err(explain)?))
 }
 

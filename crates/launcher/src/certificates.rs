@@ -51,7 +51,7 @@ impl Certificates<'_> {
 
     /// Makes an authority, unless there is one.
     pub fn found(&self) -> Result<()> {
-        if self.authority().exists() {
+        if self.authority().try_exists()? {
             return Ok(());
         }
         if !self.0.is_dir() {
@@ -76,12 +76,12 @@ impl Certificates<'_> {
 
     /// Makes a certificate for all the names by which clients know the gateways. It admits nobody to the cluster.
     pub fn certify_for_clients(&self, names: &[String]) -> Result<()> {
-        ensure!(!self.pem(CLIENTS).exists(), "{} exists; remove it to make another", self.pem(CLIENTS).display());
+        ensure!(!self.pem(CLIENTS).try_exists()?, "{} exists; remove it to make another", self.pem(CLIENTS).display());
         self.certify(&self.pem(CLIENTS), names.to_vec(), vec![ServerAuth])
     }
 
     fn certify(&self, file: &Path, names: Vec<String>, uses: Vec<ExtendedKeyUsagePurpose>) -> Result<()> {
-        if file.exists() {
+        if file.try_exists()? {
             return Ok(());
         }
         let signer = self.read(&self.authority_key()).with_context(|| format!("{} is missing", file.display()))?;

@@ -1,10 +1,14 @@
 //! A process that outlives the command that started it.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
+
+const POLL_EVERY: Duration = Duration::from_millis(10);
+/// The kernel's `PF_EXITING`, among a thread's flags.
+const EXITING_FLAG: u64 = 0x4;
 
 /// The system hands out a dead process's id again, so the id alone could lead us to signal a stranger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +21,8 @@ pub struct Process {
 /// What we need of `/proc/PID/stat`.
 struct Stat {
     has_exited: bool,
+    /// Its first thread has begun to exit, which in a node happens only when the whole process does.
+    has_begun_to_exit: bool,
     is_paused: bool,
     started: u64,
 }
@@ -31,6 +37,19 @@ impl Process {
         stat(self.pid).is_some_and(|stat| stat.started == self.started && !stat.has_exited)
     }
 
+    /// If it has been killed or has begun to exit, blocks until it has gone. False if it is still exiting at `deadline`.
+    ///
+    /// Giving back gigabytes of memory takes a process seconds, during which it [is alive](Self::is_alive).
+    pub(crate) fn wait_while_exiting(self, deadline: Instant) -> bool {
+        if !has_pending_kill(self.pid) && !stat(self.pid).is_some_and(|stat| stat.has_begun_to_exit) {
+            return true;
+        }
+        while self.is_alive() && Instant::now() < deadline {
+            std::thread::sleep(POLL_EVERY);
+        }
+        !self.is_alive()
+    }
+
     pub(crate) fn is_paused(self) -> bool {
         stat(self.pid).is_some_and(|stat| stat.is_paused)
     }
@@ -39,7 +58,7 @@ impl Process {
     pub async fn kill(self) {
         self.signal(Signal::KILL);
         while self.is_alive() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            tokio::time::sleep(POLL_EVERY).await;
         }
     }
 
@@ -59,5 +78,37 @@ fn stat(pid: u32) -> Option<Stat> {
     let (state, threads) = (field(3)?, field(20)?);
     // Its ports and files are released only when the last thread has gone.
     let has_exited = matches!(state, "Z" | "X") && threads == "1";
-    Some(Stat { has_exited, is_paused: state == "T", started: field(22)?.parse().ok()? })
+    let has_begun_to_exit = field(9)?.parse::<u64>().ok()? & EXITING_FLAG != 0;
+    Some(Stat { has_exited, has_begun_to_exit, is_paused: state == "T", started: field(22)?.parse().ok()? })
+}
+
+/// Whether `SIGKILL` has been sent to the process. It shows from the moment that it is sent, even if no thread has run since.
+fn has_pending_kill(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let pending = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+    pending.is_some_and(|signals| signals & (1 << (Signal::KILL.as_raw() - 1)) != 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn a_killed_process_is_waited_for_and_a_running_one_is_not() {
+        // By its first byte of output it has filled its buffer, which makes it slow to exit.
+        let mut child = Command::new("dd").args(["if=/dev/zero", "bs=256M"]).stdout(Stdio::piped()).spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let process = Process::with_id(child.id());
+        let deadline = Instant::now() + Duration::from_secs(120);
+        assert!(process.wait_while_exiting(deadline));
+        assert!(process.is_alive());
+
+        process.signal(Signal::KILL);
+        assert!(process.wait_while_exiting(deadline));
+        assert!(!process.is_alive());
+        child.wait().unwrap();
+    }
 }

@@ -36,7 +36,7 @@ mod tasks;
 mod tick_store;
 mod writer;
 
-pub use archive::{Base, Inventory};
+pub use archive::{Base, Inventory, NeededBlobs};
 pub use blob_store::{BlobName, BlobStore};
 pub use bookmark::{Bookmark, BookmarkId, Bookmarks};
 pub use clock::{Clock, ScriptedClock, SystemClock};

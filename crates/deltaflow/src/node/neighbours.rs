@@ -5,7 +5,6 @@ use std::time::Duration;
 use deltaflow_gateway::Neighbours;
 use deltaflow_launcher::{Address, Role, Roster, health};
 use futures::future::join_all;
-use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -19,10 +18,8 @@ impl Neighbours for Rostered {
 
     async fn call_the_roll(&self) -> Vec<(String, Result<(), String>)> {
         let others = Vec::from_iter(self.0.nodes().map(|(name, _)| name).filter(|name| name.role != Role::Worker));
-        let answers = others.into_iter().map(async |name| {
-            let answer = timeout(PATIENCE, health::ask(&self.0, name)).await;
-            (name.to_string(), answer.unwrap_or_else(|_| Err("it is slow to answer, or still catching up".into())))
-        });
+        let answers =
+            others.into_iter().map(async |name| (name.to_string(), health::ask_within(&self.0, name, PATIENCE).await));
         join_all(answers).await
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use deltaflow_cluster::{Cells, Host, Listeners, Worker};
 use deltaflow_gateway::{Gateway, Listener, Tls};
-use deltaflow_launcher::health::{self, CaughtUp};
+use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress};
 use deltaflow_launcher::{Address, NodeName, Role, Roster, WITNESS_FOLDER};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Link, Log, Sequencer, SystemClock, TICK, Writer};
@@ -58,14 +58,19 @@ impl Node {
 
     pub(super) async fn run_store(self) -> Result<()> {
         let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
-        let store = Store::open(Arc::new(disk), self.name.number, self.stores()).await.map_err(explain)?;
+        let store =
+            Store::open(Arc::new(disk), self.name.number, self.stores(), self.ticks()).await.map_err(explain)?;
         tokio::spawn(store.clone().run(listen(self.address.first()).await?, self.roster.id()));
         let witness = self.start_witness(Role::Store).await?;
-        self.report(move || {
+        let progress = {
+            let store = store.clone();
+            move || store.describe_progress()
+        };
+        let check = move || {
             let (store, witness) = (store.clone(), witness.clone());
             async move { caught_up(store.repair().await).and(has_witnessed_all(witness).await) }
-        })
-        .await
+        };
+        self.report(check, Some(Box::new(progress))).await
     }
 
     pub(super) async fn run_sequencer(self) -> Result<()> {
@@ -89,7 +94,7 @@ impl Node {
             }
         };
         tokio::select! {
-            outcome = self.report(check) => outcome,
+            outcome = self.report(check, None) => outcome,
             error = sequencer.failed() => Err(explain(error).context("the log has failed")),
         }
     }
@@ -110,7 +115,7 @@ impl Node {
             }
         };
         tokio::select! {
-            outcome = self.report(check) => outcome,
+            outcome = self.report(check, None) => outcome,
             error = worker.failed() => Err(explain(error).context("the worker has failed")),
         }
     }
@@ -125,11 +130,11 @@ impl Node {
         let gateway =
             Gateway::new(writer, Cells::remote(self.topology().subscribe()), token.as_deref(), Some(neighbours));
         tokio::spawn(gateway.clone().serve(http, postgres));
-        self.report(move || {
+        let check = move || {
             let gateway = gateway.clone();
             async move { caught_up(gateway.ready().await) }
-        })
-        .await
+        };
+        self.report(check, None).await
     }
 
     async fn start_witness(&self, role: Role) -> Result<Option<Arc<Witness>>> {
@@ -148,13 +153,17 @@ impl Node {
         Ok(Some(self.witness.get_or_init(|| witness).clone()))
     }
 
-    async fn report<F>(&self, check: impl Fn() -> F + Send + Sync + 'static) -> Result<()>
+    async fn report<F>(
+        &self,
+        check: impl Fn() -> F + Send + Sync + 'static,
+        progress: Option<DescribeProgress>,
+    ) -> Result<()>
     where
         F: Future<Output = CaughtUp> + Send + 'static,
     {
         let witness = self.witness.get().cloned();
         let layout = move || witness.as_ref()?.layout();
-        health::serve(listen(self.address.health()).await?, &self.roster, self.name, check, layout).await;
+        health::serve(listen(self.address.health()).await?, &self.roster, self.name, check, progress, layout).await;
         Ok(())
     }
 
@@ -171,8 +180,11 @@ impl Node {
             Some(url) => Arc::new(Bucket::open(url, &self.roster.name).await.map_err(explain)?),
             None => Arc::new(self.stores()),
         };
-        let ticks = TicksWithLayout { ticks: Ticks::new(self.etcd(), self.witnesses()), layout: self.roster.layout() };
-        Ok(Log { blobs, ticks: Arc::new(ticks) })
+        Ok(Log { blobs, ticks: self.ticks() })
+    }
+
+    fn ticks(&self) -> Arc<TicksWithLayout<Ticks>> {
+        Arc::new(TicksWithLayout { ticks: Ticks::new(self.etcd(), self.witnesses()), layout: self.roster.layout() })
     }
 
     fn stores(&self) -> Stores {

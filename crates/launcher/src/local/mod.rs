@@ -24,7 +24,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rustix::process::Signal;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::network::Network;
 use crate::status::NodeStatus;
@@ -45,6 +45,9 @@ const STATUS_PATIENCE: Duration = Duration::from_secs(3);
 /// A member that had to start from its disk exits on learning that the disk is out of date. Its next start mends that.
 const ETCD_RESTARTS: usize = 5;
 const RESTART_AFTER: Duration = Duration::from_millis(500);
+/// A killed worker with 4 GiB of state has taken over 4 s to exit. One that takes this long is stuck, as on a hung disk,
+/// and must not keep the other nodes from being started.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct LocalCluster {
     folder: PathBuf,
@@ -63,7 +66,7 @@ impl LocalCluster {
 
     /// Lays out a new cluster in the folder, unless it holds one.
     pub fn open_or_create(folder: &Path, shape: &Shape) -> Result<Self> {
-        if !folder.join(ROSTER_FILE).exists() {
+        if !folder.join(ROSTER_FILE).try_exists()? {
             let random = || format!("deltaflow-{:08x}", RandomState::new().hash_one(folder) as u32);
             let name = shape.name.clone().unwrap_or_else(random);
             let network = shape.isolate.then(|| Network::unused(&name)).transpose()?;
@@ -125,13 +128,22 @@ impl LocalCluster {
         Listing::read(&self.folder)
     }
 
-    /// Starts those of these nodes that aren't running. A `token` replaces the one that the cluster had.
+    /// Starts those of these nodes that are not running, or that were killed and have yet to exit.
+    ///
+    /// A `token` replaces the one that the cluster had.
     pub fn start(&self, names: &[NodeName], token: Option<&str>) -> Result<()> {
         if names.iter().any(|name| name.role == Role::Etcd) {
             etcd::check_installed()?;
         }
         let _lock = self.lock()?;
         let mut listing = self.listing()?;
+        // A process holds its ports and its folder until it has gone, so its successor can't start before then.
+        let deadline = std::time::Instant::now() + EXIT_TIMEOUT;
+        for node in listing.nodes.iter().filter(|node| names.contains(&node.name)) {
+            if !node.process.wait_while_exiting(deadline) {
+                eprintln!("{} was killed, but process {} does not exit; check its disk", node.name, node.process.pid);
+            }
+        }
         if token.is_some() && token != listing.token.as_deref() {
             ensure!(!listing.nodes.iter().any(|node| node.process.is_alive()), "stop the cluster to change its token");
             listing.token = token.map(String::from);
@@ -166,8 +178,7 @@ impl LocalCluster {
         let check = async |(name, address): (NodeName, &Address)| {
             let process = listing.node(name).map(|node| node.process);
             let state = if process.is_none_or(Process::is_alive) {
-                let answer = timeout(STATUS_PATIENCE, health::ask(&self.roster, name)).await;
-                answer.unwrap_or_else(|_| Err("catching up".into()))
+                health::ask_within(&self.roster, name, STATUS_PATIENCE).await
             } else {
                 Err("not running".into())
             };
@@ -199,7 +210,8 @@ impl LocalCluster {
     async fn wait_for_one(&self, name: NodeName) -> Result<()> {
         let mut restarts = if name.role == Role::Etcd { ETCD_RESTARTS } else { 0 };
         let mut report_at = Instant::now() + REPORT_EVERY;
-        while let Err(why_not) = self.ask_patiently(name).await {
+        let report = |why_not: &str| eprintln!("waiting for {name}: {why_not}");
+        while let Err(why_not) = health::ask_reporting(&self.roster, name, REPORT_EVERY, report).await {
             let process = self.listing()?.node(name).map(|node| node.process);
             if process.is_some_and(|process| !process.is_alive()) {
                 restarts = restarts.checked_sub(1).with_context(|| self.last_words(name))?;
@@ -207,7 +219,7 @@ impl LocalCluster {
                 self.start(&[name], None)?;
                 report_at = Instant::now() + REPORT_EVERY;
             } else if Instant::now() > report_at {
-                eprintln!("waiting for {name}: {why_not}");
+                report(&why_not);
                 if name.role == Role::Etcd
                     && let Some(process) = process
                     && !process.is_paused()
@@ -223,22 +235,12 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// A store that is copying a large disk takes long to answer, and hanging up would only make it start over.
-    async fn ask_patiently(&self, name: NodeName) -> health::CaughtUp {
-        let mut answer = std::pin::pin!(health::ask(&self.roster, name));
-        loop {
-            match timeout(REPORT_EVERY, &mut answer).await {
-                Ok(answer) => return answer,
-                Err(_) => eprintln!("waiting for {name}: it is still catching up"),
-            }
-        }
-    }
-
     /// A member that was out of touch while the others forgot part of their log never follows them again.
     async fn is_left_out_of_etcd(&self, name: NodeName) -> bool {
-        let members = (0..self.roster.etcd.len()).map(|number| NodeName { role: Role::Etcd, number });
-        let as_feared = async |member| health::ask(&self.roster, member).await.is_err() == (member == name);
-        !join_all(members.map(as_feared)).await.contains(&false)
+        let as_feared = async |(number, member): (usize, &Address)| {
+            member.as_etcd_member().check().await.is_err() == (number == name.number)
+        };
+        !join_all(self.roster.etcd.iter().enumerate().map(as_feared)).await.contains(&false)
     }
 
     fn last_words(&self, name: NodeName) -> String {

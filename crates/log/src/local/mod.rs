@@ -32,8 +32,8 @@ impl Log {
         create_folder(folder).map_err(failed("create", folder))?;
         let lock = lock(folder)?;
         let blobs = Folder::open(folder)?;
-        let has_history =
-            [crate::segment::FOLDER, crate::archive::SNAPSHOTS].iter().any(|name| folder.join(name).exists());
+        let has = |name| folder.join(name).try_exists().map_err(failed("list", folder));
+        let has_history = has(crate::segment::FOLDER)? || has(crate::archive::SNAPSHOTS)?;
         let ticks = TickFiles::open(&folder.join("ticks"), has_history, lock)?;
         Ok(Self { blobs: Arc::new(blobs), ticks: Arc::new(ticks) })
     }

@@ -223,13 +223,17 @@ fn file_path(folder: &Path, first: TickIndex) -> PathBuf {
     folder.join(format!("{first:012}.ticks"))
 }
 
-/// The count is only a witness. Without it, the ticks must speak for themselves.
+/// A count that is missing or damaged is taken as zero, and the ticks are then judged by their checksums alone.
+///
+/// A failure to read it is an error, or a damaged last tick would be taken for a torn one, and be overwritten.
 fn read_count(folder: &Path) -> Result<TickIndex> {
     let path = folder.join("count");
     match fs::read(&path).map(|bytes| COUNT_FORMAT.decode(&bytes)) {
         Ok(Ok(count)) => Ok(u64::from_le_bytes(count)),
         Ok(Err(error @ FormatError::UnknownVersion { .. })) => Err(unreadable(path.display())(error)),
-        Ok(Err(_)) | Err(_) => Ok(0),
+        Ok(Err(_)) => Ok(0),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+        Err(error) => Err(failed("read", &path)(error)),
     }
 }
 

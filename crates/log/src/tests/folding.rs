@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::*;
 use crate::PlainTables;
-use crate::Progress;
+use crate::{BlobName, NeededBlobs, Progress};
 
 /// Long enough for whatever has been written to be in the base.
 const UNTIL_FOLDED: Duration = Duration::from_secs(100);
@@ -29,6 +29,26 @@ async fn base(stores: &Memory) -> PlainTables {
 
 fn count(stores: &Memory, extension: &str) -> usize {
     stores.names("tables").iter().filter(|name| name.extension() == extension).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_needed_blobs_follow_the_rows_from_segments_into_files_and_are_never_ones_that_were_swept() {
+    let (stores, server) = start(scans()).await;
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    let mut needed = NeededBlobs::new(stores.log());
+    let count_needed =
+        |needed: &NeededBlobs, extension| needed.names().filter(|name| name.extension() == extension).count();
+    needed.refresh().await.unwrap();
+    assert_eq!((count_needed(&needed, "rows"), count_needed(&needed, "parquet")), (1, 0));
+
+    for _ in 0..UNTIL_FOLDED.as_secs() {
+        sleep(Duration::from_secs(1)).await;
+        let held_before: Vec<BlobName> =
+            ["segments", "tables", "snapshots"].into_iter().flat_map(|it| stores.names(it)).collect();
+        needed.refresh().await.unwrap();
+        assert_eq!(needed.names().find(|name| !held_before.contains(name)), None);
+    }
+    assert_eq!((count_needed(&needed, "rows"), count_needed(&needed, "parquet")), (0, 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -107,6 +107,26 @@ async fn an_acknowledged_tick_flipped_or_cut_anywhere_is_reported() {
     assert_eq!(refusal(), Some(Code::Damaged));
 }
 
+#[tokio::test]
+async fn a_damaged_last_tick_is_not_overwritten_while_the_count_cannot_be_read() {
+    let folder = tempdir().unwrap();
+    let log = Log::open(folder.path()).unwrap();
+    log.ticks.append(0, "acknowledged".into()).await.unwrap();
+    drop(log);
+    let path = tick_file(folder.path());
+    let mut damaged = fs::read(&path).unwrap();
+    let last = used_bytes(&damaged) - 1;
+    damaged[last] ^= 0x10;
+    fs::write(&path, &damaged).unwrap();
+
+    // Reading a folder fails with an error other than "not found", even for root.
+    let count = folder.path().join("ticks/count");
+    fs::remove_file(&count).unwrap();
+    fs::create_dir(&count).unwrap();
+    assert_eq!(Log::open(folder.path()).err().unwrap().code, Code::Unavailable);
+    assert!(fs::read(&path).unwrap() == damaged, "the tick was overwritten");
+}
+
 #[tokio::test(start_paused = true)]
 async fn losing_every_tick_is_reported() {
     let (folder, _) = three_batches().await;

@@ -1,19 +1,24 @@
 //! Brings every blob back to three intact copies. Each store fetches what it should hold and doesn't.
 //!
+//! What it should hold comes from two places. The log names every blob that holds acknowledged data, whether or not any
+//! store lists it. The other stores list the blobs that are written and that no tick names yet. See
+//! `journal/what-caught-up-means.md`.
+//!
 //! A store that missed a deletion will spread the blob again. That costs space only until the log's next sweep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_log::BlobName;
-use deltaflow_model::{Code, Result};
+use deltaflow_log::{BlobName, BlobStore};
+use deltaflow_model::{Code, Error, Result};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::store::Doubts;
 use super::{Store, homes};
+use crate::unavailable;
 
 const REPAIR_EVERY: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -22,17 +27,52 @@ const COPIES_AT_ONCE: usize = 32;
 const READS_AT_ONCE: usize = 8;
 const SCRUB_EVERY: Duration = Duration::from_secs(600);
 const SCRUB_BYTES_PER_S: f64 = 10e6;
+/// Reads of the log wait out any outage, which a repair must not. This is more than two of the witnesses' own timeouts.
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How far the two long steps of catching up have got.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RepairProgress {
+    /// The files that were on the disk at the start, and that have yet to be read.
+    to_check: usize,
+    checked: usize,
+    /// The blobs that the current repair has yet to fetch from the other stores.
+    to_copy: usize,
+    copied: usize,
+}
 
 impl Store {
-    /// Succeeds if this store now holds, intact, its share of all that every other store held when the call began.
+    /// Succeeds if this store now holds, intact, its share of all that the log needed and all that every other store
+    /// held when the call began.
     ///
     /// A file that was damaged while the store was down looks like any other, so this waits until all have been read.
     pub async fn repair(self: &Arc<Self>) -> Result<()> {
         self.scrubbed.wait().await;
-        self.copy_what_is_lacking().await
+        self.repair_once().await
     }
 
-    async fn copy_what_is_lacking(self: &Arc<Self>) -> Result<()> {
+    /// Says how far a [`repair`](Self::repair) has got, for an operator who is waiting for it.
+    pub fn describe_progress(&self) -> String {
+        match *self.progress.lock() {
+            RepairProgress { to_copy: left @ 1.., copied, .. } => {
+                format!("it has copied {copied} of {} files from the other stores", copied + left)
+            }
+            RepairProgress { to_check: left @ 1.., checked, .. } => {
+                format!("it has checked {checked} of the {} files on its disk", checked + left)
+            }
+            _ => "it is comparing its files with the log and the other stores".into(),
+        }
+    }
+
+    async fn repair_once(self: &Arc<Self>) -> Result<()> {
+        let listed = self.copy_what_peers_list().await;
+        // A bad copy is replaced even while another store is down.
+        let readable = self.mend_unreadable().await;
+        listed.and(readable)?;
+        self.copy_what_the_log_needs().await
+    }
+
+    async fn copy_what_peers_list(self: &Arc<Self>) -> Result<()> {
         let _alone = self.repairing.lock().await;
         let doubts = *self.doubts.borrow();
         let others = (0..self.peers.len()).filter(|&peer| peer != self.number);
@@ -43,13 +83,25 @@ impl Store {
         let mut holders = BTreeMap::<BlobName, Vec<usize>>::new();
         for (peer, listing) in listings {
             match listing {
-                Ok(names) => self.lacking(names).for_each(|name| holders.entry(name).or_default().push(peer)),
+                Ok(names) => {
+                    for name in names.into_iter().filter(|name| self.lacks(name)) {
+                        holders.entry(name).or_default().push(peer);
+                    }
+                }
                 Err(error) => outcome = Err(error),
             }
         }
         let wanted = holders.len();
-        let copies = stream::iter(holders).map(|(name, holders)| self.copy(name, holders));
-        let outcome = copies.buffer_unordered(COPIES_AT_ONCE).fold(outcome, async |all, one| all.and(one)).await;
+        self.note_progress(|progress| *progress = RepairProgress { to_copy: wanted, copied: 0, ..*progress });
+        let mut copies =
+            stream::iter(holders).map(|(name, holders)| self.copy(name, holders)).buffer_unordered(COPIES_AT_ONCE);
+        while let Some(copied) = copies.next().await {
+            self.note_progress(|progress| {
+                progress.to_copy -= 1;
+                progress.copied += usize::from(copied.is_ok());
+            });
+            outcome = outcome.and(copied);
+        }
 
         if outcome.is_ok() && doubts.remain() {
             self.doubts.send_modify(|now| now.settled = doubts.raised);
@@ -58,10 +110,64 @@ impl Store {
         outcome
     }
 
+    /// Fails unless this store ends up with its share of the blobs that the log needs.
+    async fn copy_what_the_log_needs(self: &Arc<Self>) -> Result<()> {
+        let failure = |name| async move { self.fetch(&name).await.err().map(|error| (name, error)) };
+        let fetches = stream::iter(self.needed_and_lacking().await?).map(failure).buffer_unordered(COPIES_AT_ONCE);
+        let mut failures: BTreeMap<BlobName, Error> = fetches.filter_map(std::future::ready).collect().await;
+        if !failures.is_empty() {
+            // A blob that was deleted since the log was read is no loss, so only a second look at the log can tell.
+            let still_lacking = self.needed_and_lacking().await?;
+            failures.retain(|name, _| still_lacking.contains(name));
+        }
+        let Some(first) = failures.values().next() else { return Ok(()) };
+        let message = format!("it lacks {} of the files that the log needs: {}", failures.len(), first.message);
+        Err(Error::new(first.code, message))
+    }
+
+    async fn needed_and_lacking(&self) -> Result<BTreeSet<BlobName>> {
+        let reading = async {
+            let mut needed = self.needed.lock().await;
+            needed.refresh().await?;
+            Ok(needed.names().filter(|name| self.lacks(name)).cloned().collect())
+        };
+        let outcome = timeout(LOG_TIMEOUT, reading).await;
+        outcome.unwrap_or_else(|_| Err(unavailable("it cannot read the log, which says what it should hold")))
+    }
+
+    /// Reads each copy whose last read failed, and replaces one that fails again, as it would on a bad sector.
+    ///
+    /// It stops at the first that it can't mend, so that a disk which reads nothing is not sent every blob again.
+    async fn mend_unreadable(self: &Arc<Self>) -> Result<()> {
+        let names = self.unreadable.lock().clone();
+        for name in names {
+            if !self.inventory.lock().contains(&name) {
+                self.unreadable.lock().remove(&name);
+            } else if !matches!(self.read(&name).await, Ok(Some(_))) {
+                let cannot =
+                    |why: Error| unavailable(format!("it cannot read or replace its copy of {name}: {}", why.message));
+                self.fetch(&name).await.map_err(cannot)?;
+                self.read(&name).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies a blob from whichever of its homes can read it, listed there or not. This store is asked too.
+    async fn fetch(self: &Arc<Self>, name: &BlobName) -> Result<()> {
+        let lost = || Error::new(Code::Damaged, format!("no store has {name}"));
+        let bytes = self.peers.get(name).await?.ok_or_else(lost)?;
+        self.write(name.clone(), bytes).await
+    }
+
     pub(super) async fn keep_repairing(self: &Arc<Self>) {
         loop {
-            if let Err(error) = self.copy_what_is_lacking().await {
-                tracing::debug!("repair is incomplete: {error}");
+            match self.repair_once().await {
+                Ok(()) => {}
+                Err(error) if error.code == Code::Damaged => {
+                    tracing::error!("this store cannot catch up without an old disk or a backup: {error}");
+                }
+                Err(error) => tracing::debug!("repair is incomplete: {error}"),
             }
             sleep(RETRY_AFTER).await;
             timeout(REPAIR_EVERY, self.doubts.subscribe().wait_for(Doubts::remain)).await.ok();
@@ -71,9 +177,16 @@ impl Store {
     /// Reads everything at once, and then again and again slowly, to find a rotten copy while the others are good.
     pub(super) async fn keep_scrubbing(&self) {
         let names = self.inventory.lock().clone();
-        stream::iter(names)
-            .for_each_concurrent(READS_AT_ONCE, |name| async move { drop(self.read(&name).await) })
-            .await;
+        self.note_progress(|progress| progress.to_check = names.len());
+        let check = |name| async move {
+            // The read itself notes a copy that is bad or unreadable, for the next repair.
+            self.read(&name).await.ok();
+            self.note_progress(|progress| {
+                progress.to_check -= 1;
+                progress.checked += 1;
+            });
+        };
+        stream::iter(names).for_each_concurrent(READS_AT_ONCE, check).await;
         self.scrubbed.set(()).ok();
         loop {
             sleep(SCRUB_EVERY).await;
@@ -86,10 +199,12 @@ impl Store {
         }
     }
 
-    fn lacking(&self, names: Vec<BlobName>) -> impl Iterator<Item = BlobName> {
-        names.into_iter().filter(|name| {
-            !self.inventory.lock().contains(name) && homes(name, self.peers.len()).any(|home| home == self.number)
-        })
+    fn lacks(&self, name: &BlobName) -> bool {
+        !self.inventory.lock().contains(name) && homes(name, self.peers.len()).any(|home| home == self.number)
+    }
+
+    fn note_progress(&self, change: impl FnOnce(&mut RepairProgress)) {
+        change(&mut self.progress.lock());
     }
 
     async fn copy(self: &Arc<Self>, name: BlobName, holders: Vec<usize>) -> Result<()> {

@@ -1,18 +1,20 @@
 //! One store: a folder of blobs, served to the cluster.
 //!
 //! Invariant: it confirms a write only once that is synced, and denies having a blob only once it has caught up.
+//! A blob leaves the inventory only if it is deleted, is not on the disk, or fails its checksum.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_log::{BlobName, BlobStore};
-use deltaflow_model::Result;
+use deltaflow_log::{BlobName, BlobStore, Log, NeededBlobs, TickStore};
+use deltaflow_model::{Code, Result};
 use deltaflow_wire::{Accept, ClusterId, Replies};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
 use super::recent::{Blob, Recent};
+use super::repair::RepairProgress;
 use super::{Request, Response, StoreProtocol, Stores};
 use crate::unavailable;
 
@@ -26,6 +28,10 @@ pub struct Store {
     pub(super) disk: Arc<dyn BlobStore>,
     /// What is on the disk. Peers ask every few seconds, which is too often to walk the folder.
     pub(super) inventory: Mutex<BTreeSet<BlobName>>,
+    /// The blobs of the inventory whose last read failed without showing whether they are intact.
+    pub(super) unreadable: Mutex<BTreeSet<BlobName>>,
+    pub(super) needed: tokio::sync::Mutex<NeededBlobs>,
+    pub(super) progress: Mutex<RepairProgress>,
     pub(super) doubts: watch::Sender<Doubts>,
     /// Set once every file has been read since the start.
     pub(super) scrubbed: SetOnce<()>,
@@ -49,12 +55,29 @@ impl Doubts {
 }
 
 impl Store {
-    pub async fn open(disk: Arc<dyn BlobStore>, number: usize, peers: Stores) -> Result<Arc<Self>> {
+    /// Opens store `number` of `peers`. It only reads `ticks`, to learn which blobs the log needs.
+    pub async fn open(
+        disk: Arc<dyn BlobStore>,
+        number: usize,
+        peers: Stores,
+        ticks: Arc<dyn TickStore>,
+    ) -> Result<Arc<Self>> {
         let inventory = Mutex::new(disk.list("").await?.into_iter().collect());
-        let writes = Arc::new(Semaphore::new(MOST_WRITES_AT_ONCE));
-        let doubts = watch::Sender::new(Doubts { raised: 1, settled: 0 });
-        let (scrubbed, repairing, recent) = Default::default();
-        Ok(Arc::new(Self { number, peers, disk, inventory, doubts, scrubbed, repairing, recent, writes }))
+        let needed = NeededBlobs::new(Log { blobs: Arc::new(peers.clone()), ticks });
+        Ok(Arc::new(Self {
+            number,
+            peers,
+            disk,
+            inventory,
+            unreadable: Mutex::default(),
+            needed: needed.into(),
+            progress: Mutex::default(),
+            doubts: watch::Sender::new(Doubts { raised: 1, settled: 0 }),
+            scrubbed: SetOnce::new(),
+            repairing: Default::default(),
+            recent: Mutex::default(),
+            writes: Arc::new(Semaphore::new(MOST_WRITES_AT_ONCE)),
+        }))
     }
 
     /// Serves, repairs and scrubs, until dropped.
@@ -126,13 +149,27 @@ impl Store {
         writing.await.unwrap_or_else(|_| Err(unavailable("the store is stopping")))
     }
 
-    /// A copy that proves unreadable is struck from the inventory, so the next repair replaces it.
+    /// A copy that is missing or fails its checksum is struck from the inventory, so the next repair replaces it.
+    ///
+    /// Any other error may pass, as a lack of file descriptors does. That copy stays listed, since it may be the only
+    /// one, and the next repair reads it again.
     pub(super) async fn read(&self, name: &BlobName) -> Result<Option<Bytes>> {
         let was_listed = self.inventory.lock().contains(name);
         let outcome = self.disk.get(name).await;
-        if was_listed && !matches!(outcome, Ok(Some(_))) && self.inventory.lock().remove(name) {
-            tracing::warn!("this store's copy of {name} is missing or damaged");
-            self.doubts.send_modify(|doubts| doubts.raised += 1);
+        match &outcome {
+            Ok(Some(_)) => _ = self.unreadable.lock().remove(name),
+            _ if !was_listed => {}
+            Err(error) if error.code != Code::Damaged => {
+                if self.unreadable.lock().insert(name.clone()) {
+                    tracing::warn!("this store will read its copy again: {error}");
+                }
+            }
+            Ok(None) | Err(_) => {
+                if self.inventory.lock().remove(name) {
+                    tracing::warn!("this store's copy of {name} is missing or damaged");
+                    self.doubts.send_modify(|doubts| doubts.raised += 1);
+                }
+            }
         }
         outcome
     }

@@ -135,8 +135,8 @@ impl Member {
         if let Some(former) = self.listing_by(sponsor).await? {
             sponsor.call::<IgnoredAny>("cluster/member/remove", json!({"ID": former.id})).await?;
         }
-        if self.folder.exists() {
-            let cannot = |error| unavailable(format!("cannot empty {}: {error}", self.folder.display()));
+        let cannot = |error| unavailable(format!("cannot empty {}: {error}", self.folder.display()));
+        if self.folder.try_exists().map_err(cannot)? {
             fs::remove_dir_all(&self.folder).map_err(cannot)?;
         }
         sponsor.call::<IgnoredAny>("cluster/member/add", json!({"peerURLs": [self.peer_url()]})).await?;

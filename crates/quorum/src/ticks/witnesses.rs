@@ -34,11 +34,15 @@ impl Witnesses {
         Ok(self.first_two(&Request::Status, |_| true).await?.iter().all(|statement| statement.head == 0))
     }
 
-    /// Fails while they could make up for what etcd may have forgotten, and have yet to. With one out of touch they can't.
+    /// Succeeds once the witnesses hold whatever etcd may have forgotten: two or more answer, and all of those have
+    /// caught up. A third that is out of touch is not waited for, since its own node reports it.
     pub async fn catch_up(&self) -> Result<()> {
         let statements = join_all((0..Self::COUNT).map(|witness| self.ask(witness, &Request::CatchUp))).await;
-        let statements: Option<Vec<Statement>> = statements.into_iter().collect();
-        match statements.is_none_or(|all| all.iter().all(|statement| statement.has_caught_up)) {
+        let statements: Vec<Statement> = statements.into_iter().flatten().collect();
+        if statements.len() < 2 {
+            return Err(unavailable("cannot reach two of the log's three witnesses"));
+        }
+        match statements.iter().all(|statement| statement.has_caught_up) {
             true => Ok(()),
             false => Err(unavailable("the witnesses are still comparing their ticks")),
         }

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use deltaflow_log::local::Folder;
-use deltaflow_log::{BlobName, BlobStore};
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_log::{BlobName, BlobStore, Log, Sequencer, SystemClock, TickStore, Writer};
+use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type};
+use deltaflow_plan::{CatalogChange, Edit, Item};
 use deltaflow_quorum::{Store, Stores};
 use deltaflow_wire::ClusterId;
 use tempfile::TempDir;
@@ -20,6 +22,9 @@ struct Rig {
     running: [Option<(Arc<Store>, Running)>; 3],
     client: Stores,
     fates: [watch::Sender<Fate>; 3],
+    /// While it is set, no store can read its disk.
+    reads_fail: Arc<AtomicBool>,
+    ticks: Arc<dyn TickStore>,
 }
 
 /// What becomes of a write.
@@ -35,6 +40,7 @@ enum Fate {
 struct Disk {
     folder: Folder,
     fate: watch::Sender<Fate>,
+    reads_fail: Arc<AtomicBool>,
 }
 
 #[async_trait::async_trait]
@@ -49,6 +55,9 @@ impl BlobStore for Disk {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        if self.reads_fail.load(Ordering::SeqCst) {
+            return Err(Error::new(Code::Unavailable, "too many open files"));
+        }
         self.folder.get(name).await
     }
 
@@ -65,8 +74,10 @@ impl Rig {
     async fn new() -> Self {
         let addresses = reserve_addresses();
         let client = Stores::connect(&addresses, ClusterId::named("test"));
-        let (running, fates) = Default::default();
-        let mut rig = Self { folder: TempDir::new().unwrap(), addresses, running, client, fates };
+        let (running, fates, reads_fail) = Default::default();
+        let folder = TempDir::new().unwrap();
+        let ticks = Log::open(&folder.path().join("log")).unwrap().ticks;
+        let mut rig = Self { folder, addresses, running, client, fates, reads_fail, ticks };
         for number in 0..3 {
             rig.start(number).await;
         }
@@ -78,8 +89,8 @@ impl Rig {
 
     async fn start(&mut self, number: usize) {
         let folder = Folder::open(&self.folder.path().join(number.to_string())).unwrap();
-        let disk = Arc::new(Disk { folder, fate: self.fates[number].clone() });
-        let store = Store::open(disk, number, self.client.clone()).await.unwrap();
+        let disk = Arc::new(Disk { folder, fate: self.fates[number].clone(), reads_fail: self.reads_fail.clone() });
+        let store = Store::open(disk, number, self.client.clone(), self.ticks.clone()).await.unwrap();
         let running = Running::on(&self.addresses[number], |listener, cluster| store.clone().run(listener, cluster));
         self.running[number] = Some((store, running));
     }
@@ -94,7 +105,26 @@ impl Rig {
     }
 
     async fn repair(&self, number: usize) {
-        eventually(|| self.running[number].as_ref().unwrap().0.repair()).await;
+        eventually(|| self.store(number).repair()).await;
+    }
+
+    fn store(&self, number: usize) -> &Arc<Store> {
+        &self.running[number].as_ref().unwrap().0
+    }
+
+    /// Has a tick admit one segment, and returns its name once all three stores hold it.
+    async fn log_a_segment(&self) -> BlobName {
+        let log = Log { blobs: Arc::new(self.client.clone()), ticks: self.ticks.clone() };
+        let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
+        let writer = Writer::start(log, sequencer.link());
+        let field = Field { name: "id".into(), ty: Type::Int8, nullable: false };
+        let edits = vec![Edit::Create(Item::Table(Arc::new(Table::new(TableId(0), "scans", vec![field]))))];
+        let version = writer.head().await.unwrap().catalog.version();
+        writer.change_catalog(CatalogChange { version, edits }).await.unwrap().unwrap();
+        for number in 0..3 {
+            self.repair(number).await;
+        }
+        self.client.list("segments").await.unwrap().remove(0)
     }
 
     async fn put(&self, text: &'static str) -> BlobName {
@@ -237,4 +267,81 @@ async fn a_store_that_fails_once_while_another_is_down_does_not_fail_the_write()
     rig.fates[1].send_replace(Fate::FailsOnce);
     let name = BlobName::new("segments/test", "txt", b"scan");
     rig.client.put(&name, Bytes::from("scan")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_passing_read_error_on_every_store_loses_nothing_when_they_are_then_replaced_in_turn() {
+    let mut rig = Rig::new().await;
+    let name = rig.put("scans").await;
+    for number in 0..3 {
+        rig.repair(number).await;
+    }
+    rig.reads_fail.store(true, Ordering::SeqCst);
+    assert_eq!(rig.client.get(&name).await.unwrap_err().code, Code::Unavailable);
+    rig.reads_fail.store(false, Ordering::SeqCst);
+
+    for number in 0..3 {
+        rig.wipe(number);
+        rig.start(number).await;
+        rig.repair(number).await;
+        assert_eq!(fs::read(rig.copy(number, &name)).unwrap(), b"scans");
+    }
+}
+
+#[tokio::test]
+async fn a_store_has_not_caught_up_while_it_cannot_read_its_disk() {
+    let mut rig = Rig::new().await;
+    rig.put("scans").await;
+    rig.repair(0).await;
+    rig.stop(0);
+    rig.reads_fail.store(true, Ordering::SeqCst);
+    rig.start(0).await;
+    eventually(async || {
+        let refusal = rig.store(0).repair().await.unwrap_err();
+        if refusal.message.contains("cannot read") { Ok(()) } else { Err(refusal) }
+    })
+    .await;
+    rig.reads_fail.store(false, Ordering::SeqCst);
+    rig.repair(0).await;
+}
+
+#[tokio::test]
+async fn no_store_has_caught_up_while_the_log_needs_a_blob_that_none_of_them_lists() {
+    let mut rig = Rig::new().await;
+    let segment = rig.log_a_segment().await;
+    let bytes = fs::read(rig.copy(0, &segment)).unwrap();
+    (0..3).for_each(|number| rig.wipe(number));
+    for number in 0..3 {
+        rig.start(number).await;
+    }
+    for number in 0..3 {
+        eventually(async || {
+            let refusal = rig.store(number).repair().await.unwrap_err();
+            if refusal.message.contains(&format!("no store has {segment}")) { Ok(()) } else { Err(refusal) }
+        })
+        .await;
+    }
+
+    // The file turns up on one disk, under a running store that doesn't list it.
+    fs::create_dir_all(rig.copy(1, &segment).parent().unwrap()).unwrap();
+    fs::write(rig.copy(1, &segment), &bytes).unwrap();
+    for number in 0..3 {
+        rig.repair(number).await;
+        assert_eq!(fs::read(rig.copy(number, &segment)).unwrap(), bytes);
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_is_catching_up_says_how_far_it_has_got() {
+    let mut rig = Rig::new().await;
+    rig.wipe(0);
+    rig.put("scans").await;
+    rig.put("routes").await;
+    rig.fates[0].send_replace(Fate::Waits);
+    rig.start(0).await;
+    eventually(async || match rig.store(0).describe_progress() {
+        progress if progress == "it has copied 0 of 2 files from the other stores" => Ok(()),
+        progress => Err(progress),
+    })
+    .await;
 }

@@ -222,3 +222,13 @@ async fn a_damaged_ledger_is_mended_from_the_other_witnesses() {
     rig.running[2] = None;
     rig.assert_holds(0..30).await;
 }
+
+#[tokio::test]
+async fn witnesses_that_are_out_of_touch_do_not_count_as_having_caught_up() {
+    let mut rig = Rig::new().await;
+    rig.append_all(0..3).await;
+    rig.running[0] = None;
+    eventually(|| rig.witnesses.catch_up()).await;
+    rig.running[1] = None;
+    assert_eq!(rig.witnesses.catch_up().await.unwrap_err().code, Code::Unavailable);
+}
