@@ -16,7 +16,7 @@
 #include <unistd.h>
 
 struct switches {
-    int64_t clock_offset_seconds, sync_delay_ms, syncs_fail, writes_fail, syncs_lie, delayed_syncs;
+    int64_t clock_offset_seconds, sync_delay_ms, syncs_fail, writes_fail, syncs_lie, delayed_syncs, blob_read_error;
 };
 
 static const struct switches all_off;
@@ -98,4 +98,16 @@ ssize_t writev(int file, const struct iovec *parts, int count) {
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     REAL(pwrite64);
     return write_fails(file) ? -1 : real(file, bytes, length, offset);
+}
+
+// Only a store's blobs are unreadable. The switch holds the error number.
+ssize_t read(int file, void *bytes, size_t length) {
+    REAL(read);
+    int error = switches->blob_read_error;
+    if (!error) return real(file, bytes, length);
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/blobs/")) return real(file, bytes, length);
+    errno = error;
+    return -1;
 }

@@ -180,7 +180,11 @@ impl BlobStore for Paced {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        self.pace(self.folder.get(name)).await
+        let outcome = self.pace(self.folder.get(name)).await;
+        if self.process.machine.ailments.lock().failing_reads.lasts() {
+            return Err(Error::new(Code::Unavailable, format!("cannot read {name}: too many open files")));
+        }
+        outcome
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {

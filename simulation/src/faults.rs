@@ -30,6 +30,8 @@ pub(crate) enum Fault {
     OldDisk,
     /// Bits flip, and files are cut short.
     Rot,
+    /// No store can read its blobs.
+    FailingReads,
     /// It hears nothing from one other machine.
     CutOneWay,
     Partition,
@@ -78,9 +80,17 @@ impl Fault {
         Self::CutOneWay,
     ];
     /// Those that leave a blob short of copies.
-    pub(crate) const OF_DISKS: [Self; 5] = [Self::Kill, Self::SlowDisk, Self::FullDisk, Self::EmptyDisk, Self::OldDisk];
-    pub(crate) const WORSE: [Self; 6] =
-        [Self::Rot, Self::Partition, Self::SlowNetwork, Self::NoisyNetwork, Self::Blackout, Self::PowerLossInSync];
+    pub(crate) const OF_DISKS: [Self; 6] =
+        [Self::Kill, Self::SlowDisk, Self::FullDisk, Self::FailingReads, Self::EmptyDisk, Self::OldDisk];
+    pub(crate) const WORSE: [Self; 7] = [
+        Self::Rot,
+        Self::FailingReads,
+        Self::Partition,
+        Self::SlowNetwork,
+        Self::NoisyNetwork,
+        Self::Blackout,
+        Self::PowerLossInSync,
+    ];
 }
 
 impl Striker {
@@ -125,6 +135,12 @@ impl Striker {
             Fault::Stall => victim.ailments.lock().stalled.extend(span),
             Fault::SlowDisk => victim.ailments.lock().slow_disk.extend(span),
             Fault::FullDisk => victim.ailments.lock().full_disk.extend(span),
+            Fault::FailingReads => {
+                self.cluster
+                    .those(Role::Store)
+                    .iter()
+                    .for_each(|store| store.ailments.lock().failing_reads.extend(span));
+            }
             Fault::SlowNetwork => victim.ailments.lock().slow_network.extend(span),
             Fault::NoisyNetwork => victim.ailments.lock().noisy_network.extend(span),
             Fault::WrongClock => victim.ailments.lock().clock_error_ms = any(&[-1, 1]) * any(&[900, 6_000, 32_400_000]),

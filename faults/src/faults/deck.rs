@@ -64,6 +64,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("truncate", Needs::Nothing, 3, disks::truncate),
     fault("damage-each-in-turn", Needs::Cluster, 1, disks::damage_each_in_turn),
     fault("rot", Needs::Cluster, 1, disks::rot),
+    fault("failed-reads", Needs::Cluster, 1, disks::fail_reads_then_replace_stores),
     fault("slow-disk", Needs::Nothing, 2, disks::slow),
     fault("stalled-syncs", Needs::Nothing, 2, disks::stall_syncs),
     fault("failed-sync", Needs::Nothing, 2, disks::fail_syncs),

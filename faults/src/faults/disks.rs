@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
+use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::{ANY_ROLE, Nemesis};
@@ -129,6 +130,39 @@ pub(super) fn rot(nemesis: &mut Nemesis) -> Result<()> {
     // Only a node that starts has a way to say that it is whole again.
     nemesis.kill(&[store]);
     Ok(())
+}
+
+/// For a moment no store can read its blobs, just as the cells are rebuilt from the oldest of them. Nothing is damaged,
+/// so each store may then be replaced as soon as the last has caught up, and the cells can be rebuilt once more.
+pub(super) fn fail_reads_then_replace_stores(nemesis: &mut Nemesis) -> Result<()> {
+    let stores = nemesis.system.with_role("store");
+    nemesis.announce(&stores);
+    let set = |nemesis: &Nemesis, error: i32| {
+        let set_one =
+            |&store: &usize| nemesis.system.shim.set(nemesis.node(store), Switch::BlobReadError, error.into());
+        stores.iter().try_for_each(set_one)
+    };
+    let empty_workers = |nemesis: &mut Nemesis| {
+        let workers = nemesis.workers();
+        nemesis.kill(&workers);
+        workers.into_iter().try_for_each(|worker| wipe(nemesis, worker))
+    };
+    // A store serves its latest segments from memory, so it takes a few seconds of input for any to be read from disk.
+    nemesis.sleep(3_000..4_000);
+
+    let error = if nemesis.rng.bool() { Errno::IO } else { Errno::NOMEM };
+    set(nemesis, error.raw_os_error())?;
+    empty_workers(nemesis)?;
+    nemesis.workers().into_iter().try_for_each(|worker| nemesis.system.launch(worker))?;
+    nemesis.sleep(2_000..3_000);
+    set(nemesis, 0)?;
+    nemesis.restart_the_dead()?;
+
+    for &store in &stores {
+        wipe(nemesis, store)?;
+        nemesis.restart_the_dead()?;
+    }
+    empty_workers(nemesis)
 }
 
 pub(super) fn slow(nemesis: &mut Nemesis) -> Result<()> {

@@ -20,6 +20,8 @@ pub(crate) enum Switch {
     SyncsLie,
     /// Which `Syncs` are delayed.
     DelayedSyncs,
+    /// The error number with which every read of a store's blobs fails.
+    BlobReadError,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +45,7 @@ impl Shim {
         let roles = ["gateway", "store", "sequencer", "worker"];
         let names = roles.iter().flat_map(|role| (0..32).map(move |place| format!("{role}-{place}")));
         for name in names.chain(["serve".to_owned()]) {
-            fs::write(folder.join(name), [0; 6 * size_of::<i64>()])?;
+            fs::write(folder.join(name), [0; 7 * size_of::<i64>()])?;
         }
         Ok(Self { folder })
     }
