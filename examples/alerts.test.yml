@@ -8,6 +8,8 @@ tests:
       - { series: 'up{job="deltaflow", instance="a"}', values: 1x40 0x60 }
       - { series: 'deltaflow_commit_time_milliseconds{instance="b"}', values: 0+15000x40 600000x60 }
       - { series: 'deltaflow_slowest_view_lag_seconds{instance="b"}', values: 0.2x20 3 0.2x18 3x60 }
+      - { series: 'deltaflow_view_broken{view="takings"}', values: _x20 1 stale _x19 1x60 }
+      - { series: 'deltaflow_view_suspended{view="pairs"}', values: _x41 1x60 }
       - { series: 'deltaflow_view_stopped{view="busy"}', values: 0x40 1x60 }
       - { series: 'deltaflow_node_in_order{node="store-1", instance="b"}', values: 1x20 0x3 1x15 0x60 }
       - { series: deltaflow_batches_deferred_total, values: 0x9 5x30 10+5x60 }
@@ -37,6 +39,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: b }
             exp_annotations: { summary: "A view is 3 s behind on b" }
+      - alertname: ViewBroken
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical, view: takings }
+            exp_annotations: { summary: "takings cannot be read, because a row causes an error in it" }
+      - alertname: ViewSuspended
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical, view: pairs }
+            exp_annotations: { summary: "pairs is suspended" }
       - alertname: ViewStopped
         eval_time: 11m
         exp_alerts:

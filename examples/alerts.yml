@@ -17,6 +17,15 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "A view is {{ $value }} s behind on {{ $labels.instance }}" }
+      - alert: ViewBroken
+        expr: max by (view) (deltaflow_view_broken) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.view }} cannot be read, because a row causes an error in it" }
+      - alert: ViewSuspended
+        expr: max by (view) (deltaflow_view_suspended) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.view }} is suspended" }
       - alert: ViewStopped
         expr: max by (view) (deltaflow_view_stopped) > 0
         labels: { severity: critical }

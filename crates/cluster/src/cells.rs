@@ -40,9 +40,10 @@ impl Cells {
             loop {
                 let incarnation = Incarnation::new(1, threads);
                 vitals.lock().checkpoint_taken = None;
+                vitals.lock().condition = Default::default();
                 let restored = restore_best(&host, incarnation, &vitals).await;
                 let shape = Shape { place: host.place, memory: host.memory.clone(), ..Shape::alone(threads) };
-                let ending = helm.lead(&host, incarnation, shape, restored).await;
+                let ending = helm.lead(&host, incarnation, shape, restored, None).await;
                 if ending != superseded() {
                     return ending;
                 }

@@ -9,7 +9,7 @@ use deltaflow_log::{Link, Log};
 use deltaflow_plan::Place;
 
 use crate::checkpoint::Folder;
-use crate::stats::Usage;
+use crate::stats::{Resource, Usage};
 
 /// A restart replays about this much of the log, and that is most of what it costs.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
@@ -50,16 +50,16 @@ impl Host {
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {
         let nodes: Vec<_> = workers.iter().flat_map(|worker| worker.nodes.clone()).collect();
-        Usage { shortage: self.shortage(nodes.iter().map(|node| node.spilled_bytes).sum()).map(Into::into), nodes }
+        Usage { shortage: self.shortage(nodes.iter().map(|node| node.spilled_bytes).sum()), nodes }
     }
 
     /// What the state is about to run out of, if anything, now that so much of it has spilled.
-    fn shortage(&self, spilled_bytes: usize) -> Option<&'static str> {
+    fn shortage(&self, spilled_bytes: usize) -> Option<Resource> {
         let (used, budget) = (self.memory.used_bytes(), self.memory.budget_bytes());
         if used.saturating_sub(budget) > LEAST_GRACE_BYTES.max(budget / 2) {
-            return Some("memory");
+            return Some(Resource::Memory);
         }
         let disk = rustix::fs::statvfs(&self.spill_folder).ok()?;
-        (spilled_bytes as u64 > disk.f_bavail.saturating_mul(disk.f_frsize)).then_some("disk")
+        (spilled_bytes as u64 > disk.f_bavail.saturating_mul(disk.f_frsize)).then_some(Resource::Disk)
     }
 }

@@ -81,7 +81,14 @@ impl Run {
         while self.memory.used_bytes() <= MOST_BYTES {
             match tokio::time::timeout(Duration::from_millis(100), self.reports.recv()).await {
                 Ok(Some(Report::Failed(reason))) => return Err(Error::new(Code::Damaged, reason)),
-                Ok(Some(Report::Overflowed(_)) | None) => break,
+                Ok(Some(Report::ViewsFailed(views))) => {
+                    let reasons = String::from_iter(views.into_iter().map(|(_, reason)| reason).take(1));
+                    return Err(Error::new(
+                        Code::TooLarge,
+                        format!("the view cannot be worked out again on one node: {reasons}"),
+                    ));
+                }
+                Ok(None) => break,
                 Ok(Some(report)) => return Ok(report),
                 Err(_) => {}
             }

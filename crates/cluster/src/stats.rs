@@ -9,9 +9,11 @@ use deltaflow_model::ViewId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::cell::Condition;
+
 /// A cell is caught up while it has completed all that the log held this long ago. That is more than the lag at which
 /// input is held back, so that overload alone doesn't make a cell unready.
-const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
+pub(crate) const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
 
 /// One process of a cell, for `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,7 +47,14 @@ impl ProcessStats {
 pub(crate) struct Usage {
     pub(crate) nodes: Vec<NodeStats>,
     /// What its machine is running out of.
-    pub(crate) shortage: Option<String>,
+    pub(crate) shortage: Option<Resource>,
+}
+
+/// What a machine can run out of.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Resource {
+    Memory,
+    Disk,
 }
 
 /// Where the parts of a process note how they are doing.
@@ -64,6 +73,10 @@ pub(crate) struct Readings {
     pub(crate) catching_up: Vec<(ViewId, u64)>,
     /// The cell has completed all that the log held at this moment.
     pub(crate) current_as_of: Option<Instant>,
+    /// As of the driver's last rounds. Read it through [`Self::condition`].
+    pub(crate) condition: Condition,
+    /// Whether another replica serves a view that this one has trouble with.
+    pub(crate) is_degraded: bool,
 }
 
 impl Readings {
@@ -93,8 +106,17 @@ impl Readings {
         self.trails().is_some()
     }
 
-    /// How far the cell is behind the log, if it is caught up.
+    /// How far the cell is behind the log, if it is caught up and could take over every view from another replica.
     pub(crate) fn trails(&self) -> Option<Duration> {
+        self.trails_log().filter(|_| !self.is_degraded)
+    }
+
+    /// How the cell is doing with its views.
+    pub(crate) fn condition(&self) -> Condition {
+        Condition { is_current: self.trails_log().is_some(), ..self.condition.clone() }
+    }
+
+    fn trails_log(&self) -> Option<Duration> {
         self.current_as_of.map(|moment| moment.elapsed()).filter(|&behind| behind < CAUGHT_UP_WITHIN)
     }
 }

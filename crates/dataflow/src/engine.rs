@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle, Thread};
 
-use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId};
+use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId, containment};
 use deltaflow_plan::{Among, Node, NodeId, Place, Route};
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
@@ -229,8 +229,7 @@ impl Shared {
         if let Err(panic) = catch_unwind(AssertUnwindSafe(body))
             && !self.stopping.swap(true, Ordering::Relaxed)
         {
-            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-            (self.report)(Report::Failed(text.unwrap_or("a worker panicked").into()));
+            (self.report)(Report::Failed(containment::describe(&*panic).into()));
         }
     }
 }

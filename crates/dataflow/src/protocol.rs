@@ -59,8 +59,10 @@ pub enum Report {
     /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
     /// order. One time may be spread over several reports, since a slow view holds back no other.
     Completed { time: CommitTime, views: Vec<(ViewId, Changes)> },
-    /// These views changed by more at one time than memory has room for. They will complete no more, and are best dropped.
-    Overflowed(Vec<ViewId>),
+    /// These views have failed, each for this reason: a count overflowed, an assertion failed, or they changed by more at
+    /// one time than memory has room for. What they have completed is right, but they must be dropped, since they will
+    /// come to a time that they never complete. A view may be reported more than once, and even after it was dropped.
+    ViewsFailed(Vec<(ViewId, String)>),
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
     /// Each twin of the cell `to` needs this in its [`Inbox`](crate::Inbox), or what this cell's twin sends in its place.
@@ -71,7 +73,7 @@ pub enum Report {
     Checkpoint { time: CommitTime, worker: usize, state: WorkerState },
     /// A worker will not report its part, since a node was dropped before it got that far.
     CheckpointAbandoned { time: CommitTime },
-    /// A peer was lost, or a worker panicked. Nothing more will be completed.
+    /// A peer was lost, or a table or the disk failed, or a panic was no view's. Nothing more will be completed.
     Failed(String),
 }
 

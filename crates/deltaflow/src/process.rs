@@ -115,6 +115,7 @@ fn allow_many_connections() {
 }
 
 /// Spares the dataflow's own threads: timely panics when it loses a peer, and their cell hears of that and rebuilds.
+/// It also spares work for one view, whose panic is caught and stops that view.
 fn exit_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
@@ -123,7 +124,7 @@ fn exit_on_panic() {
             return tracing::debug!("{panic}");
         }
         report(panic);
-        if thread::current().name() == Some(RUNTIME_THREAD_NAME) {
+        if thread::current().name() == Some(RUNTIME_THREAD_NAME) && !deltaflow_model::containment::is_active() {
             std::process::abort();
         }
     }));

@@ -21,6 +21,16 @@ fn a_cluster_with_cells_of_several_processes_keeps_its_promises() {
 }
 
 #[test]
+fn a_worker_whose_disk_fills_while_state_is_spilled_costs_no_view() {
+    if !can_mount() {
+        return eprintln!("skipped: filling a disk needs root and loop devices");
+    }
+    let faults = vec!["full-worker".to_owned()];
+    let memory = "16MiB".to_owned();
+    keeps_its_promises(Options { faults, memory, drives: true, seconds: 0, ..options(Shape::Cluster, 5) });
+}
+
+#[test]
 fn the_suite_notices_when_acknowledged_batches_are_lost() {
     let out = tempfile::tempdir().unwrap();
     let faults = vec!["lose-every-disk".to_owned()];

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Column, ColumnBuilder, Layout, Packed, RowOrder, SortKey, Value, ValueRef};
+use crate::{Column, ColumnBuilder, Layout, Packed, RowOrder, SortKey, Value, ValueRef, diffs};
 
-/// How many copies of a row are added, or if negative, removed.
+/// How many copies of a row are added, or if negative, removed. Add and multiply them through [`diffs`].
 pub type Diff = i64;
 
 /// Rows by column, each with its diff. Cloning one is cheap, and it is serialised [`Packed`].
@@ -178,7 +178,7 @@ impl Chunk {
         }
         let mut sums: Vec<Diff> = vec![0; firsts.len()];
         for (&group, &diff) in groups.iter().zip(self.diffs()) {
-            sums[group as usize] = sums[group as usize].wrapping_add(diff);
+            sums[group as usize] = diffs::add(sums[group as usize], diff);
         }
         let (rows, diffs): (Vec<u32>, Vec<Diff>) = firsts.into_iter().zip(sums).filter(|&(_, sum)| sum != 0).unzip();
         Self::new(self.gather_columns(&rows), diffs)

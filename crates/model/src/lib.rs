@@ -7,6 +7,8 @@
 mod blanks;
 mod chunk;
 mod column;
+pub mod containment;
+pub mod diffs;
 mod error;
 mod order;
 mod packed;

@@ -48,7 +48,7 @@ pub enum Node {
     /// One copy of each row.
     Distinct { input: Input },
     /// For each group of rows that agree on the first `keys` columns: those, the number of rows, and the sum of each
-    /// other column. Nulls count as zero. Words wrap on overflow, and bytes are numerics, which are summed exactly.
+    /// other column. Nulls count as zero. Words that overflow fail the view. Bytes are numerics, summed exactly.
     /// Each worker sums what it has before routing it, so the route may only name keys, and a hot key costs nothing.
     Sum { input: Input, keys: usize },
     /// For each group of rows that agree on all but their last column: the [list](deltaflow_scalar::list) of that.

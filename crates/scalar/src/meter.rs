@@ -14,9 +14,17 @@ thread_local! {
 
 /// What `work` gives, unless the expressions that it evaluates come to more than `room_bytes`.
 pub fn within<T>(room_bytes: usize, work: impl FnOnce() -> T) -> Option<T> {
-    let outer = ROOM_BYTES.replace(Some(room_bytes.saturating_add(1)));
+    /// Puts back the outer meter even if `work` unwinds. A spent one that stayed would make other views' values null.
+    struct Outer(Option<usize>);
+    impl Drop for Outer {
+        fn drop(&mut self) {
+            ROOM_BYTES.set(self.0);
+        }
+    }
+
+    let _outer = Outer(ROOM_BYTES.replace(Some(room_bytes.saturating_add(1))));
     let outcome = work();
-    (ROOM_BYTES.replace(outer) != Some(0)).then_some(outcome)
+    (!is_spent()).then_some(outcome)
 }
 
 /// Says whether there was room.
@@ -27,4 +35,15 @@ pub fn spend(bytes: usize) -> bool {
 
 pub(crate) fn is_spent() -> bool {
     ROOM_BYTES.get() == Some(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::containment::{contain, fail};
+
+    #[test]
+    fn work_that_fails_leaves_no_spent_meter_behind() {
+        contain(|| super::within(1, || super::spend(2) || fail("it failed"))).unwrap_err();
+        assert!(super::spend(2));
+    }
 }

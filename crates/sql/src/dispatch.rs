@@ -28,7 +28,7 @@ impl Parsed {
             Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
             Syntax::Verify(_) => Some(Statement::verdict_fields()),
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
-            Syntax::Connector(_) | Syntax::CancelQuery(_) => None,
+            Syntax::Connector(_) | Syntax::CancelQuery(_) | Syntax::SuspendView(_) | Syntax::ResumeView(_) => None,
             Syntax::Purge { table, condition } => binder.purge(table, condition).map(|_| None)?,
             Syntax::ListConnectors(kind) => Some(show::connector_fields(*kind)),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
@@ -92,6 +92,8 @@ impl Parsed {
             },
             Syntax::Purge { table, condition } => define::purge(catalog, binder.purge(table, condition)?),
             &Syntax::CancelQuery(id) => define::cancel_query(catalog, id),
+            Syntax::SuspendView(name) => define::suspend_view(catalog, name),
+            Syntax::ResumeView(name) => define::resume_view(catalog, name),
             Syntax::FinalView(view) => define::create_view(catalog, view, true),
             Syntax::Subscribe { views, after, copy } => {
                 Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })

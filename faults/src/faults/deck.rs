@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 
-use super::{Nemesis, backups, brokers, clients, definitions, disks, drives, laggard, networks, operators, processes};
+use super::{
+    Nemesis, backups, brokers, clients, definitions, degraded, disks, drives, laggard, networks, operators, processes,
+};
 
 pub(crate) struct Fault {
     pub name: &'static str,
@@ -91,6 +93,9 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("exploding-query", Needs::Nothing, 1, clients::explode_once),
     // This takes five minutes, so it is dealt only when asked for.
     fault("lagging-view", Needs::Nothing, 0, laggard::crash_behind),
+    // This takes three minutes, and the next needs a small `--memory`, so they too are dealt only when asked for.
+    fault("slow-worker", Needs::Cluster, 0, degraded::slow_worker),
+    fault("full-worker", Needs::DrivesInCluster, 0, degraded::full_worker),
     // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
     fault("lying-disks", Needs::Drives, 0, drives::lie),

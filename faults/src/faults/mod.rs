@@ -8,6 +8,7 @@ mod brokers;
 mod clients;
 mod deck;
 mod definitions;
+mod degraded;
 mod disks;
 mod drives;
 mod laggard;

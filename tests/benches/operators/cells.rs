@@ -48,7 +48,7 @@ impl Cells {
                     post.bytes.fetch_add(bytes.len(), Ordering::Relaxed);
                     post.inboxes.wait()[to].put(postcard::from_bytes(&bytes).expect("it decodes"));
                 }
-                Report::Completed { .. } | Report::Failed(_) => drop(sender.send(report)),
+                Report::Completed { .. } | Report::Failed(_) | Report::ViewsFailed(_) => drop(sender.send(report)),
                 _ => {}
             })
         };
@@ -102,6 +102,7 @@ impl Cells {
                     self.checksum = sums.fold(self.checksum, |all, sum| all.wrapping_add(sum.wrapping_mul(time.0 | 1)));
                 }
                 Report::Failed(why) => panic!("{why}"),
+                Report::ViewsFailed(views) => panic!("{views:?}"),
                 _ => {}
             }
         }

@@ -260,7 +260,7 @@ impl Rig {
                 drop(twin.taking.as_mut().expect(ASKED).states.insert(worker, state))
             }
             Report::CheckpointAbandoned { .. } => twin.taking.as_mut().expect(ASKED).abandoned += 1,
-            Report::Overflowed(views) => panic!("{views:?} changed by more than a view may at one time"),
+            Report::ViewsFailed(views) => panic!("views failed: {views:?}"),
             Report::Failed(reason) => panic!("the engine failed: {reason}"),
         }
     }

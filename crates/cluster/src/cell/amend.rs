@@ -8,15 +8,19 @@ use deltaflow_plan::{Catalog, CatalogChange, Edit};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
-/// Returns once the edit that the latest catalog calls for has been made, or it calls for none.
-pub(super) async fn amend(writer: &Writer, edit: impl Fn(&Catalog) -> Option<Edit>) {
-    while !try_to_amend(writer, &edit).await.unwrap_or(false) {
+/// Returns once the edits that the latest catalog calls for have been made, or it calls for none.
+pub(super) async fn amend<Edits: IntoIterator<Item = Edit>>(writer: &Writer, edits: impl Fn(&Catalog) -> Edits) {
+    let edits = move |catalog: &Catalog| Vec::from_iter(edits(catalog));
+    while !try_to_amend(writer, &edits).await.unwrap_or(false) {
         tokio::time::sleep(RETRY_AFTER).await;
     }
 }
 
-async fn try_to_amend(writer: &Writer, edit: impl Fn(&Catalog) -> Option<Edit>) -> Result<bool> {
+async fn try_to_amend(writer: &Writer, edits: impl Fn(&Catalog) -> Vec<Edit>) -> Result<bool> {
     let catalog = writer.head().await?.catalog;
-    let Some(edit) = edit(&catalog) else { return Ok(true) };
-    Ok(writer.change_catalog(CatalogChange { version: catalog.version(), edits: vec![edit] }).await?.is_some())
+    let edits = edits(&catalog);
+    if edits.is_empty() {
+        return Ok(true);
+    }
+    Ok(writer.change_catalog(CatalogChange { version: catalog.version(), edits }).await?.is_some())
 }

@@ -86,16 +86,26 @@ async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Op
 }
 
 /// Takes each view's history as soon as it reaches `time`, since a minute later it would no longer reach back to it.
-/// There are none if that has happened all the same, as it can in a fast replay. Views that have ended need none.
+/// There are none if that has happened all the same, as it can in a fast replay. Views that the log has dropped or
+/// suspended need none. While a view has failed in this feed alone there are none, since the log still has it running.
 ///
 /// A history may run past `time`: a feed ignores the ticks that it is then given again.
 async fn histories(views: Vec<Arc<ViewFeed>>, time: CommitTime) -> Option<Vec<(ViewId, History)>> {
     let (count, mut histories) = (views.len(), Vec::new());
-    let reached = async |view: Arc<ViewFeed>| view.reach(time).await.ok().map(|_| view);
+    let reached = async |view: Arc<ViewFeed>| {
+        // Whether it got there or has ended is told below, by whether it has a history.
+        view.reach(time).await.ok();
+        view
+    };
     let mut arrivals = FuturesUnordered::from_iter(views.into_iter().map(reached)).ready_chunks(count.max(1));
     while let Some(arrived) = arrivals.next().await {
-        let taken = arrived.into_iter().flatten().filter_map(|view| Some((view.id(), view.history()?)));
-        histories.extend(blocking(|| Vec::from_iter(taken)).await);
+        let take = |view: Arc<ViewFeed>| (view.id(), view.history(), view.failure());
+        for taken in blocking(move || Vec::from_iter(arrived.into_iter().map(take))).await {
+            match taken {
+                (_, _, Some(_failure)) => return None,
+                (view, history, None) => histories.extend(history.map(|history| (view, history))),
+            }
+        }
     }
     histories.iter().all(|(_, history)| history.outline.since <= time).then_some(histories)
 }

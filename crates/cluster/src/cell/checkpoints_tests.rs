@@ -41,3 +41,11 @@ async fn a_view_that_ends_is_not_waited_for() {
     views[0].end(stopped());
     assert!(histories(views, time).await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn there_is_no_checkpoint_while_a_view_has_failed_and_is_not_yet_suspended() {
+    let (_feed, views) = counters(1);
+    let time = views[0].complete().unwrap();
+    views[0].fail("a check failed");
+    assert!(histories(views, time).await.is_none());
+}

@@ -25,6 +25,7 @@ mod publisher;
 mod queries;
 mod stall;
 mod suspension;
+mod trouble;
 
 use std::sync::Arc;
 
@@ -40,6 +41,8 @@ pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{Process, STATS_EVERY};
 use self::publisher::Publisher;
 use self::queries::Query;
+pub(crate) use self::suspension::OtherReplicas;
+pub(crate) use self::trouble::Condition;
 use crate::Host;
 use crate::checkpoint::Incarnation;
 use crate::feed::{Content, Feed};
@@ -99,6 +102,7 @@ impl Cell {
 
 impl Helm {
     /// Runs the cell's first process until something fails. With nothing `restored`, it starts from the log's tables.
+    /// It ends with [`Code::Overloaded`] if it leaves to the `others` a view that it alone has trouble with.
     /// A cell that is the only one may be led again after it was [`superseded`], and its feed then goes on.
     pub(crate) async fn lead(
         &mut self,
@@ -106,6 +110,7 @@ impl Helm {
         incarnation: Incarnation,
         shape: Shape,
         restored: Restored,
+        others: Option<OtherReplicas<'_>>,
     ) -> Error {
         let Self { cell, requests, parts_saved } = self;
         let Restored { part, ledger, progress } = restored;
@@ -127,6 +132,7 @@ impl Helm {
         tokio::select! {
             error = driver.run(reader, requests, &progress, done) => error,
             error = saving => error,
+            error = suspension::keep_judging(&cell.vitals, &writer, others) => error,
             error = currency::keep_checking(cell, &writer, done_watch) => error,
             error = superseded => error,
         }

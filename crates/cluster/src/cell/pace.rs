@@ -20,7 +20,7 @@ const FLOOD: Window = Window { ticks: u64::MAX, rows: 250_000 };
 /// The slowest one in so many views counts as alone.
 const LONE_IN: usize = 100;
 /// A view that has taken this long over a tick is straggling.
-const STRAGGLING_AFTER: Duration = Duration::from_secs(10);
+pub(super) const STRAGGLING_AFTER: Duration = Duration::from_secs(10);
 /// A straggler's lag is measured this often, and it is a runaway once it has gained no ground so many times running.
 const MEASURE_EVERY: Duration = Duration::from_secs(30);
 const CHANCES: u32 = 3;

@@ -23,7 +23,7 @@ pub(super) struct Publisher {
     /// The time through which the tables have applied their input.
     pub(super) applied: watch::Receiver<CommitTime>,
     sinks: Arc<Mutex<HashMap<ViewId, Sink>>>,
-    overflowed: Arc<Mutex<Vec<ViewId>>>,
+    failed: Arc<Mutex<Vec<(ViewId, String)>>>,
 }
 
 /// Where a view's next report goes.
@@ -37,9 +37,9 @@ impl Publisher {
     /// Also returns the function that takes the reports.
     pub(super) fn new(feed: Feed, post: Post) -> (Self, impl Fn(Report) + Send + Sync + 'static) {
         let (note_applied, applied) = watch::channel(CommitTime::default());
-        let (sinks, overflowed) = (Arc::default(), Arc::default());
-        let publisher = Self { feed: feed.clone(), post: post.clone(), applied, sinks, overflowed };
-        let (sinks, overflowed) = (publisher.sinks.clone(), publisher.overflowed.clone());
+        let (sinks, failed) = (Arc::default(), Arc::default());
+        let publisher = Self { feed: feed.clone(), post: post.clone(), applied, sinks, failed };
+        let (sinks, failed) = (publisher.sinks.clone(), publisher.failed.clone());
         let publish = move |report| match report {
             Report::Applied(time) => {
                 let period = |time: CommitTime| u128::from(time.0) / GREET_EVERY.as_millis();
@@ -52,7 +52,7 @@ impl Publisher {
                 views.into_iter().for_each(|(view, changes)| deliver(&sinks, view, time, changes));
                 feed.pulse();
             }
-            Report::Overflowed(views) => overflowed.lock().extend(views),
+            Report::ViewsFailed(views) => failed.lock().extend(views),
             Report::Parcel { to, parcel } => post.send(to, &parcel),
             Report::Crossed { sent_before, received_before } => post.note_crossed(sent_before, received_before),
             _ => unreachable!("the process keeps all other reports"),
@@ -86,9 +86,9 @@ impl Publisher {
         ]
     }
 
-    /// The views and queries that the engine has given up on since the last call.
-    pub(super) fn take_overflowed(&self) -> Vec<ViewId> {
-        std::mem::take(&mut self.overflowed.lock())
+    /// The views and queries that the engine has given up on since the last call, and why.
+    pub(super) fn take_failed(&self) -> Vec<(ViewId, String)> {
+        std::mem::take(&mut self.failed.lock())
     }
 
     pub(super) fn expect_answer(&self, query: ViewId, answer: oneshot::Sender<Result<Content>>) {

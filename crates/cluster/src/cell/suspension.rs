@@ -1,20 +1,72 @@
-//! Suspends a view by way of the log, so that twins, and every later replay, stop it at the same tick.
+//! Acts on a replica's troubles: asks the other replicas how they are doing, and then suspends views or resigns.
+//!
+//! A suspension goes by way of the log, so that every replica, and every later replay, stops the view at the same tick.
+
+use std::time::{Duration, Instant};
 
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, ViewId};
 use deltaflow_plan::{Catalog, Edit};
+use futures::future::BoxFuture;
 
 use super::amend::amend;
+use super::trouble::{Condition, Judge};
+use crate::stats::Vitals;
 
-/// Returns once the view is suspended or dropped, by whomever.
-pub(super) async fn suspend(writer: Writer, view: ViewId, reason: String) {
-    tracing::warn!(view = view.0, "suspending a view: {reason}");
-    let is_running = |catalog: &Catalog| catalog.view(view).is_some() && catalog.suspension(view).is_none();
-    amend(&writer, |catalog| is_running(catalog).then(|| Edit::Suspend { view, reason: reason.clone() })).await;
+/// Twice in each of the driver's rounds. While there is no trouble, nobody is asked anything.
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+
+/// Asks the shard's other replicas for their conditions. Those that do not answer soon are left out.
+pub(crate) type OtherReplicas<'a> = &'a (dyn Fn() -> BoxFuture<'a, Vec<Condition>> + Sync);
+
+/// Returns, with [`Code::Overloaded`], only if this replica should resign. `others` is `None` if it is the only one.
+pub(super) async fn keep_judging(vitals: &Vitals, writer: &Writer, others: Option<OtherReplicas<'_>>) -> Error {
+    let started = Instant::now();
+    let mut judge = Judge::default();
+    loop {
+        tokio::time::sleep(REVIEW_EVERY).await;
+        let is_troubled = !vitals.lock().condition.troubles.is_empty();
+        let others = match others {
+            Some(ask) if is_troubled => Some(ask().await),
+            Some(_) => Some(Vec::new()),
+            None => None,
+        };
+        let mut own = if is_troubled { vitals.lock().condition() } else { Condition::default() };
+        // A replica that is replaying meets again the failures of views that the log has since suspended or dropped.
+        let catalog = writer.latest().catalog;
+        own.troubles.retain(|&view, _| is_running(&catalog, view));
+
+        let verdict = judge.review(started.elapsed(), &own, others.as_deref());
+        vitals.lock().is_degraded = verdict.is_degraded;
+        if !verdict.suspend.is_empty() {
+            suspend(writer, &verdict.suspend).await;
+        } else if let Some(reason) = verdict.resign {
+            return Error::new(Code::Overloaded, format!("this replica resigns, since {reason}"));
+        }
+    }
+}
+
+/// Returns once the views are suspended or dropped, by whomever.
+async fn suspend(writer: &Writer, views: &[(ViewId, String)]) {
+    for (view, reason) in views {
+        tracing::warn!(view = view.0, "suspending a view: {reason}");
+    }
+    let edits = |catalog: &Catalog| {
+        let running = views.iter().filter(|(view, _)| is_running(catalog, *view)).cloned();
+        Vec::from_iter(running.map(|(view, reason)| Edit::Suspend { view, reason }))
+    };
+    amend(writer, edits).await;
+}
+
+fn is_running(catalog: &Catalog, view: ViewId) -> bool {
+    catalog.view(view).is_some() && catalog.suspension(view).is_none()
 }
 
 /// What the readers of a suspended view are told.
 pub(super) fn error(name: &str, reason: &str) -> Error {
-    Error::new(Code::ViewSuspended, format!("materialized view \"{name}\" is suspended: {reason}"))
-        .with_hint("Drop it, and create it again in a cheaper form or on larger machines.")
+    let quoted = name.replace('"', "\"\"");
+    Error::new(Code::ViewSuspended, format!("materialized view \"{name}\" is suspended: {reason}")).with_hint(format!(
+        "Once the cause is gone, an administrator can run ALTER MATERIALIZED VIEW \"{quoted}\" RESUME. \
+         If the query is the cause, replace it with a cheaper one."
+    ))
 }

@@ -14,7 +14,7 @@ use super::{CheckpointId, Incarnation, PartId};
 use crate::feed::{Outline, Update};
 use crate::post::Sack;
 
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 4);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 5);
 pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 10);
 
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_model::{CommitTime, ViewId};
+use deltaflow_model::{Code, CommitTime, ViewId};
 use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use super::{Feed, Listing, News, Roster, ViewFeed};
 use crate::threads::blocking_if;
 
-const FORMAT: Format = Format::new("bulletin", 2);
+const FORMAT: Format = Format::new("bulletin", 3);
 /// A bulletin stops growing at this size, so that a newcomer's first few don't hog the sender.
 const BULLETIN_BYTES: usize = 2 << 20;
 
@@ -64,7 +64,9 @@ impl Follower {
         let Listing { time, views } = self.listing.borrow_and_update().clone();
         let roster = self.roster_told.as_ref().is_none_or(|told| !Arc::ptr_eq(told, &views)).then(|| {
             self.known.retain(|id, known| views.contains_key(id) || *known > time);
-            views.iter().map(|(&id, view)| (id, view.ending())).collect()
+            // A view that has failed in this feed alone is not passed on as ended: the other replica may still serve it.
+            let suspension = |view: &ViewFeed| view.ending().filter(|ending| ending.code == Code::ViewSuspended);
+            views.iter().map(|(&id, view)| (id, suspension(view))).collect()
         });
         let news = self.gather(&views);
         self.roster_told = Some(views);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_dataflow::Changes;
-use deltaflow_model::{Chunk, CommitTime, Diff, Error};
+use deltaflow_model::{Chunk, CommitTime, Diff, Error, diffs};
 use serde::{Deserialize, Serialize};
 
 use super::update::Update;
@@ -165,6 +165,8 @@ impl Recipe {
         }
         let rows = Chunk::concat(&parts).consolidate();
         assert!(rows.diffs().iter().all(|&copies| copies > 0), "a view lacks a row that it lost by {}", self.time);
+        // Readers may count the rows, or drop columns and consolidate them again, with no fear of overflow.
+        diffs::volume(rows.diffs());
         Content { time: self.time, rows, errors: consolidate(errors) }
     }
 }
@@ -176,7 +178,7 @@ impl Content {
         let mut errors = self.errors;
         for (copies, error) in earlier.errors {
             match errors.iter_mut().find(|(_, known)| *known == error) {
-                Some((known, _)) => *known -= copies,
+                Some((known, _)) => *known = diffs::add(*known, -copies),
                 None => errors.push((-copies, error)),
             }
         }
@@ -192,7 +194,8 @@ impl Content {
 fn consolidate(errors: Vec<(Diff, Error)>) -> Vec<(Diff, Error)> {
     let mut sums = BTreeMap::new();
     for (diff, error) in errors {
-        sums.entry((error.code, error.message.clone())).or_insert((0, error)).0 += diff;
+        let (sum, _) = sums.entry((error.code, error.message.clone())).or_insert((0, error));
+        *sum = diffs::add(*sum, diff);
     }
     sums.into_values().filter(|(diff, _)| *diff != 0).collect()
 }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use deltaflow_model::containment::contain;
 use deltaflow_model::{CommitTime, Result};
 
 use super::{Update, ViewFeed};
@@ -76,7 +77,8 @@ impl Subscription {
             } else {
                 let (before, after) = (old.read_as_of(self.after).await?, new.read_as_of(complete).await?);
                 let width = widths[position];
-                let update = blocking(move || Update::new(complete, &after.less(before, width), 0)).await;
+                let update = blocking(move || contain(|| Update::new(complete, &after.less(before, width), 0))).await;
+                let update = update.map_err(|reason| new.fail(&reason))?;
                 updates.push((position, Arc::new(update)));
             }
         }

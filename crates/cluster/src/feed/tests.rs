@@ -209,3 +209,18 @@ async fn a_mirror_that_returns_is_not_level_until_it_has_been_told_all_that_it_m
     assert!(follower.has_drawn_level());
     assert_eq!(mirror.positions(), feed.positions());
 }
+
+#[tokio::test]
+async fn a_view_that_fails_a_check_is_stopped_in_that_feed_alone() {
+    let (feed, views) = counters(2);
+    let (mirror, mut follower, _) = mirror_of(&feed);
+    views[0].advance(CommitTime(START + 50), &rows(&[(1, -1)]));
+    let error = views[0].read(CommitTime(START + 50)).await.unwrap_err();
+    assert!(error.message.contains("a view lacks a row that it lost"), "{error}");
+    assert_eq!(views[0].failure(), Some(error));
+
+    step(&views[1], START + 50);
+    feed.list(CommitTime(START + 50), Some((0..2).map(|id| (ViewId(id), None)).collect()));
+    relay(&feed, &mut follower, &mirror);
+    assert_eq!(mirror.positions(), [(ViewId(0), CommitTime(START)), (ViewId(1), CommitTime(START + 50))].into());
+}

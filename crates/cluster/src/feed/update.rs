@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
 use deltaflow_dataflow::Changes;
-use deltaflow_model::{CommitTime, Diff, Error, weight};
+use deltaflow_model::{CommitTime, Diff, Error, diffs, weight};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ pub struct Update {
     checksum_before: u64,
     checksum: u64,
     rows: usize,
+    /// The sum of the diffs of its errors.
+    errors: Diff,
     packed: Bytes,
     #[serde(skip)]
     encodings: Mutex<Encodings>,
@@ -40,6 +42,7 @@ impl Update {
             checksum_before,
             checksum: checksum_before.wrapping_add(checksum(changes)),
             rows: changes.rows.len() + changes.errors.len(),
+            errors: changes.errors.iter().map(|&(diff, _)| diff).fold(0, diffs::add),
             packed: packed.into(),
             encodings: Mutex::default(),
         }
@@ -90,6 +93,11 @@ impl Update {
     /// The [weight](deltaflow_model::weight) of its changes, going by their packed size.
     pub fn weight(&self) -> usize {
         weight(self.rows, self.packed.len())
+    }
+
+    /// By how much it changes the number of errors that the view holds.
+    pub(super) fn errors(&self) -> Diff {
+        self.errors
     }
 
     /// Roughly its size on the wire.

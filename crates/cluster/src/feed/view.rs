@@ -2,13 +2,15 @@
 //!
 //! Invariant: `complete` only moves forward, and what it has passed never changes. Writers may repeat each other, so
 //! the first to bring a time wins, and the others are checked against it.
+//! Invariant: a failed check of one view's rows stops that view in this feed, and nothing else.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltaflow_dataflow::Changes;
-use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_model::containment::contain;
+use deltaflow_model::{Code, CommitTime, Diff, Error, Result, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -90,7 +92,8 @@ impl ViewFeed {
             }
             _ => Err(error),
         })?;
-        Ok(blocking_if(recipe.weight() > INLINE_WEIGHT, || recipe.cook()).await)
+        let content = blocking_if(recipe.weight() > INLINE_WEIGHT, || contain(|| recipe.cook())).await;
+        content.map_err(|reason| self.fail(&reason))
     }
 
     /// Why the view will declare nothing further, if that is so.
@@ -99,6 +102,20 @@ impl ViewFeed {
             State::Ended(reason, _) => Some(reason.clone()),
             _ => None,
         }
+    }
+
+    /// Why the view has stopped in this feed alone, if it has. The log knows nothing of that.
+    pub(crate) fn failure(&self) -> Option<Error> {
+        self.ending().filter(|ending| ending.code == Code::Damaged)
+    }
+
+    /// Whether its errors sum to more than zero at its latest complete time, so that reads of it fail.
+    pub fn is_broken(&self) -> bool {
+        let errors = |history: &History| {
+            let since_base = history.between(history.base.time(), history.outline.complete);
+            since_base.map(|update| update.errors()).fold(history.base.errors(), Diff::saturating_add)
+        };
+        self.with_history(CommitTime(u64::MAX), errors).is_ok_and(|errors| errors > 0)
     }
 
     /// Over the last few seconds that it has completed.
@@ -133,8 +150,10 @@ impl ViewFeed {
 
     /// Takes the view's whole content from its dataflow.
     pub(crate) fn begin(&self, time: CommitTime, content: &Changes) {
-        assert!(content.rows.diffs().iter().all(|&copies| copies > 0), "{:?} begins by losing a row", self.id);
-        self.hear(News::Whole(History::begin(time, content)));
+        self.stop_if_it_fails(|| {
+            assert!(content.rows.diffs().iter().all(|&copies| copies > 0), "{:?} begins by losing a row", self.id);
+            self.hear(News::Whole(History::begin(time, content)));
+        });
     }
 
     /// Takes the changes of the next tick from its dataflow. One that is replaying repeats ticks, to no effect.
@@ -143,7 +162,7 @@ impl ViewFeed {
         let Ok(mut checksum) = self.with_history(after, |history| history.checksum_at(after)) else { return };
         let mut updates = Vec::new();
         if !changes.rows.is_empty() || !changes.errors.is_empty() {
-            let update = Update::new(time, changes, checksum);
+            let Some(update) = self.stop_if_it_fails(|| Update::new(time, changes, checksum)) else { return };
             checksum = update.checksum();
             updates.push(Arc::new(update));
         }
@@ -167,27 +186,32 @@ impl ViewFeed {
     /// Takes in whatever part of `news` is new, and stops the view if the rest contradicts what it has declared.
     pub(crate) fn hear(&self, news: News) {
         let mut state = self.state.lock();
-        let agreed = match (&mut *state, news) {
-            (State::Ended(..), _) | (State::CatchingUp, News::Changes { .. }) => return,
-            (State::Live { history, .. }, News::Changes { after, through, updates, checksum }) => {
-                assert!(after <= history.outline.complete, "news of {:?} skips the changes up to {after}", self.id);
-                join(history, updates, through, checksum)
+        // The lock is held throughout, so that nobody sees a history that a failed check has left half extended.
+        match contain(|| state.hear(news)) {
+            Ok(Ok(())) => {}
+            Ok(Err(time)) => {
+                tracing::error!(view = self.id.0, %time, "twins disagree about a view's content; the view is stopped");
+                *state = State::Ended(disagreement(time), None);
             }
-            (State::Live { history, .. }, News::Whole(other)) if other.outline.since <= history.outline.complete => {
-                let through = other.outline.complete;
-                let checksum = other.checksum_at(through);
-                join(history, other.updates.into(), through, checksum)
-            }
-            (_, News::Whole(history)) => {
-                *state = State::Live { history, released_through: CommitTime(0) };
-                Ok(())
-            }
-        };
-        if let Err(time) = agreed {
-            tracing::error!(view = self.id.0, %time, "twins disagree about a view's content; the view is stopped");
-            *state = State::Ended(disagreement(time), None);
+            Err(reason) => *state = State::Ended(stopped(&reason), None),
         }
         self.announce(&state);
+    }
+
+    /// Does some `work` on the view's rows, and stops the view if that fails.
+    fn stop_if_it_fails<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+        contain(work).map_err(|reason| self.fail(&reason)).ok()
+    }
+
+    /// Stops the view, unless it has ended already, and returns what its readers are told.
+    pub(crate) fn fail(&self, reason: &str) -> Error {
+        tracing::error!(view = self.id.0, "a view is stopped: {reason}");
+        let mut state = self.state.lock();
+        if !matches!(*state, State::Ended(..)) {
+            *state = State::Ended(stopped(reason), None);
+            self.announce(&state);
+        }
+        stopped(reason)
     }
 
     pub(crate) fn end(&self, reason: Error) {
@@ -206,6 +230,10 @@ impl ViewFeed {
 
     /// Does the work that appending put off.
     pub(super) fn tidy(&self) {
+        self.stop_if_it_fails(|| self.rebase_and_trim());
+    }
+
+    fn rebase_and_trim(&self) {
         let wanted = |history: &History| history.wants_rebase().then(|| history.recipe(history.outline.complete));
         let recipe = self.with_history(CommitTime(u64::MAX), wanted).ok().flatten();
         let base = recipe.map(Recipe::cook).map(Content::pack);
@@ -222,6 +250,28 @@ impl ViewFeed {
         let complete = if let State::Live { history, .. } = state { history.outline.complete.0 } else { 0 };
         self.complete.store(complete, Ordering::Release);
         self.moved.notify_waiters();
+    }
+}
+
+impl State {
+    /// Takes in whatever part of `news` is new. The error is a time at which the rest contradicts what was declared.
+    fn hear(&mut self, news: News) -> Result<(), CommitTime> {
+        match (&mut *self, news) {
+            (Self::Ended(..), _) | (Self::CatchingUp, News::Changes { .. }) => Ok(()),
+            (Self::Live { history, .. }, News::Changes { after, through, updates, checksum }) => {
+                assert!(after <= history.outline.complete, "news of a view skips the changes up to {after}");
+                join(history, updates, through, checksum)
+            }
+            (Self::Live { history, .. }, News::Whole(other)) if other.outline.since <= history.outline.complete => {
+                let through = other.outline.complete;
+                let checksum = other.checksum_at(through);
+                join(history, other.updates.into(), through, checksum)
+            }
+            (_, News::Whole(history)) => {
+                *self = Self::Live { history, released_through: CommitTime(0) };
+                Ok(())
+            }
+        }
     }
 }
 
@@ -267,8 +317,14 @@ fn history_gone(wanted: CommitTime, since: CommitTime) -> Error {
         .with_hint("Start again from the view's present content.")
 }
 
+const HOW_TO_RESTART: &str = "To have it computed again, run ALTER MATERIALIZED VIEW ... SUSPEND, and then RESUME.";
+
+fn stopped(reason: &str) -> Error {
+    Error::new(Code::Damaged, format!("the view was stopped: {reason}")).with_hint(HOW_TO_RESTART)
+}
+
 fn disagreement(time: CommitTime) -> Error {
     Error::new(Code::Damaged, format!("the view was stopped, because twin cells disagree about it at time {time}"))
         .with_detail("One of the two has computed a wrong answer, and there is no telling which.")
-        .with_hint("Drop the view and create it again. Please report this: it means a bug, or faulty hardware.")
+        .with_hint(format!("{HOW_TO_RESTART} Please report this: it means a bug, or faulty hardware."))
 }

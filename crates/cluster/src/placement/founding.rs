@@ -1,20 +1,28 @@
 //! Gathers a cell's processes, as its founder or as one who is invited.
 
+use std::time::Duration;
+
 use deltaflow_dataflow::Shape;
 use deltaflow_model::{Code, Error};
 use deltaflow_wire::Replies;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::legacy::{self, PassedOver};
 use super::protocol::{Charter, Control, Membership, Request, Response};
-use super::{Node, mesh};
-use crate::cell::{Cell, Process, Restored, STATS_EVERY, rebuild, restore};
+use super::{Founder, Node, mesh};
+use crate::WorkerAddress;
+use crate::cell::{Cell, Condition, Process, Restored, STATS_EVERY, rebuild, restore};
 use crate::checkpoint::{Choice, Incarnation, PartId};
 use crate::courier::{self, Stranded};
 use crate::stats::Usage;
+
+/// How long a worker that has resigned founds no cell. A spare, if there is one, takes its place in a fraction of that.
+const REST_AFTER_RESIGNING: Duration = Duration::from_secs(10);
+/// How long the other replica has to say how it is doing. One that takes longer is in no state to serve a view.
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a cell is no more.
 enum Ending {
@@ -45,9 +53,12 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Pa
     let parts_saved = helm.parts_saved.clone();
     let mut memberships: FuturesUnordered<_> =
         (1..incarnation.processes).map(|process| invite(node, &charter, process, &parts_saved)).collect();
+    let others = || other_replicas(node).boxed();
     let leading = async {
         match take_place(node, &charter, 0).await {
-            Ok((shape, restored)) => Ending::Failed(helm.lead(&node.host, incarnation, shape, restored).await),
+            Ok((shape, restored)) => {
+                Ending::Failed(helm.lead(&node.host, incarnation, shape, restored, Some(&others)).await)
+            }
             Err(ending) => ending,
         }
     };
@@ -63,12 +74,33 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Pa
         }
     };
     match ending {
+        Ending::Failed(error) if error.code == Code::Overloaded => {
+            // The worker keeps its seat meanwhile, so that the others pass it over when they look for a founder.
+            tracing::warn!("{error}");
+            drop((memberships, helm, cell));
+            node.step_down();
+            sleep(REST_AFTER_RESIGNING).await;
+            error
+        }
         Ending::Failed(error) => error,
         Ending::CannotRestore(reason) => {
             passed_over.unusable.extend(charter.start_from.as_ref().map(|choice| choice.checkpoint));
             Error::new(Code::Unavailable, format!("passing over a checkpoint: {reason}"))
         }
     }
+}
+
+/// The condition of each other cell of the squad whose leader answers in time.
+async fn other_replicas(node: &Node) -> Vec<Condition> {
+    let ask =
+        async |worker: WorkerAddress| match timeout(CONDITION_TIMEOUT, node.peer(&worker).call(&Request::Condition))
+            .await
+        {
+            Ok(Ok(Response::Condition(condition))) => Some(condition),
+            _ => None,
+        };
+    let others = node.squad().into_iter().filter(|worker| worker.name != node.name);
+    futures::future::join_all(others.map(ask)).await.into_iter().flatten().collect()
 }
 
 /// Serves as `process` of another's cell, until it fails or the founder hangs up.

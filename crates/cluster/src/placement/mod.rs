@@ -112,6 +112,12 @@ impl Worker {
         }
     }
 
+    /// The feed of the cell that it leads.
+    #[cfg(test)]
+    pub(crate) fn feed(&self) -> Option<crate::Feed> {
+        self.node.leading.borrow().as_ref().map(|(cell, _)| cell.feed.clone())
+    }
+
     /// Resolves if the log can't be read, for a reason that trying again won't cure. The process should then exit.
     pub async fn failed(&self) -> Error {
         self.task.failed().await

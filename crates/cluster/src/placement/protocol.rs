@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::census::Standing;
 use crate::WorkerAddress;
+use crate::cell::Condition;
 use crate::checkpoint::{Choice, Incarnation, PartId};
 use crate::feed::{Content, Positions};
 use crate::post::Letter;
@@ -18,7 +19,7 @@ use crate::stats::{ProcessStats, Usage};
 pub(crate) struct Control;
 
 impl Protocol for Control {
-    const FORMAT: Format = Format::new("worker conversation", 9);
+    const FORMAT: Format = Format::new("worker conversation", 10);
     /// Giving up on a member costs its whole cell a restart, and while we wait the twin is doing the work.
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
@@ -54,6 +55,8 @@ pub(crate) enum Request {
     },
     /// Whether it could restart from its own disk.
     CheckpointTrouble,
+    /// How the cell that it leads is doing with its views.
+    Condition,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +82,7 @@ pub(crate) enum Response {
     Answer(Result<Content>),
     /// None from a worker whose checkpoints are in order, and from one that is in no cell.
     CheckpointTrouble(Option<String>),
+    Condition(Condition),
 }
 
 /// All that a process must know to take its place in a cell.

@@ -31,6 +31,9 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
             Standing::Leading { .. } | Standing::Assisting => node.vitals.lock().checkpoint_trouble(),
             Standing::Idle | Standing::Absent => None,
         })),
+        Request::Condition => {
+            node.leading.borrow().as_ref().map(|(cell, _)| Response::Condition(cell.vitals.lock().condition()))
+        }
         Request::Parts => Some(Response::Parts(node.host.folder.parts().await)),
         Request::Fetch(part) => return send_part(&node, part, &replies).await,
         Request::Join { charter, process } => return founding::join(&node, charter, process, replies).await,

@@ -253,3 +253,48 @@ async fn a_squad_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_a
     cluster.whole().await;
     assert!(!world.host("worker-1").folder.parts().await.is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_only_when_both_do() {
+    let mut world = World::new().await;
+    let cluster = Cluster::start(&world, 2, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    let loads = world.view(&gateway, "loads").await.unwrap();
+    let worker = |index: usize| &cluster.nodes[index].as_ref().unwrap().worker;
+    let fail_on = |index| worker(index).feed().unwrap().listing().views[&loads.id()].fail("its memory is faulty");
+
+    fail_on(0);
+    until(async || worker(1).caught_up().await.is_err()).await;
+    until(async || {
+        auditor.audit(&mut world).await;
+        worker(0).feed().is_none()
+    })
+    .await;
+    cluster.whole().await;
+    auditor.audit(&mut world).await;
+    assert_eq!(world.writer.head().await.unwrap().catalog.suspension(loads.id()), None);
+
+    fail_on(0);
+    fail_on(1);
+    let ending = patiently(loads.reach(CommitTime::END)).await.unwrap_err();
+    assert!(ending.message.contains("is suspended") && ending.message.contains("its memory is faulty"), "{ending}");
+    world.define("ALTER MATERIALIZED VIEW loads RESUME").await;
+    Auditor::open(&world, &gateway).await.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overflow_among_several_squads_suspends_its_view_and_no_other() {
+    let mut world = World::new().await;
+    let cluster = Cluster::cut(&world, Cut { leaves: 2, mergers: 0 }, 4, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    let joins = String::from_iter((1..9).map(|copy| format!(" CROSS JOIN parcels p{copy}")));
+    world.define(&format!("CREATE MATERIALIZED VIEW tuples AS SELECT count(*) FROM parcels{joins}")).await;
+    let tuples = world.view(&gateway, "tuples").await.unwrap();
+    let stamp = auditor.audit(&mut world).await;
+    let ending = patiently(tuples.read(stamp)).await.unwrap_err();
+    assert!(ending.message.contains("is suspended") && ending.message.contains("out of range"), "{ending}");
+    auditor.audit(&mut world).await;
+    cluster.whole().await;
+}

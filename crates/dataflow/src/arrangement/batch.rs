@@ -42,12 +42,14 @@ pub(super) struct Pile {
     format: Arc<Format>,
     /// A schedule's changes that were due before this may be left out.
     since: CommitTime,
+    /// Why a merge failed. The runs are then left as they were, which is still exact, and are merged no more.
+    pub(super) failure: Option<String>,
 }
 
 impl Batch {
     pub(super) fn new(run: Arc<Run>, format: &Arc<Format>) -> Self {
         let (size, format) = (run.size(), Arc::clone(format));
-        Pile { runs: vec![run], size, merging: Vec::new(), format, since: CommitTime::default() }.into()
+        Pile { runs: vec![run], size, merging: Vec::new(), format, since: CommitTime::default(), failure: None }.into()
     }
 
     /// Its runs, once those of any merge that is over have been replaced.
@@ -91,7 +93,7 @@ impl Pile {
     fn merge_if_due(&mut self) {
         let Self { runs, format, since, .. } = self;
         let is_due = || runs.len() >= format.fan_in || is_worth_merging(format, runs, *since, PRICE);
-        if self.merging.is_empty() && runs.len() > 1 && is_due() {
+        if self.merging.is_empty() && self.failure.is_none() && runs.len() > 1 && is_due() {
             let merge = Arc::new(Merge::new(format, runs, *since));
             self.merging.push((0..runs.len(), Arc::clone(&merge)));
             if merge.weight < LEAST_WEIGHT_ASIDE { self.finish(0) } else { merger::hand_over(&merge) }
@@ -100,7 +102,10 @@ impl Pile {
 
     fn finish(&mut self, at: usize) {
         let ((inputs, merge), before) = (self.merging.remove(at), self.runs.len());
-        self.runs.splice(inputs, merge.finish());
+        match merge.finish() {
+            Ok(merged) => drop(self.runs.splice(inputs, merged)),
+            Err(reason) => self.failure = Some(reason),
+        }
         let fewer = before - self.runs.len();
         self.merging[at..].iter_mut().for_each(|(later, _)| *later = later.start - fewer..later.end - fewer);
         self.size = self.runs.iter().map(|run| run.size()).sum();
@@ -127,6 +132,7 @@ impl Merger<Batch> for Joined {
             merging: older.merging.iter().cloned().chain(newer.merging.iter().map(after_older)).collect(),
             format: Arc::clone(&older.format),
             since: self.0,
+            failure: older.failure.clone().or_else(|| newer.failure.clone()),
         });
         while pile.runs.len() > MOST_RUNS && pile.is_merging() {
             pile.finish(pile.merging.len() - 1);

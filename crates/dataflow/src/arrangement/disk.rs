@@ -12,6 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use deltaflow_model::containment::escalate;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
@@ -145,9 +146,13 @@ impl Spilled {
     /// If the disk has lost the rows, the worker fails, and its cell starts again from a checkpoint that is sound.
     pub(super) fn read(&self, disk: &Disk) -> Vec<u8> {
         let mut rows = vec![0; self.bytes];
-        self.file.read_exact_at(&mut rows, self.offset).expect("spilled state can be read back");
+        if let Err(error) = self.file.read_exact_at(&mut rows, self.offset) {
+            escalate(format!("spilled state cannot be read back: {error}"));
+        }
         disk.chores.lock().cached.push((Arc::clone(&self.file), self.blocks()));
-        assert!(xxh3_64(&rows) == self.checksum, "spilled state was damaged on disk");
+        if xxh3_64(&rows) != self.checksum {
+            escalate("spilled state was damaged on disk");
+        }
         rows
     }
 

@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use deltaflow_model::{Chunk, Column, Diff, Layout, Packed, RowOrder, SortKey, Value};
+use deltaflow_model::{Chunk, Column, Diff, Layout, Packed, RowOrder, SortKey, Value, diffs};
 
 use super::contenders::Contenders;
 use super::rank::{Rank, ranks};
@@ -209,7 +209,7 @@ fn add_up(rows: &Chunk, ranks: &[Rank], order: Order, replaces: bool) -> Sorted 
     let (mut sums, mut sum, mut len) = (vec![0; picked.len()], 0 as Diff, 0);
     for (at, is_last) in is_last.into_iter().enumerate() {
         let diff = diffs[picked[at] as usize];
-        sum = sum.wrapping_add(diff);
+        sum = diffs::add(sum, diff);
         (picked[len], sums[len]) = (picked[at], sum);
         len += usize::from(is_last & ((sum != 0) | (replaces & (diff >= 0))));
         sum *= Diff::from(!is_last);

@@ -4,9 +4,10 @@
 //! meet here when no one could tell them apart any more, and merging them is all the compaction there is.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use deltaflow_model::CommitTime;
+use deltaflow_model::containment::{contain, escalate};
 
 use super::cursor::Cursor;
 use super::format::Format;
@@ -23,6 +24,8 @@ pub(super) struct Merge {
     since: CommitTime,
     progress: Mutex<Progress>,
     is_done: AtomicBool,
+    /// Why the runs cannot be merged, such as that the copies of a row add up to too many.
+    failure: OnceLock<String>,
 }
 
 struct Progress {
@@ -42,12 +45,23 @@ impl Merge {
             since,
             progress: Mutex::new(Progress { unmerged, merged: Run::new(runs[0].memory()) }),
             is_done: false.into(),
+            failure: OnceLock::new(),
         }
     }
 
-    /// Merges one piece, if any is left.
+    /// Merges one piece, if any is left. Any reader of an arrangement may come to do this, in the middle of a change to
+    /// the spine, so a failure is kept for [`finish`](Self::finish) and does not unwind.
     pub(super) fn advance(&self) {
-        let Progress { unmerged, merged } = &mut *self.progress();
+        let progress = &mut *self.progress();
+        if self.failure.get().is_none()
+            && let Err(reason) = contain(|| self.merge_piece(progress))
+        {
+            self.failure.get_or_init(|| reason);
+            self.is_done.store(true, Ordering::Relaxed);
+        }
+    }
+
+    fn merge_piece(&self, Progress { unmerged, merged }: &mut Progress) {
         if unmerged.is_done() {
             self.is_done.store(true, Ordering::Relaxed);
         } else if let Some(contenders) = self.format.contenders {
@@ -74,14 +88,17 @@ impl Merge {
     }
 
     /// Does whatever is left to do, and gives up the run, unless all its rows have cancelled.
-    pub(super) fn finish(&self) -> Option<Arc<Run>> {
+    pub(super) fn finish(&self) -> Result<Option<Arc<Run>>, String> {
         self.complete();
         let merged = &mut self.progress().merged;
-        (merged.len() > 0).then(|| Arc::new(std::mem::replace(merged, Run::new(&self.memory))))
+        if let Some(reason) = self.failure.get() {
+            return Err(reason.clone());
+        }
+        Ok((merged.len() > 0).then(|| Arc::new(std::mem::replace(merged, Run::new(&self.memory)))))
     }
 
-    /// A merge that has failed on another thread fails its worker too.
+    /// A disk that has failed a merge on another thread fails its worker too.
     fn progress(&self) -> MutexGuard<'_, Progress> {
-        self.progress.lock().expect("runs can be read and merged")
+        self.progress.lock().unwrap_or_else(|_| escalate("spilled state could not be read for a merge"))
     }
 }

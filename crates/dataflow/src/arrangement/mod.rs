@@ -109,6 +109,9 @@ impl Arrangement {
     /// Adds `changes` that are unlikely to be read soon. They are written when there are enough to be worth a run, or
     /// when they are read after all.
     pub(crate) fn defer(&self, time: CommitTime, changes: Chunk) {
+        // A checkpoint may be what writes these, outside any operator's turn, where their sums must not overflow. So
+        // diffs that are large enough for that are written now: 2^32 smaller ones would be needed.
+        let has_large_diff = changes.diffs().iter().any(|diff| diff.unsigned_abs() >= 1 << 31);
         let mut head = self.head.borrow_mut();
         head.changed_at = time;
         head.deferred_size += Size { rows: changes.len(), bytes: changes.heap_bytes(), ..Size::default() };
@@ -116,7 +119,7 @@ impl Arrangement {
         let is_enough =
             head.deferred.len() >= MOST_DEFERRED || head.deferred_size.bytes > self.memory.cache_bytes() / 4;
         drop(head);
-        if is_enough || self.is_read() {
+        if is_enough || has_large_diff || self.is_read() {
             self.write_back();
         }
     }
@@ -176,6 +179,11 @@ impl Arrangement {
     pub(crate) fn size(&self) -> Size {
         let Head { trace, cache, deferred_size, .. } = &*self.head.borrow();
         trace.size() + *deferred_size + Size { rows: cache.unwritten_rows(), bytes: cache.bytes(), ..Size::default() }
+    }
+
+    /// Why some of its runs could not be merged, if that has happened. It can still be read, but would grow without end.
+    pub(crate) fn merge_failure(&self) -> Option<String> {
+        self.head.borrow().trace.merge_failure()
     }
 
     /// About how many of its bytes are only on disk.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker};
+use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker, diffs};
 use itertools::Itertools;
 
 use super::cursor::Cursor;
@@ -87,7 +87,9 @@ impl Snapshot {
     pub(crate) fn count(&self, groups: &Groups) -> Vec<Diff> {
         let found = self.find(groups, &self.format.key);
         let mut counts = vec![0; groups.len()];
-        found.groups.iter().zip(found.rows.diffs()).for_each(|(&group, diff)| counts[group as usize] += diff);
+        for (&group, &diff) in found.groups.iter().zip(found.rows.diffs()) {
+            counts[group as usize] = diffs::add(counts[group as usize], diff);
+        }
         counts
     }
 

@@ -203,7 +203,7 @@ fn pages_and_pieces_of_wide_rows_are_bounded_in_bytes() {
         arrangement.apply(CommitTime(1 + part as u64), &wide_rows((part..ROWS).step_by(3), 20_000));
     }
     let snapshot = arrangement.latest();
-    let merged = super::merge::Merge::new(snapshot.format(), &snapshot.runs, CommitTime(0)).finish().unwrap();
+    let merged = super::merge::Merge::new(snapshot.format(), &snapshot.runs, CommitTime(0)).finish().unwrap().unwrap();
     for run in snapshot.runs.iter().chain([&merged]) {
         assert!(run.pages().iter().all(|page| page.rows().unpacked_bytes() <= MIB));
     }
@@ -226,4 +226,15 @@ fn a_long_string_that_many_rows_share_does_not_make_their_pages_small() {
     let arrangement = Arrangement::new(format, &Memory::unbounded(), CommitTime(0), Vec::new());
     arrangement.apply(CommitTime(1), &rows);
     assert_eq!(arrangement.latest().runs[0].pages().len(), 1);
+}
+
+#[test]
+fn a_merge_that_overflows_is_reported_and_leaves_its_runs_as_they_were() {
+    let arrangement =
+        Arrangement::new(Format::new(&[Layout::Word], &[0], &[]), &Memory::unbounded(), CommitTime(0), Vec::new());
+    for time in 1..=200 {
+        arrangement.apply(CommitTime(time), &Chunk::from_rows(&[Layout::Word], [([Value::Word(7)], 1 << 62)]));
+    }
+    assert!(arrangement.merge_failure().unwrap().contains("out of range"));
+    assert_eq!(arrangement.latest().runs.len(), 200);
 }

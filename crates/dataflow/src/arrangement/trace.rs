@@ -94,6 +94,13 @@ impl Trace {
         size
     }
 
+    /// Why some of its runs could not be merged, if that has happened.
+    pub(super) fn merge_failure(&self) -> Option<String> {
+        let mut failure = None;
+        self.for_each_pile(|pile| failure = failure.take().or_else(|| pile.failure.clone()));
+        failure
+    }
+
     /// Whether a merge that is under way could change its size by much.
     pub(super) fn is_merging_most(&self) -> bool {
         let mut merging_rows = 0;

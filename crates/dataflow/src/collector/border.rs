@@ -5,7 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId};
+use deltaflow_model::containment::contain;
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId, diffs};
 use deltaflow_plan::{NodeId, Place, Route};
 use foldhash::HashMap;
 
@@ -33,6 +34,8 @@ pub(super) struct Border {
     now: CommitTime,
     /// As last reported.
     crossed: (CommitTime, CommitTime),
+    /// The views whose shares could not be added up, and why, until the collector takes them.
+    pub(super) failed: Vec<(ViewId, String)>,
 }
 
 /// One cell's changes to a view at one time. The rows are consolidated.
@@ -45,13 +48,28 @@ pub(super) struct Share {
 struct Fronted {
     no_rows: Chunk,
     has_the_only_share: bool,
+    /// If so its changes at some time are lost, and no later time may be reported.
+    has_failed: bool,
 }
 
 impl Border {
     pub(super) fn new(place: Place, workers: usize, orders: Orders) -> Self {
         let (incoming, exports, imports, unloading, fronted, now, crossed) = Default::default();
         let outgoing = Outgoing::new(place.cell);
-        Self { place, workers, orders, incoming, outgoing, exports, imports, unloading, fronted, now, crossed }
+        Self {
+            place,
+            workers,
+            orders,
+            incoming,
+            outgoing,
+            exports,
+            imports,
+            unloading,
+            fronted,
+            now,
+            crossed,
+            failed: Vec::new(),
+        }
     }
 
     pub(super) fn tick(&mut self, now: CommitTime) {
@@ -83,7 +101,10 @@ impl Border {
             (Strand::View(view.id), !view.watches.is_empty(), self.place.is_front_of(view.id));
         let has_the_only_share = is_front && has_share && view.shares == 1;
         if is_front {
-            self.fronted.insert(view.id, Fronted { no_rows: Chunk::empty(&view.layouts), has_the_only_share });
+            self.fronted.insert(
+                view.id,
+                Fronted { no_rows: Chunk::empty(&view.layouts), has_the_only_share, has_failed: false },
+            );
         }
         if is_front && !has_the_only_share {
             self.incoming.expect(strand, view.shares, first);
@@ -118,8 +139,8 @@ impl Border {
 
     /// Takes this cell's `share` of a view at its next `time`.
     pub(super) fn add_share(&mut self, view: ViewId, time: CommitTime, share: Share, completed: &mut Completed) {
-        if let Some(fronted) = self.fronted.get(&view).filter(|fronted| fronted.has_the_only_share) {
-            return completed.entry(time).or_default().push((view, fronted.changes(share)));
+        if self.fronted.get(&view).is_some_and(|fronted| fronted.has_the_only_share) {
+            return self.complete(view, time, || share, completed);
         }
         let [rows, errors] =
             [share.rows.as_slice(), &share.errors].map(|parts| parts.iter().map(Packed::new).collect());
@@ -132,9 +153,11 @@ impl Border {
         for (strand, time, Load { rows, errors }) in self.incoming.let_through(ticks) {
             match strand {
                 Strand::View(view) => {
-                    let errors = errors.iter().map(Packed::unpack).collect();
-                    let sum = Share { rows: unpack(&rows).map(|rows| rows.consolidate()), errors };
-                    completed.entry(time).or_default().push((view, self.fronted[&view].changes(sum)));
+                    let sum = || Share {
+                        rows: unpack(&rows).map(|rows| rows.consolidate()),
+                        errors: errors.iter().map(Packed::unpack).collect(),
+                    };
+                    self.complete(view, time, sum, completed);
                 }
                 Strand::Node(node) => {
                     self.imports.get_mut(&node).expect("only what is expected is let through").add(time, rows);
@@ -146,6 +169,21 @@ impl Border {
             let mut arrivals = vec![Vec::new(); self.workers];
             self.unloading.retain(|node| self.imports.get_mut(node).is_some_and(|import| import.unload(&mut arrivals)));
             self.orders.give(arrivals.into_iter().map(Order::Arrived).collect());
+        }
+    }
+
+    /// Notes that a view of which this cell is the front is complete at `time`, with the `sum` of all cells' shares.
+    fn complete(&mut self, view: ViewId, time: CommitTime, sum: impl FnOnce() -> Share, completed: &mut Completed) {
+        let fronted = self.fronted.get_mut(&view).expect("only a view's front adds it up");
+        if fronted.has_failed {
+            return;
+        }
+        match contain(|| fronted.changes(sum())) {
+            Ok(changes) => completed.entry(time).or_default().push((view, changes)),
+            Err(reason) => {
+                fronted.has_failed = true;
+                self.failed.push((view, reason));
+            }
         }
     }
 
@@ -164,7 +202,10 @@ impl Border {
 
 impl Fronted {
     fn changes(&self, Share { rows, errors }: Share) -> Changes {
-        Changes { rows: rows.unwrap_or_else(|| self.no_rows.clone()), errors: decode_errors(&errors) }
+        let rows = rows.unwrap_or_else(|| self.no_rows.clone());
+        // Whoever gets these may count them, or drop columns and consolidate them again, with no fear of overflow.
+        diffs::volume(rows.diffs());
+        Changes { rows, errors: decode_errors(&errors) }
     }
 }
 

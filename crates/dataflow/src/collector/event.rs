@@ -41,6 +41,8 @@ pub(crate) enum Event {
         worker: usize,
         frontier: CommitTime,
     },
+    /// These views need an operator that has failed on some worker, each for this reason.
+    ViewsFailed(Vec<(ViewId, String)>),
     /// From another cell.
     Parcel(Parcel),
 }

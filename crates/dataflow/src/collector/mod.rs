@@ -11,6 +11,7 @@ use std::ops::Bound::{Excluded, Included};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, CommitTime, Value, ValueRef, ViewId};
 use foldhash::HashMap;
 
@@ -19,6 +20,8 @@ pub(crate) use self::event::{Event, NewView, Purpose, SinkId, Watch};
 use crate::Report;
 use crate::crossing::Strand;
 use crate::engine::{Orders, Shared};
+
+const TOO_WIDE: &str = "it changed by more at one time than memory has room for";
 
 struct Collector {
     workers: usize,
@@ -35,7 +38,8 @@ struct Collector {
     exports: HashMap<ViewId, Vec<SinkId>>,
     /// What one sink's incomplete changes may take.
     most_bytes: usize,
-    overflowed: Vec<ViewId>,
+    /// The views that have failed since the last report, and why.
+    failed: Vec<(ViewId, String)>,
 }
 
 #[derive(Default)]
@@ -45,8 +49,8 @@ struct Sink {
     frontiers: Vec<CommitTime>,
     incomplete: BTreeMap<CommitTime, Vec<Chunk>>,
     incomplete_bytes: usize,
-    /// If so it has lost changes, and so must never advance.
-    has_overflowed: bool,
+    /// Why it has lost changes, if it has. It must then never advance.
+    failure: Option<String>,
     readers: HashMap<Vec<Value>, Vec<Reader>>,
 }
 
@@ -67,11 +71,11 @@ struct View {
 pub(crate) fn run(events: &mpsc::Receiver<Vec<Event>>, workers: usize, orders: Orders, shared: &Shared) {
     /// Events come in bursts, and one report serves for a whole burst.
     const BURST: usize = 64;
-    let (ticks, applied, sinks, views, stirred, exports, overflowed) = Default::default();
+    let (ticks, applied, sinks, views, stirred, exports, failed) = Default::default();
     let (border, most_bytes) =
         (Border::new(shared.place, workers, orders), (shared.memory.budget_bytes() / 16).max(256 << 20));
     let mut collector =
-        Collector { workers, ticks, applied, sinks, views, stirred, border, exports, most_bytes, overflowed };
+        Collector { workers, ticks, applied, sinks, views, stirred, border, exports, most_bytes, failed };
     let (report, mut patience) = (&*shared.report, None);
     loop {
         let first = match events.recv_timeout(patience.unwrap_or(Duration::MAX)) {
@@ -82,8 +86,9 @@ pub(crate) fn run(events: &mpsc::Receiver<Vec<Event>>, workers: usize, orders: O
         collector.report_views(report);
         patience = collector.border.let_out(report);
         collector.report_tables(report);
-        if !collector.overflowed.is_empty() {
-            report(Report::Overflowed(std::mem::take(&mut collector.overflowed)));
+        collector.failed.append(&mut collector.border.failed);
+        if !collector.failed.is_empty() {
+            report(Report::ViewsFailed(std::mem::take(&mut collector.failed)));
         }
     }
 }
@@ -111,9 +116,33 @@ impl Collector {
                 crossings.into_iter().for_each(|node| self.border.remove(Strand::Node(node)));
             }
             Event::Parcel(parcel) => self.border.take(parcel),
-            Event::Rows { sink, time, rows } => self.hold(sink, time, rows),
-            Event::Advanced { sink, worker, frontier } => self.advance(sink, worker, frontier),
+            Event::Rows { sink, time, rows } => self.work_for(sink, |collector| collector.hold(sink, time, rows)),
+            Event::Advanced { sink, worker, frontier } => {
+                self.work_for(sink, |collector| collector.advance(sink, worker, frontier));
+            }
+            Event::ViewsFailed(views) => self.failed.extend(views),
         }
+    }
+
+    /// Does `work` for one sink. If it fails, so do the views that need the sink, and no others.
+    fn work_for(&mut self, id: SinkId, work: impl FnOnce(&mut Self)) {
+        let Err(reason) = contain(|| work(self)) else { return };
+        let sink = self.sink(id);
+        // The frontier may have passed rows that never reached their views, so it is taken back.
+        sink.frontier = CommitTime::default();
+        sink.incomplete.clear();
+        sink.failure = Some(reason.clone());
+        let views: Vec<ViewId> = match id.purpose {
+            Purpose::Pacing => containment::escalate(reason),
+            Purpose::Changes | Purpose::Content { .. } => {
+                sink.readers.values().flatten().map(|reader| reader.view).collect()
+            }
+            Purpose::Export => {
+                self.border.export(id.node).clear();
+                self.exports.iter().filter(|(_, exports)| exports.contains(&id)).map(|(&view, _)| view).collect()
+            }
+        };
+        self.failed.extend(views.into_iter().map(|view| (view, reason.clone())));
     }
 
     fn install(&mut self, view: NewView) {
@@ -126,9 +155,8 @@ impl Collector {
             let readers = self.sink(*sink).readers.entry(member.clone()).or_default();
             readers.push(Reader { view, holds_errors: *holds_errors, from });
         }
-        if watches.iter().map(|watch| &watch.sink).chain(&exports).any(|sink| self.sinks[sink].has_overflowed) {
-            self.overflowed.push(view);
-        }
+        let mut needed = watches.iter().map(|watch| &watch.sink).chain(&exports);
+        self.failed.extend(needed.find_map(|sink| Some((view, self.sinks[sink].failure.clone()?))));
         self.exports.insert(view, exports);
         if !watches.is_empty() {
             self.views.insert(view, View { watches, next, unreported: BTreeMap::new() });
@@ -152,21 +180,18 @@ impl Collector {
 
     /// A join that explodes can fill any memory within one time, long before its view could be seen to lag.
     fn hold(&mut self, id: SinkId, time: CommitTime, rows: Chunk) {
-        let Some(sink) = self.sinks.get_mut(&id).filter(|sink| !sink.has_overflowed) else { return };
+        let Some(sink) = self.sinks.get_mut(&id).filter(|sink| sink.failure.is_none()) else { return };
         if id.purpose == Purpose::Export {
             // A new view's large join sends a whole table across at one time, so this is allowed much more.
             if self.border.export(id.node).add(time, rows).is_some_and(|bytes| bytes / 4 > self.most_bytes) {
-                sink.has_overflowed = true;
-                self.border.export(id.node).clear();
-                self.overflowed.extend(self.exports.iter().filter(|(_, all)| all.contains(&id)).map(|(view, _)| view));
+                containment::fail(TOO_WIDE);
             }
             return;
         }
         sink.incomplete_bytes += rows.heap_bytes();
         sink.incomplete.entry(time).or_default().push(rows);
         if sink.incomplete_bytes > self.most_bytes {
-            (sink.has_overflowed, sink.incomplete) = (true, BTreeMap::new());
-            self.overflowed.extend(sink.readers.values().flatten().map(|reader| reader.view));
+            containment::fail(TOO_WIDE);
         }
     }
 
@@ -175,7 +200,7 @@ impl Collector {
     /// Word may still come from a sink that was dropped. If it has been added again since, that word is of times before
     /// its readers began, and does no harm.
     fn advance(&mut self, id: SinkId, worker: usize, frontier: CommitTime) {
-        let Some(sink) = self.sinks.get_mut(&id).filter(|sink| !sink.has_overflowed) else { return };
+        let Some(sink) = self.sinks.get_mut(&id).filter(|sink| sink.failure.is_none()) else { return };
         sink.frontiers[worker] = frontier;
         let frontier = *sink.frontiers.iter().min().expect("there is a worker");
         if frontier == std::mem::replace(&mut sink.frontier, frontier) {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder};
+use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder, diffs};
 use deltaflow_plan::JoinKind;
 
 use super::{Intake, Operator, Pieces, one};
@@ -136,7 +136,7 @@ fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: Read) ->
     // Only whether a key is there matters, so a row that replaces another changes nothing.
     let mut flips = Picks::with_capacity(changes.len());
     for rows in (0..changes.len()).map(|group| changes.rows_of(group)) {
-        flips.push(rows.start, sign * changes.rows.diffs()[rows].iter().sum::<Diff>());
+        flips.push(rows.start, sign * diffs::sum(&changes.rows.diffs()[rows]));
     }
     let keys = flips.gather(&changes.rows.project(changes.key.clone()));
     let by_all_columns = Format::new(&keys.layouts(), &(0..keys.width()).collect::<Vec<_>>(), &[]);
@@ -187,7 +187,7 @@ impl Iterator for Pairs {
             Side::Right => [found, changed],
         };
         let [left, right] = sides.each_ref().map(|(rows, at)| at.iter().map(|&row| rows.diffs()[row as usize]));
-        let diffs: Vec<Diff> = left.zip(right).map(|(left, right)| left.wrapping_mul(right)).collect();
+        let diffs: Vec<Diff> = left.zip(right).map(|(left, right)| diffs::multiply(left, right)).collect();
         let mut blanks = Blanks::new(diffs.len());
         let mut columns = Vec::with_capacity(sides[0].0.width() + sides[1].0.width());
         for ((rows, at), read) in sides.iter().zip(&self.read.0) {

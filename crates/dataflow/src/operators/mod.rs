@@ -23,7 +23,7 @@ mod window;
 
 use std::collections::BTreeSet;
 
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, Diff, ValueRef, containment, diffs};
 use deltaflow_plan::{Graph, Node, NodeId};
 
 pub(crate) use self::table::{Narrow, content as table_content};
@@ -193,6 +193,28 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
         }
         Node::Recursion { .. } => recursion::input(&state),
         node => unreachable!("no rows are routed to {node}"),
+    }
+}
+
+/// Fails the view if there is no room to give each copy of `rows` a row of its own, as window functions must. A few rows
+/// out of a join can stand for trillions.
+fn check_expansion(rows: &Chunk) {
+    /// What the repeats may take. With the operator's own lists and its output, they come to several times as much.
+    const MAX_EXPANDED_BYTES: usize = 256 << 20;
+    let repeats = (diffs::volume(rows.diffs()) as usize).saturating_sub(rows.len());
+    if repeats == 0 {
+        return;
+    }
+    // Rows differ in width, so each is charged for its own repeats.
+    let value_bytes =
+        |value: ValueRef<'_>| size_of::<i64>() + if let ValueRef::Bytes(bytes) = value { bytes.len() } else { 0 };
+    let mut bytes = 0_usize;
+    for (row, &copies) in rows.diffs().iter().enumerate().filter(|&(_, &copies)| copies > 1) {
+        let row_bytes = size_of::<Diff>() + rows.row(row).map(value_bytes).sum::<usize>();
+        bytes = bytes.saturating_add(row_bytes.saturating_mul(copies as usize - 1));
+    }
+    if bytes > MAX_EXPANDED_BYTES {
+        containment::fail(format!("a window function would have to list {repeats} repeated rows at once"));
     }
 }
 

@@ -1,10 +1,10 @@
 //! Gives each row its place in its group, by numbering again the groups that change.
 
-use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey};
+use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
 use deltaflow_plan::Ranking;
 
 use super::ranking::Places;
-use super::{Operator, Pieces, first_input, one};
+use super::{Operator, Pieces, check_expansion, first_input, one};
 use crate::arrangement::{Arrangement, Format, Groups};
 
 pub(super) struct Number {
@@ -34,6 +34,11 @@ impl Number {
     }
 
     fn number(&self, groups: &Groups) -> Chunk {
+        if self.ranking == Ranking::RowNumber {
+            check_expansion(&groups.rows);
+        }
+        // A place is at most one more than the copies before it, so it is in range if their sum is.
+        diffs::volume(groups.rows.diffs());
         let order = RowOrder::new(&groups.rows, &groups.rows, &self.order);
         let (mut rows, mut numbers, mut diffs) = (Vec::new(), Vec::new(), Vec::new());
         for group in 0..groups.len() {

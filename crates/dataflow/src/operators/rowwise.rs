@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings};
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings, diffs};
 use deltaflow_plan::Node;
 use deltaflow_scalar::meter;
 
@@ -81,6 +81,6 @@ pub(super) fn failures(blamed: &Chunk, failures: Vec<(u32, Error)>) -> Chunk {
 fn repeat(rows: &Chunk) -> Chunk {
     let last = rows.width() - 1;
     let times = rows.column(last).words();
-    let diffs: Vec<Diff> = rows.diffs().iter().zip(times).map(|(diff, &times)| diff.wrapping_mul(times)).collect();
+    let diffs: Vec<Diff> = rows.diffs().iter().zip(times).map(|(&diff, &times)| diffs::multiply(diff, times)).collect();
     rows.project(0..last).with_diffs(diffs).filter(|row| times[row] != 0)
 }

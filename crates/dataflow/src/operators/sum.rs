@@ -6,7 +6,7 @@
 //!
 //! Only partial sums change workers, so a hot key costs its owner one row from each of the others.
 
-use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, ValueRef};
+use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, ValueRef, diffs};
 
 use super::{Operator, Pieces, Preparation, first_input, one};
 use crate::arrangement::{Arrangement, Format, Picks};
@@ -72,8 +72,8 @@ fn add_up<const N: usize>(terms: [(&Column, &[Diff], &[u32]); N], groups: usize)
     }
     let mut sums = vec![0i64; groups];
     for (values, diffs, owners) in terms {
-        for ((&group, word), &diff) in owners.iter().zip(values.words()).zip(diffs) {
-            sums[group as usize] = sums[group as usize].wrapping_add(word.wrapping_mul(diff));
+        for ((&group, &word), &diff) in owners.iter().zip(values.words()).zip(diffs) {
+            sums[group as usize] = diffs::add(sums[group as usize], diffs::multiply(word, diff));
         }
     }
     sums.into()

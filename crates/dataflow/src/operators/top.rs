@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey};
+use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs};
 use deltaflow_plan::{self as plan, Losers, Ranking};
 
 use super::ranking::Places;
@@ -161,7 +161,7 @@ impl<'a> Contest<'a> {
             }
             let held = won.map_or(0, |row| diffs[row]);
             // If losers aren't kept, this is negative for one that leaves.
-            let copies = held + changed.map_or(0, |row| diffs[row]);
+            let copies = diffs::add(held, changed.map_or(0, |row| diffs[row]));
             let mut kept = 0;
             if copies > 0 && !closed {
                 let room = self.top.limit + 1 - places.next(copies, || self.deciding.equal(previous, row));

@@ -65,6 +65,11 @@ impl Agenda {
 }
 
 impl Running {
+    /// Why the operator has stopped for good, if it has.
+    pub(crate) fn failure(&self) -> Option<&String> {
+        self.meter.failure.get()
+    }
+
     pub(crate) fn waiting_bytes(&self) -> usize {
         self.task.harness.borrow().waiting_bytes()
     }
@@ -75,6 +80,10 @@ impl Running {
 }
 
 impl Task {
+    pub(super) fn fail(&self, reason: String) {
+        self.harness.borrow().meter.failure.get_or_init(|| reason);
+    }
+
     pub(super) fn wake(self: &Rc<Self>) {
         if !self.is_due.replace(true) {
             self.due.borrow_mut().push(Turn(self.number, Rc::downgrade(self)));

@@ -3,11 +3,14 @@
 //! Changes wait here by time. An operator that keeps or reads state gets times in order, and others get changes as
 //! they come. Output is drawn from the operator only for a slice of time before the worker moves on, so that a wide
 //! change holds back the views behind it and no others.
+//!
+//! Invariant: an operator that fails never completes another time, so nothing that it left half done is ever declared.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, CommitTime};
 
 use super::waiting::Waiting;
@@ -82,6 +85,20 @@ impl Harness {
 
     /// Works on the times up to `now` for one slice, and says whether it had to leave some.
     pub(super) fn work(&mut self, now: CommitTime) -> bool {
+        if self.meter.failure.get().is_none() {
+            match contain(|| self.work_and_advance(now)) {
+                Ok(yielded) => return yielded,
+                Err(reason) => _ = self.meter.failure.set(reason),
+            }
+        }
+        // Until the operator's views are dropped, its input is thrown away.
+        self.emitting = None;
+        self.waiting.clear();
+        self.inlets.iter().for_each(|inlet| inlet.subscription.drain(|_, _| {}));
+        false
+    }
+
+    fn work_and_advance(&mut self, now: CommitTime) -> bool {
         let inputs = || self.inlets.iter().map(|inlet| &inlet.subscription);
         let frontier = inputs().map(|input| input.frontier()).min().expect("an operator has an input");
         let has_work = self.emitting.is_some() || !self.waiting.is_empty() || inputs().any(|input| input.has_changes());

@@ -16,7 +16,7 @@ mod outlet;
 mod switchboard;
 mod waiting;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 pub(crate) use self::agenda::{Agenda, Running};
@@ -32,4 +32,6 @@ pub(crate) struct Meter {
     pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
     pub(crate) updates_at_last_time: Cell<u64>,
+    /// Why the operator has stopped for good. It takes in nothing more, and its frontier stays where it was.
+    pub(crate) failure: OnceCell<String>,
 }

@@ -75,6 +75,13 @@ impl Subscription {
         assert!(self.reader.set(Rc::downgrade(reader)).is_ok(), "a subscription has one reader");
     }
 
+    /// Stops the operator that reads this, since what it waits for cannot be computed.
+    pub(crate) fn fail_reader(&self, reason: String) {
+        if let Some(reader) = self.reader.get().and_then(Weak::upgrade) {
+            reader.fail(reason);
+        }
+    }
+
     pub(super) fn has_changes(&self) -> bool {
         !self.changes.borrow().is_empty()
     }

@@ -8,6 +8,7 @@ use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
 use deltaflow_model::CommitTime;
+use deltaflow_model::containment::contain;
 use deltaflow_plan::{Graph, NodeId};
 
 use super::Installed;
@@ -90,14 +91,18 @@ impl Background {
         let ready = self.waiting.extract_if(.., |(sources, ..)| matches!(sources.advance(), Progress::Done));
         for (sources, recipe, delivery) in ready {
             let state = |node| sources.gathered[&TraceId { node, index: 0 }].clone();
-            self.reading.push_back((recipe(graph, &state, worker), delivery));
+            match contain(|| recipe(graph, &state, worker)) {
+                Ok(pieces) => self.reading.push_back((pieces, delivery)),
+                Err(reason) => delivery.fail(reason),
+            }
         }
 
         let began = Instant::now();
         while let Some((mut pieces, delivery)) = self.reading.pop_front() {
-            match delivery.is_wanted().then(|| pieces.next()).flatten() {
-                None => delivery.outlet.advance_to(CommitTime::END),
-                Some(piece) => {
+            match contain(|| delivery.is_wanted().then(|| pieces.next()).flatten()) {
+                Err(reason) => delivery.fail(reason),
+                Ok(None) => delivery.outlet.advance_to(CommitTime::END),
+                Ok(Some(piece)) => {
                     if !piece.is_empty() {
                         delivery.outlet.send(delivery.time, &piece);
                     }
@@ -143,6 +148,13 @@ impl Gathering {
 }
 
 impl Delivery {
+    /// Leaves the outlet open, so that the part that was sent is never taken for the whole.
+    fn fail(self, reason: String) {
+        if let Some(recipient) = self.recipient.upgrade() {
+            recipient.fail_reader(reason);
+        }
+    }
+
     fn is_wanted(&self) -> bool {
         self.recipient.strong_count() > 0
     }

@@ -4,6 +4,7 @@
 
 mod background;
 mod crossing;
+mod failures;
 mod heritage;
 mod install;
 mod mailbox;
@@ -35,7 +36,7 @@ use crate::engine::Shared;
 use crate::wiring::{Agenda, Network, Outlet, Running, Switchboard};
 use crate::{Memory, Opening, Report, Run, TraceId, WorkerState};
 
-/// How often a worker publishes its statistics, and looks for arrangements to tidy.
+/// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
 const ROUNDS_EVERY: Duration = Duration::from_millis(800);
 
 /// One worker's part of a [`Command`](crate::Command).
@@ -130,12 +131,13 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
             worker.obey(order);
         }
         let has_more = worker.work(&shared.report);
-        mailbox.post(worker.events.take());
         if Instant::now() >= next_rounds {
             next_rounds = Instant::now() + ROUNDS_EVERY;
             shared.publish(stats::gather(&worker));
             worker.nodes.values().flat_map(|node| &node.arrangements).for_each(Arrangement::tidy);
+            worker.report_failures();
         }
+        mailbox.post(worker.events.take());
         network.turn(if has_more { Duration::ZERO } else { ROUNDS_EVERY });
     }
 }

@@ -24,7 +24,7 @@ use crate::wiring::{Harness, Inlet, Outlet, Running, Subscription};
 /// Feeds the node of a table as it once was.
 pub(super) struct Relay {
     source: NodeId,
-    _running: Running,
+    pub(super) running: Running,
 }
 
 impl Worker {
@@ -75,7 +75,7 @@ impl Worker {
         let changes = Inlet::new(0, self.nodes[&source].outlet().subscribe(self.now.next()), None);
         let narrow = Box::new(operators::Narrow { width: self.shape(follower).fields.len() });
         let running = self.agenda.launch(Harness::new(narrow, vec![changes], self.now, Rc::default()).sending_to(sent));
-        self.relays.insert(follower, Relay { source, _running: running });
+        self.relays.insert(follower, Relay { source, running });
     }
 
     fn shape(&self, node: NodeId) -> &Table {

@@ -15,7 +15,7 @@ use crate::wiring::{Agenda, Harness, Inlet, Running};
 /// Serves all the views that select from one node, however many they are.
 pub(super) struct Sink {
     members: Rc<RefCell<Members>>,
-    _running: Running,
+    pub(super) running: Running,
 }
 
 /// The hashes of the members that are wanted. A row that passes by a collision is left out by the collector.
@@ -44,7 +44,7 @@ impl Sink {
         let forward = Forward { id, worker, members: Rc::clone(&members), events };
         // It emits nothing, so its opening time is of no account.
         let harness = Harness::new(Box::new(forward), inlets, CommitTime::default(), Rc::default());
-        Self { members, _running: agenda.launch(harness) }
+        Self { members, running: agenda.launch(harness) }
     }
 
     pub(super) fn add(&self, view: ViewId, layouts: &[Layout], member: &[Value]) {

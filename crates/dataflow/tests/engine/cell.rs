@@ -54,6 +54,7 @@ impl Cell {
             let (time, views) = match self.next_report() {
                 Report::Completed { time, views } => (time, views),
                 Report::Failed(why) => panic!("{why}"),
+                Report::ViewsFailed(views) => panic!("{views:?}"),
                 _ => continue,
             };
             for (view, changes) in views {

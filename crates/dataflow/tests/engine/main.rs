@@ -172,3 +172,42 @@ fn a_cell_that_loses_a_process_fails_rather_than_completing() {
         }
     }
 }
+
+#[test]
+fn an_operator_that_panics_fails_the_views_that_need_it_and_no_others() {
+    let mut graph = Graph::default();
+    let definition = table(0, &[], false);
+    let rows = graph.add(Node::Table(definition.clone()));
+    // No planner would count up to a column that doesn't exist.
+    let faulty = graph.add(Node::Series { input: rows, count: 99 });
+    let reader = graph.add(Node::Distinct { input: Input { node: faulty, route: Route::Hash([0].into()) } });
+    let install = |views: &[(u64, NodeId)]| {
+        let plan = |node| ViewPlan { rows: Selection { node, member: vec![] }, errors: vec![] };
+        let views = views.iter().map(|&(id, node)| (ViewId(id), plan(node), Opening::Content)).collect();
+        Command::Install { graph: graph.clone(), tables: vec![rows], views }
+    };
+    let mut cell = Cell::start(2, 2, &Memory::unbounded(), Vec::new());
+    cell.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
+    cell.send(install(&[(0, rows), (1, faulty), (2, reader)]));
+    let row = ["a".into(), Value::Word(1), Value::Word(0), Value::Word(0)];
+    let batch = Chunk::from_rows(graph.layouts(rows), [(row, 1)]);
+    cell.send(Command::Tick { time: CommitTime(2), batches: vec![(definition.id, Op::Upsert, batch)] });
+    cell.send(install(&[(3, reader)]));
+    cell.send(Command::Tick { time: CommitTime(3), batches: Vec::new() });
+
+    let mut failed = BTreeMap::new();
+    let mut complete = CommitTime(0);
+    while failed.len() < 3 || complete < CommitTime(3) {
+        match cell.next_report() {
+            Report::Failed(reason) => panic!("{reason}"),
+            Report::ViewsFailed(views) => failed.extend(views),
+            Report::Completed { time, views } if time > CommitTime(1) => {
+                assert!(views.iter().all(|(view, _)| *view == ViewId(0)));
+                complete = time;
+            }
+            _ => {}
+        }
+    }
+    assert!(failed.keys().map(|view| view.0).eq(1..=3));
+    assert!(failed[&ViewId(2)].contains("an internal check failed"), "{failed:?}");
+}

@@ -11,5 +11,6 @@ mod restart;
 mod roles;
 mod routes;
 mod sql;
+mod suspension;
 mod tls;
 mod views;

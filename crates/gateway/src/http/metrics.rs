@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::State;
@@ -9,7 +10,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
 use deltaflow_log::Position;
-use deltaflow_plan::{Catalog, ConnectorKind};
+use deltaflow_plan::{Catalog, ConnectorKind, View};
 
 use crate::Gateway;
 use crate::kafka::Standing;
@@ -92,11 +93,18 @@ fn views(page: &mut Page, gateway: &Gateway) {
     let (stopped, running): (Vec<_>, Vec<_>) = feeds.partition(|(view, feed)| {
         catalog.suspension(view.id).is_some() || feed.as_ref().is_some_and(|feed| feed.ending().is_some())
     });
-    let slowest = running.into_iter().filter_map(|(_, feed)| feed?.complete()).min();
+    let slowest = running.iter().filter_map(|(_, feed)| feed.as_ref()?.complete()).min();
     let lag = slowest.map_or(0.0, |complete| time.since(complete).as_secs_f64());
     page.family("slowest_view_lag_seconds", "The most that a running view trails the log.", [(String::new(), lag)]);
-    let stopped = stopped.iter().map(|(view, _)| (labels([("view", &view.name)]), 1.0));
-    page.family("view_stopped", "A view that is suspended, or whose twins disagreed.", stopped);
+
+    let sample = |(view, _): &(&Arc<View>, _)| (labels([("view", &view.name)]), 1.0);
+    let broken = running.iter().filter(|(_, feed)| feed.as_ref().is_some_and(|feed| feed.is_broken()));
+    page.family("view_broken", "A view that cannot be read, because a row causes an error in it.", broken.map(sample));
+    let (suspended, stopped): (Vec<_>, Vec<_>) =
+        stopped.into_iter().partition(|(view, _)| catalog.suspension(view.id).is_some());
+    page.family("view_suspended", "A view that the log has suspended.", suspended.iter().map(sample));
+    let help = "A view that this gateway has stopped, because its replicas disagreed or a check of its rows failed.";
+    page.family("view_stopped", help, stopped.iter().map(sample));
 }
 
 async fn nodes(page: &mut Page, gateway: &Gateway, processes: &[ProcessStats]) {

@@ -1,5 +1,6 @@
 //! The edits that change a table or a view, rather than make or drop one.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltaflow_model::{Result, Table, ViewId};
@@ -61,6 +62,47 @@ impl Catalog {
         self.remove_item(old);
         Arc::make_mut(&mut self.origins).insert(view.id, origin);
         self.create(&Item::View(view.clone()))
+    }
+
+    /// A suspended view has a gap in its history, and its feeds have ended. Under a new id it begins afresh like any new
+    /// view, so nothing downstream has to know of resuming.
+    pub(super) fn resume(&mut self, id: ViewId) {
+        let Some(first) = self.view(id).filter(|_| self.suspension(id).is_some()).cloned() else { return };
+        // Each view comes after all that it reads, so one pass finds indirect dependents too.
+        let mut names = BTreeSet::from([first.name.clone()]);
+        let mut affected = vec![first];
+        for view in self.items().filter_map(Item::as_view) {
+            if !view.dependencies.is_disjoint(&names) {
+                names.insert(view.name.clone());
+                affected.push(view.clone());
+            }
+        }
+
+        let mut new_ids = BTreeMap::new();
+        for old in affected {
+            let origin = self.origin(old.id);
+            self.remove_item(old.id.0);
+            Arc::make_mut(&mut self.ids).remove(old.name.as_str());
+            // Whoever made an understudy knows it by its id, and so would never drop one that was made anew.
+            if old.is_understudy() {
+                continue;
+            }
+            let id = ViewId(self.next_id);
+            self.next_id += 1;
+            new_ids.insert(old.id, id);
+            let relation = old.relation.rewrite(|_, operator| match operator {
+                Operator::View { id, types } => Operator::View { id: *new_ids.get(&id).unwrap_or(&id), types }.into(),
+                other => other.into(),
+            });
+            let view = self.on_whole_tables(View { id, relation, ..View::clone(&old) });
+            // A dependent that also reads another suspended view has to wait for that one.
+            if let Some(reason) = self.inherited_suspension(&view) {
+                Arc::make_mut(&mut self.suspensions).insert(id, reason);
+            }
+            Arc::make_mut(&mut self.origins).insert(id, origin);
+            Arc::make_mut(&mut self.ids).insert(view.name.as_str().into(), id.0);
+            Arc::make_mut(&mut self.items).insert(id.0, Item::View(Arc::new(view)));
+        }
     }
 }
 

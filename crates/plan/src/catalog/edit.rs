@@ -50,6 +50,9 @@ pub enum Edit {
     /// Removes rows from a table, and begins the next [`Build`]. An [`Edit::Replace`] must follow for each view that
     /// depends on the table.
     Purge(Arc<Purge>),
+    /// Has a suspended view, and every view that reads it, computed again from the start. They get new ids, as if each
+    /// had been replaced by itself.
+    Resume(ViewId),
 }
 
 impl CatalogChange {
@@ -80,6 +83,7 @@ impl Catalog {
             Edit::Drop(name) => self.remove(name)?,
             Edit::Plan(choice) => Arc::make_mut(&mut self.choices).push(choice.clone()),
             Edit::Suspend { view, reason } => self.suspend(*view, reason),
+            Edit::Resume(view) => self.resume(*view),
             Edit::Ask(id, question) if question.tables().all(|table| self.table(table).is_some()) => {
                 Arc::make_mut(&mut self.questions).insert(*id, question.clone());
             }
@@ -148,7 +152,8 @@ impl Catalog {
         }
     }
 
-    fn inherited_suspension(&self, view: &View) -> Option<String> {
+    /// Why the view cannot run even if there is nothing wrong with it: it reads one that is suspended.
+    pub fn inherited_suspension(&self, view: &View) -> Option<String> {
         let is_suspended =
             |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
         view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))

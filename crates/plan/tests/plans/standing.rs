@@ -198,6 +198,7 @@ impl Run {
                     views.into_iter().for_each(|(view, changes)| self.absorb(view, changes));
                 }
                 Report::Failed(why) => panic!("{why}"),
+                Report::ViewsFailed(views) => panic!("{views:?}"),
                 _ => {}
             }
         }

@@ -7,6 +7,7 @@ mod drop;
 mod options;
 mod recovery;
 mod replace;
+mod suspension;
 mod table;
 mod view;
 
@@ -19,6 +20,7 @@ pub(crate) use self::alter::alter_table;
 pub(crate) use self::connector::connector;
 pub(crate) use self::drop::drop;
 pub(crate) use self::recovery::{cancel_query, purge};
+pub(crate) use self::suspension::{resume_view, suspend_view};
 pub(crate) use self::table::create_table;
 pub(crate) use self::view::create_view;
 use crate::{Statement, names, system};

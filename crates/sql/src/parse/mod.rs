@@ -64,6 +64,10 @@ pub(crate) enum Syntax {
     },
     /// `CANCEL QUERY id`.
     CancelQuery(ViewId),
+    /// `ALTER MATERIALIZED VIEW name SUSPEND`.
+    SuspendView(ast::ObjectName),
+    /// `ALTER MATERIALIZED VIEW name RESUME`.
+    ResumeView(ast::ObjectName),
     List(Listing),
     Session(Control),
 }
@@ -157,6 +161,8 @@ fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
         Ok(Syntax::Purge { table, condition: Box::new(parser.parse_expr()?) })
     } else if take_words(parser, &["cancel", "query"]) {
         parser.parse_literal_uint().map(|id| Syntax::CancelQuery(ViewId(id)))
+    } else if take_words(parser, &["alter", "materialized", "view"]) {
+        alter_view(parser)
     } else if take_words(parser, &["explain"]) {
         explain(parser)
     } else if let Some(access) = access::parse(parser)? {
@@ -169,6 +175,17 @@ fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
         Ok(Syntax::Session(session))
     } else {
         Ok(Syntax::Standard(Box::new(parser.parse_statement()?)))
+    }
+}
+
+fn alter_view(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
+    let name = parser.parse_object_name(false)?;
+    if take_words(parser, &["suspend"]) {
+        Ok(Syntax::SuspendView(name))
+    } else if take_words(parser, &["resume"]) {
+        Ok(Syntax::ResumeView(name))
+    } else {
+        parser.expected("SUSPEND or RESUME", parser.peek_token())
     }
 }
 

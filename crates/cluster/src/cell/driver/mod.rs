@@ -12,7 +12,6 @@ use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::{Build, Migration, Planner, Question};
 use deltaflow_scalar::meter;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use super::footprint::Footprint;
@@ -59,7 +58,8 @@ pub(super) struct Driver {
     /// Where each view and query stood at the last rounds, and since when.
     standing: HashMap<ViewId, (Option<CommitTime>, Duration)>,
     catching_up: HashMap<ViewId, Headway>,
-    suspending: JoinSet<()>,
+    /// The views and queries that the engine has given up on, and why, until they are dropped.
+    failed: HashMap<ViewId, String>,
     host: Host,
     writer: Writer,
     vitals: Vitals,
@@ -90,7 +90,7 @@ impl Driver {
             queries: Queries::new(host.place, writer.clone()),
             standing: HashMap::new(),
             catching_up: HashMap::new(),
-            suspending: JoinSet::new(),
+            failed: HashMap::new(),
             host,
             writer,
             vitals,

@@ -1,16 +1,18 @@
-//! Once a second, notes how the cell is doing, and stops whatever is over its budget of time or memory.
+//! Once a second, notes how the cell is doing, and finds what has failed or is over its budget of time or memory.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
 
 use deltaflow_dataflow::NodeStats;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::NodeId;
 
 use super::Driver;
-use crate::cell::pace::RUNAWAY_AFTER;
+use crate::cell::memory;
+use crate::cell::pace::{RUNAWAY_AFTER, STRAGGLING_AFTER};
 use crate::cell::stall::Stall;
-use crate::cell::{memory, suspension};
-use crate::stats::Usage;
+use crate::cell::trouble::{Cause, Trouble};
+use crate::stats::{CAUGHT_UP_WITHIN, Resource, Usage};
 
 impl Driver {
     pub(super) fn make_rounds(&mut self, done: CommitTime) {
@@ -21,18 +23,47 @@ impl Driver {
         };
         let stalls = self.survey_stalls(&usages);
         self.note_progress(done, &stalls);
-        for view in self.publisher.take_overflowed() {
-            self.stop(view, "it changed by more at one time than memory has room for".into());
+        let mut troubles = self.troubles(&usages, &stalls);
+
+        // A one-off query can be asked again, so it is stopped here and now. What becomes of a view depends on the other
+        // replicas, and is decided in `suspension`.
+        let queries = troubles.extract_if(.., |&id, _| self.position.catalog.view(id).is_none());
+        let queries =
+            queries.filter(|(_, trouble)| trouble.cause > Cause::Lagging).map(|(id, trouble)| (id, trouble.reason));
+        for (query, reason) in BTreeMap::from_iter(queries.chain(self.greedy_queries(&usages))) {
+            self.end_query(query, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
         }
-        self.greedy_queries(&usages).into_iter().for_each(|(query, reason)| self.stop(query, reason));
         self.queries.sweep(&self.position.catalog, self.running);
-        while self.suspending.try_join_next().is_some() {}
-        if self.suspending.is_empty() {
-            let verdicts = stalls.into_iter().filter_map(|(view, stall)| Some((view, stall.over_budget()?)));
-            let hogs = usages.iter().filter_map(|usage| self.hog(usage));
-            let over: HashMap<_, _> = verdicts.chain(hogs).chain(self.oversized()).collect();
-            over.into_iter().chain(self.runaways()).for_each(|(view, reason)| self.stop(view, reason));
-        }
+        let fresh = self.lags().filter(|&(_, lag)| lag < CAUGHT_UP_WITHIN).map(|(view, _)| view).collect();
+        let condition = &mut self.vitals.lock().condition;
+        condition.fresh = fresh;
+        condition.troubles = troubles;
+    }
+
+    /// The gravest trouble of each view and query that has any.
+    fn troubles(&mut self, usages: &[Usage], stalls: &[(ViewId, Stall)]) -> BTreeMap<ViewId, Trouble> {
+        self.failed.extend(self.publisher.take_failed());
+        self.failed.retain(|id, _| self.footprints.contains_key(id));
+        let views = self.publisher.feed.listing().views;
+        let ended = views.values().filter(|view| view.complete().is_none());
+        let failed = ended.filter_map(|view| Some((view.id(), view.failure()?.message))).chain(self.failed.clone());
+        let exploding = stalls.iter().filter_map(|(view, stall)| Some((*view, stall.over_budget()?)));
+        let lagging = self.lags().filter(|&(_, lag)| lag > STRAGGLING_AFTER);
+
+        let caused = |cause| move |(view, reason)| (view, Trouble { cause, reason });
+        let mut troubles =
+            Vec::from_iter(lagging.map(|(view, _)| (view, "it lags".into())).map(caused(Cause::Lagging)));
+        troubles.extend(self.runaways().into_iter().map(caused(Cause::Slow)));
+        troubles.extend(exploding.chain(self.oversized()).chain(failed).map(caused(Cause::Failed)));
+        troubles.extend(usages.iter().filter_map(|usage| self.hog(usage)));
+        // The last of a view's troubles is the one that stays in the map.
+        troubles.sort_by_key(|(_, trouble)| trouble.cause);
+        troubles.into_iter().collect()
+    }
+
+    /// How far each view that has begun is behind the last tick sent.
+    fn lags(&self) -> impl Iterator<Item = (ViewId, Duration)> {
+        self.standing.iter().filter_map(|(&view, &(complete, _))| Some((view, self.position.time.since(complete?))))
     }
 
     /// The views and queries that have not moved since the last rounds.
@@ -101,20 +132,15 @@ impl Driver {
         limits.into_iter().filter_map(verdict).collect()
     }
 
-    fn hog(&self, usage: &Usage) -> Option<(ViewId, String)> {
-        let resource = usage.shortage.as_ref()?;
+    fn hog(&self, usage: &Usage) -> Option<(ViewId, Trouble)> {
+        let (cause, resource) = match usage.shortage? {
+            Resource::Memory => (Cause::Memory, "memory"),
+            Resource::Disk => (Cause::Disk, "disk"),
+        };
         let footprints: Vec<_> = self.footprints.iter().map(|(&id, footprint)| (id, footprint.nodes.clone())).collect();
         let (hog, held) = memory::hog(&by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes), &footprints)?;
-        Some((hog, format!("it holds {} MiB on a node that is running out of {resource}", held >> 20)))
-    }
-
-    /// Ends a one-off query, or has a view suspended.
-    fn stop(&mut self, id: ViewId, reason: String) {
-        if self.position.catalog.view(id).is_some() {
-            self.suspending.spawn(suspension::suspend(self.writer.clone(), id, reason));
-        } else {
-            self.end_query(id, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
-        }
+        let reason = format!("it holds {} MiB on a node that is running out of {resource}", held >> 20);
+        Some((hog, Trouble { cause, reason }))
     }
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use deltaflow_model::{Chunk, Column, Layout, ValueRef};
+use deltaflow_model::{Chunk, Column, Layout, ValueRef, diffs};
 use deltaflow_plan::Fold;
 
 /// The value of each frame. Their edges never move back. `so_far` is the value of some rows, at least one, that belong
@@ -51,11 +51,8 @@ pub(super) fn fold(
 
 fn sums(words: impl Iterator<Item = i64>, base: i64, frames: impl Iterator<Item = Range<usize>>) -> Column {
     let mut before = vec![0_i64];
-    words.enumerate().for_each(|(row, word)| before.push(before[row].wrapping_add(word)));
-    frames
-        .map(|frame| before[frame.end].wrapping_sub(before[frame.start]).wrapping_add(base))
-        .collect::<Vec<_>>()
-        .into()
+    words.enumerate().for_each(|(row, word)| before.push(diffs::add(before[row], word)));
+    frames.map(|frame| diffs::add(diffs::add(before[frame.end], -before[frame.start]), base)).collect::<Vec<_>>().into()
 }
 
 /// Keeps, best first, the rows that no later row has beaten.

@@ -8,6 +8,7 @@ use deltaflow_plan::{Edge, Framed, Framing};
 
 use super::{BOOKKEEPING, IS_END, folds};
 use crate::arrangement::{Format, Groups};
+use crate::operators::check_expansion;
 
 pub(super) struct Stretch<'a> {
     framing: &'a Framing,
@@ -24,6 +25,7 @@ pub(super) struct Stretch<'a> {
 
 impl<'a> Stretch<'a> {
     pub(super) fn new(framing: &'a Framing, format: &'a Format, sorted: &Groups, cut: [bool; 2]) -> Self {
+        check_expansion(&sorted.rows);
         let (mut picks, mut copies, mut groups) = (Vec::new(), Vec::new(), Vec::new());
         for group in 0..sorted.len() {
             let start = picks.len();

@@ -1,0 +1,169 @@
+//! Decides what a replica does about a view that it has trouble with, given how the shard's other replicas are doing.
+//!
+//! One replica cannot tell a bad view from a bad machine. The others can: they run the same view on other machines.
+//!
+//! Invariant: a view is never suspended while another replica that has caught up with the log is free of trouble with it.
+//! There is no socket or clock in here. See `journal/containing-failures.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use deltaflow_model::ViewId;
+use serde::{Deserialize, Serialize};
+
+/// How long another replica must do without the trouble before this one resigns. A view that is bad everywhere is noticed
+/// by each replica within two of its one-second rounds, and this leaves as long again for a busy machine.
+const RESIGN_AFTER: Duration = Duration::from_secs(5);
+
+/// How one replica is doing with its views.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Condition {
+    /// Whether it has caught up with the log, leaving aside single views that lag.
+    pub(crate) is_current: bool,
+    /// The views that it has completed up to the last few seconds.
+    pub(crate) fresh: BTreeSet<ViewId>,
+    pub(crate) troubles: BTreeMap<ViewId, Trouble>,
+}
+
+/// What is wrong with one view on one replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Trouble {
+    pub(crate) cause: Cause,
+    /// What the view's readers are told, if it comes to a suspension.
+    pub(crate) reason: String,
+}
+
+/// From the mildest to the gravest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Cause {
+    /// The view is well behind, but may yet catch up.
+    Lagging,
+    /// The view holds most of the state on a node with too little disk. It is still served, from memory.
+    Disk,
+    /// The view is well behind, and keeps losing ground.
+    Slow,
+    /// The view has failed, or passed a limit on its work or its size.
+    Failed,
+    /// The view holds most of the state on a node that is running out of memory.
+    Memory,
+}
+
+/// What a replica is to do now.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Verdict {
+    /// The views to suspend in the log, and why.
+    pub(super) suspend: Vec<(ViewId, String)>,
+    /// The reason to give up this replica, and start again from another's checkpoint.
+    pub(super) resign: Option<String>,
+    /// Whether another replica serves a view that this one has trouble with. If so, this one has not caught up.
+    pub(super) is_degraded: bool,
+}
+
+/// Remembers for how long each trouble has looked the same.
+#[derive(Default)]
+pub(super) struct Judge(BTreeMap<ViewId, (Outlook, Duration)>);
+
+/// How the other replicas are doing with a view that troubles this one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outlook {
+    /// One of them serves it.
+    Served,
+    /// One of them is still working on it, and will either get there or have the trouble too.
+    Undecided,
+    /// All that can speak for it have the trouble too.
+    Shared,
+    /// They are dead, cut off, or still catching up with the log.
+    Unknown,
+}
+
+impl Judge {
+    /// Judges this replica's `own` condition at `now`. `others` are the replicas that answered, or `None` if there are never
+    /// any others.
+    pub(super) fn review(&mut self, now: Duration, own: &Condition, others: Option<&[Condition]>) -> Verdict {
+        let before = std::mem::take(&mut self.0);
+        let mut verdict = Verdict::default();
+        for (&view, Trouble { cause, reason }) in &own.troubles {
+            let outlook = others.map_or(Outlook::Shared, |others| Outlook::of(view, *cause, others));
+            let since = before.get(&view).filter(|(then, _)| *then == outlook).map_or(now, |&(_, since)| since);
+            // A view's time spent merely lagging does not count towards what is done once it is worse.
+            self.0.insert(view, (outlook, if *cause < Cause::Slow { now } else { since }));
+            let lasted = now - since;
+
+            verdict.is_degraded |= outlook == Outlook::Served;
+            let suspends = match outlook {
+                Outlook::Shared => *cause > Cause::Lagging,
+                Outlook::Unknown => cause.timeout().is_some_and(|timeout| lasted >= timeout),
+                Outlook::Served | Outlook::Undecided => false,
+            };
+            let is_better_off_gone = match outlook {
+                Outlook::Served => *cause >= Cause::Slow,
+                // Memory may not last until the other replica has decided. Left alone, that one can suspend the view.
+                Outlook::Undecided => *cause == Cause::Memory,
+                Outlook::Shared | Outlook::Unknown => false,
+            };
+            if suspends {
+                verdict.suspend.push((view, reason.clone()));
+            } else if is_better_off_gone
+                && lasted >= RESIGN_AFTER
+                && others.into_iter().flatten().any(|other| other.outlasts(own))
+            {
+                verdict.resign = Some(format!("it alone has trouble with view {}: {reason}", view.0));
+            }
+        }
+        verdict
+    }
+}
+
+impl Outlook {
+    fn of(view: ViewId, cause: Cause, others: &[Condition]) -> Self {
+        // A replica that is short of disk still serves the view, so it agrees only with one that is short of disk too.
+        let least_shared = cause.clamp(Cause::Disk, Cause::Slow);
+        let shares = |other: &Condition| other.troubles.get(&view).is_some_and(|trouble| trouble.cause >= least_shared);
+        let able = || others.iter().filter(|other| other.is_current && !shares(other));
+        if able().any(|other| other.fresh.contains(&view)) {
+            Self::Served
+        } else if able().next().is_some() {
+            Self::Undecided
+        } else if others.iter().any(|other| shares(other) && (cause != Cause::Disk || other.has(view, Cause::Disk))) {
+            Self::Shared
+        } else {
+            Self::Unknown
+        }
+    }
+}
+
+impl Condition {
+    fn has(&self, view: ViewId, cause: Cause) -> bool {
+        self.troubles.get(&view).is_some_and(|trouble| trouble.cause == cause)
+    }
+
+    /// Whether this replica will stay if `other` resigns. Of two that have trouble with different views, they must not
+    /// both go, so the one whose first such view is the newer stays.
+    fn outlasts(&self, other: &Self) -> bool {
+        let first_grave = |condition: &Self| {
+            let grave = condition.troubles.iter().find(|(_, trouble)| trouble.cause >= Cause::Slow);
+            grave.map_or(u64::MAX, |(view, _)| view.0)
+        };
+        self.is_current && first_grave(self) > first_grave(other)
+    }
+}
+
+impl Cause {
+    /// How long a replica waits for another to come back, before it counts as the only one and suspends the view.
+    fn timeout(self) -> Option<Duration> {
+        match self {
+            // Answers are unharmed. If state that cannot spill comes to fill memory, the cause changes.
+            Self::Lagging | Self::Disk => None,
+            // Answers are only late, so there is time to replace a machine.
+            Self::Slow => Some(Duration::from_secs(300)),
+            // Readers wait and no checkpoint is taken, so there is time only for a restart.
+            Self::Failed => Some(Duration::from_secs(20)),
+            // The last replica must not die, so there is time only to ask twice more.
+            Self::Memory => Some(Duration::from_secs(1)),
+        }
+    }
+}
+
+#[cfg(test)]
+#[path = "trouble_tests.rs"]
+mod tests;

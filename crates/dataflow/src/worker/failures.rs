@@ -1,0 +1,50 @@
+//! Works out which views depend on the operators that have failed.
+
+use std::collections::BTreeMap;
+
+use deltaflow_model::containment::escalate;
+use deltaflow_plan::{Node, NodeId};
+
+use super::Worker;
+use crate::arrangement::Arrangement;
+use crate::collector::{Event, Purpose, SinkId};
+
+impl Worker {
+    /// Tells the collector of every view that needs a failed operator. It does so again at each call until they are
+    /// dropped, and so also covers a view that is installed on an operator that has failed already.
+    ///
+    /// No view can be dropped to be rid of a table, so the failure of a table fails the whole engine.
+    pub(super) fn report_failures(&self) {
+        let mut nodes = BTreeMap::<NodeId, &String>::new();
+        let mut sinks = BTreeMap::<SinkId, &String>::new();
+        for (&id, node) in &self.nodes {
+            if let Some(reason) = node.arrangements.iter().find_map(Arrangement::merge_failure) {
+                node.running.meter.failure.get_or_init(|| reason);
+            }
+            nodes.extend(node.running.failure().map(|reason| (id, reason)));
+        }
+        nodes.extend(self.relays.iter().filter_map(|(&id, relay)| Some((id, relay.running.failure()?))));
+        for (&id, sink) in &self.sinks {
+            let Some(reason) = sink.running.failure() else { continue };
+            match id.purpose {
+                Purpose::Pacing | Purpose::Export => nodes.insert(id.node, reason),
+                Purpose::Changes | Purpose::Content { .. } => sinks.insert(id, reason),
+            };
+        }
+        if nodes.is_empty() && sinks.is_empty() {
+            return;
+        }
+
+        for (&id, reason) in &nodes {
+            if let Node::Table(table) = self.graph.node(id) {
+                escalate(format!("table \"{}\" has failed: {reason}", table.name));
+            }
+        }
+        let failures = self.views.iter().filter_map(|(&view, (plan, watched))| {
+            let of_node = self.graph.reachable(plan.nodes()).into_iter().find_map(|node| nodes.get(&node));
+            let reason = of_node.or_else(|| watched.iter().find_map(|sink| sinks.get(sink)))?;
+            Some((view, String::clone(reason)))
+        });
+        self.events.borrow_mut().push(Event::ViewsFailed(failures.collect()));
+    }
+}

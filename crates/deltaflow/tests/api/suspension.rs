@@ -1,0 +1,143 @@
+//! Views that fail: each is stopped with a reason, harms no other, shows in the metrics, and can be resumed.
+
+use reqwest::Method;
+use serde_json::json;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::client::{Client, Engine};
+use crate::restart::launch;
+
+const TABLE: &str = "CREATE TABLE t (hub int, n int); CREATE MATERIALIZED VIEW bystander AS SELECT count(*) FROM t;";
+const TRIPLES: &str = "t a JOIN t b USING (hub) JOIN t c USING (hub)";
+const QUADRUPLES: &str = "t a JOIN t b USING (hub) JOIN t c USING (hub) JOIN t d USING (hub)";
+
+/// So many copies of one row.
+async fn load(client: &Client, hub: u32, copies: usize) {
+    client.csv("t", &format!("hub,n\n{}", format!("{hub},2000000000\n").repeat(copies))).await.expect(200);
+}
+
+/// The views that a gauge names.
+async fn gauged(client: &Client, gauge: &str) -> Vec<String> {
+    let page = client.get("/metrics").await.text;
+    let prefix = format!("deltaflow_{gauge}{{view=\"");
+    page.lines().filter_map(|line| Some(line.strip_prefix(&prefix)?.split_once('"')?.0.to_owned())).collect()
+}
+
+/// Waits for the view to be suspended, and returns the message. It must never answer meanwhile.
+async fn suspension(client: &Client, view: &str) -> String {
+    loop {
+        let reply = client.get(&format!("/v1/views/{view}")).await;
+        // A view that fails in the feed is stopped there a moment before it is suspended in the log.
+        if reply.status != 500 {
+            return reply.fails(409, "view_suspended")["message"].as_str().unwrap().to_owned();
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_overflow_suspends_its_views_and_no_others_and_a_restart_does_not_repeat_it() {
+    let data = TempDir::new().unwrap();
+    let serve = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
+    let (mut child, client) = serve().await;
+    let views = [
+        ("counted", format!("SELECT count(*) FROM {QUADRUPLES}")),
+        ("hubs", format!("SELECT DISTINCT hub FROM {QUADRUPLES}")),
+        ("listed", format!("SELECT hub FROM {QUADRUPLES}")),
+        ("summed", format!("SELECT sum(a.n) FROM {TRIPLES}")),
+        ("numbered", format!("SELECT hub, row_number() OVER (ORDER BY a.n) FROM {TRIPLES}")),
+    ];
+    client.sql(TABLE).await.expect(200);
+    for (name, query) in &views {
+        client.sql(&format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await.expect(200);
+    }
+
+    // The fourth power of this wraps to exactly zero.
+    load(&client, 7, 65_536).await;
+    for (name, _) in &views {
+        let expected = if *name == "numbered" { "repeated rows" } else { "out of range" };
+        let message = suspension(&client, name).await;
+        assert!(message.contains(expected), "{message}");
+    }
+    let refusal = client.sql(&views[0].1).await;
+    assert!(refusal.status >= 400 && refusal.text.contains("out of range"), "{}", refusal.text);
+
+    child.kill().await.unwrap();
+    let (_child, client) = serve().await;
+    load(&client, 8, 1).await;
+    assert_eq!(client.rows("TABLE bystander").await, json!([[65_537]]));
+    assert_eq!(gauged(&client, "view_suspended").await, views.map(|(name, _)| name));
+
+    client.csv("t?op=delete", &format!("hub,n\n{}", "7,2000000000\n".repeat(65_534))).await.expect(200);
+    client.sql("ALTER MATERIALIZED VIEW counted RESUME").await.expect(200);
+    assert_eq!(client.rows("TABLE counted").await, json!([[17]]));
+}
+
+#[tokio::test]
+async fn counts_that_are_each_in_range_cannot_add_up_to_one_that_is_not() {
+    let engine = Engine::with(&format!("{TABLE} CREATE MATERIALIZED VIEW ones AS SELECT 1 FROM {QUADRUPLES}")).await;
+    // Each batch adds 6.25e18 copies, and 9.2e18 is the most that there can be.
+    load(&engine, 7, 50_000).await;
+    assert_eq!(engine.rows(&format!("SELECT count(*) FROM {QUADRUPLES}")).await, json!([[50_000_i64.pow(4)]]));
+    load(&engine, 8, 50_000).await;
+    assert!(suspension(&engine, "ones").await.contains("out of range"));
+    assert_eq!(engine.rows("TABLE bystander").await, json!([[100_000]]));
+}
+
+#[tokio::test]
+async fn a_row_with_trillions_of_copies_is_streamed_to_a_reader_and_refused_to_a_writer() {
+    let engine = Engine::with(&format!("{TABLE} CREATE MATERIALIZED VIEW many AS SELECT hub FROM {TRIPLES}")).await;
+    load(&engine, 7, 50_000).await;
+    let mut answer = engine.request(Method::GET, "/v1/views/many").send().await.unwrap();
+    let mut read_bytes = 0;
+    while read_bytes < 1 << 20 {
+        read_bytes += answer.chunk().await.unwrap().unwrap().len();
+    }
+    drop(answer);
+    assert_eq!(engine.rows("SELECT hub FROM many LIMIT 2").await, json!([[7], [7]]));
+    assert!(engine.sql("INSERT INTO t SELECT hub, 1 FROM many").await.text.contains("too_large"));
+    assert!(engine.sql("SELECT string_agg(hub::text, '') FROM many").await.status >= 400);
+}
+
+#[tokio::test]
+async fn resuming_a_view_brings_back_those_that_read_it_unless_they_read_another_that_is_suspended() {
+    let engine = Engine::with(&format!(
+        "{TABLE} CREATE MATERIALIZED VIEW loads AS SELECT hub, count(*) FROM t GROUP BY hub;
+         CREATE VIEW plain AS SELECT count FROM loads;
+         CREATE MATERIALIZED VIEW most AS SELECT max(count) FROM plain;
+         CREATE MATERIALIZED VIEW share AS SELECT max * 100 / count FROM most, bystander"
+    ))
+    .await;
+    load(&engine, 7, 1).await;
+    engine.sql("ALTER MATERIALIZED VIEW loads SUSPEND; ALTER MATERIALIZED VIEW bystander SUSPEND").await.expect(200);
+    load(&engine, 8, 3).await;
+    let error = engine.get("/v1/views/loads").await.fails(409, "view_suspended");
+    assert!(error["hint"].as_str().unwrap().contains(r#"ALTER MATERIALIZED VIEW "loads" RESUME"#), "{error}");
+    engine.sql("ALTER MATERIALIZED VIEW most RESUME").await.fails(409, "view_suspended");
+    engine.sql("ALTER MATERIALIZED VIEW plain RESUME").await.fails(400, "wrong_object_type");
+
+    for _ in 0..2 {
+        engine.sql("ALTER MATERIALIZED VIEW loads RESUME").await.expect(200);
+        assert_eq!(engine.rows("TABLE most").await, json!([[3]]));
+        assert_eq!(engine.rows("SELECT min(count) FROM plain").await, json!([[1]]));
+    }
+    assert_eq!(gauged(&engine, "view_suspended").await, ["bystander", "share"]);
+
+    engine.sql("ALTER MATERIALIZED VIEW bystander RESUME").await.expect(200);
+    load(&engine, 9, 2).await;
+    assert_eq!(engine.rows("TABLE share").await, json!([[50]]));
+    assert!(gauged(&engine, "view_suspended").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_view_is_gauged_as_broken_for_as_long_as_a_row_breaks_it() {
+    let engine = Engine::with(&format!("{TABLE} CREATE MATERIALIZED VIEW shares AS SELECT 12 / hub FROM t")).await;
+    load(&engine, 0, 1).await;
+    engine.get("/v1/views/shares").await.fails(409, "division_by_zero");
+    assert_eq!(gauged(&engine, "view_broken").await, ["shares"]);
+
+    engine.sql("DELETE FROM t").await.expect(200);
+    engine.get("/v1/views/shares").await.expect(200);
+    assert!(gauged(&engine, "view_broken").await.is_empty());
+}

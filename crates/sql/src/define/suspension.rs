@@ -1,0 +1,36 @@
+//! `ALTER MATERIALIZED VIEW ... SUSPEND` and `RESUME`. Neither changes a view that is as it asks already, so both are safe
+//! to send again.
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::{Catalog, Edit, Item, View};
+use sqlparser::ast;
+
+use crate::{Statement, names};
+
+const TAG: &str = "ALTER MATERIALIZED VIEW";
+
+/// Stops maintaining the view, and every view that reads it.
+pub(crate) fn suspend_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<Statement> {
+    let view = materialized_view(catalog, name)?;
+    let edit = Edit::Suspend { view: view.id, reason: "an administrator suspended it".into() };
+    let is_running = catalog.suspension(view.id).is_none();
+    Ok(Statement::Define { tag: TAG, edits: Vec::from_iter(is_running.then_some(edit)) })
+}
+
+/// Has the view, and every view that reads it, computed again.
+pub(crate) fn resume_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<Statement> {
+    let view = materialized_view(catalog, name)?;
+    if let Some(reason) = catalog.inherited_suspension(view) {
+        return Err(Error::new(Code::ViewSuspended, format!("cannot resume \"{}\": {reason}", view.name))
+            .with_hint("Resume the view that it reads, and this one will resume with it."));
+    }
+    let is_suspended = catalog.suspension(view.id).is_some();
+    Ok(Statement::Define { tag: TAG, edits: Vec::from_iter(is_suspended.then_some(Edit::Resume(view.id))) })
+}
+
+fn materialized_view<'a>(catalog: &'a Catalog, name: &ast::ObjectName) -> Result<&'a View> {
+    match names::look_up(catalog, &names::relation(name)?)? {
+        Item::View(view) if view.materialized => Ok(view),
+        other => Err(names::wrong_kind(other, "materialized view")),
+    }
+}
