@@ -566,6 +566,7 @@ components:
           items:
             type: object
             properties:
+              token: { type: [string, "null"] }
               producer: { type: [string, "null"] }
               table: { type: string }
               code: { type: string }

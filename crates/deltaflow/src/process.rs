@@ -98,6 +98,8 @@ pub fn use_huge_pages(is_wanted: bool) {
 
 fn start_logging(default: &str) {
     let filter = EnvFilter::try_from_env("DELTAFLOW_LOG").unwrap_or_else(|_| EnvFilter::new(default));
+    // The parser logs the text that it reads, which holds the values of inserted rows.
+    let filter = filter.add_directive("sqlparser=off".parse().expect("the directive is well formed"));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     if std::env::var("DELTAFLOW_LOG_FORMAT").is_ok_and(|format| format == "json") {
         logger.json().init();

@@ -20,8 +20,11 @@ pub fn arrow(body: &[u8], table: &Table, op: Op) {
 
 fn decode(format: Format, body: &[u8], table: &Table, op: Op) {
     if let Ok(decoded) = format.decode(Bytes::copy_from_slice(body), table, op) {
-        let mut json = Vec::new();
-        RowWriter { fields: &table.fields, bigints: Bigints::Number }.changes(&decoded.rows, &mut json);
-        serde_json::from_slice::<serde::de::IgnoredAny>(&json).expect("we write valid JSON");
+        // A subscriber is sent a piece at a time, so the JSON of all the rows is never held at once.
+        for row in 0..decoded.rows.len() {
+            let mut json = Vec::new();
+            RowWriter { fields: &table.fields, bigints: Bigints::Number }.row(&decoded.rows, row, &mut json);
+            serde_json::from_slice::<serde::de::IgnoredAny>(&json).expect("we write valid JSON");
+        }
     }
 }

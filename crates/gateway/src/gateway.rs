@@ -12,6 +12,7 @@ use deltaflow_model::{Code, Error, Result};
 
 use crate::access::Gatekeeper;
 use crate::budget::Budget;
+use crate::follow::Snapshots;
 use crate::intake::Intake;
 use crate::{Listener, http, kafka, postgres};
 
@@ -30,6 +31,7 @@ pub struct Parts {
     pub(crate) cells: Cells,
     pub(crate) gatekeeper: Gatekeeper,
     pub(crate) budget: Budget,
+    pub(crate) snapshots: Snapshots,
     pub(crate) counters: Counters,
     pub(crate) intake: Intake,
     /// Held by the one `VERIFY` that may run at a time.
@@ -65,6 +67,7 @@ impl Gateway {
             cells,
             gatekeeper: Gatekeeper::new(token),
             budget: Budget::new(IN_FLIGHT_BYTES),
+            snapshots: Snapshots::default(),
             counters: Counters::default(),
             intake: Intake::default(),
             verifying: tokio::sync::Mutex::default(),

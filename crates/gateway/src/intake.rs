@@ -36,9 +36,10 @@ struct Arrivals {
     sampled_at: Option<Instant>,
 }
 
-/// All those of one producer and table that have one code.
+/// All those of one token, producer and table that have one code.
 #[derive(Serialize)]
 struct Refusals {
+    token: Option<String>,
     producer: Option<String>,
     table: String,
     code: &'static str,
@@ -62,11 +63,24 @@ impl Intake {
     }
 
     /// Notes that some or all of a batch was refused.
-    pub(crate) fn refused(&self, producer: Option<&str>, table: &str, error: &Error, time: CommitTime) {
+    pub(crate) fn refused(
+        &self,
+        token: Option<&str>,
+        producer: Option<&str>,
+        table: &str,
+        error: &Error,
+        time: CommitTime,
+    ) {
         let (mut refusals, code) = (self.refusals.lock(), error.code.name());
-        let is_alike = |old: &Refusals| (old.code, old.producer.as_deref(), &*old.table) == (code, producer, table);
+        let is_alike = |old: &Refusals| {
+            old.code == code
+                && old.token.as_deref() == token
+                && old.producer.as_deref() == producer
+                && old.table == table
+        };
         let earlier = refusals.iter().rposition(is_alike).and_then(|at| refusals.remove(at));
         refusals.push_back(Refusals {
+            token: token.map(String::from),
             producer: producer.map(String::from),
             table: shortened(table),
             code,

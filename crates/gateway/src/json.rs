@@ -23,15 +23,18 @@ pub(crate) struct RowWriter<'a> {
 }
 
 impl RowWriter<'_> {
-    /// Writes `[[diff, row], ...]`.
-    pub(crate) fn changes(self, chunk: &Chunk, out: &mut Vec<u8>) {
-        array(0..chunk.len(), out, |row, out| {
+    /// Writes `[diff, row], ...`, which are elements of an array. `is_first` says that it has no others yet.
+    pub(crate) fn changes(self, chunk: &Chunk, is_first: bool, out: &mut Vec<u8>) {
+        for (row, &diff) in chunk.diffs().iter().enumerate() {
+            if row > 0 || !is_first {
+                out.push(b',');
+            }
             out.push(b'[');
-            integer(chunk.diffs()[row], out);
+            integer(diff, out);
             out.push(b',');
             self.row(chunk, row, out);
             out.push(b']');
-        });
+        }
     }
 
     pub(crate) fn row(self, chunk: &Chunk, row: usize, out: &mut Vec<u8>) {

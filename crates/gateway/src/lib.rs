@@ -28,6 +28,7 @@ mod offload;
 mod postgres;
 mod read;
 mod session;
+mod strangers;
 mod tls;
 mod verify;
 

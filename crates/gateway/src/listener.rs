@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::Tls;
+use crate::strangers::{Stranger, Strangers};
 
 /// After an outage every producer reconnects at once, and one that overflows this queue waits a second to try again.
 const BACKLOG: u32 = 8192;
@@ -27,6 +28,10 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// Of the files that the process may have open, clients are denied this many, or a quarter if that is less.
 const RESERVED_FILES: usize = 1024;
+
+/// How many of a listener's clients may be connected without having shown a token. Each can make us hold its headers
+/// and the buffers of TLS, which is a little over 100 kB.
+const MOST_STRANGERS: usize = 1024;
 
 /// How many clients may be connected at once, to all listeners together.
 static SEATS: LazyLock<usize> = LazyLock::new(|| {
@@ -54,20 +59,23 @@ impl Listener {
         self.socket.local_addr()
     }
 
-    /// Gives each connection a task of its own.
-    pub(crate) async fn serve<F>(self, converse: impl Fn(TcpStream) -> F) -> Infallible
+    /// Gives each connection a task of its own. `converse` drops the [`Stranger`] once it knows who the client is.
+    pub(crate) async fn serve<F>(self, converse: impl Fn(TcpStream, Stranger) -> F) -> Infallible
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let mut connections = JoinSet::new();
+        let strangers = Strangers::new(MOST_STRANGERS.min(*SEATS / 4));
         loop {
             let accept = async { (FREE_SEATS.acquire().await, self.socket.accept().await) };
             tokio::select! {
                 Some(_) = connections.join_next() => {}
                 (seat, accepted) = accept => match accepted {
-                    Ok((stream, _)) => {
+                    Ok((stream, peer)) => {
                         tune(&stream).unwrap_or_else(|error| tracing::debug!(%error, "cannot tune a connection"));
-                        connections.spawn(converse(stream).map(move |()| drop(seat)));
+                        let (stranger, evicted) = strangers.admit(peer.ip()).await;
+                        let conversation = converse(stream, stranger);
+                        connections.spawn(evicted.run_until_cancelled_owned(conversation).map(move |_| drop(seat)));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Column, Field, Layout, ValueRef};
+use crate::{Chunk, Code, Column, Error, Field, Layout, ValueRef};
 
 /// Names a table for good: one that is dropped and made again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Table {
     pub partition_by: Vec<usize>,
     /// A hint: the table is small, so every worker may hold all of it.
     pub replicated: bool,
+    /// A row whose values of variable length come to more than this is refused.
+    pub max_row_bytes: usize,
 }
 
 /// What a batch does to a table.
@@ -49,6 +51,11 @@ pub enum Op {
 }
 
 impl Table {
+    /// The usual `max_row_bytes`. Every view may keep copies of a row, and rows of 60 MiB took 700 MB each under 600 views.
+    pub const DEFAULT_MAX_ROW_BYTES: usize = 1 << 20;
+    /// The highest `max_row_bytes` that a table may have, which is also the most that one SQL message can carry.
+    pub const HIGHEST_MAX_ROW_BYTES: usize = 16 << 20;
+
     /// With no key, and no options.
     pub fn new(id: TableId, name: impl Into<String>, fields: Vec<Field>) -> Self {
         let (key, append_only, event_time, lateness, earliness, retention, partition_by, replicated) =
@@ -66,7 +73,17 @@ impl Table {
             retention,
             partition_by,
             replicated,
+            max_row_bytes: Self::DEFAULT_MAX_ROW_BYTES,
         }
+    }
+
+    /// The error for a row that is larger than `max_row_bytes`.
+    pub fn row_too_large(&self) -> Error {
+        let message =
+            format!("the row is larger than {} bytes, the max_row_size of \"{}\"", self.max_row_bytes, self.name);
+        let highest = Self::HIGHEST_MAX_ROW_BYTES >> 20;
+        Error::new(Code::TooLarge, message)
+            .with_hint(format!("Shorten its values, or create the table with a max_row_size of up to '{highest} MB'."))
     }
 
     pub fn layouts(&self) -> Vec<Layout> {

@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use crate::numeric::{self, Numeric};
 use crate::{errors, eval};
 
-const MAX_DEPTH: usize = 100;
+pub(crate) const MAX_DEPTH: usize = 100;
 
 /// One level of a value, with the text of each of its parts.
 pub(crate) enum Json<'a> {

@@ -8,6 +8,7 @@ mod aggregate;
 pub mod array;
 pub mod binary;
 mod calendar;
+mod cost;
 mod display;
 mod errors;
 mod eval;
@@ -30,6 +31,7 @@ mod zones;
 
 pub use aggregate::{sum_numeric_ranges, sum_numerics};
 pub use calendar::Unit;
+pub use cost::Cost;
 pub use expr::Expr;
 pub use function::{
     ArrayFunction, Comparison, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction,

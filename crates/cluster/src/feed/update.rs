@@ -101,7 +101,7 @@ impl Update {
     }
 
     /// Roughly its size on the wire.
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.packed.len() + 4 * size_of::<u64>()
     }
 }

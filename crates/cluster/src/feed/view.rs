@@ -96,6 +96,12 @@ impl ViewFeed {
         content.map_err(|reason| self.fail(&reason))
     }
 
+    /// The changes later than `after` and no later than `through`, which must be complete. Fails with
+    /// [`Code::HistoryGone`] if `after` is too long ago.
+    pub fn updates_between(&self, after: CommitTime, through: CommitTime) -> Result<Vec<Arc<Update>>> {
+        self.with_history(after, |history| history.between(after, through).cloned().collect())
+    }
+
     /// Why the view will declare nothing further, if that is so.
     pub fn ending(&self) -> Option<Error> {
         match &*self.state.lock() {

@@ -154,11 +154,13 @@ impl Lines {
     }
 
     pub(crate) async fn next_text(&mut self) -> Option<String> {
+        let mut searched = 0;
         loop {
-            if let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
-                let line: Vec<u8> = self.unread.drain(..=end).collect();
+            if let Some(end) = self.unread[searched..].iter().position(|&byte| byte == b'\n') {
+                let line: Vec<u8> = self.unread.drain(..=searched + end).collect();
                 return Some(String::from_utf8(line).unwrap().trim_end().into());
             }
+            searched = self.unread.len();
             self.unread.extend(self.response.chunk().await.unwrap()?);
         }
     }

@@ -104,7 +104,10 @@ async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
     let (budget_bytes, mut held_bytes, mut stalled) = (512 << 20, 0, Vec::new());
     let mut stall = async |bytes: usize| {
         let mut stream = tokio::net::TcpStream::connect(engine.server.http).await.unwrap();
-        let head = format!("POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Length: {}\r\n\r\n", bytes + 1);
+        let head = format!(
+            "POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n",
+            bytes + 1
+        );
         stream.write_all(&[head.as_bytes(), &vec![b'\n'; bytes]].concat()).await.unwrap();
         stalled.push(stream);
         held_bytes += bytes;

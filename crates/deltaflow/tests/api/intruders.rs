@@ -23,7 +23,7 @@ use tokio_postgres::error::SqlState;
 use crate::client::Client;
 use crate::roles::{Depot, scan};
 
-async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Client {
+pub(crate) async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Client {
     let (token, port) = (depot.issue(name, role).await, depot.engine.server.pg.port());
     let address = format!("host=127.0.0.1 port={port} user={name} password={token}");
     let (client, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
@@ -31,7 +31,7 @@ async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Clien
     client
 }
 
-fn is_too_large(refusal: Option<tokio_postgres::Error>) -> bool {
+pub(crate) fn is_too_large(refusal: Option<tokio_postgres::Error>) -> bool {
     refusal.is_some_and(|refusal| refusal.code() == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED))
 }
 

@@ -6,6 +6,8 @@ mod crowd;
 mod documents;
 mod ingest;
 mod intruders;
+mod limits;
+mod openings;
 mod postgres;
 mod restart;
 mod roles;

@@ -151,7 +151,8 @@ async fn events_resume_from_the_id_of_the_last_complete() {
 
 #[tokio::test]
 async fn a_subscriber_that_does_not_read_holds_up_nobody() {
-    let engine = Engine::with("CREATE TABLE t (s text); CREATE MATERIALIZED VIEW v AS SELECT * FROM t").await;
+    let schema = "CREATE TABLE t (s text) WITH (max_row_size = '2 MB'); CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
+    let engine = Engine::with(schema).await;
     let (_stuck, mut keen) = (engine.subscribe("views=v").await, engine.subscribe("views=v").await);
     keen.changes_through(0).await;
     // Far more than the sockets between them can hold.

@@ -10,7 +10,7 @@ use deltaflow_model::{Code, Error, Result};
 use deltaflow_plan::{Access, Limits, Token};
 use deltaflow_scalar::meter;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Caller;
 use crate::Gateway;
@@ -20,6 +20,9 @@ use crate::offload::{offload, offload_aside};
 /// How many of one token's statements may be parsed or bound at once.
 const PERMITS: usize = 2;
 
+/// How many of one token's inputs may be decoded at once. It is a quarter of what the gateway decodes at once.
+const DECODING_PERMITS: usize = 2;
+
 /// By the token's digest, so that the new holder of a name never waits for the old one to leave.
 #[derive(Default)]
 pub(super) struct Accounts(Mutex<HashMap<[u8; 32], Arc<Account>>>);
@@ -28,6 +31,8 @@ struct Account {
     name: Arc<str>,
     connections: Arc<AtomicUsize>,
     input_bytes: Arc<AtomicUsize>,
+    decoding_permits: Arc<Semaphore>,
+    snapshot_bytes: Arc<AtomicUsize>,
     sql_bytes: Arc<AtomicUsize>,
     permits: Arc<Semaphore>,
 }
@@ -61,6 +66,18 @@ impl Gateway {
         self.budget.empty_allowance(caller.limited().map(portion))
     }
 
+    /// Waits until the caller's token may decode one more input. The turn ends when the permit is dropped.
+    pub(crate) async fn turn_to_decode(&self, caller: &Caller) -> Option<OwnedSemaphorePermit> {
+        let permits = self.gatekeeper.accounts.of(caller.limited()?).decoding_permits.clone();
+        Some(permits.acquire_owned().await.expect("the semaphore is never closed"))
+    }
+
+    /// An empty allowance of the room for rows that are being sent to subscribers.
+    pub(crate) fn snapshot_allowance(&self, caller: &Caller) -> Allowance {
+        let portion = |token| Portion::empty(&self.gatekeeper.accounts.of(token).snapshot_bytes);
+        self.snapshots.budget.empty_allowance(caller.limited().map(portion))
+    }
+
     /// The right to keep a statement, or its parameters or its answer, of this size.
     pub(crate) fn keep(&self, caller: &Caller, bytes: usize) -> Result<Option<Portion>> {
         let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else { return Ok(None) };
@@ -92,7 +109,16 @@ impl Accounts {
         let open = || {
             let (connections, input_bytes, sql_bytes) = Default::default();
             let (name, permits) = (token.name.clone(), Arc::new(Semaphore::new(PERMITS)));
-            Arc::new(Account { name, connections, input_bytes, sql_bytes, permits })
+            let decoding_permits = Arc::new(Semaphore::new(DECODING_PERMITS));
+            Arc::new(Account {
+                name,
+                connections,
+                input_bytes,
+                decoding_permits,
+                snapshot_bytes: Arc::default(),
+                sql_bytes,
+                permits,
+            })
         };
         self.0.lock().entry(token.verifier.digest).or_insert_with(open).clone()
     }

@@ -1,26 +1,26 @@
 //! Reads CSV with a header. As in PostgreSQL's `COPY`, an empty field is null, and `""` is the empty string.
 
 use csv_core::ReadFieldResult;
-use deltaflow_model::{Code, Error, Result, Type, ValueRef};
-use deltaflow_scalar::text;
+use deltaflow_model::{Code, Error, Result};
 
 use super::Sheet;
 
 pub(super) fn read(body: &[u8], sheet: &mut Sheet<'_>) -> Result<()> {
     let mut fields = Fields { reader: csv_core::Reader::new(), input: body, output: vec![0; body.len() + 1] };
     let columns = read_header(&mut fields, sheet)?;
-    let (mut position, mut scratch) = (0, Vec::new());
+    let mut position = 0;
     while let Some(field) = fields.next() {
         if position == 0 {
             sheet.open_rows(1)?;
         }
         if let Some(&Some(column)) = columns.get(position) {
-            sheet.push(column, field.value(sheet.ty(column), &mut scratch))?;
+            sheet.push_text(column, field.text())?;
         }
         position += 1;
         if field.ends_record {
             if position != columns.len() {
-                sheet.spoil_row(format_args!("the header has {} fields, but this row has {position}", columns.len()));
+                sheet
+                    .spoil_row(format_args!("the header has {} fields, but this row has {position}", columns.len()))?;
             }
             position = 0;
         }
@@ -73,18 +73,16 @@ impl Fields<'_> {
 }
 
 impl<'a> Field<'a> {
-    fn value<'b>(&self, ty: Type, scratch: &'b mut Vec<u8>) -> Result<ValueRef<'b>>
-    where
-        'a: 'b,
-    {
+    /// There is no text for a null.
+    fn text(&self) -> Result<Option<&'a str>> {
         let invalid = |message| Error::new(Code::InvalidText, message);
         let quoted = self.raw.iter().find(|byte| !matches!(byte, b'\r' | b'\n')) == Some(&b'"');
         if quoted && self.raw.iter().filter(|&&byte| byte == b'"').count() % 2 == 1 {
             return Err(invalid("a quote is never closed"));
         }
         if self.content.is_empty() && !quoted {
-            return Ok(ValueRef::Null);
+            return Ok(None);
         }
-        text::parse(str::from_utf8(self.content).map_err(|_| invalid("not valid UTF-8"))?, ty, scratch)
+        str::from_utf8(self.content).map(Some).map_err(|_| invalid("not valid UTF-8"))
     }
 }

@@ -1,6 +1,6 @@
 //! Turns the body of a batch into rows of its table.
 //!
-//! Invariant: no body makes this panic, or hold much more memory than [`MOST_BYTES`]. A fault in one row is reported
+//! Invariant: no body makes this panic, or costs more than its [`Quota`]. A fault in one row is reported
 //! against that row, and only a fault in the body as a whole is an error. See `journal/gateway-input-cost.md`.
 
 mod arrow;
@@ -8,18 +8,24 @@ mod csv;
 mod ndjson;
 mod notation;
 mod objects;
+mod quota;
 mod sheet;
+mod turns;
 
 use bytes::Bytes;
-use deltaflow_model::{Chunk, Code, Error, Op, Result, Table};
+use deltaflow_model::{Chunk, Code, Error, Op, Result, Table, ValueRef};
 
 pub(crate) use self::notation::{Notation, Notations};
 pub(crate) use self::objects::Objects;
+pub(crate) use self::quota::Quota;
 use self::sheet::Sheet;
 
 pub(crate) const MOST_ROWS: usize = 100_000;
 /// For a body as it is sent, and again for what its compression and its dictionaries stand for.
 pub(crate) const MOST_BYTES: usize = 64 << 20;
+
+/// Text of this size usually takes well under a millisecond to decode.
+pub(crate) const QUICK_TEXT_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -37,22 +43,38 @@ pub struct Decoded {
 }
 
 impl Format {
+    /// Decodes a batch within the quota for its size.
     pub fn decode(self, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
-        let mut sheet = Sheet::new(table, op);
+        self.decode_within(Quota::for_input(body.len()), body, table, op)
+    }
+
+    /// Fails with [`Code::TooLarge`] if the batch would take more than `quota`.
+    pub(crate) fn decode_within(self, quota: Quota, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
+        let mut sheet = Sheet::new(table, op, quota);
         match self {
             Self::Ndjson => ndjson::read(&body, &mut sheet)?,
             Self::Csv => csv::read(&body, &mut sheet)?,
             Self::Arrow => arrow::read(body, &mut sheet)?,
         }
+        sheet.pay_for_missing_values()?;
         Ok(sheet.finish())
     }
 
-    /// The largest body that takes well under a millisecond, and so isn't worth handing to another thread.
+    /// The largest body that usually takes well under a millisecond, and so is first tried within [`Quota::QUICK`].
     pub(crate) fn quick_bytes(self) -> usize {
         match self {
-            Self::Ndjson | Self::Csv => 32 << 10,
+            Self::Ndjson | Self::Csv => QUICK_TEXT_BYTES,
             Self::Arrow => 256 << 10,
         }
+    }
+}
+
+/// What a value adds to the size of its row, as a table's `max_row_bytes` counts it.
+#[inline]
+pub(crate) fn variable_bytes(value: ValueRef<'_>) -> usize {
+    match value {
+        ValueRef::Bytes(bytes) => bytes.len(),
+        ValueRef::Word(_) | ValueRef::Null => 0,
     }
 }
 

@@ -3,27 +3,40 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use deltaflow_model::{Code, Error, Result, Type, ValueRef};
-use deltaflow_scalar::text;
+use deltaflow_model::{Code, Error, Result, Type};
 use serde::de::{Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::Sheet;
 
+/// An object is not read beyond this many members, each of which takes 40 bytes. It is several times the number of
+/// columns that a table may have, since a Kafka record may have members that fill no column.
+const MOST_MEMBERS: usize = 10_000;
+
 pub(super) fn read(body: &[u8], sheet: &mut Sheet<'_>) -> Result<()> {
-    let (mut object, mut order, mut scratch) = (Object::default(), Order::default(), Scratch::default());
+    let mut object = Object::default();
+    let mut order = Order::default();
+    let mut unescaped = String::new();
     for line in lines(body).filter(|line| !line.trim_ascii().is_empty()) {
         sheet.open_rows(1)?;
         if let Err(fault) = object.read(line) {
-            sheet.spoil_row(format_args!("not a JSON object: {fault}"));
-        } else if let Err(fault) = order.follow(&object, sheet) {
-            sheet.spoil_row(fault);
-        } else {
-            for (&column, json) in order.columns.iter().zip(&object.values) {
-                if let Some(column) = column {
-                    sheet.push(column, value(json.get(), sheet.ty(column), &mut scratch))?;
+            sheet.spoil_row(format_args!("not a JSON object: {fault}"))?;
+            continue;
+        }
+        if order.names != object.names {
+            sheet.pay_for_names(object.names.len())?;
+            match sheet.match_names(&object.names) {
+                Ok(columns) => order = Order { names: object.names.clone(), columns },
+                Err(fault) => {
+                    sheet.spoil_row(fault)?;
+                    continue;
                 }
+            }
+        }
+        for (&column, json) in order.columns.iter().zip(&object.values) {
+            if let Some(column) = column {
+                sheet.push_text(column, text(json.get(), sheet.ty(column), &mut unescaped))?;
             }
         }
     }
@@ -35,30 +48,26 @@ fn lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     ends.scan(0, |start, end| Some(&body[std::mem::replace(start, end + 1)..end]))
 }
 
+/// The text to parse for a JSON value, or none for a null.
+///
 /// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits,
 /// so that none is rounded on the way.
-pub(super) fn value<'a>(json: &'a str, ty: Type, scratch: &'a mut Scratch) -> Result<ValueRef<'a>> {
+pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Result<Option<&'a str>> {
     let is_number = matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_));
     let text = match json.as_bytes() {
-        b"null" => return Ok(ValueRef::Null),
+        b"null" => return Ok(None),
         _ if ty == Type::Jsonb => json,
         b"true" | b"false" if ty == Type::Bool => json,
         [b'-' | b'0'..=b'9', ..] if is_number => json,
         [b'"', inner @ .., b'"'] if !inner.contains(&b'\\') => &json[1..json.len() - 1],
         [b'"', ..] => {
-            let unescaped = serde_json::from_str(json);
-            scratch.unescaped = unescaped.map_err(|fault| Error::new(Code::InvalidText, fault.to_string()))?;
-            &scratch.unescaped
+            *unescaped =
+                serde_json::from_str(json).map_err(|fault| Error::new(Code::InvalidText, fault.to_string()))?;
+            unescaped
         }
         _ => return Err(Error::new(Code::TypeMismatch, format!("expected {ty}, but found {json}"))),
     };
-    text::parse(text, ty, &mut scratch.encoded)
-}
-
-#[derive(Default)]
-pub(super) struct Scratch {
-    unescaped: String,
-    encoded: Vec<u8>,
+    Ok(Some(text))
 }
 
 /// The column that each name fills. Most lines have the same names as the one before.
@@ -66,15 +75,6 @@ pub(super) struct Scratch {
 struct Order<'a> {
     names: Vec<Cow<'a, str>>,
     columns: Vec<Option<usize>>,
-}
-
-impl<'a> Order<'a> {
-    fn follow(&mut self, object: &Object<'a>, sheet: &Sheet<'_>) -> Result<()> {
-        if self.names != object.names {
-            *self = Self { columns: sheet.match_names(&object.names)?, names: object.names.clone() };
-        }
-        Ok(())
-    }
 }
 
 /// Members in their order, repeats included, with their values not yet interpreted.
@@ -107,6 +107,9 @@ impl<'de> Visitor<'de> for &mut Object<'de> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
         while let Some((Text(name), value)) = members.next_entry()? {
+            if self.names.len() == MOST_MEMBERS {
+                return Err(A::Error::custom(format_args!("it has more than {MOST_MEMBERS} members")));
+            }
             self.names.push(name);
             self.values.push(value);
         }

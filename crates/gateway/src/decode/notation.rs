@@ -6,8 +6,10 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use dashu_int::IBig;
 use deltaflow_model::{Code, Error, Result, Type, ValueRef};
-use deltaflow_scalar::{check_range, text};
+use deltaflow_scalar::check_range;
 use serde::Deserialize;
+
+use super::Sheet;
 
 /// More than the thousand digits that a `numeric` may be declared with.
 const LONGEST_DECIMAL_BYTES: usize = 1024;
@@ -58,23 +60,20 @@ impl Notations {
 }
 
 impl Notation {
-    pub(super) fn read<'a>(self, json: &str, ty: Type, encoded: &'a mut Vec<u8>) -> Result<ValueRef<'a>> {
+    /// Fills the column's next cell with the value that `json` stands for in this notation.
+    pub(super) fn push(self, json: &str, column: usize, sheet: &mut Sheet<'_>) -> Result<()> {
+        let ty = sheet.ty(column);
         let invalid = || Error::new(Code::InvalidText, format!("cannot read {json} as {ty}"));
+        let mut push_word =
+            |count: Option<i64>| sheet.push(column, count.ok_or_else(invalid).and_then(|it| word(it, ty)));
         let text = match self {
-            Self::Epoch(per_second) => return word(microseconds(json, per_second).ok_or_else(invalid)?, ty),
-            Self::Days => return word(json.parse().map_err(|_| invalid())?, ty),
-            Self::Microseconds => format!("{json} microseconds"),
-            Self::Base64Decimal(scale) => decimal(json, scale).ok_or_else(invalid)?,
-            Self::QuotedJson => serde_json::from_str(json).map_err(|_| invalid())?,
+            Self::Epoch(per_second) => return push_word(microseconds(json, per_second)),
+            Self::Days => return push_word(json.parse().ok()),
+            Self::Microseconds => Some(format!("{json} microseconds")),
+            Self::Base64Decimal(scale) => decimal(json, scale),
+            Self::QuotedJson => serde_json::from_str(json).ok(),
         };
-        Ok(match text::parse(&text, ty, &mut Vec::new())? {
-            ValueRef::Null => ValueRef::Null,
-            ValueRef::Word(word) => ValueRef::Word(word),
-            ValueRef::Bytes(bytes) => {
-                bytes.clone_into(encoded);
-                ValueRef::Bytes(encoded)
-            }
-        })
+        sheet.push_text(column, text.as_deref().map(Some).ok_or_else(invalid))
     }
 }
 

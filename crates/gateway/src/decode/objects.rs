@@ -5,11 +5,10 @@
 use std::borrow::Cow;
 
 use deltaflow_model::{Code, Error, Op, Result, Table};
-use deltaflow_scalar::text;
 
-use super::ndjson::{Object, Scratch, value};
+use super::ndjson::{Object, text};
 use super::notation::Notations;
-use super::{Decoded, Sheet};
+use super::{Decoded, MOST_BYTES, Quota, Sheet};
 
 /// What Debezium sends for a large value that an update left alone, unless the table's replica identity is full.
 const UNAVAILABLE: &str = "\"__debezium_unavailable_value\"";
@@ -22,40 +21,59 @@ pub(crate) struct Objects<'a> {
     /// The members of the last object, and the column that each fills.
     names: Vec<Cow<'a, str>>,
     columns: Vec<Option<usize>>,
-    scratch: Scratch,
-    encoded: Vec<u8>,
+    unescaped: String,
 }
 
 impl<'a> Objects<'a> {
     pub(crate) fn new(table: &'a Table, op: Op) -> Self {
-        let (object, names, columns, scratch, encoded) = Default::default();
-        Self { table, op, sheet: Sheet::new(table, op), object, names, columns, scratch, encoded }
+        let sheet = Sheet::new(table, op, Quota::for_input(MOST_BYTES));
+        Self {
+            table,
+            op,
+            sheet,
+            object: Object::default(),
+            names: Vec::new(),
+            columns: Vec::new(),
+            unescaped: String::new(),
+        }
     }
 
-    /// Adds a row, which may be a malformed one. Fails only if the rows have become too large.
+    /// Adds a row, which may be a malformed one. An object that would take too long to decode is malformed too.
+    /// Fails only if the rows have become too large.
     pub(crate) fn push(&mut self, json: &'a [u8], notations: &Notations) -> Result<()> {
+        self.sheet.quota.begin_record(json.len());
         self.sheet.open_rows(1)?;
+        match self.fill_row(json, notations) {
+            Err(fault) if self.sheet.quota.is_out_of_time() => {
+                self.sheet.quota.begin_record(0);
+                self.sheet.spoil_row(fault)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn fill_row(&mut self, json: &'a [u8], notations: &Notations) -> Result<()> {
         match (self.object.read(json), &self.table.key[..], str::from_utf8(json)) {
             (Ok(()), ..) => {}
             // A record's key is often just its one column, in quotes or not.
             (Err(_), &[column], Ok(key)) if self.op == Op::Delete && !key.starts_with('{') => {
-                let key = serde_json::from_str(key).unwrap_or_else(|_| key.to_owned());
-                return self.sheet.push(column, text::parse(&key, self.sheet.ty(column), &mut self.encoded));
+                let key: String = serde_json::from_str(key).unwrap_or_else(|_| key.to_owned());
+                return self.sheet.push_text(column, Ok(Some(&key)));
             }
-            (Err(fault), ..) => return self.spoil(format_args!("not a JSON object: {fault}")),
+            (Err(fault), ..) => return self.sheet.spoil_row(format_args!("not a JSON object: {fault}")),
         }
         if (self.columns.is_empty() || self.names != self.object.names)
             && let Err(fault) = self.match_names()
         {
-            return self.spoil(fault);
+            return self.sheet.spoil_row(fault);
         }
         for ((column, name), json) in self.columns.iter().zip(&self.names).zip(&self.object.values) {
             let Some(column) = *column else { continue };
             let (json, ty) = (json.get(), self.sheet.ty(column));
             match notations.of(name, json, ty) {
                 _ if json == UNAVAILABLE => self.sheet.push(column, Err(unavailable()))?,
-                Some(notation) => self.sheet.push(column, notation.read(json, ty, &mut self.encoded))?,
-                None => self.sheet.push(column, value(json, ty, &mut self.scratch))?,
+                Some(notation) => notation.push(json, column, &mut self.sheet)?,
+                None => self.sheet.push_text(column, text(json, ty, &mut self.unescaped))?,
             }
         }
         Ok(())
@@ -76,11 +94,6 @@ impl<'a> Objects<'a> {
         }
         self.columns = known.iter().map(|name| name.and_then(|_| columns.next()?)).collect();
         self.names.clone_from(&self.object.names);
-        Ok(())
-    }
-
-    fn spoil(&mut self, fault: impl std::fmt::Display) -> Result<()> {
-        self.sheet.spoil_row(fault);
         Ok(())
     }
 }

@@ -1,14 +1,20 @@
-//! The part of decoding that every format shares: matching names, noting faults, and the table's rules on nulls.
+//! The part of decoding that every format shares: matching names, noting faults, and the table's rules on nulls and
+//! on the size of a row.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use deltaflow_model::{Chunk, Code, Column, ColumnBuilder, Error, Op, Result, Table, Type, ValueRef};
+use deltaflow_model::{Chunk, Code, Column, ColumnBuilder, Error, Layout, Op, Result, Table, Type, Value, ValueRef};
 
-use super::{Decoded, MOST_BYTES, MOST_ROWS, too_large};
+use super::quota::Cell;
+use super::{Decoded, MOST_ROWS, Quota, too_large};
 
 /// A message may quote a value, and a value may be huge.
 const LONGEST_FAULT_BYTES: usize = 300;
+/// Noting a fault takes a few allocations and some formatting.
+const FAULT_NANOS: usize = 1_000;
+/// Comparing a name with that of one column.
+const COMPARISON_NANOS: usize = 4;
 
 /// A table's columns, being filled. Rows are opened first and then filled, by row or by column. A cell that is never
 /// filled is null.
@@ -17,14 +23,36 @@ pub(super) struct Sheet<'a> {
     op: Op,
     rows: usize,
     columns: Vec<ColumnBuilder>,
-    string_bytes: usize,
+    pub(super) quota: Quota,
+    /// What the cells of one row take, apart from their values of variable length.
+    cell_bytes_per_row: usize,
+    /// The size of each row so far.
+    row_bytes: Vec<usize>,
+    scratch: Vec<u8>,
     /// The first fault in each row that has one.
     faults: BTreeMap<u32, String>,
 }
 
 impl<'a> Sheet<'a> {
-    pub(super) fn new(table: &'a Table, op: Op) -> Self {
-        Self { table, op, rows: 0, columns: empty_columns(table, 0), string_bytes: 0, faults: BTreeMap::new() }
+    pub(super) fn new(table: &'a Table, op: Op, quota: Quota) -> Self {
+        // A cell is a word or a reference to a string, and a flag for null.
+        let cell_bytes = |layout| if layout == Layout::Word { 9 } else { 17 };
+        Self {
+            table,
+            op,
+            rows: 0,
+            columns: empty_columns(table, 0),
+            quota,
+            cell_bytes_per_row: table.layouts().into_iter().map(cell_bytes).sum(),
+            row_bytes: Vec::new(),
+            scratch: Vec::new(),
+            faults: BTreeMap::new(),
+        }
+    }
+
+    /// Pays for looking up this many names among the columns.
+    pub(super) fn pay_for_names(&mut self, count: usize) -> Result<()> {
+        self.quota.spend_nanos(count * self.columns.len() * COMPARISON_NANOS)
     }
 
     /// The column that each of `names` fills. There is none for a name outside the key of a row to delete.
@@ -53,30 +81,72 @@ impl<'a> Sheet<'a> {
         if count > MOST_ROWS - self.rows {
             return Err(too_large());
         }
+        self.quota.spend_on_cells(count * self.cell_bytes_per_row)?;
         if self.rows == 0 {
             // An Arrow stream usually has all its rows in one message, and then no column has to grow.
             self.columns = empty_columns(self.table, count);
         }
         self.fill_with_nulls();
         self.rows += count;
+        self.row_bytes.resize(self.rows, 0);
         Ok(())
     }
 
     /// Fills the column's next cell.
     #[inline]
-    pub(super) fn push(&mut self, column: usize, cell: Result<ValueRef<'_>>) -> Result<()> {
-        let value = cell.unwrap_or_else(|fault| {
-            self.spoil_cell(column, self.columns[column].len(), &fault);
-            ValueRef::Null
-        });
+    pub(super) fn push(&mut self, column: usize, cell: Cell<'_>) -> Result<()> {
+        let value = match cell {
+            Ok(value) => value,
+            Err(fault) => return self.push_fault(column, &fault),
+        };
         if let ValueRef::Bytes(bytes) = value {
-            self.string_bytes += bytes.len();
-            if self.string_bytes > MOST_BYTES {
-                return Err(too_large());
+            let row_bytes = &mut self.row_bytes[self.columns[column].len()];
+            *row_bytes += bytes.len();
+            if *row_bytes > self.table.max_row_bytes {
+                return self.push_fault(column, &self.table.row_too_large());
             }
+            self.quota.spend_on_value(bytes.len())?;
         }
         self.columns[column].push(value);
         Ok(())
+    }
+
+    /// Fills the column's next cell with the value that `text` stands for, or with null if there is no text.
+    #[inline]
+    pub(super) fn push_text(&mut self, column: usize, text: Result<Option<&str>>) -> Result<()> {
+        let text = match text {
+            Ok(Some(text)) => text,
+            Ok(None) => return self.push(column, Ok(ValueRef::Null)),
+            Err(fault) => return self.push_fault(column, &fault),
+        };
+        let mut scratch = std::mem::take(&mut self.scratch);
+        let cell = self.quota.parse(text, self.ty(column), self.table, &mut scratch)?;
+        self.push(column, cell)?;
+        self.scratch = scratch;
+        Ok(())
+    }
+
+    /// Parses a value that several of the column's cells will have.
+    pub(super) fn parse(&mut self, column: usize, text: &str) -> Result<Result<Value>> {
+        let ty = self.ty(column);
+        Ok(self.quota.parse(text, ty, self.table, &mut self.scratch)?.map(ValueRef::to_value))
+    }
+
+    /// Leaves the column's next cell null, and spoils its row.
+    #[cold]
+    pub(super) fn push_fault(&mut self, column: usize, fault: &Error) -> Result<()> {
+        self.quota.spend_nanos(FAULT_NANOS)?;
+        self.spoil_cell(column, self.columns[column].len(), fault);
+        self.columns[column].push(ValueRef::Null);
+        Ok(())
+    }
+
+    /// Pays for the faults that [`Self::finish`] will find where the input has left out a `NOT NULL` column.
+    pub(super) fn pay_for_missing_values(&mut self) -> Result<()> {
+        let required =
+            (0..self.columns.len()).filter(|&column| self.needs(column) && !self.table.fields[column].nullable);
+        let missing = required.map(|column| self.rows - self.columns[column].len()).max();
+        self.quota.spend_nanos(missing.unwrap_or(0) * FAULT_NANOS)
     }
 
     /// Fills the column's next cells with words that are known to be in range.
@@ -86,8 +156,9 @@ impl<'a> Sheet<'a> {
     }
 
     /// Notes a fault in the row that was opened last.
-    pub(super) fn spoil_row(&mut self, fault: impl Display) {
+    pub(super) fn spoil_row(&mut self, fault: impl Display) -> Result<()> {
         self.spoil(self.rows - 1, fault);
+        self.quota.spend_nanos(FAULT_NANOS)
     }
 
     pub(super) fn finish(mut self) -> Decoded {

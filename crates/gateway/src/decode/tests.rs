@@ -164,3 +164,68 @@ fn no_damage_to_an_arrow_stream_panics() {
         }
     }
 }
+
+/// `rows` rows whose `x` is the one value of a dictionary.
+fn repeated(rows: usize, value: String) -> Vec<u8> {
+    let dictionary = DictionaryArray::new(Int8Array::from(vec![0; rows]), Arc::new(StringArray::from(vec![value])));
+    stream(vec![ids(rows), ("x", Arc::new(dictionary))], Some(CompressionType::ZSTD))
+}
+
+#[test]
+fn a_dictionary_value_is_parsed_once_for_all_its_rows() {
+    let body = repeated(MOST_ROWS, " ".repeat(500_000) + "1");
+    let decoded = Format::Arrow.decode(body.into(), &table(&[("x", Type::Int4)]), Op::Upsert).unwrap();
+    assert_eq!(decoded.rows.column(1).words(), vec![1; MOST_ROWS]);
+}
+
+#[test]
+fn a_batch_that_costs_more_than_its_size_allows_is_refused() {
+    let compressed = |array: ArrayRef| stream(vec![ids(array.len()), ("x", array)], Some(CompressionType::ZSTD));
+    let strings = |rows, text: String| compressed(Arc::new(StringArray::from(vec![text; rows])));
+    let one_view = StringViewArray::from(vec!["x".repeat(2 << 20)]);
+    let views = StringViewArray::new(vec![one_view.views()[0]; 1000].into(), one_view.data_buffers().to_vec(), None);
+    let nested = format!("{}{}1{}", "[".repeat(99), "1,".repeat(400_000), "]".repeat(99));
+    for (format, ty, body) in [
+        (Format::Ndjson, Type::Numeric(None), "{\"id\":1,\"x\":9e131071}\n".repeat(1600).into()),
+        (Format::Ndjson, Type::Jsonb, "{\"id\":1,\"x\":[9e131071]}\n".repeat(1600).into()),
+        (Format::Csv, Type::Numeric(None), format!("id,x\n{}", "1,9e131071\n".repeat(1600)).into()),
+        (Format::Arrow, Type::Numeric(None), repeated(1000, "9e131071".into())),
+        (Format::Arrow, Type::Numeric(None), strings(50, "7".repeat(131_072))),
+        (Format::Arrow, Type::Jsonb, strings(1, nested)),
+        (Format::Arrow, Type::Text, strings(60, "x".repeat(1 << 20))),
+        (Format::Arrow, Type::Text, compressed(Arc::new(views))),
+    ] {
+        let outcome = format.decode(body.into(), &table(&[("x", ty)]), Op::Upsert);
+        assert_eq!(outcome.err().map(|error| error.code), Some(Code::TooLarge), "{format:?} {ty}");
+    }
+}
+
+#[test]
+fn a_compressed_batch_may_expand_to_the_limit_of_a_batch() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let notes = StringArray::from_iter_values((0..MOST_ROWS).map(|_| format!("{:.>650}", rng.u64(..))));
+    let notes: ArrayRef = Arc::new(notes);
+    for compression in [CompressionType::ZSTD, CompressionType::LZ4_FRAME] {
+        let body = stream(vec![ids(MOST_ROWS), ("x", notes.clone())], Some(compression));
+        let decoded = Format::Arrow.decode(body.into(), &table(&[("x", Type::Text)]), Op::Upsert).unwrap();
+        assert_eq!(decoded.rows.len(), MOST_ROWS);
+    }
+}
+
+#[test]
+fn an_ordinary_arrow_batch_fits_the_quick_quota_and_a_small_costly_one_does_not() {
+    let is_quick = |body: Vec<u8>, ty| {
+        assert!(body.len() <= Format::Arrow.quick_bytes());
+        Format::Arrow.decode_within(Quota::QUICK, body.into(), &table(&[("x", ty)]), Op::Upsert).is_ok()
+    };
+    let kinds = Arc::new(StringArray::from(vec!["arrived"; 12_000]));
+    assert!(is_quick(stream(vec![ids(12_000), ("x", kinds)], None), Type::Text));
+    assert!(!is_quick(repeated(1, "9e131071".into()), Type::Numeric(None)));
+}
+
+#[test]
+fn an_object_with_too_many_members_spoils_its_row() {
+    let body = format!("{{{}\"id\":1}}\n{{\"id\":2}}", "\"\":0,".repeat(100_000));
+    let lines = read(Format::Ndjson, body, &table(&[]), Op::Upsert).unwrap();
+    assert!(lines[0] == "[2]" && lines[1].contains("more than 10000 members"), "{lines:?}");
+}

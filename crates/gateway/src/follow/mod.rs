@@ -2,10 +2,13 @@
 //!
 //! Invariant: nothing is queued for a subscriber. Its connection asks for the next piece when it has sent the last, so
 //! a slow one costs a position and one piece, and holds up nobody. Each change is encoded by the first subscriber to
-//! reach it, and copied by the others. See `journal/subscribers-pull.md`.
+//! reach it, and copied by the others. See `journal/subscribers-pull.md`. An opening or a large update is too long
+//! for one piece, so subscribers share its rows instead, and each encodes them as it sends them.
 
 mod encoding;
+mod long_line;
 mod pursuit;
+mod snapshots;
 mod succession;
 
 use std::collections::VecDeque;
@@ -14,14 +17,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deltaflow_cluster::{Changes, Content, Subscription, Update, ViewFeed};
+use deltaflow_cluster::{Changes, Subscription, Update, ViewFeed};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::View;
 use tokio::sync::watch;
 
 pub(crate) use self::encoding::{Encoding, SharedAs, visible};
+use self::long_line::LongLine;
 use self::pursuit::{Pursuit, too_slow};
+pub(crate) use self::snapshots::Snapshots;
 use self::succession::{feeds_of, successors};
 use crate::Gateway;
 use crate::access::Caller;
@@ -29,7 +34,9 @@ use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::declared;
 
 /// A piece ends with the line that takes it past this.
-const PIECE_BYTES: usize = 256 << 10;
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
+/// An update that is larger than this when packed is sent in pieces. A smaller one is encoded once for all subscribers.
+const LARGE_UPDATE_BYTES: usize = 512 << 10;
 /// Generous guesses, so that a line is seldom moved while it is written.
 const LINE_BYTES: usize = 128;
 const VALUE_BYTES: usize = 16;
@@ -51,6 +58,10 @@ pub(crate) struct Follower {
     lateness: Option<Duration>,
     /// What is yet to be sent of the present step. It is a few seconds' worth at most, and shared with the feed.
     due: VecDeque<Line>,
+    /// The line that is partly sent, which comes before all that is due.
+    unfinished: Option<LongLine>,
+    /// The error that ends the subscription, once the line that it interrupted has been closed.
+    ending: Option<Error>,
     position: CommitTime,
     pursuit: Pursuit,
 }
@@ -102,6 +113,8 @@ impl Follower {
             encoding,
             lateness: views.iter().filter_map(|view| head.catalog.lateness(view)).max(),
             due: if after.is_none() { opening.collect() } else { VecDeque::new() },
+            unfinished: None,
+            ending: None,
             position,
             views,
             origins,
@@ -113,7 +126,20 @@ impl Follower {
 
     /// Waits for more to send. An error ends the subscription, and so must cancelling this.
     pub(crate) async fn next(&mut self) -> Result<Bytes> {
-        if self.due.is_empty() {
+        if let Some(error) = self.ending.take() {
+            return Err(error);
+        }
+        self.next_piece().await.or_else(|error| match self.unfinished.take() {
+            Some(line) => {
+                self.ending = Some(error);
+                Ok(line.cut_short())
+            }
+            None => Err(error),
+        })
+    }
+
+    async fn next_piece(&mut self) -> Result<Bytes> {
+        if self.due.is_empty() && self.unfinished.is_none() {
             self.step().await?;
         }
         if let Caller::Holder(_) = self.caller {
@@ -123,25 +149,35 @@ impl Follower {
             self.access_changes.mark_unchanged();
             self.gateway.rights(&self.caller)?.check_views(&self.views)?;
         }
-        let (mut lines, mut bytes) = (Vec::with_capacity(self.due.len()), 0);
+        let piece = match self.unfinished.take() {
+            // The rest of a line is alone in its piece, so that it is never lost with a later line that fails.
+            Some(rest) => self.write_some(rest).await,
+            None => self.write_due().await?,
+        };
+        self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
+        Ok(piece)
+    }
+
+    /// Writes lines that are due until they fill a piece. The last of them may be left unfinished.
+    async fn write_due(&mut self) -> Result<Bytes> {
+        let mut lines = Vec::with_capacity(self.due.len());
+        let mut bytes = 0;
         while bytes < PIECE_BYTES
+            && self.unfinished.is_none()
             && let Some(line) = self.due.pop_front()
         {
             let line = match line {
                 Line::Content(view) => self.content(view).await?,
+                Line::Update(view, update) if update.bytes() > LARGE_UPDATE_BYTES => {
+                    self.large_update(view, update).await?
+                }
                 Line::Update(view, update) => self.update(view, update).await,
                 Line::Complete(time) => self.complete(time),
             };
             bytes += line.len();
             lines.push(line);
         }
-        self.gateway.counters.subscription_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(lines.concat().into())
-    }
-
-    /// About the most that it holds, which is while it opens.
-    pub(crate) fn content_bytes(&self) -> usize {
-        self.feeds.iter().map(|feed| feed.content_bytes()).sum()
     }
 
     /// Changes come from workers, and revocations from the log. A gateway that has lost only the log must not go on.
@@ -191,15 +227,29 @@ impl Follower {
     }
 
     /// Even an empty view gets its opening line.
-    async fn content(&self, view: usize) -> Result<Bytes> {
-        let Content { time, rows, errors } = self.feeds[view].read_as_of(self.position).await?;
-        let (view, encoding) = (self.views[view].clone(), self.encoding.clone());
-        Ok(offload_if(rows.len() > QUICK_ROWS, move || {
-            let mut out = Vec::new();
-            encoding.changes(&view, time, &visible(&view, &Changes { rows, errors }), &mut out);
-            out.into()
-        })
-        .await)
+    async fn content(&mut self, view: usize) -> Result<Bytes> {
+        let time = self.position;
+        let (snapshot, correction) =
+            self.gateway.share_content(&self.caller, &self.views[view], &self.feeds[view], time).await?;
+        let line = LongLine::new(self.views[view].clone(), time, self.encoding.clone(), snapshot, correction);
+        Ok(self.write_some(line).await)
+    }
+
+    async fn large_update(&mut self, view: usize, update: Arc<Update>) -> Result<Bytes> {
+        let time = update.time();
+        let snapshot = self.gateway.share_update(&self.caller, &self.views[view], update).await?;
+        if snapshot.changes.rows.is_empty() && snapshot.changes.errors.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let line = LongLine::new(self.views[view].clone(), time, self.encoding.clone(), snapshot, None);
+        Ok(self.write_some(line).await)
+    }
+
+    /// Writes the next piece of `line`, and keeps the rest for later.
+    async fn write_some(&mut self, line: LongLine) -> Bytes {
+        let (piece, rest) = offload_if(line.is_slow(), move || line.next_piece()).await;
+        self.unfinished = rest;
+        piece
     }
 
     async fn update(&self, view: usize, update: Arc<Update>) -> Bytes {

@@ -13,7 +13,7 @@ pub(super) struct Failure {
     status: StatusCode,
     pub error: Error,
     /// For a batch of which nothing was applied, the rows that were at fault.
-    rows: Vec<Refusal>,
+    pub rows: Vec<Refusal>,
 }
 
 impl Failure {

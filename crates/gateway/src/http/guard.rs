@@ -4,7 +4,6 @@
 //! the [`Caller`] among the request's extensions, and checks the names that it is asked for.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::http::{HeaderMap, Method, header};
@@ -15,6 +14,7 @@ use tokio::time::sleep;
 use super::console;
 use crate::Gateway;
 use crate::access::{Caller, Seat};
+use crate::strangers::Stranger;
 
 /// How long a connection is kept for a client that has shown no token.
 const STRANGERS_KEPT: Duration = Duration::from_secs(15);
@@ -24,7 +24,8 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 /// Of one connection.
 pub(super) struct Guard {
     gateway: Gateway,
-    has_admitted: AtomicBool,
+    /// Held until the client has shown a token.
+    stranger: Mutex<Option<Stranger>>,
     /// For the token that it last showed. A proxy shows many.
     seat: Mutex<Option<Seat>>,
 }
@@ -38,8 +39,9 @@ enum Audience {
 }
 
 impl Guard {
-    pub(super) fn new(gateway: Gateway) -> Self {
-        Self { gateway, has_admitted: false.into(), seat: Mutex::default() }
+    pub(super) fn new(gateway: Gateway, stranger: Stranger) -> Self {
+        let stranger = Mutex::new((!gateway.is_open()).then_some(stranger));
+        Self { gateway, stranger, seat: Mutex::default() }
     }
 
     /// There is no caller for what is public.
@@ -59,7 +61,7 @@ impl Guard {
                 }
             }
         }
-        self.has_admitted.store(true, Relaxed);
+        *self.stranger.lock() = None;
         match audience {
             Audience::Public | Audience::Roles => {}
             Audience::Monitors => gateway.rights(&caller)?.check_monitor()?,
@@ -70,7 +72,7 @@ impl Guard {
 
     /// Whether the connection is kept only on sufferance.
     pub(super) fn is_strangers(&self) -> bool {
-        !self.has_admitted.load(Relaxed) && !self.gateway.is_open()
+        self.stranger.lock().is_some() && !self.gateway.is_open()
     }
 
     /// Resolves when the connection is to be closed, whatever it is doing: if a stranger has had it for long enough, or

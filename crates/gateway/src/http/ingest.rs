@@ -22,7 +22,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::budget::Allowance;
 use crate::decode::{Decoded, Format, MOST_BYTES};
-use crate::offload::offload_if;
+use crate::offload::{QUICK_ROWS, offload_if};
 
 const PRODUCER: &str = "Deltaflow-Producer";
 const SEQUENCE: &str = "Deltaflow-Sequence";
@@ -55,13 +55,18 @@ enum OnError {
     Skip,
 }
 
-/// A batch as it was sent.
-struct Upload {
+/// What the address and the headers of a request say about its batch.
+struct Heading {
     format: Format,
     op: Op,
     on_error: OnError,
     /// The producer and the sequence.
     identity: Option<(String, i64)>,
+}
+
+/// A batch as it was sent.
+struct Upload {
+    heading: Heading,
     body: Bytes,
     allowance: Allowance,
 }
@@ -74,9 +79,18 @@ pub(super) async fn accept(
     request: Request,
 ) -> Result<Response, Failure> {
     let producer = request.headers().get(PRODUCER).filter(|name| name.len() <= LONGEST_PRODUCER_BYTES).cloned();
-    let upload = Upload::receive(&gateway, &caller, options, request).await;
-    let Path(name) = name?;
-    let outcome = async { upload?.deliver(&gateway, &caller, &name).await }.await;
+    let name = match name {
+        Ok(Path(name)) => name,
+        Err(rejection) => {
+            body::discard(request).await;
+            return Err(rejection.into());
+        }
+    };
+    let outcome = async {
+        let upload = Upload::receive(&gateway, &caller, &name, options, request).await?;
+        upload.deliver(&gateway, &caller, &name).await
+    };
+    let outcome = outcome.await;
     let refusal = match &outcome {
         Ok(receipt) => receipt.refused.first().filter(|_| !receipt.duplicate).map(|refusal| &refusal.error),
         Err(failure) => Some(&failure.error),
@@ -84,46 +98,38 @@ pub(super) async fn accept(
     if let Some(error) = refusal {
         gateway.counters.batches_deferred.fetch_add((error.code == Code::Overloaded).into(), Relaxed);
         let producer = producer.as_ref().and_then(|producer| str::from_utf8(producer.as_bytes()).ok());
-        gateway.intake.refused(producer, &name, error, gateway.writer.latest().time);
+        // A refusal is listed under a producer only if the caller has the right to that name.
+        let is_own =
+            |producer: &&str| gateway.rights(&caller).is_ok_and(|it| it.check_producer(&caller, producer).is_ok());
+        let token = if let Caller::Holder(token) = &caller { Some(&*token.name) } else { None };
+        gateway.intake.refused(token, producer.filter(is_own), &name, error, gateway.writer.latest().time);
     }
-    Ok(acknowledge(&outcome?))
+    // The answer lists every refused row.
+    let listed_rows = outcome.as_ref().map_or_else(|failure| failure.rows.len(), |receipt| receipt.refused.len());
+    let respond = move || outcome.map_or_else(IntoResponse::into_response, |receipt| acknowledge(&receipt));
+    Ok(offload_if(listed_rows > QUICK_ROWS, respond).await)
 }
 
-impl Upload {
-    async fn receive(
+impl Heading {
+    /// Reads the heading of a request, and checks that the caller may send such a batch to `table`.
+    async fn admit(
         gateway: &Gateway,
         caller: &Caller,
+        table: &str,
         options: Options<IngestOptions>,
-        request: Request,
+        headers: &HeaderMap,
     ) -> Result<Self, Failure> {
-        let (format, identity) = (format(request.headers()), identity(request.headers()));
-        let mut allowance = gateway.allowance(caller);
-        let body = body::read(request, MOST_BYTES, &mut allowance).await?;
         let Query(IngestOptions { op, on_error }) = options?;
         let op = match op {
             Operation::Upsert => Op::Upsert,
             Operation::Delete => Op::Delete,
         };
-        Ok(Self { format: format?, op, on_error, identity: identity?, body, allowance })
-    }
-
-    async fn deliver(mut self, gateway: &Gateway, caller: &Caller, name: &str) -> Result<Receipt, Failure> {
-        if self.authorize(gateway, caller, name).is_err() {
+        let heading = Self { format: format(headers)?, op, on_error, identity: identity(headers)? };
+        if heading.authorize(gateway, caller, table).is_err() {
             gateway.writer.head().await?;
-            self.authorize(gateway, caller, name)?;
+            heading.authorize(gateway, caller, table)?;
         }
-        let known = gateway.writer.latest().catalog;
-        let failure = match self.submit(gateway, &known, name).await {
-            Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
-            outcome => return outcome,
-        };
-        let current = gateway.writer.head().await?.catalog;
-        self.authorize(gateway, caller, name)?;
-        if table(&current, name).ok() == table(&known, name).ok() {
-            Err(failure)
-        } else {
-            self.submit(gateway, &current, name).await
-        }
+        Ok(heading)
     }
 
     fn authorize(&self, gateway: &Gateway, caller: &Caller, table: &str) -> Result<()> {
@@ -131,22 +137,67 @@ impl Upload {
         rights.check(if self.op == Op::Upsert { Privilege::Insert } else { Privilege::Delete }, table)?;
         self.identity.iter().try_for_each(|(producer, _)| rights.check_producer(caller, producer))
     }
+}
 
-    async fn submit(&mut self, gateway: &Gateway, catalog: &Catalog, name: &str) -> Result<Receipt, Failure> {
+impl Upload {
+    /// Keeps the body only if the caller may send it, so that nobody else can take up the room for input.
+    async fn receive(
+        gateway: &Gateway,
+        caller: &Caller,
+        table: &str,
+        options: Options<IngestOptions>,
+        request: Request,
+    ) -> Result<Self, Failure> {
+        let heading = match Heading::admit(gateway, caller, table, options, request.headers()).await {
+            Ok(heading) => heading,
+            Err(failure) => {
+                body::discard(request).await;
+                return Err(failure);
+            }
+        };
+        let mut allowance = gateway.allowance(caller);
+        let body = body::read(request, MOST_BYTES, &mut allowance).await?;
+        Ok(Self { heading, body, allowance })
+    }
+
+    async fn deliver(mut self, gateway: &Gateway, caller: &Caller, name: &str) -> Result<Receipt, Failure> {
+        let known = gateway.writer.latest().catalog;
+        let failure = match self.submit(gateway, caller, &known, name).await {
+            Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
+            outcome => return outcome,
+        };
+        let current = gateway.writer.head().await?.catalog;
+        self.heading.authorize(gateway, caller, name)?;
+        if table(&current, name).ok() == table(&known, name).ok() {
+            Err(failure)
+        } else {
+            self.submit(gateway, caller, &current, name).await
+        }
+    }
+
+    async fn submit(
+        &mut self,
+        gateway: &Gateway,
+        caller: &Caller,
+        catalog: &Catalog,
+        name: &str,
+    ) -> Result<Receipt, Failure> {
         let table = table(catalog, name)?;
-        if table.append_only && self.op == Op::Delete {
+        if table.append_only && self.heading.op == Op::Delete {
             let message = format!("table \"{name}\" is append-only, so rows can't be deleted from it");
             return Err(Error::new(Code::WrongObjectType, message).into());
         }
-        let batch = self.decode(table.clone()).await?;
+        let batch = self.decode(gateway, caller, table.clone()).await?;
+        // The right may have been revoked while the body arrived, or while it waited to be decoded.
+        self.heading.authorize(gateway, caller, name)?;
         // A row may have a column that was added a moment ago, and then it is not to be skipped.
         let is_stale = async || Ok::<_, Error>(gateway.writer.head().await?.catalog.table(table.id) != Some(table));
-        if !batch.malformed.is_empty() && (self.on_error == OnError::Fail || is_stale().await?) {
+        if !batch.malformed.is_empty() && (self.heading.on_error == OnError::Fail || is_stale().await?) {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
             return Err(Failure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
         self.allowance.grow(batch.rows.heap_bytes())?;
-        if self.op == Op::Upsert {
+        if self.heading.op == Op::Upsert {
             gateway.intake.arrived(table.id, &batch.rows);
         }
         let receipt = gateway.writer.submit(batch).await?;
@@ -160,19 +211,22 @@ impl Upload {
         Ok(receipt)
     }
 
-    async fn decode(&self, table: Arc<Table>) -> Result<Batch> {
-        let (format, op, identity, body) = (self.format, self.op, self.identity.clone(), self.body.clone());
-        offload_if(body.len() > format.quick_bytes(), move || {
-            let origin = identity.map(|(producer, sequence)| Origin {
-                producer,
-                sequence,
-                digest: xxhash_rust::xxh3::xxh3_64(&body),
-            });
-            let Decoded { rows, malformed } = format.decode(body, &table, op)?;
-            let refusal = |(row, message)| Refusal { row: row as usize, error: Error::new(Code::BadRow, message) };
-            Ok(Batch { table: table.id, op, rows, malformed: malformed.into_iter().map(refusal).collect(), origin })
-        })
-        .await
+    async fn decode(&self, gateway: &Gateway, caller: &Caller, table: Arc<Table>) -> Result<Batch> {
+        let Heading { format, op, .. } = self.heading;
+        let identity = self.heading.identity.clone();
+        let body = self.body.clone();
+        gateway
+            .decode(caller, body.len(), format.quick_bytes(), move |quota| {
+                let Decoded { rows, malformed } = format.decode_within(quota, body.clone(), &table, op)?;
+                let origin = identity.clone().map(|(producer, sequence)| Origin {
+                    producer,
+                    sequence,
+                    digest: xxhash_rust::xxh3::xxh3_64(&body),
+                });
+                let refusal = |(row, message)| Refusal { row: row as usize, error: Error::new(Code::BadRow, message) };
+                Ok(Batch { table: table.id, op, rows, malformed: malformed.into_iter().map(refusal).collect(), origin })
+            })
+            .await
     }
 }
 

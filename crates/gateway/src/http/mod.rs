@@ -47,6 +47,8 @@ const DESCRIPTION: &str = include_str!("../../../../docs/openapi.yaml");
 /// Between one request on a connection and the next.
 const LONGEST_IDLE: Duration = Duration::from_mins(10);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(15);
+/// For the first line of a request and its headers. A subscription's list of views may take 60 kB of that.
+const MOST_HEADER_BYTES: usize = 72 << 10;
 
 /// Extractors are taken as results, so that their rejections get our shape of error.
 type Name = Result<Path<String>, PathRejection>;
@@ -55,8 +57,8 @@ type Options<T> = Result<Query<T>, QueryRejection>;
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let router = TowerToHyperService::new(router(gateway.clone()));
     let acceptor = listener.tls.as_ref().map(|tls| tls.acceptor("http/1.1"));
-    let welcome = |stream| {
-        let (acceptor, router, guard) = (acceptor.clone(), router.clone(), Guard::new(gateway.clone()));
+    let welcome = |stream, stranger| {
+        let (acceptor, router, guard) = (acceptor.clone(), router.clone(), Guard::new(gateway.clone(), stranger));
         async move {
             let conversation = async {
                 let Some(acceptor) = acceptor else { return converse(stream, &guard, &router).await };
@@ -82,7 +84,7 @@ async fn converse(
     router: &TowerToHyperService<Router>,
 ) -> io::Result<()> {
     let mut protocol = http1::Builder::new();
-    protocol.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE);
+    protocol.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE).max_buf_size(MOST_HEADER_BYTES);
     let service = service_fn(|request| respond(guard, router, request));
     protocol.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }

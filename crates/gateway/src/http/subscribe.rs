@@ -11,8 +11,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use deltaflow_cluster::Changes;
-use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result};
 use deltaflow_plan::{Catalog, Privilege, View};
 use serde::{Deserialize, Serialize};
 
@@ -91,11 +90,18 @@ struct Lines {
 }
 
 impl Lines {
+    fn begin_line(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(if self.events { b"data: " } else { b"" });
+    }
+
+    fn end_line(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(if self.events { b"\n\n" } else { b"\n" });
+    }
+
     fn line(self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
-        let (before, after) = if self.events { ("data: ", "\n\n") } else { ("", "\n") };
-        out.extend_from_slice(before.as_bytes());
+        self.begin_line(out);
         write(out);
-        out.extend_from_slice(after.as_bytes());
+        self.end_line(out);
     }
 
     fn error(self, error: &Error) -> Bytes {
@@ -115,20 +121,27 @@ impl Encoding for Lines {
         })
     }
 
-    fn changes(&self, view: &View, time: CommitTime, Changes { rows, errors }: &Changes, out: &mut Vec<u8>) {
-        self.line(out, |out| {
-            out.extend_from_slice(br#"{"view":"#);
-            json::any(&view.name, out);
-            out.extend_from_slice(br#","time":"#);
-            json::any(&time, out);
-            out.extend_from_slice(br#","changes":"#);
-            RowWriter { fields: &view.fields, bigints: self.bigints }.changes(rows, out);
-            if !errors.is_empty() {
-                out.extend_from_slice(br#","errors":"#);
-                json::any(&errors.iter().map(|(diff, error)| (diff, &error.message)).collect::<Vec<_>>(), out);
-            }
-            out.push(b'}');
-        });
+    fn begin(&self, view: &View, time: CommitTime, out: &mut Vec<u8>) {
+        self.begin_line(out);
+        out.extend_from_slice(br#"{"view":"#);
+        json::any(&view.name, out);
+        out.extend_from_slice(br#","time":"#);
+        json::any(&time, out);
+        out.extend_from_slice(br#","changes":["#);
+    }
+
+    fn rows(&self, view: &View, _: CommitTime, rows: &Chunk, is_first: bool, out: &mut Vec<u8>) {
+        RowWriter { fields: &view.fields, bigints: self.bigints }.changes(rows, is_first, out);
+    }
+
+    fn end(&self, _: &View, _: CommitTime, errors: &[(Diff, Error)], out: &mut Vec<u8>) {
+        out.push(b']');
+        if !errors.is_empty() {
+            out.extend_from_slice(br#","errors":"#);
+            json::any(&errors.iter().map(|(diff, error)| (diff, &error.message)).collect::<Vec<_>>(), out);
+        }
+        out.push(b'}');
+        self.end_line(out);
     }
 
     fn complete(&self, complete: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>) {

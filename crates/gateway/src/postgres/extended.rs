@@ -18,6 +18,7 @@ use super::connection::Connection;
 use super::rows::{self, Cursor, Formats};
 use super::{Stop, subscribe, types};
 use crate::access::Portion;
+use crate::decode::QUICK_TEXT_BYTES;
 use crate::session::{Call, check_name};
 
 /// Of statements, and of portals, on one connection.
@@ -78,11 +79,15 @@ impl Connection {
             return Err(Error::new(Code::BadRequest, message).into());
         }
         let formats = Formats::new(&message.parameter_format_codes, given)?;
-        let parameters =
-            message.parameters.iter().zip(&statement.parameters).enumerate().map(|(position, (bytes, &ty))| {
-                Ok((types::parse(bytes.as_deref(), ty, formats.is_binary(position))?, ty))
+        let sent_bytes = message.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let sent = Vec::from_iter(message.parameters.into_iter().zip(statement.parameters.iter().copied()));
+        let decode = move |mut quota| {
+            let parameters = sent.iter().enumerate().map(|(position, (bytes, ty))| {
+                Ok((types::parse(bytes.as_deref(), *ty, formats.is_binary(position), &mut quota)?, *ty))
             });
-        let parameters = parameters.collect::<Result<_>>()?;
+            parameters.collect::<Result<_>>()
+        };
+        let parameters = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
         let call = statement.call.clone().map(|call| self.session.with_parameters(call, parameters));
         let stage = call.transpose()?.map_or(Stage::Empty, Stage::Bound);
         let columns = statement.columns.clone();

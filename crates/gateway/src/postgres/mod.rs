@@ -39,10 +39,10 @@ enum Stop {
 
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let door = Arc::new(Door::new(gateway, listener.tls.as_ref()));
-    let converse = |stream| {
+    let converse = |stream, stranger| {
         let door = door.clone();
         async move {
-            if let Err(error) = door.converse(stream).await {
+            if let Err(error) = door.converse(stream, stranger).await {
                 tracing::debug!(%error, "a PostgreSQL connection broke");
             }
         }

@@ -10,6 +10,7 @@ use pgwire::messages::extendedquery::PortalSuspended;
 
 use super::connection::Connection;
 use super::{Stop, subscribe};
+use crate::follow;
 use crate::read::Answer;
 use crate::session::Outcome;
 
@@ -76,7 +77,8 @@ impl Cursor {
     pub(super) fn heap_bytes(&self) -> usize {
         match self {
             Self::Rows { answer, .. } => answer.rows.heap_bytes(),
-            Self::Changes(following) => following.follower.content_bytes(),
+            // The rows of a subscription are shared, and have a budget of their own.
+            Self::Changes(_) => follow::PIECE_BYTES,
         }
     }
 }

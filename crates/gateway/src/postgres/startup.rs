@@ -23,6 +23,7 @@ use super::connection::Connection;
 use super::{Socket, error_info, receive};
 use crate::access::{Caller, secret};
 use crate::session::{Session, Settings};
+use crate::strangers::Stranger;
 use crate::{Gateway, Tls};
 
 const LONGEST_STARTUP: Duration = Duration::from_secs(15);
@@ -42,9 +43,10 @@ impl Door {
         Self { gateway, acceptor, certificate, keys: Arc::default(), cancellers: Mutex::default() }
     }
 
-    pub(super) async fn converse(&self, stream: TcpStream) -> PgWireResult<()> {
+    pub(super) async fn converse(&self, stream: TcpStream, stranger: Stranger) -> PgWireResult<()> {
         let Ok(admitted) = tokio::time::timeout(LONGEST_STARTUP, self.admit(stream)).await else { return Ok(()) };
         let Some((mut socket, caller)) = admitted? else { return Ok(()) };
+        drop(stranger);
         let _seat = match &caller {
             Caller::Anyone | Caller::Owner => None,
             Caller::Holder(token) => {

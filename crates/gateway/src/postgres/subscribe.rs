@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use deltaflow_cluster::Changes;
-use deltaflow_model::{CommitTime, Field, Type, ValueRef};
+use deltaflow_model::{Chunk, CommitTime, Diff, Error, Field, Type, ValueRef};
 use deltaflow_plan::View;
 use deltaflow_sql::Spelling;
 use pgwire::messages::PgWireBackendMessage as Backend;
@@ -42,7 +41,7 @@ fn fields(views: &[Arc<View>]) -> Vec<Field> {
 
 /// A subscription that is under way, and the messages that have come of it but not been asked for.
 pub(super) struct Following {
-    pub follower: Follower,
+    follower: Follower,
     unsent: Bytes,
     copy: bool,
 }
@@ -128,21 +127,26 @@ impl Encoding for Rows {
         }
     }
 
-    fn changes(&self, view: &View, time: CommitTime, Changes { rows, errors }: &Changes, out: &mut Vec<u8>) {
-        use ValueRef::{Bytes, Null, Word};
-        let leading = |diff, error| [Word(time.0.cast_signed()), Word(0), Null, Word(diff), error];
-        let name = self.is_mixed.then_some(Bytes(view.name.as_bytes()));
+    fn begin(&self, _: &View, _: CommitTime, _: &mut Vec<u8>) {}
+
+    fn rows(&self, view: &View, time: CommitTime, rows: &Chunk, _: bool, out: &mut Vec<u8>) {
+        use ValueRef::{Bytes, Null};
         for (row, &diff) in rows.diffs().iter().enumerate() {
-            if let Some(name) = name {
+            let leading = leading(time, diff, Null).into_iter();
+            if self.is_mixed {
                 let mut json = Vec::new();
                 RowWriter { fields: &view.fields, bigints: Bigints::Number }.row(rows, row, &mut json);
-                self.write(leading(diff, Null).into_iter().chain([name, Bytes(&json)]), out);
+                self.write(leading.chain([Bytes(view.name.as_bytes()), Bytes(&json)]), out);
             } else {
-                self.write(leading(diff, Null).into_iter().chain(rows.row(row)), out);
+                self.write(leading.chain(rows.row(row)), out);
             }
         }
+    }
+
+    fn end(&self, view: &View, time: CommitTime, errors: &[(Diff, Error)], out: &mut Vec<u8>) {
+        let name = self.is_mixed.then_some(ValueRef::Bytes(view.name.as_bytes()));
         for (diff, error) in errors {
-            self.write(leading(*diff, Bytes(error.message.as_bytes())).into_iter().chain(name), out);
+            self.write(leading(time, *diff, ValueRef::Bytes(error.message.as_bytes())).into_iter().chain(name), out);
         }
     }
 
@@ -150,4 +154,9 @@ impl Encoding for Rows {
         use ValueRef::{Null, Word};
         self.write([Word(time.0.cast_signed()), Word(1), sealed.map_or(Null, Word)], out);
     }
+}
+
+/// The values of the [`LEADING`] columns for a change or an error.
+fn leading(time: CommitTime, diff: Diff, error: ValueRef<'_>) -> [ValueRef<'_>; 5] {
+    [ValueRef::Word(time.0.cast_signed()), ValueRef::Word(0), ValueRef::Null, ValueRef::Word(diff), error]
 }

@@ -1,8 +1,10 @@
 //! Our types as the protocol names them.
 
 use deltaflow_model::{Code, Error, Result, Type, Value};
-use deltaflow_scalar::{binary, postgres, text};
+use deltaflow_scalar::{Cost, binary, postgres, text};
 use pgwire::api::Type as Pg;
+
+use crate::decode::Quota;
 
 pub(super) fn oid(ty: Type) -> u32 {
     postgres::about(ty).oid
@@ -25,13 +27,14 @@ pub(super) fn from_oid(oid: u32) -> Result<Option<Type>> {
     }
 }
 
-pub(super) fn parse(bytes: Option<&[u8]>, ty: Type, is_binary: bool) -> Result<Value> {
-    match bytes {
-        None => Ok(Value::Null),
-        Some(bytes) if is_binary => binary::parse(bytes, ty),
-        Some(bytes) => {
-            let not_utf8 = |_| Error::new(Code::InvalidText, "invalid byte sequence for encoding \"UTF8\"");
-            Ok(text::parse(str::from_utf8(bytes).map_err(not_utf8)?, ty, &mut Vec::new())?.to_value())
-        }
+/// Reads a parameter of a prepared statement, having paid for that from `quota`.
+pub(super) fn parse(bytes: Option<&[u8]>, ty: Type, is_binary: bool, quota: &mut Quota) -> Result<Value> {
+    let Some(bytes) = bytes else { return Ok(Value::Null) };
+    if is_binary {
+        quota.spend_on_parsing(Cost::of_binary(bytes, ty))?;
+        return binary::parse(bytes, ty);
     }
+    quota.spend_on_parsing(Cost::of_text(bytes, ty))?;
+    let not_utf8 = |_| Error::new(Code::InvalidText, "invalid byte sequence for encoding \"UTF8\"");
+    Ok(text::parse(str::from_utf8(bytes).map_err(not_utf8)?, ty, &mut Vec::new())?.to_value())
 }

@@ -8,7 +8,7 @@ use deltaflow_model::{Chunk, Code, Column, Error, Op, Result, Table, ValueRef};
 use deltaflow_plan::{Catalog, Item};
 
 use crate::budget::Allowance;
-use crate::decode::MOST_BYTES;
+use crate::decode::{MOST_BYTES, variable_bytes};
 
 const MOST_ROWS: usize = 1_000_000;
 
@@ -40,8 +40,13 @@ impl Changes {
 
     pub(super) fn add(&mut self, table: Arc<Table>, changes: &Chunk) -> Result<()> {
         let mut bytes = 0_usize;
-        for (row, diff) in changes.diffs().iter().enumerate() {
-            let (copies, size) = (diff.unsigned_abs() as usize, changes.row(row).map(stored_bytes).sum::<usize>());
+        for (row, &diff) in changes.diffs().iter().enumerate() {
+            let row_bytes = changes.row(row).map(variable_bytes).sum::<usize>();
+            if diff > 0 && row_bytes > table.max_row_bytes {
+                return Err(table.row_too_large());
+            }
+            let copies = diff.unsigned_abs() as usize;
+            let size = row_bytes + changes.width() * size_of::<i64>();
             (self.rows, bytes) = (self.rows.saturating_add(copies), bytes.saturating_add(size.saturating_mul(copies)));
         }
         if self.rows > MOST_ROWS || bytes > MOST_BYTES - self.allowance.bytes() {
@@ -122,13 +127,6 @@ fn as_deletes(table: &Table, rows: &Chunk) -> Chunk {
         false => Column::repeat(column.layout(), ValueRef::Null, rows.len()),
     };
     rows.with_columns(rows.columns().iter().enumerate().map(column).collect())
-}
-
-fn stored_bytes(value: ValueRef<'_>) -> usize {
-    match value {
-        ValueRef::Bytes(bytes) => size_of::<i64>() + bytes.len(),
-        _ => size_of::<i64>(),
-    }
 }
 
 fn refuse_nulls(table: &Table, rows: &Chunk) -> Result<()> {

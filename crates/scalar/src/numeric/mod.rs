@@ -25,6 +25,8 @@ pub(crate) struct Numeric {
 /// The most digits before the point, and after it.
 const MAX_WHOLE_DIGITS: i32 = 131_072;
 const MAX_SCALE: i32 = 16_383;
+/// The most digits that a number can have in all.
+pub(crate) const MAX_DIGITS: usize = (MAX_WHOLE_DIGITS + MAX_SCALE) as usize;
 /// The most that a type may declare. A computed type has this precision when only its scale is known.
 pub const MAX_PRECISION: u16 = 1000;
 /// How many significant digits an inexact result is given, at the least.

@@ -11,8 +11,8 @@ use super::invalid;
 use crate::errors::unsupported;
 use crate::names;
 
-const OPTIONS: [&str; 7] =
-    ["append_only", "earliness", "event_time", "lateness", "partition_by", "replicated", "retention"];
+const OPTIONS: [&str; 8] =
+    ["append_only", "earliness", "event_time", "lateness", "max_row_size", "partition_by", "replicated", "retention"];
 
 /// Longer than anyone means, and short enough to add to any time without overflow.
 const LONGEST_SPAN: Duration = Duration::from_secs(1_000 * 365 * 24 * 60 * 60);
@@ -30,6 +30,7 @@ pub(super) fn apply(table: &mut Table, options: &CreateTableOptions) -> Result<(
         match &**name {
             "append_only" => table.append_only = flag(name, text)?,
             "replicated" => table.replicated = flag(name, text)?,
+            "max_row_size" => table.max_row_bytes = row_size(text)?,
             "partition_by" => table.partition_by = columns(table, text)?,
             "event_time" => set_event_time(table, text)?,
             "lateness" => table.lateness = Some(span(name, text)?),
@@ -70,6 +71,23 @@ fn flag(name: &str, text: &str) -> Result<bool> {
         Ok(Expr::Literal(Value::Word(word), _)) => Ok(word != 0),
         _ => Err(invalid(format!("option \"{name}\" must be true or false, not \"{text}\""))),
     }
+}
+
+/// Reads a size as PostgreSQL's settings write one: a number of bytes, `kB` or `MB`, where a `kB` is 1,024 bytes.
+fn row_size(text: &str) -> Result<usize> {
+    let (number, unit) = text.split_at(text.find(|letter: char| !letter.is_ascii_digit()).unwrap_or(text.len()));
+    let unit_bytes = match &*unit.trim().to_ascii_lowercase() {
+        "" | "b" => Some(1),
+        "kb" | "kib" => Some(1 << 10),
+        "mb" | "mib" => Some(1 << 20),
+        _ => None,
+    };
+    let bytes = number.parse::<usize>().ok().and_then(|number| number.checked_mul(unit_bytes?));
+    bytes.filter(|bytes| (1 << 10..=Table::HIGHEST_MAX_ROW_BYTES).contains(bytes)).ok_or_else(|| {
+        let highest = Table::HIGHEST_MAX_ROW_BYTES >> 20;
+        invalid(format!("option \"max_row_size\" must be a size from 1 kB to {highest} MB, not \"{text}\""))
+            .with_hint("For example: max_row_size = '4 MB'.")
+    })
 }
 
 fn columns(table: &Table, text: &str) -> Result<Vec<usize>> {

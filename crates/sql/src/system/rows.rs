@@ -122,6 +122,10 @@ fn options(table: &Table) -> Value {
         ("earliness", table.earliness.map(span)),
         ("retention", table.retention.map(span)),
         ("partition_by", (!table.partition_by.is_empty()).then(|| table.partition_by.iter().map(name).join(", "))),
+        (
+            "max_row_size",
+            (table.max_row_bytes != Table::DEFAULT_MAX_ROW_BYTES).then(|| table.max_row_bytes.to_string()),
+        ),
         ("replicated", table.replicated.then(|| "true".into())),
     ];
     let given = options.into_iter().filter_map(|(name, value)| Some(format!("{name}={}", value?))).collect_vec();

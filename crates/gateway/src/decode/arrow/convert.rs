@@ -1,6 +1,7 @@
 //! Converts Arrow arrays to a table's columns. A value that doesn't fit its column spoils its row: none is wrapped or
 //! cut short, except that time finer than a microsecond is dropped.
 
+use std::collections::hash_map::Entry;
 use std::fmt::{Display, Write};
 
 use arrow_array::cast::AsArray;
@@ -11,13 +12,14 @@ use arrow_array::types::{
     IntervalYearMonthType, TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
     TimestampSecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
 };
-use arrow_array::{Array, ArrayAccessor, ArrowPrimitiveType};
+use arrow_array::{Array, ArrowPrimitiveType};
 use arrow_buffer::NullBuffer;
 use arrow_schema::{DataType, IntervalUnit, TimeUnit};
 use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word};
-use deltaflow_scalar::{Interval, check_range, text};
+use deltaflow_scalar::{Cost, Interval, check_range};
+use foldhash::HashMap;
 
-use super::Sheet;
+use super::{Quota, Sheet};
 
 const MILLIS_PER_DAY: i64 = 86_400_000;
 
@@ -36,7 +38,11 @@ pub(super) fn append(array: &dyn Array, column: usize, sheet: &mut Sheet<'_>) ->
     let (values, keys) = match array.as_any_dictionary_opt() {
         // Every key is null, and so the cells may stay unfilled.
         Some(dictionary) if dictionary.values().is_empty() => return Ok(()),
-        Some(dictionary) => (dictionary.values().as_ref(), Some(dictionary.normalized_keys())),
+        Some(dictionary) => {
+            // Each record batch looks through the whole dictionary for nulls and extremes.
+            sheet.quota.spend_nanos(dictionary.values().len())?;
+            (dictionary.values().as_ref(), Some(dictionary.normalized_keys()))
+        }
         None => (array, None),
     };
     Cells { len: array.len(), nulls: array.logical_nulls(), keys, values, ty: sheet.ty(column), column, sheet }
@@ -65,9 +71,22 @@ impl Cells<'_, '_> {
         let (values, ty) = (self.values, self.ty);
         match (values.data_type(), ty) {
             (Arrow::Null, _) => Ok(()),
-            (Arrow::Utf8, _) => self.strings(values.as_string::<i32>()),
-            (Arrow::LargeUtf8, _) => self.strings(values.as_string::<i64>()),
-            (Arrow::Utf8View, _) => self.strings(values.as_string_view()),
+            (Arrow::Utf8, _) => {
+                let strings = values.as_string::<i32>();
+                self.strings(|at, _| Ok(Ok(strings.value(at))))
+            }
+            (Arrow::LargeUtf8, _) => {
+                let strings = values.as_string::<i64>();
+                self.strings(|at, _| Ok(Ok(strings.value(at))))
+            }
+            // These were sent as string views, and have yet to be checked.
+            (Arrow::BinaryView, _) => {
+                let views = values.as_binary_view();
+                self.strings(|at, quota| {
+                    quota.spend_nanos(views.value(at).len())?;
+                    Ok(str::from_utf8(views.value(at)).map_err(|_| Error::new(Code::InvalidText, "not valid UTF-8")))
+                })
+            }
             (Arrow::Boolean, Type::Bool) => {
                 let booleans = values.as_boolean();
                 self.fill(|at, _| Ok(ValueRef::Word(booleans.value(at).into())))
@@ -173,7 +192,7 @@ impl Cells<'_, '_> {
 
     fn intervals<T: ArrowPrimitiveType>(self, interval: impl Fn(T::Native) -> Option<Interval>) -> Result<()> {
         let values = self.values.as_primitive::<T>().values();
-        self.fill(|at, Scratch { encoded, .. }| {
+        self.fill(|at, encoded| {
             encoded.clear();
             interval(values[at]).ok_or_else(|| out_of_range(Type::Interval))?.encode(encoded);
             Ok(ValueRef::Bytes(encoded))
@@ -182,24 +201,63 @@ impl Cells<'_, '_> {
 
     /// The rarer conversions between numbers go by way of text, whose rounding and limits are PostgreSQL's.
     fn by_digits<T: ArrowPrimitiveType, D: Display>(self, digits: impl Fn(T::Native) -> D) -> Result<()> {
-        let (values, ty) = (self.values.as_primitive::<T>().values(), self.ty);
-        self.fill(|at, Scratch { text, encoded }| {
-            text.clear();
-            write!(text, "{}", digits(values[at])).expect("a string takes whatever is written to it");
-            text::parse(text, ty, encoded)
-        })
-    }
-
-    fn strings<'s>(self, strings: impl ArrayAccessor<Item = &'s str>) -> Result<()> {
-        let mut encoded = Vec::new();
+        let values = self.values.as_primitive::<T>().values();
+        let mut text = String::new();
         (0..self.len).try_for_each(|cell| {
-            let value = self.place(cell).map(|at| text::parse(strings.value(at), self.ty, &mut encoded));
-            self.sheet.push(self.column, value.unwrap_or(Ok(ValueRef::Null)))
+            let place = self.place(cell);
+            text.clear();
+            if let Some(at) = place {
+                write!(text, "{}", digits(values[at])).expect("a string takes whatever is written to it");
+            }
+            self.sheet.push_text(self.column, Ok(place.map(|_| &*text)))
         })
     }
 
-    fn fill(self, value: impl Fn(usize, &mut Scratch) -> Result<ValueRef<'_>>) -> Result<()> {
-        let mut scratch = Scratch::default();
+    /// `string` gives the text at a place in `values`, or the fault in it. Its outer error means that the quota is spent.
+    fn strings<'s>(self, string: impl Fn(usize, &mut Quota) -> Result<Result<&'s str>>) -> Result<()> {
+        // Parsing text costs no more than copying it, so only other types gain from parsing each value once.
+        if self.keys.is_some() && self.ty != Type::Text {
+            return self.dictionary_strings(string);
+        }
+        (0..self.len).try_for_each(|cell| {
+            let text = self.place(cell).map(|at| string(at, &mut self.sheet.quota)).transpose()?;
+            self.sheet.push_text(self.column, text.transpose())
+        })
+    }
+
+    /// Parses each of a dictionary's values when a row first refers to it.
+    fn dictionary_strings<'s>(self, string: impl Fn(usize, &mut Quota) -> Result<Result<&'s str>>) -> Result<()> {
+        let mut parsed = HashMap::default();
+        for cell in 0..self.len {
+            let Some(at) = self.place(cell) else {
+                self.sheet.push(self.column, Ok(ValueRef::Null))?;
+                continue;
+            };
+            let (value, _) = match parsed.entry(at) {
+                Entry::Occupied(entry) => {
+                    // Workers and subscribers will expand a number again for every row that has it.
+                    let &(_, growth_bytes) = entry.get();
+                    self.sheet.quota.spend_on_value(growth_bytes)?;
+                    entry.into_mut()
+                }
+                Entry::Vacant(entry) => entry.insert(match string(at, &mut self.sheet.quota)? {
+                    Ok(text) => match self.sheet.parse(self.column, text)? {
+                        Ok(value) => (Ok(value), Cost::of_text(text.as_bytes(), self.ty).growth_bytes),
+                        Err(fault) => (Err(fault), 0),
+                    },
+                    Err(fault) => (Err(fault), 0),
+                }),
+            };
+            match value {
+                Ok(value) => self.sheet.push(self.column, Ok(value.as_ref()))?,
+                Err(fault) => self.sheet.push_fault(self.column, fault)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn fill(self, value: impl Fn(usize, &mut Vec<u8>) -> Result<ValueRef<'_>>) -> Result<()> {
+        let mut scratch = Vec::new();
         (0..self.len).try_for_each(|cell| {
             let value = self.place(cell).map(|at| value(at, &mut scratch));
             self.sheet.push(self.column, value.unwrap_or(Ok(ValueRef::Null)))
@@ -216,12 +274,6 @@ impl Cells<'_, '_> {
     fn mismatch(&self) -> Error {
         mismatch(self.sheet.name(self.column), self.values.data_type(), self.ty)
     }
-}
-
-#[derive(Default)]
-struct Scratch {
-    text: String,
-    encoded: Vec<u8>,
 }
 
 fn micros(time: i64, unit: TimeUnit) -> Option<i64> {

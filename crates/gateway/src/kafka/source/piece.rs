@@ -11,6 +11,10 @@ use super::Offsets;
 use super::debezium::Events;
 use crate::decode::{Decoded, Notations, Objects};
 
+/// A record is refused unread if it is this many times larger than a row may be. A change event holds the row twice,
+/// with its names and its schema.
+const RECORD_BYTES_PER_ROW_BYTE: usize = 4;
+
 pub(super) struct Piece {
     /// Kept until the commit, since a row may yet turn out to be late.
     records: Records,
@@ -114,9 +118,12 @@ impl Records {
         let mut sheets = [Op::Upsert, Op::Delete].map(|op| (op, Objects::new(table, op), Vec::new()));
         let (plain, mut malformed) = (Notations::plain(inflow.epoch_unit), Vec::new());
         let mut events = Events::new(inflow.epoch_unit);
+        let max_record_bytes = RECORD_BYTES_PER_ROW_BYTE * table.max_row_bytes.max(Table::DEFAULT_MAX_ROW_BYTES);
         for at in some {
             let Record { key, value, .. } = self.get(at);
+            let record_bytes = key.map_or(0, <[u8]>::len) + value.map_or(0, <[u8]>::len);
             let change = match (inflow.envelope, key, value) {
+                _ if record_bytes > max_record_bytes => Err(table.row_too_large()),
                 (_, None, None) => Err(bad("the record has neither a key nor a value")),
                 (Envelope::Debezium, _, _) => events.read(key, value),
                 (Envelope::Json, _, Some(value)) => Ok((Op::Upsert, value, &plain)),

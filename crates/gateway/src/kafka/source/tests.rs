@@ -127,3 +127,14 @@ fn a_schema_says_how_to_read_times_and_decimals() {
         [r#"0 Upsert [1,"2027-01-01T00:00:00.000001Z","2027-01-01","-123.45","25.5","00:01:30",{"a": 1}]"#]
     );
 }
+
+#[test]
+fn a_record_that_is_too_large_or_too_costly_is_refused_alone() {
+    let wide = json!({"id": 1, "note": "x".repeat((1 << 20) + 1)}).to_string();
+    let padded = json!({"id": 2, "ignored": "x".repeat(5 << 20)}).to_string();
+    let topic = [&wide, &padded, r#"{"id": 3, "amount": 9e131071}"#, r#"{"id": 4, "amount": 1e3}"#];
+    let lines = fates("id int, note text, amount numeric", "", &topic);
+    assert_eq!(lines[0], r#"3 Upsert [4,null,"1000"]"#);
+    assert!(lines[1].contains("max_row_size") && lines[2].contains("max_row_size"), "{lines:?}");
+    assert!(lines[3].contains("longer to decode"), "{lines:?}");
+}

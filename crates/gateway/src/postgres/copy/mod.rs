@@ -13,8 +13,7 @@ pub(super) use self::write::copy_row;
 use super::connection::Connection;
 use super::rows::PIECE_BYTES;
 use super::{Stop, receive};
-use crate::decode::MOST_BYTES;
-use crate::offload::offload;
+use crate::decode::{MOST_BYTES, QUICK_TEXT_BYTES};
 use crate::read::Answer;
 use crate::session::{MOST_SCRIPT_BYTES, too_large};
 
@@ -44,7 +43,9 @@ impl Connection {
             }
         }
         let table = copy.table.clone();
-        let rows = offload(move || read::rows(&lines, &copy)).await?;
+        let sent_bytes = lines.len();
+        let decode = move |quota| read::rows(&lines, &copy, quota);
+        let rows = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
         let count = rows.len();
         self.session.insert(table, rows)?;
         Ok(count)

@@ -1,13 +1,12 @@
 //! Reads the lines of a `COPY` into rows. As in PostgreSQL, the first fault fails them all.
 
-use deltaflow_model::{Chunk, Code, ColumnBuilder, Error, Result, Type, ValueRef};
-use deltaflow_scalar::text;
+use deltaflow_model::{Chunk, Code, ColumnBuilder, Error, Result, ValueRef};
 use deltaflow_sql::{CopyIn, Quotes, Spelling};
 
-use crate::decode::MOST_BYTES;
+use crate::decode::{MOST_BYTES, Quota, variable_bytes};
 use crate::session::too_large;
 
-pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn) -> Result<Chunk> {
+pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, mut quota: Quota) -> Result<Chunk> {
     let mut lines = Lines { input, spelling, content: Vec::new() };
     let mut builders = Vec::from_iter(table.layouts().into_iter().map(|layout| ColumnBuilder::new(layout, 0)));
     let (mut count, mut scratch) = (0, Vec::new());
@@ -17,13 +16,24 @@ pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn) -
         if count * builders.len() * size_of::<i64>() > MOST_BYTES {
             return Err(too_large());
         }
+        quota.spend_on_cells(builders.len() * size_of::<i64>())?;
+        let mut row_bytes = 0;
         for (position, &column) in columns.iter().enumerate() {
             let field = &table.fields[column];
-            let value = lines.next_value(field.ty, columns.len() - position - 1, &mut scratch).map_err(|error| {
+            let locate = |error: Error| {
                 let line = count + usize::from(spelling.header);
                 error.with_detail(format!("COPY {}, line {line}, column {}.", table.name, field.name))
-            });
-            builders[column].push(value?);
+            };
+            let value = match lines.next_text(columns.len() - position - 1).map_err(locate)? {
+                Some(text) => quota.parse(text, field.ty, table, &mut scratch)?.map_err(locate)?,
+                None => ValueRef::Null,
+            };
+            row_bytes += variable_bytes(value);
+            if row_bytes > table.max_row_bytes {
+                return Err(locate(table.row_too_large()));
+            }
+            quota.spend_on_value(variable_bytes(value))?;
+            builders[column].push(value);
         }
         builders.iter_mut().filter(|builder| builder.len() < count).for_each(|builder| builder.push(ValueRef::Null));
     }
@@ -48,16 +58,16 @@ impl Lines<'_> {
         matches!(self.input, [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..])
     }
 
-    /// So many more must `follow` it on its line.
-    fn next_value<'b>(&'b mut self, ty: Type, follow: usize, scratch: &'b mut Vec<u8>) -> Result<ValueRef<'b>> {
+    /// The text of the next field, or none for a null. So many more fields must `follow` it on its line.
+    fn next_text(&mut self, follow: usize) -> Result<Option<&str>> {
         match self.next_field()? {
             Field { ends_line: true, .. } if follow > 0 => Err(malformed("missing data for a column")),
             Field { ends_line: false, .. } if follow == 0 => Err(malformed("extra data after last expected column")),
-            Field { is_null: true, .. } => Ok(ValueRef::Null),
+            Field { is_null: true, .. } => Ok(None),
             _ => {
                 let content = str::from_utf8(&self.content).ok().filter(|content| !content.contains('\0'));
                 let invalid = || Error::new(Code::InvalidText, "invalid byte sequence for encoding \"UTF8\"");
-                text::parse(content.ok_or_else(invalid)?, ty, scratch)
+                content.map(Some).ok_or_else(invalid)
             }
         }
     }
