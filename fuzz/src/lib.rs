@@ -16,11 +16,12 @@ use deltaflow_gateway::fuzz as gateway;
 
 pub type Target = fn(&[u8]);
 
-pub const TARGETS: [(&str, Target); 15] = [
+pub const TARGETS: [(&str, Target); 16] = [
     ("ndjson", |body| sql::each_table(|table, op| gateway::ndjson(body, table, op))),
     ("csv", |body| sql::each_table(|table, op| gateway::csv(body, table, op))),
     ("arrow", |body| sql::each_table(|table, op| gateway::arrow(body, table, op))),
     ("sql", sql::script),
+    ("sql-repeats", sql::repeats),
     ("text-values", values::text),
     ("binary-values", values::binary),
     ("http", server::http),

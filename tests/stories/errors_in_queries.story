@@ -87,6 +87,45 @@ SELECT frobnicate(hub) FROM hubs
 ERROR:  function frobnicate(integer) does not exist [undefined_function]
 HINT:   Check its spelling.
 
+# What PostgreSQL has and DeltaFlow lacks is not taken for a mistake.
+SELECT corr(hub, hub) FROM hubs
+---
+ERROR:  function corr is not supported [not_supported]
+HINT:   PostgreSQL has it, but DeltaFlow does not. docs/sql.md lists the functions.
+
+ALTER MATERIALIZED VIEW v RENAME TO w
+---
+ERROR:  ALTER MATERIALIZED VIEW is not supported [not_supported]
+HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+
+REFRESH MATERIALIZED VIEW v
+---
+ERROR:  REFRESH is not supported [not_supported]
+HINT:   Leave it out: materialized views are always current.
+
+EXPLAIN ANALYZE SELECT 1
+---
+ERROR:  EXPLAIN ANALYZE is not supported [not_supported]
+HINT:   Use EXPLAIN. The console shows what a running view costs.
+
+SHOW CREATE VIEW v
+---
+ERROR:  SHOW CREATE is not supported [not_supported]
+HINT:   Read the definition from pg_views or pg_matviews.
+
+CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 1
+---
+ERROR:  CREATE OR REPLACE FUNCTION is not supported [not_supported]
+HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+
+DESCRIBE hubs
+---
+ERROR:  syntax error at or near "DESCRIBE" at Line: 1, Column: 1 [syntax_error]
+
+CREATE CONNECTOR c
+---
+ERROR:  syntax error at or near "CONNECTOR" at Line: 1, Column: 8 [syntax_error]
+
 SELECT * FROM hubs WHERE hub
 ---
 ERROR:  argument of WHERE must be type boolean, not type integer [type_mismatch]

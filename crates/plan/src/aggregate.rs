@@ -47,6 +47,11 @@ impl Aggregate {
         }
     }
 
+    /// Its argument, and its filter if it has one.
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        std::iter::once(&self.argument).chain(&self.filter)
+    }
+
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         std::iter::once(&mut self.argument).chain(&mut self.filter)
     }

@@ -1,6 +1,6 @@
 //! Says what a query reads in the end, once the views in it are seen through.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use deltaflow_model::ViewId;
 
@@ -9,19 +9,26 @@ use crate::{Catalog, Operator, Relation};
 impl Catalog {
     /// The same rows, from tables alone.
     pub fn without_views(&self, relation: &Relation) -> Relation {
-        let (mut wanted, mut unvisited) = (BTreeSet::new(), Vec::from_iter(relation.views()));
-        let query = |id| &self.view(id).expect("whatever a query reads exists").relation;
-        while let Some(id) = unvisited.pop() {
-            if wanted.insert(id) {
-                unvisited.extend(query(id).views());
-            }
-        }
-        // A view's id is above those of the views that it reads.
         let mut inlined = HashMap::new();
-        for id in wanted {
-            inlined.insert(id, substitute(query(id), &inlined));
+        for (id, query) in self.views_under(relation) {
+            inlined.insert(id, substitute(query, &inlined));
         }
         substitute(relation, &inlined)
+    }
+
+    /// The queries of the materialized views in this catalog that `relation` reads, directly or not. Each comes after
+    /// those that it reads, since its id is above theirs.
+    pub fn views_under(&self, relation: &Relation) -> BTreeMap<ViewId, &Relation> {
+        let mut queries = BTreeMap::new();
+        let mut unvisited = Vec::from_iter(relation.views());
+        while let Some(id) = unvisited.pop() {
+            if let Some(view) = self.view(id)
+                && queries.insert(id, &view.relation).is_none()
+            {
+                unvisited.extend(view.relation.views());
+            }
+        }
+        queries
     }
 
     /// The names of the tables that it reads, directly or not.

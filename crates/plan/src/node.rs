@@ -11,7 +11,7 @@
 use std::fmt;
 
 use deltaflow_model::{Layout, SortKey, Table, Value};
-use deltaflow_scalar::{Expr, Map};
+use deltaflow_scalar::{Expr, Map, work};
 use serde::{Deserialize, Serialize};
 
 use crate::{Framing, Home, Ranking, Route, Top};
@@ -116,7 +116,13 @@ pub struct NodeId(u128);
 
 impl Node {
     pub fn id(&self) -> NodeId {
-        NodeId(xxhash_rust::xxh3::xxh3_128(&postcard::to_stdvec(self).expect("a node is plain data")))
+        let content = postcard::to_stdvec(self).expect("a node is plain data");
+        // Whoever asks for a node's id has just built the node, and goes on to work out the facts about it.
+        work::spend(4 * (size_of::<Self>() + content.len()));
+        if let Self::Constant { layouts, rows } = self {
+            work::spend(rows.len() * (1 + layouts.len()) * size_of::<Value>());
+        }
+        NodeId(xxhash_rust::xxh3::xxh3_128(&content))
     }
 
     pub fn inputs(&self) -> Vec<NodeId> {

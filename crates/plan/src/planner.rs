@@ -135,7 +135,12 @@ impl Planner {
     }
 
     /// A plan for each member, and just the nodes that they need.
-    fn plan_family(&self, family: &Family, sharing: Sharing<'_>, is_crowded: bool) -> (Graph, Vec<ViewPlan>) {
+    pub(crate) fn plan_family(
+        &self,
+        family: &Family,
+        sharing: Sharing<'_>,
+        is_crowded: bool,
+    ) -> (Graph, Vec<ViewPlan>) {
         let Lowered { mut graph, root, .. } = lower(&family.relation, self.surroundings(sharing, is_crowded));
         let read: Vec<&ViewPlan> = family.relation.views().map(|view| &self.plans[&view]).collect();
         let inherited: BTreeSet<&Selection> = read.iter().flat_map(|plan| &plan.errors).collect();

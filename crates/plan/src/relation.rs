@@ -10,11 +10,14 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use deltaflow_model::{SortKey, Table, Type, Value, ViewId};
-use deltaflow_scalar::Expr;
+use deltaflow_scalar::{Expr, work};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Aggregate, Framing, Ranking};
+
+/// The [work] of visiting one part of a relation, which takes a few lookups in hash tables.
+const VISIT_UNITS: usize = 40;
 
 /// A multiset of rows. Make one with `Operator::into`, or with the shorthands below.
 #[derive(Clone, Debug)]
@@ -25,6 +28,7 @@ struct Inner {
     operator: Operator,
     types: Vec<Type>,
     digest: u128,
+    height: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,11 +146,17 @@ impl Relation {
         self.0.types.len()
     }
 
+    /// The most operators on a path from this one down to a table, a view or a constant, counting both ends.
+    pub fn height(&self) -> usize {
+        self.0.height
+    }
+
     pub fn column(&self, index: usize) -> Expr {
         Expr::Column(index, self.0.types[index])
     }
 
     pub fn columns(&self) -> Vec<Expr> {
+        work::spend(self.width() * size_of::<Expr>());
         (0..self.width()).map(|index| self.column(index)).collect()
     }
 
@@ -214,6 +224,7 @@ impl Relation {
         let (mut order, mut seen) = (Vec::new(), HashSet::new());
         let mut stack = vec![(self, false)];
         while let Some((part, inputs_done)) = stack.pop() {
+            work::spend(VISIT_UNITS);
             if inputs_done {
                 order.push(part);
             } else if seen.insert(part.0.digest) {
@@ -273,9 +284,17 @@ impl<R> Operator<R> {
 impl Operator {
     /// Of the strings in its expressions.
     pub fn literal_bytes(&self) -> usize {
+        self.exprs().into_iter().map(Expr::literal_bytes).sum()
+    }
+
+    /// The expressions that the operator evaluates.
+    pub fn exprs(&self) -> Vec<&Expr> {
         match self {
-            Self::Constant { .. } => 0,
-            _ => self.clone().exprs_mut().into_iter().map(|expr| expr.literal_bytes()).sum(),
+            Self::Filter { predicate, .. } | Self::Join { on: predicate, .. } => vec![predicate],
+            Self::Project { exprs, .. } => exprs.iter().collect(),
+            Self::Recursion { on, next, .. } => std::iter::once(on).chain(next).collect(),
+            Self::Aggregate { aggregates, .. } => aggregates.iter().flat_map(Aggregate::exprs).collect(),
+            _ => Vec::new(),
         }
     }
 
@@ -327,7 +346,21 @@ impl Operator {
 impl From<Operator> for Relation {
     fn from(operator: Operator) -> Self {
         let content = postcard::to_stdvec(&operator.map_inputs(|input| input.0.digest)).expect("it is plain data");
-        Self(Arc::new(Inner { types: operator.types(), digest: xxhash_rust::xxh3::xxh3_128(&content), operator }))
+        let types = operator.types();
+        work::spend(size_of::<Inner>() + size_of_val(&*types) + content.len());
+        if let Operator::Constant { rows, .. } = &operator {
+            work::spend(rows.len() * (1 + types.len()) * size_of::<Value>());
+        }
+        let height = 1 + operator.inputs().into_iter().map(Self::height).max().unwrap_or(0);
+        Self(Arc::new(Inner { types, height, digest: xxhash_rust::xxh3::xxh3_128(&content), operator }))
+    }
+}
+
+/// Dropping a relation drops its inputs in turn. With views written out, those may be stacked thousands deep.
+impl Drop for Inner {
+    fn drop(&mut self) {
+        let operator = std::mem::replace(&mut self.operator, Operator::Union { inputs: Vec::new() });
+        stacker::maybe_grow(256 << 10, 2 << 20, || drop(operator));
     }
 }
 

@@ -2,15 +2,21 @@
 //!
 //! Invariant: an expression is well typed, and its value depends on nothing but the row and `now()`.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use deltaflow_model::{Code, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::numeric::scale_of;
-use crate::{Comparison, Function, Interval, TimeFunction};
+use crate::{Comparison, Function, Interval, TimeFunction, work};
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// The [work] of visiting or comparing one part of an expression.
+pub(crate) const VISIT_UNITS: usize = 4;
+
+/// An expression. Copying, comparing or visiting one is charged to the thread's budget of [work], if it has one.
+#[expect(clippy::derived_hash_with_manual_eq, reason = "equality is as it would be derived, apart from the charge")]
+#[derive(Debug, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
     Column(usize, Type),
     Literal(Value, Type),
@@ -26,6 +32,64 @@ pub enum Expr {
     Case(Vec<(Expr, Expr)>, Box<Expr>),
     /// The first that is not null. There is at least one, and all have one type.
     Coalesce(Vec<Expr>),
+}
+
+impl Clone for Expr {
+    fn clone(&self) -> Self {
+        work::spend(size_of::<Self>());
+        match self {
+            Self::Column(index, ty) => Self::Column(*index, *ty),
+            Self::Literal(value, ty) => {
+                work::spend(self.literal_bytes());
+                Self::Literal(value.clone(), *ty)
+            }
+            Self::Now => Self::Now,
+            Self::Call(function, arguments, ty) => Self::Call(*function, arguments.clone(), *ty),
+            Self::And(terms) => Self::And(terms.clone()),
+            Self::Or(terms) => Self::Or(terms.clone()),
+            Self::Case(branches, otherwise) => Self::Case(branches.clone(), otherwise.clone()),
+            Self::Coalesce(choices) => Self::Coalesce(choices.clone()),
+        }
+    }
+}
+
+impl PartialEq for Expr {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl PartialOrd for Expr {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// The order that would be derived: by variant, and then by fields. Plans sort terms by it, so it must not change.
+impl Ord for Expr {
+    fn cmp(&self, other: &Self) -> Ordering {
+        work::spend(VISIT_UNITS);
+        let variant = |expr: &Self| match expr {
+            Self::Column(..) => 0,
+            Self::Literal(..) => 1,
+            Self::Now => 2,
+            Self::Call(..) => 3,
+            Self::And(_) => 4,
+            Self::Or(_) => 5,
+            Self::Case(..) => 6,
+            Self::Coalesce(_) => 7,
+        };
+        match (self, other) {
+            (Self::Column(a, a_type), Self::Column(b, b_type)) => (a, a_type).cmp(&(b, b_type)),
+            (Self::Literal(a, a_type), Self::Literal(b, b_type)) => (a, a_type).cmp(&(b, b_type)),
+            (Self::Call(f, a, a_type), Self::Call(g, b, b_type)) => (f, a, a_type).cmp(&(g, b, b_type)),
+            (Self::And(a), Self::And(b)) | (Self::Or(a), Self::Or(b)) | (Self::Coalesce(a), Self::Coalesce(b)) => {
+                a.cmp(b)
+            }
+            (Self::Case(a, a_else), Self::Case(b, b_else)) => (a, a_else).cmp(&(b, b_else)),
+            _ => variant(self).cmp(&variant(other)),
+        }
+    }
 }
 
 impl Expr {
@@ -113,6 +177,7 @@ impl Expr {
     }
 
     pub fn ty(&self) -> Type {
+        work::spend(1);
         match self {
             Self::Column(_, ty) | Self::Literal(_, ty) | Self::Call(_, _, ty) => *ty,
             Self::Now => Type::TimestampTz,
@@ -157,6 +222,7 @@ impl Expr {
     }
 
     pub fn children(&self) -> impl Iterator<Item = &Self> {
+        work::spend(VISIT_UNITS);
         let (branches, rest): (&[(Self, Self)], &[Self]) = match self {
             Self::Column(..) | Self::Literal(..) | Self::Now => (&[], &[]),
             Self::Call(_, list, _) | Self::And(list) | Self::Or(list) | Self::Coalesce(list) => (&[], list),
@@ -166,6 +232,7 @@ impl Expr {
     }
 
     pub fn children_mut(&mut self) -> impl Iterator<Item = &mut Self> {
+        work::spend(VISIT_UNITS);
         let (branches, rest): (&mut [(Self, Self)], &mut [Self]) = match self {
             Self::Column(..) | Self::Literal(..) | Self::Now => (&mut [], &mut []),
             Self::Call(_, list, _) | Self::And(list) | Self::Or(list) | Self::Coalesce(list) => (&mut [], list),
@@ -209,6 +276,7 @@ impl Expr {
         let mut columns = BTreeSet::new();
         self.visit(&mut |part| {
             if let Self::Column(index, _) = part {
+                work::spend(VISIT_UNITS);
                 columns.insert(*index);
             }
         });

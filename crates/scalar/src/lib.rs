@@ -27,6 +27,7 @@ pub mod postgres;
 pub mod text;
 mod types;
 mod typing;
+pub mod work;
 mod zones;
 
 pub use aggregate::{sum_numeric_ranges, sum_numerics};

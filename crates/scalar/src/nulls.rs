@@ -2,11 +2,13 @@
 
 use deltaflow_model::Value;
 
-use crate::{ArrayFunction, Expr, Function, JsonFunction, ListFunction, SumFunction, TextFunction, TimeFunction};
+use crate::expr::VISIT_UNITS;
+use crate::{ArrayFunction, Expr, Function, JsonFunction, ListFunction, SumFunction, TextFunction, TimeFunction, work};
 
 impl Expr {
     /// Whether it might be null, given which columns might.
     pub fn nullable(&self, column: &impl Fn(usize) -> bool) -> bool {
+        work::spend(VISIT_UNITS);
         let nullable = |part: &Self| part.nullable(column);
         match self {
             Self::Column(index, _) => column(*index),
@@ -35,6 +37,7 @@ impl Expr {
 
     /// Whether it is sure to be null when all these columns are.
     pub fn propagates_null(&self, column: &impl Fn(usize) -> bool) -> bool {
+        work::spend(VISIT_UNITS);
         let propagates = |part: &Self| part.propagates_null(column);
         match self {
             Self::Column(index, _) => column(*index),

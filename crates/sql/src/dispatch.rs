@@ -1,7 +1,9 @@
 //! Binds a statement of any kind, by handing it to the module that knows that kind.
 
+use std::collections::BTreeSet;
+
 use deltaflow_model::{CommitTime, Field, Result, Type, Value, ViewId};
-use deltaflow_plan::{Catalog, Item, Relation};
+use deltaflow_plan::{Catalog, Item, Relation, check_cost};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;
@@ -10,16 +12,55 @@ use crate::bind::{Binder, Parameters, Query, Writing};
 use crate::errors::{refuse_any, unsupported};
 use crate::parse::{AccessSyntax, Subject, Syntax};
 use crate::{
-    Control, CopyIn, Description, Issue, Parsed, Settings, Source, Spelling, Statement, Write, define, names, show,
+    Control, CopyIn, Description, Issue, Parsed, Settings, Source, Spelling, Statement, Write, budget, define, names,
+    show,
 };
 
 impl Parsed {
     /// Infers the types of the answer, and of the parameters that `declared` leaves open. Computes nothing.
     pub fn describe(&self, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
+        self.with_syntax(0, |syntax| syntax.describe(catalog, declared))
+    }
+
+    /// As [`Self::bind_in`], for a session that has set nothing.
+    pub fn bind(&self, catalog: &Catalog, parameters: &[(Value, Type)], now: CommitTime) -> Result<Statement> {
+        self.bind_in(&Settings::default(), catalog, parameters, now)
+    }
+
+    /// `now` is what `now()` means to a statement that writes, and to a query that is answered without a dataflow.
+    /// A statement is refused if the workers could not plan it at a bounded cost.
+    pub fn bind_in(
+        &self,
+        settings: &Settings,
+        catalog: &Catalog,
+        parameters: &[(Value, Type)],
+        now: CommitTime,
+    ) -> Result<Statement> {
+        let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
+        self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
+            let statement = syntax.bind(settings, catalog, parameters, now)?;
+            match &statement {
+                Statement::Select { source: Source::Query { relation, .. }, .. }
+                | Statement::CopyOut { source: Source::Query { relation, .. }, .. }
+                | Statement::Write(Write { source: Source::Query { relation, .. }, .. }) => {
+                    check_cost(catalog, relation, Some(now))?;
+                }
+                Statement::Explain { relation, .. } => {
+                    check_cost(catalog, relation, None)?;
+                }
+                _ => {}
+            }
+            Ok(statement)
+        })
+    }
+}
+
+impl Syntax {
+    fn describe(&self, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
         let (mut binder, settings) = (Binder::new(catalog, Parameters::Open(declared.to_vec())), Settings::default());
         binder.settings = Some(&settings);
         let one_line = |name: &str| Some(vec![Field { name: name.into(), ty: Type::Text, nullable: false }]);
-        let fields = match &self.syntax {
+        let fields = match self {
             Syntax::Standard(statement) => match (binder.writing(statement)?, &**statement) {
                 (Some(writing), _) => writing.returning,
                 (None, ast::Statement::Query(query)) => Some(binder.query(query)?.fields),
@@ -40,13 +81,7 @@ impl Parsed {
         Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields })
     }
 
-    /// As [`Self::bind_in`], for a session that has set nothing.
-    pub fn bind(&self, catalog: &Catalog, parameters: &[(Value, Type)], now: CommitTime) -> Result<Statement> {
-        self.bind_in(&Settings::default(), catalog, parameters, now)
-    }
-
-    /// `now` is what `now()` means to a statement that writes, and to a query that is answered without a dataflow.
-    pub fn bind_in(
+    fn bind(
         &self,
         settings: &Settings,
         catalog: &Catalog,
@@ -59,7 +94,7 @@ impl Parsed {
         let select = |query: Query, locks| {
             Ok(Statement::Select { source: Source::of(&query, catalog, &now)?, fields: query.fields, locks })
         };
-        match &self.syntax {
+        match self {
             Syntax::Standard(statement) => {
                 binder.now = now.clone();
                 if let Some(Writing { table, verb, relation, returning }) = binder.writing(statement)? {
@@ -145,5 +180,7 @@ fn subscribed(catalog: &Catalog, views: &[ast::ObjectName]) -> Result<Vec<ViewId
 
 fn definition_of(catalog: &Catalog, name: &ast::ObjectName) -> Result<Relation> {
     let item = names::look_up(catalog, &names::relation(name)?)?;
-    item.as_view().map(|view| view.relation.clone()).ok_or_else(|| names::wrong_kind(item, "view"))
+    let view = item.as_view().ok_or_else(|| names::wrong_kind(item, "view"))?;
+    budget::add_view(catalog, view, &mut BTreeSet::new());
+    Ok(view.relation.clone())
 }

@@ -7,6 +7,7 @@
 
 mod algebra;
 mod bind;
+mod budget;
 mod copy;
 mod define;
 mod dispatch;

@@ -23,6 +23,8 @@ const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub struct Settings {
     /// By lower-case name.
     changed: BTreeMap<String, String>,
+    /// The role of the session's token, which `current_user` gives. The server's own token has none.
+    pub role: Option<String>,
 }
 
 struct Setting {

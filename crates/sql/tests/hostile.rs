@@ -1,7 +1,9 @@
-//! However a statement nests or repeats, it is planned or refused, on the small stack that a test thread has.
+//! However a statement nests or repeats, it is planned or refused, on a small stack.
+//!
+//! `fuzz/tests/repeats.rs` tries many more shapes, and checks what each one costs.
 
-use deltaflow_model::{Code, CommitTime, Result};
-use deltaflow_plan::{Catalog, Planner, choose_plans};
+use deltaflow_model::{Chunk, Code, CommitTime, Result, Value};
+use deltaflow_plan::{Catalog, Graph, Node, Planner, choose_plans};
 use deltaflow_sql::{Statement, parse};
 use itertools::Itertools;
 
@@ -12,7 +14,13 @@ fn sizes() -> impl Iterator<Item = usize> {
         .chain([3_000, 30_000])
 }
 
+/// Plans a script's views on half of the stack that a server's threads have.
 fn plan(script: &str) -> Result<()> {
+    let small = std::thread::Builder::new().stack_size(1 << 20);
+    std::thread::scope(|scope| small.spawn_scoped(scope, || plan_here(script)).unwrap().join().unwrap())
+}
+
+fn plan_here(script: &str) -> Result<()> {
     let mut catalog = Catalog::default();
     for parsed in parse(&format!("CREATE TABLE t (a int, b int); {script}"))? {
         if let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0))? {
@@ -20,7 +28,14 @@ fn plan(script: &str) -> Result<()> {
         }
     }
     choose_plans(&mut catalog);
-    Planner::default().follow(&catalog);
+    let graph = Planner::default().follow(&catalog).graph;
+    let graph: Graph = postcard::from_bytes(&postcard::to_stdvec(&graph).unwrap()).unwrap();
+    for (_, node) in graph.iter() {
+        if let Node::Map { input, map } = node {
+            let layouts = graph.layouts(*input);
+            map.apply(&Chunk::from_rows(layouts, [(&vec![Value::Null; layouts.len()], 1)]));
+        }
+    }
     Ok(())
 }
 
@@ -109,4 +124,67 @@ fn lists_may_be_long() {
     plan(&format!("INSERT INTO t VALUES {}", (0..30_000).map(|n| format!("(-{n}, NULL)")).join(", "))).unwrap();
     plan(&format!("CREATE MATERIALIZED VIEW v AS SELECT a FROM t WHERE b IN ({})", (-15_000..15_000).join(", ")))
         .unwrap();
+}
+
+fn refusal(script: &str) -> Code {
+    plan(script).expect_err("it should be refused").code
+}
+
+#[test]
+fn union_all_may_not_double_without_end() {
+    let doubled = |depth: usize| {
+        let levels = (1..=depth).map(|n| format!("c{n} AS (TABLE c{0} UNION ALL TABLE c{0})", n - 1)).join(", ");
+        format!("WITH c0 AS (SELECT 1 AS a), {levels} SELECT count(*) FROM c{depth}")
+    };
+    plan(&doubled(10)).unwrap();
+    for statement in ["@", "CREATE MATERIALIZED VIEW v AS @", "INSERT INTO t @", "COPY (@) TO STDOUT", "EXPLAIN @"] {
+        assert_eq!(refusal(&statement.replace('@', &doubled(40))), Code::TooComplex, "{statement}");
+    }
+    let views = (1..=40).map(|n| format!("CREATE MATERIALIZED VIEW v{n} AS TABLE v{0} UNION ALL TABLE v{0};", n - 1));
+    assert_eq!(refusal(&format!("CREATE VIEW v0 AS TABLE t; {}", views.format(""))), Code::TooComplex);
+}
+
+#[test]
+fn the_tallest_expression_in_a_plan_fits_the_stack() {
+    // The planner inlines each of these sums into the next, which gives one expression taller than any that is written.
+    let stacked = |terms: usize| {
+        let sum = format!("SELECT a{} AS a FROM (", " + 1".repeat(terms));
+        format!("CREATE MATERIALIZED VIEW v AS {}TABLE t{}", sum.repeat(4), ") q".repeat(4))
+    };
+    (60..200).step_by(5).filter_map(|terms| plan(&stacked(terms)).err()).for_each(|error| {
+        assert_eq!(error.code, Code::TooComplex);
+    });
+    nest("@", "SELECT abs(abs(abs(abs(abs(abs(abs(abs(abs(abs(a)))))))))) AS a FROM (", "TABLE t", ") q");
+}
+
+#[test]
+fn backtracking_ends() {
+    assert_eq!(refusal(&format!("SELECT {}1{}", "position(".repeat(40), ")".repeat(40))), Code::TooComplex);
+    plan(&format!("SELECT {}'a'{}", "position('a' IN (".repeat(40), ")::text)::text".repeat(40))).unwrap();
+}
+
+#[test]
+fn long_scripts_and_long_statements_are_accepted() {
+    let row = |n| format!("({n}, 'parcel {n}', '2027-01-01 10:00:00+00'::timestamptz, -1.5)");
+    let rows = (0..50_000).map(row).join(", ");
+    plan(&format!("CREATE TABLE s (i int, s text, at timestamptz, n numeric); INSERT INTO s VALUES {rows}")).unwrap();
+    plan(&"INSERT INTO t VALUES (1, 2);".repeat(30_000)).unwrap();
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT a, count(*) FROM t WHERE b = {n} GROUP BY a;");
+    plan(&(0..6_000).map(view).join("")).unwrap();
+    // A short query may read a plain view whose own text is long.
+    let values = (0..100_000).map(|n| format!("({n}, {n})")).join(", ");
+    plan(&format!("CREATE VIEW w AS VALUES {values}; CREATE VIEW x AS TABLE w; SELECT 1 FROM x, t WHERE column1 = a"))
+        .unwrap();
+}
+
+#[test]
+fn honest_queries_of_many_parts_are_accepted() {
+    let joins = (1..=60).map(|n| format!("JOIN t t{n} ON t{n}.a = t{}.b AND t{n}.b > {n}", n - 1)).join(" ");
+    plan(&format!("SELECT t0.a FROM t t0 {joins}")).unwrap();
+    let counts = (0..25).map(|n| format!("(SELECT count(*) FROM t x WHERE x.a < t.b + {n})")).join(", ");
+    plan(&format!("SELECT {counts} FROM t")).unwrap();
+    plan(&(0..1_000).map(|n| format!("SELECT {n}, 'a'")).join(" UNION ALL ")).unwrap();
+    plan(&format!("SELECT a FROM t WHERE {}", (0..1_500).map(|n| format!("a = {n}")).join(" OR "))).unwrap();
+    let sums = (0..500).map(|n| format!("sum(CASE WHEN b = {n} THEN a ELSE 0 END)")).join(", ");
+    plan(&format!("SELECT a, {sums} FROM t GROUP BY a")).unwrap();
 }

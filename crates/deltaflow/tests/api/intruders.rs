@@ -197,3 +197,25 @@ async fn a_restored_engine_warns_of_lost_revocations_and_no_file_is_for_other_us
     let is_private = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o077 == 0;
     assert!(is_private(&backup) && is_private(&data) && is_private(&data.join("lock")));
 }
+
+#[tokio::test]
+async fn costly_sql_is_refused_and_the_server_carries_on() {
+    let depot = Depot::open().await;
+    let wall = connect(&depot, "wall", "dashboard").await;
+    let levels = (1..=40).map(|n| format!("c{n} AS (TABLE c{0} UNION ALL TABLE c{0})", n - 1)).join(", ");
+    for sql in [
+        format!("WITH c0 AS (SELECT 1 AS a), {levels} SELECT count(*) FROM c40"),
+        format!("{}SELECT 1", "DESCRIBE ".repeat(120)),
+        format!("{}SELECT 1", "PREPARE a AS ".repeat(200)),
+        format!("{}SELECT 1", "IF true THEN ".repeat(200)),
+        format!("CREATE TABLE z (a int DEFAULT 1{})", "+1".repeat(1_900)),
+        format!("SELECT 1 FROM a{}{}", " JOIN a".repeat(300), " ON true".repeat(300)),
+        format!("SELECT {}1", ("1+".repeat(3_000) + "a.case+").repeat(15)),
+        format!("SELECT {}1{}", "position(".repeat(40), ")".repeat(40)),
+    ] {
+        let refusal = wall.batch_execute(&sql).await.expect_err("it is refused");
+        assert!(refusal.code().is_some(), "{sql:.40}: {refusal}");
+    }
+    let user: String = wall.query_one("SELECT current_user", &[]).await.unwrap().get(0);
+    assert_eq!(user, "dashboard");
+}

@@ -14,7 +14,12 @@ pub(super) fn apply(relation: &Relation, transaction: &Transaction) -> Relation 
     if transaction.is_empty() {
         return relation.clone();
     }
-    Overlay { transaction, rewritten: HashMap::default() }.rewrite(relation)
+    let mut overlay = Overlay { transaction, rewritten: HashMap::default() };
+    // Views are rewritten from the bottom up, so that a long chain of them takes no deep recursion.
+    for query in transaction.catalog().views_under(relation).into_values() {
+        overlay.rewrite(query);
+    }
+    overlay.rewrite(relation)
 }
 
 struct Overlay<'a> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use deltaflow_cluster::Content;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result};
-use deltaflow_plan::{Operator, Relation};
+use deltaflow_plan::{Operator, Relation, check_heights, check_union_branches};
 use deltaflow_sql::{Effect, Source, Statement, Write};
 
 use super::transaction::Step;
@@ -112,6 +112,11 @@ impl Session {
         let relation = overlay::apply(relation, &self.transaction);
         let rights = self.gateway.rights(&self.caller)?;
         rights.check_query(&relation, self.transaction.catalog()).map_err(|_| behind_a_view())?;
+        // The binder saw neither those queries nor the views that the role may not know of.
+        check_union_branches(self.transaction.catalog(), &relation)?;
+        if !self.transaction.is_empty() {
+            check_heights(&relation).map_err(|error| error.with_hint("COMMIT first, and then read the view."))?;
+        }
         self.interruptible(self.gateway.query(self.transaction.head(), relation, &rights)).await
     }
 }

@@ -103,7 +103,11 @@ impl Transaction {
     /// The one way from a text to a statement, which is why the caller's rights are checked here.
     pub(super) async fn bind_at(&self, call: &Call, now: CommitTime) -> Result<Statement> {
         let rights = self.gateway.rights(&self.caller)?;
-        let (call, catalog) = (call.clone(), rights.visible(&self.catalog));
+        let catalog = rights.visible(&self.catalog);
+        let mut call = call.clone();
+        if let Caller::Holder(token) = &self.caller {
+            call.settings.role = Some(token.role.clone());
+        }
         self.gateway
             .interpret(&self.caller, move || {
                 let statement = call.parsed.bind_in(&call.settings, &catalog, &call.parameters, now)?;

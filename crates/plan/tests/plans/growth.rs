@@ -20,7 +20,7 @@ fn stack(depth: usize, query: impl Fn(usize) -> String) -> Database {
 
 #[test]
 fn views_that_each_read_the_last_twice() {
-    let database = stack(30, |at| format!("SELECT * FROM $ WHERE a <> {at} UNION ALL SELECT * FROM $ WHERE b <> {at}"));
+    let database = stack(30, |at| format!("SELECT * FROM $ WHERE a <> {at} UNION SELECT * FROM $ WHERE b <> {at}"));
     assert!(database.nodes() < 1000, "{} nodes", database.nodes());
 }
 

@@ -7,7 +7,7 @@ use super::call::Call;
 use super::{Evaluated, check_growth};
 use crate::json::{self, Json, quote};
 use crate::types::Family;
-use crate::{JsonFunction, errors, text};
+use crate::{JsonFunction, errors, text, work};
 
 pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
     use JsonFunction::*;
@@ -117,6 +117,8 @@ fn as_key(json: &str) -> Result<String> {
 }
 
 fn contains(whole: &str, part: &str) -> bool {
+    // Each element of one array is compared with each of the other, and a comparison takes about 200 ns.
+    work::spend(100 + whole.len() + part.len());
     match (Json::open(whole), Json::open(part)) {
         (object @ Json::Object(_), Json::Object(wanted)) => {
             wanted.iter().all(|(key, part)| member(&object, key).is_some_and(|whole| contains(whole, part)))

@@ -24,8 +24,12 @@ pub(crate) use pattern::is_valid_pattern;
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth};
 pub(crate) use time::stride;
 
-use crate::{Expr, Function, meter};
+use crate::{Expr, Function, meter, work};
 use call::Call;
+
+/// The [work] of evaluating one part of an expression, besides two units for each byte of its result, which
+/// its reader copies.
+const STEP_UNITS: usize = 50;
 
 /// Some of a chunk's rows. A column is gathered only when an expression reads it.
 pub(crate) struct Rows<'a> {
@@ -88,7 +92,9 @@ impl<'a> Rows<'a> {
             let evaluated = self.compute(expr);
             // Whatever reads a literal may copy it for each row.
             let copies = if evaluated.column.len() == 1 { self.len() } else { 1 };
-            if meter::spend(evaluated.column.heap_bytes().saturating_mul(copies)) {
+            let bytes = evaluated.column.heap_bytes().saturating_mul(copies);
+            work::spend(bytes.saturating_mul(2).saturating_add(STEP_UNITS));
+            if meter::spend(bytes) {
                 return evaluated;
             }
         }

@@ -10,7 +10,7 @@ use regex::{Regex, RegexBuilder};
 use super::Evaluated;
 use super::call::Call;
 use super::text::{array_of, check_growth, starts_char};
-use crate::{Expr, TextFunction, errors};
+use crate::{Expr, TextFunction, errors, work};
 
 pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
     let (text, pattern) = (call.reader(0), call.reader(1));
@@ -22,17 +22,19 @@ pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
 }
 
 pub(super) fn matches(any_case: bool, call: &Call<'_>) -> Evaluated {
-    call.map2(|text: &str, pattern: &str| with_regex(pattern, any_case, |regex| regex.is_match(text)))
+    call.map2(|text: &str, pattern: &str| with_regex(pattern, any_case, text, |regex| regex.is_match(text)))
 }
 
 /// What the first brackets match, or else the whole pattern.
 pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str>> {
-    with_regex(pattern, false, |regex| Some(regex.captures(text)?.get(usize::from(regex.captures_len() > 1))?.as_str()))
+    with_regex(pattern, false, text, |regex| {
+        Some(regex.captures(text)?.get(usize::from(regex.captures_len() > 1))?.as_str())
+    })
 }
 
 /// What each pair of brackets first matches, or else the whole pattern.
 pub(super) fn groups(text: &str, pattern: &str) -> Result<Option<Value>> {
-    let Some(groups) = with_regex(pattern, false, |regex| regex.captures(text))? else { return Ok(None) };
+    let Some(groups) = with_regex(pattern, false, text, |regex| regex.captures(text))? else { return Ok(None) };
     let parts: Vec<_> = groups.iter().skip(usize::from(groups.len() > 1)).map(|group| Some(group?.as_str())).collect();
     check_growth(parts.iter().flatten().map(|part| part.len()).sum::<usize>().saturating_sub(text.len()))?;
     array_of(parts).map(Some)
@@ -40,7 +42,7 @@ pub(super) fn groups(text: &str, pattern: &str) -> Result<Option<Value>> {
 
 /// At `most` so many.
 pub(super) fn matches_in(text: &str, pattern: &str, most: usize) -> Result<Vec<Range<usize>>> {
-    with_regex(pattern, false, |regex| {
+    with_regex(pattern, false, text, |regex| {
         let next = |last: &Range<usize>| Some(regex.find_at(text, resumption(text, last)?)?.range());
         std::iter::successors(regex.find(text).map(|first| first.range()), next).take(most).collect()
     })
@@ -60,6 +62,8 @@ pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
 
 /// Where the search goes on after a match. Unlike the library's own, PostgreSQL's finds an empty match just after another.
 fn resumption(text: &str, last: &Range<usize>) -> Option<usize> {
+    // The search that found this match may have read to the end of the text, to rule out a longer one.
+    work::spend(text.len() - last.end);
     Some(last.end + if last.is_empty() { text[last.end..].chars().next()?.len_utf8() } else { 0 })
 }
 
@@ -67,7 +71,7 @@ pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str)
     if !flags.chars().all(|flag| "gi".contains(flag)) {
         return Err(Error::new(Code::NotSupported, "regexp_replace takes only the flags g and i"));
     }
-    with_regex(pattern, flags.contains('i'), |regex| {
+    with_regex(pattern, flags.contains('i'), text, |regex| {
         let (mut replaced, mut copied, mut from) = (String::new(), 0, Some(0));
         while let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) {
             let whole = groups.get_match();
@@ -94,7 +98,7 @@ pub(crate) fn is_valid_pattern(function: TextFunction, arguments: &[Expr]) -> bo
         TextFunction::Like | TextFunction::Ilike => literal_like(arguments).is_some(),
         _ => arguments[1]
             .as_text()
-            .is_some_and(|pattern| with_regex(pattern, function == TextFunction::MatchesAnyCase, |_| ()).is_ok()),
+            .is_some_and(|pattern| with_regex(pattern, function == TextFunction::MatchesAnyCase, "", |_| ()).is_ok()),
     }
 }
 
@@ -144,39 +148,71 @@ fn is_like<'a>(mut text: &'a [u8], mut tokens: &[Token], any_case: bool) -> bool
                 (after, rest)
             }
             _ => match retry {
-                Some((from @ [_, ..], rest)) => *retry.insert((past_char(from), rest)),
+                Some((from @ [_, ..], rest)) => {
+                    work::spend(from.len() - text.len());
+                    *retry.insert((past_char(from), rest))
+                }
                 _ => return false,
             },
         };
     }
 }
 
-/// Compiling takes far longer than matching, so each thread keeps the expressions that it has used lately.
-fn with_regex<T>(pattern: &str, any_case: bool, apply: impl FnOnce(&Regex) -> T) -> Result<T> {
+/// A regular expression, and an upper bound on its size.
+struct Compiled {
+    regex: Regex,
+    bytes: usize,
+}
+
+/// Gives `apply` a regular expression with which to search `text`. Compiling takes far longer than matching, so each
+/// thread keeps the expressions that it has used lately.
+fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&Regex) -> T) -> Result<T> {
     const KEPT: usize = 256;
-    const MAX_BYTES: usize = 256 << 10;
-    thread_local!(static COMPILED: RefCell<[HashMap<String, Regex>; 2]> = RefCell::default());
-    COMPILED.with_borrow_mut(|compiled| {
-        let compiled = &mut compiled[usize::from(any_case)];
-        if let Some(regex) = compiled.get(pattern) {
-            return Ok(apply(regex));
+    thread_local!(static COMPILED: RefCell<[HashMap<String, Compiled>; 2]> = RefCell::default());
+    let search = |compiled: &Compiled| {
+        // At worst each byte of the text is tried against each state, and a state takes some 32 bytes.
+        work::spend(pattern.len() / 8 + text.len() * (compiled.bytes / 32));
+        apply(&compiled.regex)
+    };
+    COMPILED.with_borrow_mut(|kept| {
+        let kept = &mut kept[usize::from(any_case)];
+        if let Some(compiled) = kept.get(pattern) {
+            return Ok(search(compiled));
         }
-        let regex = RegexBuilder::new(&translate(pattern))
+        let compiled = compile(pattern, any_case)?;
+        if kept.len() == KEPT {
+            kept.clear();
+        }
+        Ok(search(kept.entry(pattern.to_owned()).or_insert(compiled)))
+    })
+}
+
+/// The library does not say how large an expression came out, so we try rising limits, and charge the [work] of each.
+fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
+    const LIMITS_BYTES: [usize; 3] = [8 << 10, 128 << 10, 1 << 20];
+    const CACHE_BYTES: usize = 256 << 10;
+    /// The limit does not cover reading the pattern, in which two bytes such as `\w` may stand for 6 kB of ranges.
+    const UNITS_PER_ESCAPE: usize = 50_000;
+    const UNITS_PER_BYTE: usize = 200;
+    let reading = UNITS_PER_BYTE * pattern.len() + UNITS_PER_ESCAPE * pattern.matches(['\\', '[']).count();
+    for bytes in LIMITS_BYTES {
+        work::spend(reading + 4 * bytes);
+        let outcome = RegexBuilder::new(&translate(pattern))
             .case_insensitive(any_case)
             .dot_matches_new_line(true)
-            .size_limit(4 * MAX_BYTES)
-            .dfa_size_limit(MAX_BYTES)
+            .size_limit(bytes)
+            .dfa_size_limit(CACHE_BYTES)
             .build();
-        let regex = regex.map_err(|error| match error {
-            regex::Error::CompiledTooBig(_) => Error::new(Code::TooLarge, "regular expression is too complex"),
-            _ => errors::invalid_argument(format!("invalid regular expression: {}", errors::quoted(pattern)))
-                .with_detail(error.to_string()),
-        })?;
-        if compiled.len() == KEPT {
-            compiled.clear();
+        match outcome {
+            Ok(regex) => return Ok(Compiled { regex, bytes }),
+            Err(regex::Error::CompiledTooBig(_)) => {}
+            Err(error) => {
+                let message = format!("invalid regular expression: {}", errors::quoted(pattern));
+                return Err(errors::invalid_argument(message).with_detail(error.to_string()));
+            }
         }
-        Ok(apply(compiled.entry(pattern.to_owned()).or_insert(regex)))
-    })
+    }
+    Err(Error::new(Code::TooLarge, "regular expression is too complex"))
 }
 
 /// Respells what PostgreSQL and the library read differently. To the library `\b` is the edge of a word and not a

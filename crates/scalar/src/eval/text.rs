@@ -8,7 +8,7 @@ use super::call::{Call, written};
 use super::{Evaluated, pattern};
 use crate::text::{self, first_chars};
 use crate::types::Family;
-use crate::{TextFunction, array, check_range, errors, meter};
+use crate::{TextFunction, array, check_range, errors, meter, work};
 
 /// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
 /// a few stacked views that each double a string would otherwise exhaust any memory.
@@ -18,6 +18,11 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
     use TextFunction::*;
     let subject = call.reader(0);
     let filler = |argument, row| call.optional(argument, row).unwrap_or(" ");
+    let is_trimmed = |character: char, row| {
+        let trimmed: &str = filler(1, row);
+        work::spend(1 + trimmed.len() / 8);
+        trimmed.contains(character)
+    };
     match function {
         Length => call.map(|text: &[u8]| text.iter().filter(|&&byte| starts_char(byte)).count() as i64),
         OctetLength => call.map(|text: &[u8]| text.len() as i64),
@@ -45,9 +50,9 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         }
         StartsWith => call.map2(<[u8]>::starts_with),
         SplitPart => call.map3(split_part),
-        Btrim => call.strictly(|row| subject.read::<&str>(row).trim_matches(|c| filler(1, row).contains(c))),
-        Ltrim => call.strictly(|row| subject.read::<&str>(row).trim_start_matches(|c| filler(1, row).contains(c))),
-        Rtrim => call.strictly(|row| subject.read::<&str>(row).trim_end_matches(|c| filler(1, row).contains(c))),
+        Btrim => call.strictly(|row| subject.read::<&str>(row).trim_matches(|c| is_trimmed(c, row))),
+        Ltrim => call.strictly(|row| subject.read::<&str>(row).trim_start_matches(|c| is_trimmed(c, row))),
+        Rtrim => call.strictly(|row| subject.read::<&str>(row).trim_end_matches(|c| is_trimmed(c, row))),
         Lpad | Rpad => call.strictly(|row| {
             let (kept, padding) = pad(subject.read(row), call.reader(1).read(row), filler(2, row))?;
             Ok(if function == Lpad { padding + kept } else { kept.to_owned() + &padding })
@@ -58,6 +63,7 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         }),
         Replace => call.map3(replace),
         Translate => call.map3(|text: &str, from: &str, to: &str| {
+            work::spend(text.len() * (from.len() + to.len()) / 4);
             let translate =
                 |c| from.chars().position(|known| known == c).map_or(Some(c), |index| to.chars().nth(index));
             text.chars().filter_map(translate).collect::<String>()

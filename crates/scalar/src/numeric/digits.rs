@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use dashu_int::ops::UnsignedAbs;
+use dashu_int::ops::{BitTest, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 use deltaflow_model::{Code, Error, Result, Type};
 
-use super::{MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, ten_to};
-use crate::errors;
+use super::{MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, charge_for_bits, ten_to};
+use crate::{errors, work};
 
 impl Numeric {
     /// Reads `-12.50`, `.5` or `1e-3`.
@@ -74,7 +74,10 @@ impl Numeric {
         let magnitude = (&self.coefficient).unsigned_abs();
         match u64::try_from(&magnitude) {
             Ok(small) => read(itoa::Buffer::new().format(small).as_bytes()),
-            Err(_) => read(magnitude.to_string().as_bytes()),
+            Err(_) => {
+                charge_for_bits(magnitude.bit_len());
+                read(magnitude.to_string().as_bytes())
+            }
         }
     }
 }
@@ -92,6 +95,7 @@ pub(crate) fn from_digits(digits: impl Iterator<Item = u16>, base: u64) -> UBig 
     let (mut number, mut word, mut word_base) = (UBig::ZERO, 0, 1_u64);
     for digit in digits {
         if word_base.checked_mul(base).is_none() {
+            work::spend(number.bit_len() / 64);
             (number, word, word_base) = (number * word_base + word, 0, 1);
         }
         (word, word_base) = (word * base + u64::from(digit), word_base * base);

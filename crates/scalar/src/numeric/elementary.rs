@@ -6,7 +6,7 @@ use dashu_int::IBig;
 use dashu_int::ops::{BitTest, SquareRoot, UnsignedAbs};
 use deltaflow_model::{Code, Error, Result};
 
-use super::{Numeric, Rounding, inexact_scale, ten_to};
+use super::{Numeric, Rounding, charge_for_bits, inexact_scale, ten_to};
 use crate::errors;
 
 /// Digits carried beyond those of the result, to soak up the errors of the steps.
@@ -94,6 +94,7 @@ impl Numeric {
         let (one, small) = (ten_to(working), self.nearest(working).coefficient / (1 << HALVINGS));
         let (mut sum, mut term, mut index) = (IBig::ZERO, one.clone(), 0);
         while !term.is_zero() {
+            charge_for_bits(one.bit_len());
             index += 1;
             sum += &term;
             term = term * &small / &one / index;
@@ -113,6 +114,7 @@ impl Numeric {
         let mut power = (&near_one - &one) * &one / (near_one + &one);
         let (square, mut sum, mut index) = (&power * &power / &one, IBig::ZERO, 1);
         while !power.is_zero() {
+            charge_for_bits(one.bit_len());
             sum += &power / index;
             (power, index) = (power * &square / &one, index + 2);
         }

@@ -13,7 +13,7 @@ use deltaflow_model::{Result, Type};
 pub(crate) use digits::{from_digits, not_finite};
 pub(crate) use encoding::comparable;
 
-use crate::errors;
+use crate::{errors, work};
 
 /// The number `coefficient / 10^scale`.
 #[derive(Clone, Debug, Default)]
@@ -242,11 +242,24 @@ fn inexact_scale(magnitude: i32, operand_scale: u32) -> u32 {
     (SIGNIFICANT_DIGITS - magnitude).max(operand_scale as i32).min(MAX_PRECISION.into()) as u32
 }
 
+/// Charges the [work] of multiplying, dividing or printing numbers of so many bits, which grows faster than they do.
+fn charge_for_bits(bits: usize) {
+    let words = bits / 64;
+    if words > 2 {
+        work::spend(16 * words * words.isqrt());
+    }
+}
+
 fn ten_to(power: u32) -> IBig {
-    10_u128.checked_pow(power).map_or_else(|| IBig::from(10).pow(power as usize), IBig::from)
+    let large = || {
+        charge_for_bits(3 * power as usize);
+        IBig::from(10).pow(power as usize)
+    };
+    10_u128.checked_pow(power).map_or_else(large, IBig::from)
 }
 
 fn quotient(dividend: IBig, divisor: &IBig, rounding: Rounding) -> IBig {
+    charge_for_bits(dividend.bit_len());
     let negative = dividend.sign() != divisor.sign();
     let (truncated, remainder) = dividend.div_rem(divisor);
     let away = match rounding {

@@ -5,6 +5,7 @@ mod cast;
 mod format;
 mod forms;
 mod json;
+mod missing;
 mod numeric;
 mod overload;
 mod signature;

@@ -106,6 +106,10 @@ impl Signature {
             [only] if is_operator => format!("operator {problem}: {name} {only}"),
             _ => format!("function {name}({}) {problem}", types.join(", ")),
         };
+        if forms::named(name).is_empty() && super::missing::is_in_postgres(name) {
+            return Err(Error::new(Code::NotSupported, format!("function {name} is not supported"))
+                .with_hint("PostgreSQL has it, but DeltaFlow does not. docs/sql.md lists the functions."));
+        }
         let hint = if forms::named(name).is_empty() {
             "Check its spelling."
         } else {

@@ -17,4 +17,4 @@ pub(crate) mod window;
 
 pub(crate) use cardinality::{at_most_one_row, exactly_one_row};
 pub(crate) use rows::{Rows, Variable, can_fail, free_variables, parts_reading_clock, position_or_push, project};
-pub(crate) use size::{check_size, size};
+pub(crate) use size::{check_dimensions, check_size, size};

@@ -1,7 +1,5 @@
 //! Bounds what a statement may build, so that whoever walks a relation may recurse, and will finish.
 
-use std::collections::HashMap;
-
 use deltaflow_model::Result;
 use deltaflow_plan::Relation;
 use deltaflow_scalar::Expr;
@@ -12,16 +10,19 @@ const MAX_HEIGHT: usize = 200;
 const MAX_OPERATORS: usize = 5_000;
 const MAX_WIDTH: usize = 4_000;
 
+/// Refuses a relation that is too tall, too wide or of too many operators.
 pub(crate) fn check_size(relation: &Relation) -> Result<()> {
-    let mut heights: HashMap<&Relation, usize> = HashMap::new();
-    for part in relation.parts() {
-        let below = part.operator().inputs().into_iter().map(|input| heights[input]).max();
-        heights.insert(part, below.unwrap_or(0) + 1);
+    check_dimensions(relation)?;
+    if relation.parts().len() > MAX_OPERATORS {
+        return Err(too_complex(format!("It needs more than {MAX_OPERATORS} operators.")));
     }
-    if heights[relation] > MAX_HEIGHT {
+    Ok(())
+}
+
+/// The part of [`check_size`] that takes constant time, for each step of a long chain.
+pub(crate) fn check_dimensions(relation: &Relation) -> Result<()> {
+    if relation.height() > MAX_HEIGHT {
         Err(too_deep())
-    } else if heights.len() > MAX_OPERATORS {
-        Err(too_complex(format!("It needs more than {MAX_OPERATORS} operators.")))
     } else if relation.width() > MAX_WIDTH {
         Err(too_complex(format!("It needs rows of more than {MAX_WIDTH} columns.")))
     } else {

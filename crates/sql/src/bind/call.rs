@@ -124,7 +124,9 @@ impl Binder<'_> {
             "version" => text(VERSION),
             "current_schema" => text(names::SCHEMA),
             "current_database" | "current_catalog" => text(names::DATABASE),
-            "current_user" | "current_role" | "session_user" | "user" => text(names::DATABASE),
+            "current_user" | "current_role" | "session_user" | "user" => {
+                text(self.settings.and_then(|settings| settings.role.as_deref()).unwrap_or(names::DATABASE))
+            }
             _ => return None,
         })
     }

@@ -34,7 +34,7 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltaflow_model::{Result, Type, Value};
+use deltaflow_model::{Result, Type, Value, ViewId};
 use deltaflow_plan::{Aggregate, Catalog};
 use deltaflow_scalar::Expr;
 pub(crate) use query::Query;
@@ -63,6 +63,8 @@ pub(crate) struct Binder<'a> {
     pub locks: bool,
     /// The session's. Without them this is a view, which would outlive whatever it read of the session or the catalog.
     pub settings: Option<&'a Settings>,
+    /// The plain views whose text has been added to the statement's budget of work.
+    inlined_views: BTreeSet<ViewId>,
     /// The relations of the system catalog that have been bound.
     system: BTreeMap<&'static str, Query>,
     /// The queries being bound, outermost first.
@@ -137,6 +139,7 @@ impl<'a> Binder<'a> {
             dependencies: BTreeSet::new(),
             locks: false,
             settings: None,
+            inlined_views: BTreeSet::new(),
             system: BTreeMap::new(),
             levels: Vec::new(),
             named_queries: Vec::new(),

@@ -9,7 +9,7 @@ use super::Binder;
 use super::from::renamed;
 use crate::algebra::{check_size, project};
 use crate::errors::{refuse_any, unsupported};
-use crate::{names, system};
+use crate::{budget, names, system};
 
 #[derive(Clone)]
 pub(crate) struct Query {
@@ -91,7 +91,10 @@ impl Binder<'_> {
             Item::View(view) => {
                 let relation = match view.materialized {
                     true => Operator::View { id: view.id, types: view.relation.types().to_vec() }.into(),
-                    false => view.relation.clone(),
+                    false => {
+                        budget::add_view(self.catalog, view, &mut self.inlined_views);
+                        view.relation.clone()
+                    }
                 };
                 (Query { relation, fields, order: view.order.clone() }, Vec::new())
             }

@@ -1,7 +1,7 @@
 //! Which columns an expression can see, and by what names.
 
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_scalar::Expr;
+use deltaflow_scalar::{Expr, work};
 use itertools::Itertools;
 
 use super::Binder;
@@ -26,10 +26,16 @@ pub(super) struct Range {
     pub key: Vec<usize>,
 }
 
-#[derive(Clone)]
 pub(super) struct Column {
     pub name: String,
     pub expr: Expr,
+}
+
+impl Clone for Column {
+    fn clone(&self) -> Self {
+        work::spend(size_of::<String>() + self.name.len());
+        Self { name: self.name.clone(), expr: self.expr.clone() }
+    }
 }
 
 impl Scope {
@@ -60,12 +66,14 @@ impl Scope {
     }
 
     fn range(&self, name: &str) -> Option<&Range> {
+        work::spend(self.ranges.len());
         self.ranges.iter().find(|range| range.name == name)
     }
 }
 
 /// The one column with this name, if there is any.
 pub(super) fn find<'a>(columns: &'a [Column], name: &str) -> Result<Option<&'a Column>> {
+    work::spend(columns.len() * (1 + name.len() / 32));
     columns.iter().filter(|column| column.name == name).at_most_one().map_err(|_| {
         Error::new(Code::AmbiguousColumn, format!("column reference \"{name}\" is ambiguous"))
             .with_hint("Qualify it with the name of its table.")

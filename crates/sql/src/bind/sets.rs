@@ -8,7 +8,7 @@ use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 
 use super::operand::Operand;
 use super::{Binder, Query};
-use crate::algebra::{check_size, equality, project};
+use crate::algebra::{check_dimensions, equality, project};
 use crate::errors::{syntax, unsupported};
 
 impl Binder<'_> {
@@ -28,7 +28,7 @@ impl Binder<'_> {
             };
             let right = self.body(right, None)?;
             query = self.set_operation(&query, *operator, all, &right)?;
-            check_size(&query.relation)?;
+            check_dimensions(&query.relation)?;
         }
         Ok(query)
     }

@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_plan::{Catalog, Edit, Item, View};
-use sqlparser::ast::{Ident, ViewColumnDef};
+use sqlparser::ast::{CreateView, Ident, ViewColumnDef};
 
 use super::invalid;
 use super::view::{bind_query, bind_view};
-use crate::parse::view_syntax;
+use crate::parse::with_view_syntax;
 
 /// The edits that put `view` in the place of the one with its name.
 pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
@@ -47,7 +47,8 @@ pub(super) fn with_dependents_replaced(catalog: &Catalog, name: &str, edit: Edit
     edits.push(edit);
     for dependent in dependents {
         draft.edit(&edits[edits.len() - 1])?;
-        let view = bind_again(dependent, catalog, &draft).map_err(|error| {
+        let bind = |syntax, is_final| bind_again(dependent, syntax, is_final, catalog, &draft);
+        let view = with_view_syntax(&dependent.sql, dependent.materialized, bind).map_err(|error| {
             Error::new(Code::DependentObjects, format!("cannot replace \"{name}\" because other objects depend on it"))
                 .with_detail(format!("View \"{}\" would fail: {error}.", dependent.name))
                 .with_hint("Keep the columns that it reads, or drop it first.")
@@ -58,8 +59,7 @@ pub(super) fn with_dependents_replaced(catalog: &Catalog, name: &str, edit: Edit
 }
 
 /// A view's text lacks any list of names that it was given, so those are told by how they differ from its query's own.
-fn bind_again(view: &View, before: &Catalog, after: &Catalog) -> Result<View> {
-    let (mut syntax, is_final) = view_syntax(&view.sql, view.materialized)?;
+fn bind_again(view: &View, mut syntax: CreateView, is_final: bool, before: &Catalog, after: &Catalog) -> Result<View> {
     let fields_in = |catalog: &Catalog| bind_query(&catalog.known_to(view), &syntax, is_final).map(|it| it.0.fields);
     let (own, new) = (fields_in(before)?, fields_in(after)?);
     let renamed =

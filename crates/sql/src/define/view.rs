@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_model::{Code, Error, Result, ViewId};
-use deltaflow_plan::{Catalog, Item, View};
+use deltaflow_plan::{Catalog, Item, View, check_cost, check_heights};
 use sqlparser::ast;
 
 use super::create;
@@ -58,6 +58,11 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateVi
     fields.iter_mut().zip(&statement.columns).for_each(|(field, column)| field.name = names::folded(&column.name));
     names::check_distinct(fields.iter().map(|field| &field.name))
         .map_err(|error| error.with_hint("Give each column of a view its own name, with AS."))?;
+    if statement.materialized {
+        check_cost(catalog, &relation, None)?;
+    } else {
+        check_heights(&relation)?;
+    }
     let tables = dependencies.iter().filter_map(|name| catalog.get(name)?.as_table());
     Ok(View {
         id: ViewId(catalog.next_id()),

@@ -6,9 +6,11 @@
 mod access;
 mod connector;
 mod copy;
-mod height;
+mod dialect;
 mod respell;
 mod session;
+mod stack;
+mod unsupported;
 
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::ConnectorKind;
@@ -21,16 +23,20 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 pub(crate) use self::access::{AccessSyntax, Grant, Limit, Targets};
 pub(crate) use self::connector::{Action, ConnectorStatement, Setting};
 pub(crate) use self::copy::{CopySyntax, Subject};
-use crate::Control;
+use self::dialect::{MeteredDialect, TOKEN_UNITS, text_bytes};
+use self::stack::StackSize;
 use crate::errors::too_deep;
+use crate::{Control, budget};
 
-/// How deeply the parser may recurse. It grows the stack as it needs to.
+/// How deeply the parser may recurse.
 const MAX_NESTING: usize = 500;
 
 /// One statement, which can be bound any number of times.
-#[derive(Debug)]
 pub struct Parsed {
-    pub(crate) syntax: Syntax,
+    syntax: Syntax,
+    stack: StackSize,
+    /// The length of its tokens, which decides how much work binding it may take.
+    text_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -91,24 +97,39 @@ pub fn parse(script: &str) -> Result<Vec<Parsed>> {
     let mut tokens = tokens.map_err(|error| syntax_error(error.into()))?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let statements = tokens.split(|token| token.token == Token::SemiColon);
-    statements.filter(|tokens| !tokens.is_empty()).map(parse_one).collect()
+    budget::for_parsing(tokens.len() * TOKEN_UNITS + script.len(), || {
+        statements.filter(|tokens| !tokens.is_empty()).map(parse_one).collect()
+    })
 }
 
-/// A statement that would make a view with this text, and whether that ends in `EMIT FINAL`.
-pub(crate) fn view_syntax(sql: &str, materialized: bool) -> Result<(ast::CreateView, bool)> {
+/// The statements of a script that is part of this program, which may be of kinds that no client may send.
+pub(crate) fn parse_trusted(script: &str) -> Result<Vec<ast::Statement>> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(script).map_err(syntax_error)?;
+    parser.parse_statements().map_err(syntax_error)
+}
+
+/// Gives `bind` a statement that would make a view with this text, and whether that ends in `EMIT FINAL`.
+pub(crate) fn with_view_syntax<T>(
+    sql: &str,
+    materialized: bool,
+    bind: impl FnOnce(ast::CreateView, bool) -> Result<T>,
+) -> Result<T> {
     let kind = if materialized { "MATERIALIZED VIEW" } else { "VIEW" };
     let unreadable = || Error::new(Code::Syntax, "its text does not read back as a query");
-    match parse(&format!("CREATE {kind} v AS {sql}"))?.pop().ok_or_else(unreadable)?.syntax {
-        Syntax::FinalView(view) => Ok((*view, true)),
-        Syntax::Standard(statement) => match *statement {
-            ast::Statement::CreateView(view) => Ok((view, false)),
-            _ => Err(unreadable()),
-        },
+    let parsed = parse(&format!("CREATE {kind} v AS {sql}"))?.pop().ok_or_else(unreadable)?;
+    parsed.with_syntax(0, |syntax| match syntax {
+        Syntax::FinalView(view) => bind((**view).clone(), true),
+        Syntax::Standard(statement) if let ast::Statement::CreateView(view) = &**statement => bind(view.clone(), false),
         _ => Err(unreadable()),
-    }
+    })
 }
 
 impl Parsed {
+    /// Runs `bind` on the statement's syntax, with enough stack for that, and within the statement's budget of work.
+    pub(crate) fn with_syntax<T>(&self, parameter_bytes: usize, bind: impl FnOnce(&Syntax) -> Result<T>) -> Result<T> {
+        self.stack.run(|| budget::for_binding(self.text_bytes + parameter_bytes, || bind(&self.syntax)))
+    }
+
     /// Whether it binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
     pub fn is_subscription(&self) -> bool {
         matches!(self.syntax, Syntax::Subscribe { .. })
@@ -125,25 +146,53 @@ impl Parsed {
     }
 }
 
-fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
-    let is_final = matches!(tokens, [create, .., emit, last] if keyword(&create.token) == Keyword::CREATE && is_word(&emit.token, "emit") && is_word(&last.token, "final"));
-    let tokens = respell::respelled(&tokens[..tokens.len() - if is_final { 2 } else { 0 }]);
-    height::check(&tokens)?;
-    let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING);
-    let mut parser = parser.with_tokens_with_locations(tokens);
-    let syntax = statement(&mut parser).map_err(syntax_error)?;
-    parser.expect_token(&Token::EOF).map_err(syntax_error)?;
-    match syntax {
-        Syntax::Standard(statement) if is_final => match *statement {
-            ast::Statement::CreateView(view) => Ok(Parsed { syntax: Syntax::FinalView(view.into()) }),
-            _ => Err(Error::new(Code::Syntax, "syntax error: only a view can EMIT FINAL")),
-        },
-        _ => Ok(Parsed { syntax }),
+/// Leaves out the syntax, which may be too deep to print on the caller's stack.
+impl std::fmt::Debug for Parsed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Parsed").field("text_bytes", &self.text_bytes).finish_non_exhaustive()
     }
 }
 
-fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
-    if take_words(parser, &["subscribe"]) {
+impl Drop for Parsed {
+    fn drop(&mut self) {
+        let syntax = std::mem::replace(&mut self.syntax, Syntax::List(Listing::Tables));
+        self.stack.run(|| drop(syntax));
+    }
+}
+
+fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
+    let is_final = matches!(tokens, [create, .., emit, last] if keyword(&create.token) == Keyword::CREATE && is_word(&emit.token, "emit") && is_word(&last.token, "final"));
+    let tokens = respell::respelled(&tokens[..tokens.len() - if is_final { 2 } else { 0 }]);
+    let stack = StackSize::of(&tokens)?;
+    let text_bytes = tokens.iter().map(|token| text_bytes(&token.token)).sum();
+    let syntax = stack.run(|| syntax_of(tokens, is_final))?;
+    Ok(Parsed { syntax, stack, text_bytes })
+}
+
+fn syntax_of(tokens: Vec<TokenWithSpan>, is_final: bool) -> Result<Syntax> {
+    let dialect = MeteredDialect::new(&tokens);
+    let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    unsupported::check_variant(&parser)?;
+    let syntax = match own_statement(&mut parser).map_err(syntax_error)? {
+        Some(syntax) => syntax,
+        None => {
+            unsupported::check_kind(&parser)?;
+            Syntax::Standard(Box::new(parser.parse_statement().map_err(syntax_error)?))
+        }
+    };
+    parser.expect_token(&Token::EOF).map_err(syntax_error)?;
+    match syntax {
+        Syntax::Standard(statement) if is_final => match *statement {
+            ast::Statement::CreateView(view) => Ok(Syntax::FinalView(view.into())),
+            _ => Err(Error::new(Code::Syntax, "syntax error: only a view can EMIT FINAL")),
+        },
+        _ => Ok(syntax),
+    }
+}
+
+/// Parses one of the statements that this crate reads itself. `None`, with nothing consumed, if it is of another kind.
+fn own_statement(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError> {
+    let syntax = if take_words(parser, &["subscribe"]) {
         subscribe(parser, false)
     } else if take_words(parser, &["copy", "(", "subscribe"]) {
         let syntax = subscribe(parser, true)?;
@@ -174,8 +223,9 @@ fn statement(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
     } else if let Some(session) = session::parse(parser)? {
         Ok(Syntax::Session(session))
     } else {
-        Ok(Syntax::Standard(Box::new(parser.parse_statement()?)))
-    }
+        return Ok(None);
+    };
+    syntax.map(Some)
 }
 
 fn alter_view(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
@@ -235,9 +285,14 @@ fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
 /// What `read` makes of `text`, if that is the whole of it.
 pub(crate) fn phrase<T>(text: &str, read: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>) -> Option<T> {
     const LONGEST: usize = 256;
-    let mut parser =
-        Parser::new(&PostgreSqlDialect {}).try_with_sql(Some(text).filter(|text| text.len() <= LONGEST)?).ok()?;
-    read(&mut parser).ok().filter(|_| parser.consume_token(&Token::EOF))
+    let text = Some(text).filter(|text| text.len() <= LONGEST)?;
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?;
+    // This happens during binding, whose budget it is charged to.
+    StackSize::of(&tokens).ok()?.run(|| {
+        let dialect = MeteredDialect::new(&tokens);
+        let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+        read(&mut parser).ok().filter(|_| parser.consume_token(&Token::EOF))
+    })
 }
 
 /// Consumes these unquoted words or signs, if all of them come next.

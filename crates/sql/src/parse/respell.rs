@@ -1,5 +1,6 @@
 //! Respells the few things that `sqlparser` would read otherwise than PostgreSQL does.
 
+use deltaflow_scalar::work;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -43,12 +44,14 @@ fn open_quantified_query(tokens: &mut Vec<TokenWithSpan>, at: usize) {
     }
     let (span, mut depth) = (inner.span, 0);
     let closes = |token: &TokenWithSpan| {
+        work::spend(4);
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
         depth == 0
     };
     if let Some(after) = tokens[at..].iter().position(closes).map(|length| at + length + 1)
         && tokens.get(after).is_some_and(|next| matches!(keyword(&next.token), EXCEPT | INTERSECT | UNION))
     {
+        work::spend(4 * (tokens.len() - at));
         let (word, placed) = (Token::make_keyword, |token| TokenWithSpan::new(token, span));
         tokens.splice(after..after, [word("AS"), word("q")].map(placed));
         tokens.splice(at..at, [word("SELECT"), Token::Mul, word("FROM")].map(placed));

@@ -19,8 +19,8 @@ pub(crate) use keywords::keywords;
 pub(crate) use rows::table;
 use sqlparser::ast;
 
-use crate::parse::{Syntax, phrase};
-use crate::{names, parse, types};
+use crate::parse::{parse_trusted, phrase};
+use crate::{names, types};
 
 /// Only the first is searched for a name that has no schema.
 pub(crate) const SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
@@ -97,9 +97,8 @@ impl System {
     fn read() -> Self {
         const OURS: &str = "the system catalog is well written";
         let (mut system, type_of) = (Self::default(), |name: &_| types::of_value(name).expect(OURS));
-        for parsed in SOURCES.into_iter().flat_map(|source| parse(source).expect(OURS)) {
-            let Syntax::Standard(statement) = parsed.syntax else { unreachable!("{OURS}") };
-            match *statement {
+        for statement in SOURCES.into_iter().flat_map(|source| parse_trusted(source).expect(OURS)) {
+            match statement {
                 ast::Statement::CreateTable(table) => {
                     let field = |column: &ast::ColumnDef| Field {
                         name: names::folded(&column.name),
@@ -143,7 +142,7 @@ mod tests {
         let reads = SYSTEM.relations.iter().map(|relation| format!("TABLE {}.{}", relation.schema, relation.name));
         let calls = SYSTEM.functions.iter().map(|function| format!("SELECT {}({})", function.name, nulls(function)));
         for query in reads.chain(calls) {
-            let bound = parse(&query).unwrap()[0].bind(&Catalog::default(), &[], CommitTime(0));
+            let bound = crate::parse(&query).unwrap()[0].bind(&Catalog::default(), &[], CommitTime(0));
             assert!(bound.is_ok(), "{query}: {bound:?}");
         }
     }

@@ -29,7 +29,7 @@ SELECT oid, name AS typname, 11::oid AS typnamespace, 10::oid AS typowner, size 
   CASE WHEN left(name, 1) = '_' THEN 'array_recv' ELSE name || 'recv' END AS typreceive, false AS typnotnull,
   0::oid AS typbasetype, -1 AS typtypmod, 0 AS typndims, collation_oid AS typcollation, NULL::text AS typdefault,
   NULL::text[] AS typacl
-FROM (TABLE pg_df_types UNION ALL SELECT 19, 64::int2, 0, 0, 'name', 'name', 'S', 100) AS types;
+FROM (SELECT * FROM pg_df_types UNION ALL SELECT 19, 64::int2, 0, 0, 'name', 'name', 'S', 100) AS types;
 
 CREATE VIEW pg_index AS
 SELECT index_oid AS indexrelid, table_oid AS indrelid, cardinality(positions)::int2 AS indnatts,

@@ -1,0 +1,50 @@
+//! A budget of work, which bounds the time and the memory that one statement takes to parse, bind and plan.
+//!
+//! The operations that all of that is made of, such as copying or visiting a part of an expression, call [`spend`].
+//! One unit stands for about a byte allocated or a few nanoseconds. Units are counted and not timed, so a busy machine
+//! accepts the same statements as an idle one.
+//!
+//! When the budget runs out, [`spend`] unwinds to [`within`]. An error would not do: the parser takes an error as a
+//! reason to try another reading, and the planner has no errors. See `journal/bounding-the-cost-of-sql.md`.
+//!
+//! Invariant: work that is given a budget changes nothing that outlives it, so it can be abandoned at any point.
+//! Outside [`within`], as on the dataflow's threads, [`spend`] does nothing.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+thread_local! {
+    /// The units that are left, or `None` if this thread has no budget.
+    static REMAINING: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// What [`spend`] unwinds with. Unlike a panic, it does not run the process's panic hook.
+struct Exhausted;
+
+/// Runs `work`, and returns `None` if it would spend more than `units`. An enclosing budget is not charged.
+pub fn within<T>(units: usize, work: impl FnOnce() -> T) -> Option<T> {
+    let enclosing = REMAINING.replace(Some(units));
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    REMAINING.set(enclosing);
+    match outcome {
+        Ok(value) => Some(value),
+        Err(payload) if payload.is::<Exhausted>() => None,
+        Err(panic) => resume_unwind(panic),
+    }
+}
+
+/// Charges the current budget, and abandons the work if that is exhausted. A destructor must not call this.
+#[inline]
+pub fn spend(units: usize) {
+    if let Some(remaining) = REMAINING.get() {
+        match remaining.checked_sub(units) {
+            Some(remaining) => REMAINING.set(Some(remaining)),
+            None => resume_unwind(Box::new(Exhausted)),
+        }
+    }
+}
+
+/// Adds to the current budget, for work that turns out to have more input than was known at its start.
+pub fn grant(units: usize) {
+    REMAINING.set(REMAINING.get().map(|remaining| remaining.saturating_add(units)));
+}

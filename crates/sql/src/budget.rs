@@ -1,0 +1,47 @@
+//! How much [work] a text may take to parse, and a statement to bind and plan.
+//!
+//! Both budgets are in proportion to the text, so a long `INSERT` is accepted, and a short query that expands is not.
+//! `journal/bounding-the-cost-of-sql.md` has the measurements behind the figures.
+
+use std::collections::BTreeSet;
+
+use deltaflow_model::{Result, ViewId};
+use deltaflow_plan::{Catalog, View};
+use deltaflow_scalar::work;
+
+use crate::errors::too_complex;
+
+/// What any script may spend on parsing, however short it is.
+const PARSING_BASE_UNITS: usize = 25_000_000;
+/// A script may also have each of its tokens read this many times. Ordinary text is read once or twice.
+const PARSING_PASSES: usize = 5;
+/// What any statement may spend on binding and planning, however short it is. The costliest query of TPC-DS takes a fifth
+/// of this, and a statement that spends it all takes up to about half a second and 75 MB.
+const BINDING_BASE_UNITS: usize = 60_000_000;
+/// What it may also spend for each byte of its text, its parameters and the plain views that it reads.
+const BINDING_UNITS_PER_BYTE: usize = 600;
+
+/// Runs `parse`, for which reading each token once costs `pass_units`.
+pub(crate) fn for_parsing<T>(pass_units: usize, parse: impl FnOnce() -> Result<T>) -> Result<T> {
+    work::within(PARSING_BASE_UNITS + PARSING_PASSES * pass_units, parse)
+        .unwrap_or_else(|| Err(too_complex("Parsing it would take too much time or memory.")))
+}
+
+/// Runs `bind`, which binds and plans a statement of so many bytes.
+pub(crate) fn for_binding<T>(text_bytes: usize, bind: impl FnOnce() -> Result<T>) -> Result<T> {
+    work::within(BINDING_BASE_UNITS + BINDING_UNITS_PER_BYTE * text_bytes, bind)
+        .unwrap_or_else(|| Err(too_complex("Planning it and computing its constants would take too long.")))
+}
+
+/// Extends the budget for binding by the text of `view` and of the plain views under it, which become part of the
+/// statement. `counted` has the views whose text has been added already.
+pub(crate) fn add_view(catalog: &Catalog, view: &View, counted: &mut BTreeSet<ViewId>) {
+    let mut unvisited = vec![view];
+    while let Some(view) = unvisited.pop() {
+        if counted.insert(view.id) {
+            work::grant(BINDING_UNITS_PER_BYTE * view.sql.len());
+            let read = view.dependencies.iter().filter_map(|name| catalog.get(name)?.as_view());
+            unvisited.extend(read.filter(|other| !other.materialized).map(|other| &**other));
+        }
+    }
+}

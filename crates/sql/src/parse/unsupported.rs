@@ -1,0 +1,80 @@
+//! Refuses, by their first words, the statements that are not ours to run, before `sqlparser` reads any of them.
+//!
+//! `sqlparser` knows the statements of many databases, and its errors list words that mean nothing here. The statements
+//! that this crate parses itself are tried earlier, so a new one of those needs no entry here.
+
+use deltaflow_model::{Error, Result};
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::is_word;
+use crate::errors::{syntax, unsupported};
+
+/// The first words of the statements that `sqlparser` reads for us, other than definitions.
+const QUERIES_AND_WRITES: &str = "( select with values insert update delete";
+/// The first words of PostgreSQL's other statements.
+const OTHER_COMMANDS: &str = "analyse analyze call checkpoint close cluster comment declare discard do execute fetch \
+    import listen load lock merge move notify prepare reassign refresh reindex security truncate unlisten vacuum";
+/// What may come between `CREATE` and the kind of object.
+const MODIFIERS: &str = "or replace alter global local temp temporary unlogged unique materialized";
+/// The first words of PostgreSQL's kinds of object.
+const OBJECTS: &str = "access aggregate cast collation constraint conversion database default domain event extension \
+    foreign function group index language large operator owned policy procedure publication recursive role routine rule \
+    schema sequence server statistics subscription system table tablespace text transform trigger type user view";
+
+/// Returns an error unless the statement that `parser` is at the start of is of a kind that `sqlparser` should read.
+pub(super) fn check_kind(parser: &Parser<'_>) -> Result<()> {
+    let token = |at: usize| parser.peek_nth_token_ref(at);
+    let is_among = |at: usize, words: &str| words.split_whitespace().any(|word| is_word(&token(at).token, word));
+    let not_supported = |last: usize| {
+        let words: Vec<String> = (0..=last).map(|at| token(at).to_string().to_uppercase()).collect();
+        Err(unsupported(words.join(" ")))
+    };
+    if is_among(0, QUERIES_AND_WRITES) {
+        return Ok(());
+    }
+    if is_among(0, "refresh") {
+        return not_supported(0)
+            .map_err(|error| error.with_hint("Leave it out: materialized views are always current."));
+    }
+    if is_among(0, OTHER_COMMANDS) {
+        return not_supported(0);
+    }
+    if !is_among(0, "create alter drop") {
+        return Err(unexpected(token(0)));
+    }
+    // The longest run of modifiers is `OR REPLACE GLOBAL TEMPORARY`.
+    let object = (1..5).find(|&at| !is_among(at, MODIFIERS)).unwrap_or(5);
+    let supported = match () {
+        () if is_among(0, "create") => "table view index",
+        () if is_among(0, "drop") => "table view",
+        () => "table",
+    };
+    if is_among(object, supported) {
+        Ok(())
+    } else if is_among(object, OBJECTS) {
+        not_supported(object)
+    } else {
+        Err(unexpected(token(object)))
+    }
+}
+
+/// Refuses the forms of `EXPLAIN` and `SHOW` that other databases have, which our own parsers would misread.
+pub(super) fn check_variant(parser: &Parser<'_>) -> Result<()> {
+    let is = |at: usize, word: &str| is_word(&parser.peek_nth_token_ref(at).token, word);
+    let has_more = parser.peek_nth_token_ref(2).token != Token::EOF;
+    if is(0, "explain") && (is(1, "analyze") || is(1, "analyse")) && has_more {
+        Err(unsupported("EXPLAIN ANALYZE").with_hint("Use EXPLAIN. The console shows what a running view costs."))
+    } else if is(0, "show") && is(1, "create") {
+        Err(unsupported("SHOW CREATE").with_hint("Read the definition from pg_views or pg_matviews."))
+    } else {
+        Ok(())
+    }
+}
+
+fn unexpected(token: &TokenWithSpan) -> Error {
+    match token.token {
+        Token::EOF => syntax("syntax error at end of input"),
+        _ => syntax(format!("syntax error at or near \"{token}\"{}", token.span.start)),
+    }
+}
