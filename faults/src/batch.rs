@@ -10,6 +10,7 @@ use arrow_ipc::writer::StreamWriter;
 use chrono::DateTime;
 use fastrand::Rng;
 use itertools::Itertools;
+use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_64;
@@ -59,6 +60,23 @@ impl Batch {
         Self { name, table, is_delete: false, rows: vec![vec![json!(wave), json!(clock() - age)]] }
     }
 
+    /// A few photos, or the ids of some to delete. About one batch in forty has a photo of nearly 1 MiB.
+    pub(crate) fn photos(name: BatchName, rng: &mut Rng) -> Self {
+        let is_delete = rng.u8(..10) == 0;
+        let draw = |rng: &mut Rng| {
+            let id = json!(rng.u16(..600));
+            if is_delete {
+                return vec![id];
+            }
+            let seed = rng.u64(..10_u64.pow(15));
+            let width = if rng.u8(..250) == 0 { rng.u64(900_000..1_040_000) } else { rng.u64(1_000..8_000) };
+            let digest = format!("{:02x}", Md5::digest(photo(seed, width)).iter().format(""));
+            vec![id, json!(seed), json!(width), json!(digest)]
+        };
+        let rows = (0..rng.usize(1..=12)).map(|_| draw(rng)).collect();
+        Self { name, table: Table::Photos, is_delete, rows }
+    }
+
     /// Other content under the same name.
     pub(crate) fn impostor(&self) -> Self {
         let mut other = self.clone();
@@ -72,6 +90,15 @@ impl Batch {
 
     /// The content type and the body. The name picks the format, since a resend must be the very same bytes.
     pub(crate) fn encode(&self) -> (&'static str, Vec<u8>) {
+        if self.table != Table::Photos || self.is_delete {
+            return self.encode_rows();
+        }
+        let number = |value: &Value| value.as_u64().expect("we drew this number");
+        let rows = self.rows.iter().map(|row| vec![row[0].clone(), photo(number(&row[1]), number(&row[2])).into()]);
+        Self { rows: rows.collect(), ..self.clone() }.encode_rows()
+    }
+
+    fn encode_rows(&self) -> (&'static str, Vec<u8>) {
         let is_arrow = xxh3_64(self.name.to_string().as_bytes()).is_multiple_of(3);
         match self.copies() {
             _ if is_arrow => ("application/vnd.apache.arrow.stream", self.arrow().expect("the columns are alike")),
@@ -81,7 +108,7 @@ impl Batch {
     }
 
     /// How many rows its one row stands for, if it is bulk.
-    fn copies(&self) -> Option<usize> {
+    pub(crate) fn copies(&self) -> Option<usize> {
         match self.table {
             Table::Flood => Some(FLOOD_ROWS),
             Table::Backlog => Some(BACKLOG_ROWS),
@@ -143,7 +170,14 @@ fn draw_row(table: Table, is_delete: bool, rng: &mut Rng) -> Vec<Value> {
         Table::Takings | Table::Inbox | Table::Flood | Table::Backlog => {
             vec![json!(rng.u8(..8)), json!(rng.u32(..1_000_000))]
         }
+        Table::Photos => unreachable!("photos are drawn by `Batch::photos`"),
     }
+}
+
+/// A text of `width` characters that begins with its `seed`, and hardly compresses.
+fn photo(seed: u64, width: u64) -> String {
+    let mut rng = Rng::with_seed(seed);
+    format!("{seed:015}").chars().chain(std::iter::repeat_with(|| rng.alphanumeric())).take(width as usize).collect()
 }
 
 fn draw_age(rng: &mut Rng) -> Millis {

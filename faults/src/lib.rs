@@ -31,7 +31,7 @@ use crate::load::{Credentials, Load};
 use crate::record::{Event, Recorder};
 pub use crate::record::{Promise, Violation};
 pub use crate::system::Shape;
-use crate::system::{System, TOKEN};
+use crate::system::{System, TOKEN, disk};
 
 /// How long anything may take before it counts as never. Speed is the benchmark's business.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -133,7 +133,21 @@ fn drive(options: &Options, folder: &Path, recorder: &Arc<Recorder>) -> Result<(
         None => thread::sleep(duration),
     }
     load.await_progress("at the end")?;
-    Ok(load.finish()?)
+    load.finish()?;
+    Ok(system.map_or(Ok(()), |system| check_disk_use(&system, load.allowed_log_bytes(), recorder))?)
+}
+
+/// Checks that no node's copy of the log is out of proportion to the data. A fault may have held back trimming until just
+/// now, so the log is given time to shrink.
+fn check_disk_use(system: &System, allowed_bytes: u64, recorder: &Recorder) -> Result<(), Violation> {
+    let mut used_bytes = 0;
+    let is_in_proportion = wait_until(PATIENCE, || {
+        used_bytes = system.nodes.iter().map(|node| disk::log_bytes(&node.data)).max().unwrap_or(0);
+        used_bytes <= allowed_bytes
+    });
+    let what = format!("the log takes {} MiB on one node, and may take {} MiB", used_bytes >> 20, allowed_bytes >> 20);
+    recorder.add(Event::Note(what.clone()));
+    if is_in_proportion { Ok(()) } else { Err(Violation { promise: Promise::DiskUse, what }) }
 }
 
 /// Tells whether the condition came true in time.

@@ -202,6 +202,7 @@ pub enum Promise {
     Catalog,
     NoCrash,
     Access,
+    DiskUse,
 }
 
 impl std::fmt::Display for Violation {

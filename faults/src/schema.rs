@@ -25,6 +25,7 @@ pub(crate) const TABLES: &str = "
       WITH (append_only = true, event_time = 'at', retention = '8 seconds');
     CREATE TABLE IF NOT EXISTS backlog (n int NOT NULL, wave bigint NOT NULL, at timestamptz)
       WITH (append_only = true, event_time = 'at', retention = '60 seconds');
+    CREATE TABLE IF NOT EXISTS photos (id int PRIMARY KEY, photo text NOT NULL);
     CREATE TABLE IF NOT EXISTS debits (transfer bigint NOT NULL);
     CREATE TABLE IF NOT EXISTS refunds (transfer bigint NOT NULL);
     CREATE TABLE IF NOT EXISTS accounts (id int PRIMARY KEY, balance bigint NOT NULL);
@@ -39,7 +40,7 @@ pub(crate) const ACCOUNTS: u32 = 3;
 
 pub(crate) const DROP_TABLES: &str = "
     DROP TABLE IF EXISTS members, stock, sales, takings, flood, backlog, debits, refunds, accounts, postings, inbox, filed,
-      records CASCADE";
+      photos, records CASCADE";
 
 pub(crate) const SQLITE_TABLES: &str = "
     CREATE TABLE members (name text PRIMARY KEY, club text, credit int);
@@ -49,6 +50,7 @@ pub(crate) const SQLITE_TABLES: &str = "
     CREATE TABLE inbox (till int, amount int);
     CREATE TABLE flood (wave int, at int);
     CREATE TABLE backlog (wave int, at int);
+    CREATE TABLE photos (id int PRIMARY KEY, seed int, width int, digest text);
     CREATE TABLE clock (now int);
     CREATE INDEX stock_by_item ON stock (item, shelf);
     CREATE INDEX sales_by_member ON sales (member, at, amount);
@@ -74,6 +76,8 @@ pub(crate) enum Table {
     Flood,
     /// Bulk that comes late, and all at once.
     Backlog,
+    /// Wide rows, with upserts and deletes. The record and SQLite have each photo's seed, width and MD5 in its place.
+    Photos,
 }
 
 pub(crate) const EXPIRING: [Table; 3] = [Table::Sales, Table::Flood, Table::Backlog];
@@ -88,6 +92,7 @@ impl Table {
             Self::Inbox => "inbox",
             Self::Flood => "flood",
             Self::Backlog => "backlog",
+            Self::Photos => "photos",
         }
     }
 
@@ -98,6 +103,7 @@ impl Table {
             Self::Sales => &["member", "item", "amount", "at"],
             Self::Takings | Self::Inbox => &["till", "amount"],
             Self::Flood | Self::Backlog => &["wave", "at"],
+            Self::Photos => &["id", "photo"],
         }
     }
 }
@@ -130,7 +136,7 @@ const fn portable(name: &'static str, sql: &'static str) -> View {
 }
 
 /// The views that exist throughout. The others exist only as short-lived copies, which need operators of their own.
-pub(crate) const STANDING: &[View] = VIEWS.split_at(19).0;
+pub(crate) const STANDING: &[View] = VIEWS.split_at(20).0;
 
 /// The view that a row can break.
 pub(crate) const FALLIBLE: &str = "shares";
@@ -205,6 +211,14 @@ pub(crate) const VIEWS: &[View] = &[
         name: "uploads",
         sql: "SELECT wave, count(*) AS held, max(n) AS last, sum(n) AS total FROM backlog GROUP BY wave",
         sqlite: "SELECT wave, 20000, 19999, 20000 * 19999 / 2 FROM backlog",
+    },
+    // A photo begins with its seed, so the greatest photo is the one with the greatest seed.
+    View {
+        name: "albums",
+        sql: "SELECT id % 8 AS album, count(*) AS held, sum(length(photo)) AS bytes, min(md5(photo)) AS least,
+                     md5(max(photo)) AS greatest FROM photos GROUP BY 1",
+        sqlite: "SELECT album, count(*), sum(width), min(digest), substr(max(format('%015d', seed) || digest), 16)
+                 FROM (SELECT id % 8 AS album, * FROM photos ) GROUP BY album",
     },
     // Each transaction inserts its number into both tables.
     View {

@@ -134,6 +134,8 @@ fn statement(table: Table, is_delete: bool) -> &'static str {
         Table::Inbox => "INSERT INTO inbox VALUES (?, ?)",
         Table::Flood => "INSERT INTO flood VALUES (?, ?)",
         Table::Backlog => "INSERT INTO backlog VALUES (?, ?)",
+        Table::Photos if is_delete => "DELETE FROM photos WHERE id = ?",
+        Table::Photos => "INSERT OR REPLACE INTO photos VALUES (?, ?, ?, ?)",
     }
 }
 

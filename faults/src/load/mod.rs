@@ -4,12 +4,14 @@ mod catalog;
 mod client;
 mod credentials;
 mod kafka;
+mod photos;
 mod postgres;
 mod producer;
 mod reader;
 mod stream;
 mod subscriber;
 mod teller;
+mod volume;
 mod warden;
 
 use std::collections::VecDeque;
@@ -29,6 +31,7 @@ pub(crate) use self::client::Client;
 pub(crate) use self::credentials::Credentials;
 pub(crate) use self::stream::Stream;
 use self::subscriber::Habit;
+use self::volume::Volume;
 use crate::record::{Event, Line, Manner, Millis, Protocol, Reading, Recorder, Violation, clock};
 use crate::schema::Table;
 use crate::{PATIENCE, stalled, wait_until};
@@ -57,6 +60,7 @@ struct Shared {
     /// The latest time that a subscription to all the standing views declared.
     complete: AtomicI64,
     recently_complete: Mutex<VecDeque<Millis>>,
+    volume: Mutex<Volume>,
 }
 
 impl Load {
@@ -77,6 +81,7 @@ impl Load {
             acknowledged: Mutex::default(),
             complete: AtomicI64::new(0),
             recently_complete: Mutex::default(),
+            volume: Mutex::default(),
         });
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let load = Self { runtime, shared, rng: Mutex::new(rng), finishing: TaskTracker::new() };
@@ -84,6 +89,7 @@ impl Load {
         for _ in 0..PRODUCERS {
             load.finishing.spawn_on(producer::produce(load.client()), load.runtime.handle());
         }
+        load.finishing.spawn_on(photos::upload(load.client()), load.runtime.handle());
         load.finishing.spawn_on(producer::pour(load.client(), rows_per_second), load.runtime.handle());
         load.runtime.spawn(teller::transfer_by_http(load.client(), &[Manner::Insert]));
         load.runtime.spawn(catalog::churn(load.client()));
@@ -124,6 +130,11 @@ impl Load {
 
     pub(crate) fn gateways(&self) -> &[String] {
         &self.shared.gateways
+    }
+
+    /// The most disk that one copy of the log may take, given what has been written.
+    pub(crate) fn allowed_log_bytes(&self) -> u64 {
+        self.shared.volume.lock().allowed_bytes()
     }
 
     /// Waits for a batch that is sent from now on to be acknowledged, and then declared complete.

@@ -13,6 +13,9 @@ use crate::batch::{Batch, BatchName};
 use crate::record::{Event, Exchange, clock};
 use crate::schema::{FLOOD_ROWS, Table};
 
+/// The rows of a wave differ only in a counter of 15 bits at most.
+const BULK_ROW_BYTES: u64 = 2;
+
 /// Sends small batches, and does all that a nervous or confused producer might.
 pub(super) async fn produce(mut client: Client) {
     let producer = format!("till-{}", client.shared.fresh_number());
@@ -85,10 +88,11 @@ pub(super) async fn send_wave(client: &mut Client, table: Table) {
     let batch = Batch::wave(table, BatchName { producer: format!("wave-{wave}"), sequence: 1 }, wave);
     client.shared.record(Event::Sending(batch.clone()));
     deliver(client, &batch).await;
+    client.shared.volume.lock().note_written(batch.copies().unwrap_or(1) as u64 * BULK_ROW_BYTES);
 }
 
 /// Tells whether the batch was applied.
-async fn deliver_nervously(client: &mut Client, batch: &Batch) -> bool {
+pub(super) async fn deliver_nervously(client: &mut Client, batch: &Batch) -> bool {
     let first_sent = clock();
     client.shared.record(Event::Sending(batch.clone()));
     match client.rng.u8(..12) {

@@ -33,6 +33,16 @@ pub(crate) fn files(folder: &Path) -> Vec<PathBuf> {
     entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path).collect()
 }
 
+/// The size of the log's segments, tables and snapshots under a node's folder.
+pub(crate) fn log_bytes(folder: &Path) -> u64 {
+    let is_of_log = |file: &PathBuf| {
+        let mut parts = file.strip_prefix(folder).into_iter().flatten();
+        parts.any(|part| part == "segments" || part == "tables" || part == "snapshots")
+    };
+    // A file may be deleted between being listed and being measured.
+    files(folder).into_iter().filter(is_of_log).flat_map(fs::metadata).map(|file| file.len()).sum()
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum Damage {
     FlipBit,
