@@ -29,11 +29,16 @@ pub struct Log {
 
 impl Log {
     /// Whether `position` is one of this log's, and not of another that once stood in its place. It takes the tick
-    /// before the position to tell, so this fails with [`Code::HistoryGone`] if that has been trimmed.
+    /// before the position to tell, so this fails with [`Code::HistoryGone`] if that has been trimmed, or if
+    /// the log can no longer be read on from the position.
     pub async fn contains(&self, position: &Position) -> Result<bool> {
         let Some(last) = position.next.checked_sub(1) else { return Ok(true) };
         if self.head().await? <= last {
             return Ok(false);
+        }
+        // Ticks are deleted a file at a time, so they may outlast their segments.
+        if position.next < self.archive().await?.oldest {
+            return Err(self.missing(tick(position.next), position.next).await);
         }
         Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.time))
     }

@@ -170,6 +170,18 @@ async fn trimming_deletes_whole_files_and_a_gap_between_them_is_reported() {
     assert_eq!(Log::open(folder.path()).err().unwrap().code, Code::Damaged);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_position_whose_segments_are_gone_is_refused_though_its_tick_is_still_on_disk() {
+    let folder = tempdir().unwrap();
+    let server = Server::start(Log::open(folder.path()).unwrap(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    let position = server.writer.latest();
+    assert!(server.log.contains(&position).await.unwrap());
+    sleep(Duration::from_secs(100)).await;
+    assert!(server.log.ticks.read(position.next - 1).await.is_ok());
+    assert_eq!(server.log.contains(&position).await.unwrap_err().code, Code::HistoryGone);
+}
+
 /// A real file system of 8 MiB, which only root can make.
 struct SmallDisk(TempDir);
 
