@@ -89,3 +89,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, connector: feed }
             exp_annotations: { summary: "feed is not running" }
+  - name: One clock jumps ahead, and another gateway loses touch with the log
+    interval: 15s
+    input_series:
+      - { series: 'deltaflow_commit_time_milliseconds{instance="a"}', values: 0+15000x40 }
+      - { series: 'deltaflow_clock_ahead_seconds{instance="a"}', values: 0x20 86400x20 }
+      - { series: 'deltaflow_commit_time_milliseconds{instance="b"}', values: 0+15000x20 300000x20 }
+      - { series: 'deltaflow_clock_ahead_seconds{instance="b"}', values: 0x20 15+15x20 }
+    alert_rule_test:
+      - alertname: ClockAhead
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The clock of a is ahead of commit time" }

@@ -40,6 +40,12 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Input has been turned away with 429 for five minutes" }
+      - alert: ClockAhead
+        # While the log stands still every clock gets ahead of it, and LogStalled says so.
+        expr: max by (instance) (deltaflow_clock_ahead_seconds > 10 and delta(deltaflow_commit_time_milliseconds[1m]) > 50000)
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The clock of {{ $labels.instance }} is ahead of commit time" }
       - alert: RowsRefused
         expr: sum(rate(deltaflow_rows_refused_total[5m])) > 0.01 * sum(rate(deltaflow_rows_accepted_total[5m]))
         for: 5m

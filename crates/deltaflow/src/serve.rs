@@ -12,7 +12,7 @@ use clap::builder::NonEmptyStringValueParser;
 use deltaflow_cluster::{Cells, Host};
 use deltaflow_gateway::{Gateway, Listener, Tls};
 use deltaflow_launcher::{Certificates, Security};
-use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
+use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{backup, process};
@@ -68,7 +68,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             let (is_restored, data) = (backup::restore(&log, backup, &SystemClock).await?, options.data.display());
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
-        let server = Server::start(&options, Arc::new(SystemClock))?;
+        let server = Server::start(&options, Arc::new(SteadyClock::default()))?;
         if options.workers == 0 {
             tracing::warn!(http = %server.http, pg = %server.pg, "running with no workers: no view will answer");
         } else {

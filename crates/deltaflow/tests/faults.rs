@@ -31,6 +31,11 @@ fn a_worker_whose_disk_fills_while_state_is_spilled_costs_no_view() {
 }
 
 #[test]
+fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
+    keeps_its_promises(Options { faults: vec!["clock-jump".to_owned()], seconds: 0, ..options(Shape::Serve, 9) });
+}
+
+#[test]
 fn the_suite_notices_when_acknowledged_batches_are_lost() {
     let out = tempfile::tempdir().unwrap();
     let faults = vec!["lose-every-disk".to_owned()];

@@ -1,19 +1,54 @@
 //! The wall clock that commit time follows.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use deltaflow_model::CommitTime;
+use rustix::time::{ClockId, clock_gettime};
+
+/// The longest forward step that is followed at once. It is how far one clock may move a cluster's commit time.
+const MAX_STEP: Duration = Duration::from_secs(5);
+/// Commit time gains on a clock that is ahead by one second in this many. So a true correction of a minute is made up in
+/// twenty, while a clock that is wrong for an hour expires rows only three minutes early.
+const SLEW_DIVISOR: u32 = 20;
+/// A start that finds the log older than this is worth a warning. An ordinary restart takes far less.
+const LONG_OUTAGE: Duration = Duration::from_mins(10);
+/// This clock goes on while the process is stopped and while the machine is suspended, and it can't be set.
+#[cfg(target_os = "linux")]
+const UPTIME: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const UPTIME: ClockId = ClockId::Monotonic;
 
 /// Proposes each tick's time. It may step back: a tick's time is this, or the last time plus one if that is later.
 pub trait Clock: Send + Sync + 'static {
     /// `None` while the time can't be vouched for, as when too few machines agree. No tick is made meanwhile.
     fn now(&self) -> Option<CommitTime>;
+
+    /// Tells the clock the time of the log's last tick. A sequencer calls this before it first asks for the time.
+    fn resume_after(&self, _last_tick: CommitTime) {}
 }
 
 /// This machine's clock, trusted as it stands.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SystemClock;
+
+/// This machine's clock, less any large step forward. It is for a lone server, which has no other clock to ask.
+///
+/// One tick that is a day ahead would expire every row, and commit time never goes back. So each reading is compared
+/// with the machine's uptime. See `journal/a-clock-that-jumps.md`.
+#[derive(Debug, Default)]
+pub struct SteadyClock(Mutex<StepFilter>);
+
+/// Decides which readings of the wall clock to follow. It reads no clock itself.
+#[derive(Debug, Default)]
+struct StepFilter {
+    /// A wall clock that is behind the log's last tick is known to be wrong, so nothing is reckoned from it.
+    last_tick: CommitTime,
+    /// The time since the Unix epoch by our own reckoning, and the uptime at which that was so.
+    reckoned: Option<(Duration, Duration)>,
+    is_refusing: bool,
+}
 
 /// A clock that stands still until it is set.
 #[derive(Debug)]
@@ -23,6 +58,58 @@ impl Clock for SystemClock {
     fn now(&self) -> Option<CommitTime> {
         let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).ok()?;
         Some(CommitTime(0).saturating_add(since_epoch))
+    }
+}
+
+impl Clock for SteadyClock {
+    fn now(&self) -> Option<CommitTime> {
+        let mut filter = self.0.lock().expect("nothing panics while holding this lock");
+        // The wall clock is read first, so that a pause between the two readings can't look like a step.
+        let wall = SystemTime::now().duration_since(UNIX_EPOCH).ok()?;
+        let uptime = Duration::try_from(clock_gettime(UPTIME)).ok()?;
+        Some(CommitTime(0).saturating_add(filter.read(wall, uptime)))
+    }
+
+    fn resume_after(&self, last_tick: CommitTime) {
+        self.0.lock().expect("nothing panics while holding this lock").last_tick = last_tick;
+        let gap = SystemClock.now().map_or(Duration::ZERO, |now| now.since(last_tick));
+        if last_tick > CommitTime(0) && gap > LONG_OUTAGE {
+            tracing::warn!(
+                "the clock is {} minutes past the log's last entry. This is taken to be an outage, so the rows whose \
+                 retention ran out meanwhile now expire",
+                gap.as_secs() / 60
+            );
+        }
+    }
+}
+
+impl StepFilter {
+    /// The time to use, given that the wall clock says `wall` at this `uptime`.
+    ///
+    /// Say that the reckoning was 12:00:00, and 20 s of uptime have passed. It is now 12:00:20, or up to 12:00:21 if the
+    /// wall clock is ahead of that. A wall clock of 12:00:24 is followed, and so is one of 09:00, but not one of 13:00.
+    fn read(&mut self, wall: Duration, uptime: Duration) -> Duration {
+        let Some((earlier, earlier_uptime)) = self.reckoned else {
+            self.reckoned = (wall >= Duration::from_millis(self.last_tick.0)).then_some((wall, uptime));
+            return wall;
+        };
+        // The reckoning never follows a step back, or the step that corrects it would be refused.
+        let elapsed = uptime.saturating_sub(earlier_uptime);
+        let reckoned = wall.clamp(earlier + elapsed, earlier + elapsed + elapsed / SLEW_DIVISOR);
+        self.reckoned = Some((reckoned, uptime));
+
+        let ahead = wall.saturating_sub(reckoned);
+        let was_refusing = std::mem::replace(&mut self.is_refusing, ahead > MAX_STEP);
+        match (was_refusing, self.is_refusing) {
+            (false, true) => tracing::warn!(
+                "the clock has jumped {} s ahead, and commit time does not follow it. If the clock is wrong, set it \
+                 before this server next starts, or rows will expire for good. If it is right, restart the server",
+                ahead.as_secs()
+            ),
+            (true, false) => tracing::info!("commit time follows the clock again"),
+            _ => {}
+        }
+        if self.is_refusing { reckoned } else { wall }
     }
 }
 
@@ -39,5 +126,42 @@ impl ScriptedClock {
 impl Clock for ScriptedClock {
     fn now(&self) -> Option<CommitTime> {
         Some(CommitTime(self.0.load(Ordering::SeqCst)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOON: u64 = 43_200;
+    const DAY: u64 = 86_400;
+
+    /// The times that are used, given each reading of the wall clock with its uptime. All are in seconds.
+    fn times<const N: usize>(last_tick: u64, readings: [(u64, u64); N]) -> [u64; N] {
+        let mut filter = StepFilter { last_tick: CommitTime(1000 * last_tick), ..StepFilter::default() };
+        readings.map(|(wall, uptime)| filter.read(Duration::from_secs(wall), Duration::from_secs(uptime)).as_secs())
+    }
+
+    #[test]
+    fn a_large_step_forward_is_not_followed_nor_are_many_small_ones() {
+        assert_eq!(times(0, [(NOON, 0), (NOON + DAY, 1), (NOON + 2, 2)]), [NOON, NOON + 1, NOON + 2]);
+        assert_eq!(times(0, [(NOON, 0), (NOON + 5, 1), (NOON + 10, 2)]), [NOON, NOON + 5, NOON + 2]);
+    }
+
+    #[test]
+    fn a_pause_and_an_outage_are_followed() {
+        assert_eq!(times(0, [(NOON, 0), (NOON + DAY, DAY)]), [NOON, NOON + DAY]);
+        assert_eq!(times(NOON, [(NOON + DAY, 0), (NOON + DAY + 1, 1)]), [NOON + DAY, NOON + DAY + 1]);
+    }
+
+    #[test]
+    fn a_step_that_lasts_is_made_up_gradually() {
+        assert_eq!(times(0, [(NOON, 0), (NOON + 660, 600), (NOON + 1260, 1200)]), [NOON, NOON + 630, NOON + 1260]);
+    }
+
+    #[test]
+    fn a_clock_that_was_behind_may_be_put_right_at_once() {
+        assert_eq!(times(0, [(NOON, 0), (7, 1), (NOON + 2, 2)]), [NOON, 7, NOON + 2]);
+        assert_eq!(times(NOON, [(7, 0), (NOON + 60, 1), (NOON + DAY, 2)]), [7, NOON + 60, NOON + 61]);
     }
 }

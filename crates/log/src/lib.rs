@@ -39,7 +39,7 @@ mod writer;
 pub use archive::{Base, Inventory, NeededBlobs};
 pub use blob_store::{BlobName, BlobStore};
 pub use bookmark::{Bookmark, BookmarkId, Bookmarks};
-pub use clock::{Clock, ScriptedClock, SystemClock};
+pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock};
 pub use lateness::sealed;
 pub use link::Link;
 pub use log::Log;

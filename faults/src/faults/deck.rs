@@ -47,6 +47,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("long-absence", Needs::LongRun, 1, processes::long_absence),
     fault("storm", Needs::Cluster, 3, processes::storm),
     fault("wrong-clock", Needs::Nothing, 3, processes::wrong_clock),
+    fault("clock-jump", Needs::Nothing, 1, processes::jump_clock),
     fault("cut", Needs::Isolation, 4, networks::cut),
     fault("cut-one-way", Needs::Isolation, 3, networks::cut_one_way),
     fault("cut-minority", Needs::Isolation, 2, networks::cut_minority),

@@ -217,3 +217,12 @@ fn await_new_file(nemesis: &Nemesis, nodes: &[usize], mark: &str) -> usize {
     nemesis.note(format!("no file was written under {mark}, so this is a plain crash"));
     nodes[0]
 }
+
+/// Sets the clock that gives the stamps days ahead, and then right again. Nothing restarts meanwhile.
+pub(super) fn jump_clock(nemesis: &mut Nemesis) -> Result<()> {
+    let node = nemesis.victim(&["sequencer"]);
+    let days = nemesis.rng.i64(1..10);
+    nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, days * 86_400)?;
+    nemesis.sleep(1_000..3_000);
+    nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, 0)
+}

@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
-use deltaflow_log::Position;
+use deltaflow_log::{Clock, Position, SystemClock};
 use deltaflow_plan::{Catalog, ConnectorKind, View};
 
 use crate::Gateway;
@@ -128,6 +128,8 @@ fn clients(page: &mut Page, gateway: &Gateway) {
     single("subscribers_dropped_total", "Subscribers that fell behind.", counters.subscribers_dropped.load(Relaxed));
     single("subscription_bytes_total", "Bytes sent to subscribers.", counters.subscription_bytes.load(Relaxed));
     single("commit_time_milliseconds", "The latest time heard from the log.", gateway.writer.latest().time.0);
+    let ahead = SystemClock.now().map_or(0.0, |now| now.since(gateway.writer.latest().time).as_secs_f64());
+    page.family("clock_ahead_seconds", "How far this machine's clock is ahead of that time.", [(String::new(), ahead)]);
 }
 
 fn connectors(page: &mut Page, position: &Position) {

@@ -104,6 +104,7 @@ struct Shell {
 impl Shell {
     async fn run(&mut self) -> Result<Infallible> {
         let ledger = recover(&self.log).await?;
+        self.clock.resume_after(ledger.position.time);
         let mut entries = self.log.entries(ledger.position.next).ready_chunks(PREFETCH_TICKS);
         let mut proposer = Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now());
         let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();

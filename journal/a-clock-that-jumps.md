@@ -1,0 +1,21 @@
+# A clock that jumps
+
+**Problem.** In an outside review, `serve` had its clock a day ahead for one second. Every row expired, fresh rows were refused as too late,
+and nothing was logged.
+
+**While it runs**, the wall clock can be compared with the machine's uptime. That must be `CLOCK_BOOTTIME`: Linux's monotonic clock stops while the
+machine is suspended, so a laptop's night would look like a step.
+
+| what to do about a step | what it costs |
+| --- | --- |
+| make no ticks until the clock is back | A true correction stops the server for good. |
+| never follow it | After a true correction, or a frozen virtual machine, commit time stays behind until someone restarts the server. |
+| gain on it gradually | A clock that stays wrong expires rows a little early. |
+
+We gain one second in twenty. The limit of 5 s applies to the sum of the steps, so many small ones do no more harm than one.
+
+**At a start** a clock that is ahead can't be told from a long outage. Refusing to start, or gaining gradually, would keep a server from coming
+back by itself after a weekend without power, which is far more common than a wrong clock. So we believe the clock, and warn.
+
+**Wrong guess.** We first meant to reckon from the first reading, whatever it was. The fault suite restarts a server with its clock hours
+behind and then sets it right, and that correction would have been refused. A reading that is behind the log's last tick is now not reckoned from.
