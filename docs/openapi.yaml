@@ -398,6 +398,7 @@ components:
         time: { $ref: "#/components/schemas/Time", description: The batch's stamp. }
         order: { type: integer, description: Batches with one stamp apply by rising order. }
         accepted: { type: integer }
+        expired: { type: integer, description: "How many of the accepted rows were already older than the table's retention, if any were." }
         refused: { type: array, items: { $ref: "#/components/schemas/Refusal" } }
         duplicate: { type: boolean, description: It had been applied already. }
         error: { $ref: "#/components/schemas/Error", description: Sums up the refusals. }

@@ -9,7 +9,12 @@ INSERT INTO readings VALUES (1, '08:30'), (2, '08:45')
 09:00 held -1 (0, null)
 09:00 held +1 (2, 08:30)
 
-# A row that has expired already is accepted, and never seen.
+# A table may not accept rows for longer than it keeps them.
+CREATE TABLE brief (taken timestamptz) WITH (event_time = 'taken', lateness = '6 hours', retention = '1 hour')
+---
+ok
+
+# With no lateness, a row that has expired already is accepted, and never seen.
 INSERT INTO readings VALUES (3, '07:00')
 ---
 ok

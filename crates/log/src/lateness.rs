@@ -42,6 +42,13 @@ impl<'a> Cutoffs<'a> {
         self.refused(rows).map(|(row, time)| (row, self.explain(time)))
     }
 
+    /// How many of the rows are accepted, but are already beyond the table's retention at their `stamp`.
+    pub(crate) fn count_expired(&self, rows: &Chunk, stamp: CommitTime) -> usize {
+        let Some((column, retention)) = self.table.event_time.zip(self.table.retention) else { return 0 };
+        let expired = self.oldest..=stamp.as_event_time().saturating_sub(retention);
+        rows.column(column).words().iter().filter(|&&time| expired.contains(&EventTime(time))).count()
+    }
+
     /// A delete by key has no event time, and is never refused.
     fn refused(&self, rows: &Chunk) -> impl Iterator<Item = (usize, EventTime)> {
         self.table.event_time.map(|index| rows.column(index)).into_iter().flat_map(move |column| {

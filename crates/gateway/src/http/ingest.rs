@@ -3,6 +3,7 @@
 //! A batch is decoded against the catalog that this gateway last heard of, which costs no trip to the log. Only if it
 //! is then refused do we learn the head, lest the refusal be due to a table that was made or changed elsewhere.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -230,21 +231,24 @@ impl Upload {
     }
 }
 
-fn acknowledge(&Receipt { time, order, accepted, ref refused, duplicate }: &Receipt) -> Response {
+fn acknowledge(&Receipt { time, order, accepted, expired, ref refused, duplicate }: &Receipt) -> Response {
     #[derive(Serialize)]
     struct Acknowledgement<'a> {
         time: CommitTime,
         order: u32,
         accepted: usize,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        expired: Option<NonZeroUsize>,
         refused: Vec<RefusalJson<'a>>,
         duplicate: bool,
         #[serde(skip_serializing_if = "Option::is_none")]
         error: Option<ErrorJson<'a>>,
     }
+    let expired = NonZeroUsize::new(expired);
     let error = (!refused.is_empty()).then(|| summary(refused, "refused"));
     let status = if error.is_some() { StatusCode::MULTI_STATUS } else { StatusCode::OK };
     let (refused, error) = (refused.iter().map(Into::into).collect(), error.as_ref().map(Into::into));
-    (status, Json(Acknowledgement { time, order, accepted, refused, duplicate, error })).into_response()
+    (status, Json(Acknowledgement { time, order, accepted, expired, refused, duplicate, error })).into_response()
 }
 
 /// Speaks for some refusals by way of the first.

@@ -160,3 +160,14 @@ async fn with_no_sequencer_the_answer_is_in_doubt() {
     drop(sequencer);
     assert_eq!(writer.submit(batch(rows([(1, START)]))).await.unwrap_err().code, Code::Unavailable);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_receipt_counts_the_accepted_rows_that_had_expired_already() {
+    let server = Server::with(Table { lateness: None, retention: Some(LATENESS), ..scans() }).await;
+    let sent = || numbered(1, rows([(1, START), (2, START.saturating_sub(2 * LATENESS))]));
+    let receipt = server.writer.submit(sent()).await.unwrap();
+    assert_eq!((receipt.accepted, receipt.expired), (2, 1));
+
+    tokio::time::sleep(2 * LATENESS).await;
+    assert_eq!(server.writer.submit(sent()).await.unwrap(), Receipt { duplicate: true, ..receipt });
+}

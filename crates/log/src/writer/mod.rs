@@ -68,6 +68,8 @@ pub struct Receipt {
     pub time: CommitTime,
     pub order: u32,
     pub accepted: usize,
+    /// How many of the accepted rows were already older than the table's retention, and so are in no view.
+    pub expired: usize,
     /// Malformed, late and early rows, by rising index in the request.
     pub refused: Vec<Refusal>,
     pub duplicate: bool,
@@ -106,12 +108,15 @@ impl Writer {
             unreachable!("rows with no guard are never outdated")
         };
 
-        let untimely: Vec<(usize, Error)> = Cutoffs::new(&table, stamp.judged_at).refusals(&rows).collect();
+        let cutoffs = Cutoffs::new(&table, stamp.judged_at);
+        let untimely: Vec<(usize, Error)> = cutoffs.refusals(&rows).collect();
+        let expired = if op == Op::Delete { 0 } else { cutoffs.count_expired(&rows, stamp.time) };
         let accepted = rows.len() - untimely.len();
         Ok(Receipt {
             time: stamp.time,
             order: stamp.order,
             accepted,
+            expired,
             refused: interleave(malformed, untimely),
             duplicate,
         })

@@ -42,6 +42,11 @@ pub(super) fn apply(table: &mut Table, options: &CreateTableOptions) -> Result<(
             }
         }
     }
+    if table.retention.zip(table.lateness).is_some_and(|(retention, lateness)| retention < lateness) {
+        return Err(invalid("the retention must not be shorter than the lateness".to_owned())
+            .with_detail("A row that is older than the one and within the other would be accepted, and never seen.")
+            .with_hint("Make the retention longer, or the lateness shorter."));
+    }
     let spans = [("lateness", table.lateness), ("earliness", table.earliness), ("retention", table.retention)];
     match spans.into_iter().find(|(_, span)| span.is_some() && table.event_time.is_none()) {
         Some((name, _)) => Err(invalid(format!("option \"{name}\" needs an event_time"))
