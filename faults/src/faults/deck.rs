@@ -84,6 +84,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("pause-connectors", Needs::Kafka, 2, brokers::pause_connectors),
     fault("rolling-restart", Needs::LongRun, 1, operators::restart_in_turn),
     fault("resize", Needs::Cluster, 1, operators::resize),
+    fault("wrong-configuration", Needs::Cluster, 2, operators::misconfigure),
     fault("alter-table", Needs::Nothing, 2, definitions::alter_table),
     fault("replace-view", Needs::Nothing, 2, definitions::replace_view),
     fault("backup", Needs::Nothing, 1, backups::back_up_and_restore),

@@ -139,15 +139,26 @@ impl System {
         Ok(())
     }
 
-    /// Runs an etcd member as a founder. The launcher doesn't know of it, so it lasts only until it is dropped.
+    /// Runs an etcd member as a founder.
     pub(crate) fn refound(&self, member: usize) -> Result<Stray> {
-        let node = &self.nodes[member];
+        self.run_node(member, &self.configuration_file(), &["--refound"])
+    }
+
+    /// Runs a node as an operator would by hand. The launcher doesn't know of it, so it lasts only until it is dropped.
+    pub(crate) fn run_node(&self, node: usize, configuration_file: &Path, flags: &[&str]) -> Result<Stray> {
+        let node = &self.nodes[node];
         let namespace = node.netns.iter().flat_map(|namespace| ["ip", "netns", "exec", namespace]);
         let log = File::options().append(true).open(node.data.with_extension("log"))?;
         let mut command = Command::new("env");
-        command.args(namespace).arg(&self.binary).args(["node", &node.name, "--refound", "--data"]).arg(&node.data);
-        command.arg("--config").arg(self.folder.join("cluster/cluster.toml"));
+        command.args(namespace).arg(&self.binary).args(["node", &node.name]).args(flags).arg("--data").arg(&node.data);
+        command.arg("--config").arg(configuration_file);
+        command.envs(self.is_secure.then_some(("DELTAFLOW_TOKEN", TOKEN)));
         Ok(Stray(command.stdout(log.try_clone()?).stderr(log).spawn()?))
+    }
+
+    /// The file that the launcher gives to every node.
+    pub(crate) fn configuration_file(&self) -> PathBuf {
+        self.folder.join("cluster/cluster.toml")
     }
 
     pub(crate) fn back_up(&self, place: &Path) -> Result<Stray> {
