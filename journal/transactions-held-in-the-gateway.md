@@ -27,7 +27,7 @@ statements did, and can fail as a commit can.
 
 **What it does not do.** In a tick, batches apply before the catalog changes, so a transaction that makes a table and fills
 it commits in two steps, and a failure between them leaves the table empty. The error says so. Refusing such transactions
-would have refused the first program above. Look again if a tick ever carries rows for the tables that it creates.
+would have refused the first program above. It has since been [made atomic](definitions-and-rows-commit-together.md).
 
 **Wrong guess.** We took `BEGIN` to be one word. The test that asked for `SERIALIZABLE` was granted it, because the parser
 read the modes and dropped them. Modes are now settings like any other, and a setting that can't be honoured is refused.

@@ -21,7 +21,7 @@ pub(crate) struct Entry {
     pub admitted: Vec<Admission>,
     /// Those that came with the batches that are applied. They are repeated here for whoever reads only ticks.
     pub bookmarks: Vec<Arc<Bookmark>>,
-    /// A segment that changes the catalog, after the rows have been applied.
+    /// A segment that changes the catalog, after the rows have been applied. If it has rows too, the next tick admits them.
     pub change: Option<BlobName>,
     /// Whether rows are being held back because the cells lag.
     pub throttled: bool,

@@ -44,10 +44,26 @@ pub(crate) struct Header {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Cargo {
-    Batches { tables: Vec<TableId>, batches: Vec<BatchHeader>, backlog: bool },
+    Batches {
+        tables: Vec<TableId>,
+        batches: Vec<BatchHeader>,
+        backlog: bool,
+    },
     Change(Arc<CatalogChange>),
-    Guarded { tables: Vec<TableId>, batch: BatchHeader, guard: Guard },
+    Guarded {
+        tables: Vec<TableId>,
+        batch: BatchHeader,
+        guard: Guard,
+    },
     Claim(Claim),
+    /// A transaction's definitions and its rows, which are for the catalog that the definitions lead to. One tick makes
+    /// the change, and the very next must admit the rows. If the guard is broken, neither happens.
+    Mixed {
+        change: Arc<CatalogChange>,
+        tables: Vec<TableId>,
+        batch: BatchHeader,
+        guard: Guard,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,7 +138,7 @@ impl Header {
     /// Whether a tick at `time` may admit it. Once false of a time after `judged_at`, this is false for good.
     pub(crate) fn is_admissible(&self, time: CommitTime, catalog: &Catalog) -> bool {
         let fits = match &self.cargo {
-            Cargo::Change(change) => change.version == catalog.version(),
+            Cargo::Change(change) | Cargo::Mixed { change, .. } => change.version == catalog.version(),
             _ => self.tables().iter().all(|&table| catalog.table(table).is_some()),
         };
         fits && self.judged_at < time && time <= self.admit_by()
@@ -131,22 +147,30 @@ impl Header {
     pub(crate) fn batches(&self) -> &[BatchHeader] {
         match &self.cargo {
             Cargo::Batches { batches, .. } => batches,
-            Cargo::Guarded { batch, .. } => std::slice::from_ref(batch),
+            Cargo::Guarded { batch, .. } | Cargo::Mixed { batch, .. } => std::slice::from_ref(batch),
             Cargo::Change(_) | Cargo::Claim(_) => &[],
         }
     }
 
     /// Those that it has rows for.
     pub(crate) fn tables(&self) -> &[TableId] {
-        if let Cargo::Batches { tables, .. } | Cargo::Guarded { tables, .. } = &self.cargo { tables } else { &[] }
+        match &self.cargo {
+            Cargo::Batches { tables, .. } | Cargo::Guarded { tables, .. } | Cargo::Mixed { tables, .. } => tables,
+            Cargo::Change(_) | Cargo::Claim(_) => &[],
+        }
     }
 
     pub(crate) fn guard(&self) -> Option<&Guard> {
-        if let Cargo::Guarded { guard, .. } = &self.cargo { Some(guard) } else { None }
+        if let Cargo::Guarded { guard, .. } | Cargo::Mixed { guard, .. } = &self.cargo { Some(guard) } else { None }
     }
 
     pub(crate) fn change(&self) -> Option<&Arc<CatalogChange>> {
-        if let Cargo::Change(change) = &self.cargo { Some(change) } else { None }
+        if let Cargo::Change(change) | Cargo::Mixed { change, .. } = &self.cargo { Some(change) } else { None }
+    }
+
+    /// Whether it has both a change to the catalog and rows.
+    pub(crate) fn is_mixed(&self) -> bool {
+        matches!(self.cargo, Cargo::Mixed { .. })
     }
 
     pub(crate) fn is_backlog(&self) -> bool {

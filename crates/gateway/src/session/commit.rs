@@ -31,10 +31,7 @@ impl Session {
 
     async fn persist(&mut self) -> Result<Option<Outcome>> {
         self.rehearse().await?;
-        // Definitions can't be taken back, so they don't go ahead of rows that may well be passed over.
-        let is_risky = !self.transaction.edits().is_empty()
-            && self.transaction.basis.reading(&self.transaction.head().catalog).is_some_and(|it| !it.tables.is_empty());
-        if !is_risky && self.transaction.commit(None).await? {
+        if self.transaction.commit(None).await? {
             return Ok(None);
         }
         for length in TURNS_MS.map(Duration::from_millis) {

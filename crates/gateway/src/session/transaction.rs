@@ -1,12 +1,12 @@
 //! What a session has defined and changed, but not yet committed.
 //!
 //! Invariant: `catalog` is the catalog at `head` with `edits` made, and `edits` are what the definitions among `steps`
-//! mean there. A commit is one catalog change for all the definitions, and then one stamp for all the rows.
+//! mean there. A commit is one request to the log, which applies all the definitions and all the rows, or none of them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_log::{Position, Turn};
+use deltaflow_log::{Position, Reading, Turn, Write};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
 use deltaflow_plan::{Catalog, CatalogChange, Edit, Privilege, choose_plans};
 use deltaflow_sql::Statement;
@@ -176,16 +176,44 @@ impl Transaction {
     }
 
     /// Says whether it could. If not, what it has read is outdated, and nothing has been applied.
-    pub(super) async fn commit(&mut self, turn: Option<Turn>) -> Result<bool> {
-        if !self.commit_definitions().await? {
-            return Ok(false);
+    pub(super) async fn commit(&mut self, mut turn: Option<Turn>) -> Result<bool> {
+        for _ in 0..MOST_RACES {
+            if !self.definitions.is_empty() {
+                self.refresh().await?;
+            }
+            if self.is_outdated() {
+                return Ok(false);
+            }
+            // It may have been kept open while a right was revoked, or while another table took the name of one.
+            let rights = self.gateway.rights(&self.caller)?;
+            self.privileges.iter().try_for_each(|(privilege, table)| rights.check(*privilege, table))?;
+            let writes = self.changes.writes();
+            // Nobody else can have written to a table that this transaction creates, so those need no guard.
+            let reading =
+                self.basis.reading(&self.head.catalog).filter(|_| !writes.is_empty() || self.basis.spans_time());
+            if self.edits.is_empty() {
+                return self.commit_rows(writes, reading, turn).await;
+            }
+
+            let change = self.planned_change().await?;
+            let is_guarded = reading.as_ref().is_some_and(|reading| !reading.tables.is_empty());
+            let writer = &self.gateway.writer;
+            let after = if writes.is_empty() && !is_guarded {
+                writer.change_catalog(change).await?
+            } else {
+                writer.transact_with_change(change, &self.catalog, writes, reading, turn.take()).await?
+            };
+            match after {
+                Some(after) => {
+                    self.head = after;
+                    return Ok(true);
+                }
+                None if is_guarded => return Ok(false),
+                // Another change to the catalog came first, so the definitions are bound again.
+                None => {}
+            }
         }
-        match self.commit_rows(turn).await {
-            outcome if self.edits.is_empty() => outcome,
-            Ok(true) => Ok(true),
-            failure => Err(failure.err().unwrap_or_else(super::commit::conflict))
-                .map_err(|error| error.with_detail("The definitions beside these rows did commit.")),
-        }
+        Err(Error::new(Code::Overloaded, "others keep changing the tables and views").with_hint("Send it again."))
     }
 
     pub(super) fn discard(&mut self) {
@@ -203,41 +231,20 @@ impl Transaction {
         !self.basis.is_of(&self.catalog) && self.basis.reading(&self.catalog).is_some()
     }
 
-    async fn commit_definitions(&mut self) -> Result<bool> {
-        for _ in 0..MOST_RACES {
-            if !self.definitions.is_empty() {
-                self.refresh().await?;
-            }
-            if self.edits.is_empty() || self.is_outdated() {
-                return Ok(!self.is_outdated());
-            }
-            let mut draft = self.catalog.clone();
-            let dismissal = self.understudies.as_ref().map(|it| it.dismissal(&draft)).unwrap_or_default();
-            dismissal.iter().try_for_each(|edit| draft.edit(edit))?;
-            let plans = offload(move || choose_plans(&mut draft)).await;
-            let change = CatalogChange {
-                version: self.catalog.version(),
-                edits: [self.edits.clone(), dismissal, plans].concat(),
-            };
-            if let Some(after) = self.gateway.writer.change_catalog(change).await? {
-                self.head = after;
-                return Ok(true);
-            }
-        }
-        Err(Error::new(Code::Overloaded, "others keep changing the tables and views").with_hint("Send it again."))
+    /// The definitions' edits, with the plans of the views that they create.
+    async fn planned_change(&self) -> Result<CatalogChange> {
+        let mut draft = self.catalog.clone();
+        let dismissal = self.understudies.as_ref().map(|it| it.dismissal(&draft)).unwrap_or_default();
+        dismissal.iter().try_for_each(|edit| draft.edit(edit))?;
+        let plans = offload(move || choose_plans(&mut draft)).await;
+        Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), dismissal, plans].concat() })
     }
 
-    async fn commit_rows(&mut self, turn: Option<Turn>) -> Result<bool> {
-        // It may have been kept open while a right was revoked, or while another table took the name of one.
-        let rights = self.gateway.rights(&self.caller)?;
-        self.privileges.iter().try_for_each(|(privilege, table)| rights.check(*privilege, table))?;
-        let writes = self.changes.writes();
-        let stamp = match self.basis.reading(&self.catalog) {
-            Some(reading) if !writes.is_empty() || self.basis.spans_time() => {
-                self.gateway.writer.transact_if(writes, reading, turn).await?
-            }
-            _ if writes.is_empty() => Some(self.head.time),
-            _ => Some(self.gateway.writer.transact(writes).await?),
+    async fn commit_rows(&mut self, writes: Vec<Write>, reading: Option<Reading>, turn: Option<Turn>) -> Result<bool> {
+        let stamp = match reading {
+            Some(reading) => self.gateway.writer.transact_if(writes, reading, turn).await?,
+            None if writes.is_empty() => Some(self.head.time),
+            None => Some(self.gateway.writer.transact(writes).await?),
         };
         self.head.time = stamp.unwrap_or(self.head.time);
         Ok(stamp.is_some())

@@ -145,7 +145,7 @@ impl Folding {
                 sweep::sweep(&self.log, &published, self.grant.epoch).await;
             }
             let is_due = ledger.position.running >= published.position.running + FOLD_EVERY;
-            if is_due && offered.is_none() && tables.can_finish(&ledger.position) {
+            if is_due && offered.is_none() && ledger.unfinished.is_none() && tables.can_finish(&ledger.position) {
                 let manifest;
                 (manifest, ledger) = self.fold(&published, tables, ledger).await?;
                 tracing::debug!(

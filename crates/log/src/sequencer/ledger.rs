@@ -10,7 +10,7 @@ use super::receipts::Receipts;
 use super::traffic::Traffic;
 use crate::archive::FoldLease;
 use crate::entry::{Archive, Entry, PassedOver, Stamp};
-use crate::segment::Header;
+use crate::segment::{Header, Notice};
 use crate::{BlobName, Position};
 
 const TIDY_EVERY_TICKS: u64 = 512;
@@ -22,6 +22,9 @@ pub(crate) struct Ledger {
     pub fold_lease: FoldLease,
     pub memory: Memory,
     pub traffic: Traffic,
+    /// The segment whose change to the catalog the last tick made, if it has rows too. The next tick must admit those.
+    /// No fold is made meanwhile, so this need not be saved.
+    pub unfinished: Option<Notice>,
 }
 
 /// What keeps anything from being applied twice. It is saved before the ticks that it came from are trimmed.
@@ -36,7 +39,12 @@ impl Ledger {
     /// `headers` has one for each of the tick's segments.
     pub(crate) fn apply(&mut self, entry: &Entry, headers: &[Arc<Header>]) {
         let Memory { receipts, admitted } = &mut self.memory;
-        for (segment, header) in entry.segments().zip(headers) {
+        // A tick that finishes a transaction does nothing else, and its segment was checked with the tick before.
+        let finished = self.unfinished.take();
+        if let Some(Notice { segment, header }) = &finished {
+            assert!(entry.segments().eq([segment]) && entry.time <= header.admit_by(), "{segment} was left unfinished");
+        }
+        for (segment, header) in entry.segments().zip(headers).filter(|_| finished.is_none()) {
             assert!(header.is_admissible(entry.time, &self.position.catalog), "{} was wrongly admitted", segment);
             let earlier = admitted.insert(segment.clone(), header.admit_by());
             assert!(earlier.is_none(), "{} was admitted twice", segment);
@@ -46,7 +54,10 @@ impl Ledger {
             first.remove();
         }
 
-        self.position.advance(entry, headers.last().and_then(|header| header.change()).map(Arc::as_ref));
+        let change =
+            entry.change.clone().zip(headers.last().cloned()).map(|(segment, header)| Notice { segment, header });
+        self.position.advance(entry, change.as_ref().and_then(|notice| notice.header.change()).map(Arc::as_ref));
+        self.unfinished = change.filter(|notice| notice.header.is_mixed());
         self.archive.clone_from(&entry.archive);
         self.fold_lease = entry.fold_lease;
         for (admission, header) in entry.admitted.iter().zip(headers) {

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::ledger::Ledger;
 use super::pace::{Budget, Pace};
 use super::receipts::Receipts;
+use super::traffic::Traffic;
 use crate::archive::{Candidate, Grant, Offer, Outlook};
 use crate::entry::{Admission, Entry, PassedOver, Stamp};
 use crate::link::Message;
@@ -120,7 +121,9 @@ impl Proposer {
         let position = &self.ledger.position;
         let is_overlooked = self.overlooked.as_ref().is_some_and(|(_, since)| now - *since >= self.tick + OVERLOOKED);
         let is_urgent = |Notice { header, .. }: &Notice| {
-            header.change().is_some() || self.ledger.traffic.is_awaited(header, position.time.next())
+            let traffic = &self.ledger.traffic;
+            let is_change = header.change().is_some() && !traffic.holds_back(header, position.time.next());
+            is_change || traffic.is_awaited(header, position.time.next())
         };
         let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
         let wait = if is_overlooked && !self.proposed {
@@ -130,7 +133,9 @@ impl Proposer {
             PROMPT
         } else if !self.leading {
             longest + OVERDUE + OVERDUE_A_RANK * self.rank
-        } else if !self.proposed && self.admissible(position.time.next()).any(is_urgent) {
+        } else if !self.proposed
+            && (self.ledger.unfinished.is_some() || self.admissible(position.time.next()).any(is_urgent))
+        {
             PROMPT
         } else if self.waiting.is_empty() {
             longest
@@ -144,11 +149,18 @@ impl Proposer {
     pub(super) fn propose(&mut self, clock: Option<CommitTime>, now: Instant) -> Option<Entry> {
         (self.quiet_since, self.proposed) = (now, true);
         let Ledger { position, archive, fold_lease, .. } = &self.ledger;
+        if let Some(unfinished) = &self.ledger.unfinished {
+            return Some(self.finish(unfinished));
+        }
         let time = clock?.max(position.time.next());
 
         let budget = self.pace.budget(position.next, now);
         let throttled = budget.live_weight == 0;
-        let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| notice.header.change().is_none()).collect();
+        // A change whose guard is broken goes with the rows, where it is passed over, so that its writer is told.
+        let mut traffic = self.ledger.traffic.clone();
+        let goes_with_rows =
+            |header: &Header| header.change().is_none() || traffic.is_outdated(header, &position.catalog);
+        let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| goes_with_rows(&notice.header)).collect();
         rows.sort_by_key(|notice| precedence(&notice.header));
 
         let mut bookmarks = Vec::new();
@@ -156,13 +168,30 @@ impl Proposer {
             index: position.next,
             time,
             author: self.id,
-            admitted: self.admit(&rows, time, budget, &mut bookmarks),
+            admitted: self.admit(&rows, time, budget, &mut traffic, &mut bookmarks),
             bookmarks,
-            change: self.choose_change(time),
+            change: self.choose_change(time, &traffic),
             throttled,
             archive: self.publishable().map_or(archive, |offer| &offer.archive).clone(),
             fold_lease: self.candidate.propose(*fold_lease, time),
         })
+    }
+
+    /// The tick that admits the rows of a transaction whose definitions the last tick made. Its time is the next
+    /// millisecond whatever the clock says, so that the rows are still in time after an outage of any length.
+    fn finish(&self, unfinished: &Notice) -> Entry {
+        let position = &self.ledger.position;
+        Entry {
+            index: position.next,
+            time: position.time.next(),
+            author: self.id,
+            admitted: vec![Admission { segment: unfinished.segment.clone(), first_order: 0, passed_over: Vec::new() }],
+            bookmarks: Vec::new(),
+            change: None,
+            throttled: false,
+            archive: self.ledger.archive.clone(),
+            fold_lease: self.ledger.fold_lease,
+        }
     }
 
     /// Takes in a tick that was read from the log. `headers` has one for each of its segments.
@@ -214,9 +243,11 @@ impl Proposer {
         notices: &[&Notice],
         time: CommitTime,
         mut budget: Budget,
+        traffic: &mut Traffic,
         placed: &mut Vec<Arc<Bookmark>>,
     ) -> Vec<Admission> {
-        let (mut this_tick, mut traffic, mut next_order) = (Receipts::default(), self.ledger.traffic.clone(), 0);
+        let mut this_tick = Receipts::default();
+        let mut next_order = 0;
         let admit = |&Notice { segment, header }: &&Notice| {
             let left = budget.left_for(header);
             if traffic.holds_back(header, time) || *left == 0 && !traffic.is_awaited(header, time) {
@@ -255,8 +286,16 @@ impl Proposer {
     }
 
     /// Never throttled, since dropping a view may be the very cure.
-    fn choose_change(&self, time: CommitTime) -> Option<BlobName> {
-        self.admissible(time).find(|notice| notice.header.change().is_some()).map(|notice| notice.segment.clone())
+    ///
+    /// A change that comes with rows is chosen only if the next tick can admit those, given the `traffic` after this
+    /// tick's own rows.
+    fn choose_change(&self, time: CommitTime, traffic: &Traffic) -> Option<BlobName> {
+        let catalog = &self.ledger.position.catalog;
+        let rows_can_follow = |header: &Header| {
+            time < header.admit_by() && !traffic.holds_back(header, time) && !traffic.is_outdated(header, catalog)
+        };
+        let is_ready = |header: &Header| header.change().is_some() && (!header.is_mixed() || rows_can_follow(header));
+        self.admissible(time).find(|notice| is_ready(&notice.header)).map(|notice| notice.segment.clone())
     }
 }
 
@@ -264,7 +303,7 @@ impl Proposer {
 /// gets in between the two.
 fn precedence(header: &Header) -> u8 {
     match &header.cargo {
-        Cargo::Guarded { guard, .. } => guard.ends.is_none().into(),
+        Cargo::Guarded { guard, .. } | Cargo::Mixed { guard, .. } => guard.ends.is_none().into(),
         Cargo::Batches { backlog, .. } => 2 + u8::from(*backlog),
         Cargo::Claim(_) | Cargo::Change(_) => 4,
     }

@@ -7,6 +7,7 @@ mod fold_leases;
 mod folding;
 mod local;
 mod memory;
+mod mixed;
 mod purges;
 mod receipts;
 mod shares;

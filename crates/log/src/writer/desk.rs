@@ -144,7 +144,9 @@ impl Desk {
 
     fn enqueue(&mut self, request: Arc<Request>, caller: Caller, now: Instant) {
         let weight = request.weight();
-        let (lane, late_weight) = match request.is_late(&self.position) {
+        // Rows that come with a change are for a catalog that doesn't exist yet, so ours can't tell whether they are late.
+        let is_late = if request.goes_solo() { None } else { request.is_late(&self.position) };
+        let (lane, late_weight) = match is_late {
             _ if request.goes_solo() => (Lane::Solo, 0),
             Some(true) if self.late_weight_in_live + 2 * weight < LATE_WEIGHT_IN_LIVE => (Lane::Live, weight),
             Some(true) => (Lane::Backlog, 0),
@@ -199,7 +201,7 @@ impl Desk {
             .pop_front_if(|next| tickets.is_empty() || weight + next.weight < lane.segment_weight())
         {
             let catalog = &self.position.catalog;
-            if matches!(&*ticket.request, Request::Change(change) if change.version != catalog.version()) {
+            if ticket.request.change().is_some_and(|change| change.version != catalog.version()) {
                 self.answer(ticket, Ok(Outcome::Outdated));
             } else if let Err(error) = ticket.request.check(catalog) {
                 self.answer(ticket, Err(error));
@@ -229,7 +231,9 @@ impl Desk {
         // Newest first, so that what is put back at the front of a queue keeps its order.
         for (number, mut flight) in std::mem::take(&mut self.flights).into_iter().rev() {
             if let Some((notice, announced_at)) = &mut flight.announced {
-                if entry.segments().any(|segment| *segment == notice.segment) {
+                if notice.header.is_mixed() && entry.change.as_ref() == Some(&notice.segment) {
+                    // Its change has been made, and it is answered at the next tick, which admits its rows.
+                } else if entry.segments().any(|segment| *segment == notice.segment) {
                     self.land(flight, entry);
                     continue;
                 } else if !notice.header.is_admissible(entry.time.next(), &self.position.catalog) {

@@ -195,12 +195,7 @@ impl Writer {
         }
         let request = Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard };
         let Outcome::Applied { stamp, .. } = self.ask(request).await? else { return Ok(None) };
-        for (table, (.., rows)) in tables.iter().zip(&writes) {
-            if let Some((_, error)) = Cutoffs::new(table, stamp.judged_at).refusals(rows).next() {
-                return Err(error);
-            }
-        }
-        Ok(Some(stamp.time))
+        check_in_time(&tables, &writes, stamp.judged_at).map(|()| Some(stamp.time))
     }
 
     async fn attempt(&self, request: Request) -> Result<Option<Position>> {
@@ -215,6 +210,13 @@ impl Writer {
         self.0.requests.send_timeout((Arc::new(request), caller), SILENCE_LIMIT).await.map_err(|_| overloaded())?;
         timeout(ANSWER_LIMIT, answer).await.ok().and_then(Result::ok).unwrap_or_else(|| Err(in_doubt()))
     }
+}
+
+/// Fails if any row was late or early as of `judged_at`. `tables` has one for each write.
+fn check_in_time(tables: &[Arc<Table>], writes: &[Write], judged_at: CommitTime) -> Result<()> {
+    let mut writes = tables.iter().zip(writes);
+    let refusal = writes.find_map(|(table, (.., rows))| Cutoffs::new(table, judged_at).refusals(rows).next());
+    refusal.map_or(Ok(()), |(_, error)| Err(error))
 }
 
 /// Merges two lists of refusals. The second counts only the rows that the first left.

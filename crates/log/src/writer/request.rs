@@ -1,10 +1,12 @@
 //! What callers ask of a writer, and how a few such requests become a segment.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Error, Result, Table, TableId};
 use deltaflow_plan::{Catalog, CatalogChange, Cut};
+use itertools::Itertools;
 
 use crate::lateness::Cutoffs;
 use crate::segment::{BatchHeader, Cargo, Header, Origin, Segment, Write};
@@ -34,6 +36,12 @@ pub(super) enum Request {
     },
     Change(Arc<CatalogChange>),
     Claim(Claim),
+    /// A change to the catalog, and rows for the catalog that it leads to. All of it is applied, or nothing.
+    Mixed {
+        change: Arc<CatalogChange>,
+        writes: Vec<Write>,
+        guard: Guard,
+    },
 }
 
 /// Makes what is to be written in place of rows that are late or early. Each is given by its write, its row in that, and
@@ -71,7 +79,11 @@ impl Lane {
 
 impl Request {
     pub(super) fn goes_solo(&self) -> bool {
-        matches!(self, Self::Change(_) | Self::Claim(_) | Self::Rows { guard: Some(_), .. })
+        matches!(self, Self::Change(_) | Self::Claim(_) | Self::Mixed { .. } | Self::Rows { guard: Some(_), .. })
+    }
+
+    pub(super) fn change(&self) -> Option<&Arc<CatalogChange>> {
+        if let Self::Change(change) | Self::Mixed { change, .. } = self { Some(change) } else { None }
     }
 
     /// Whether most of its rows are late. `None` if they have no event time to tell by.
@@ -86,7 +98,10 @@ impl Request {
     }
 
     pub(super) fn writes(&self) -> &[Write] {
-        if let Self::Rows { writes, .. } | Self::Marked { writes, .. } = self { writes } else { &[] }
+        match self {
+            Self::Rows { writes, .. } | Self::Marked { writes, .. } | Self::Mixed { writes, .. } => writes,
+            Self::Change(_) | Self::Claim(_) => &[],
+        }
     }
 
     pub(super) fn rows(&self) -> usize {
@@ -110,19 +125,19 @@ impl Request {
             let hint = format!("Write them in several transactions of at most {} MiB.", MAX_REQUEST_BYTES >> 20);
             return Err(Error::new(Code::TooLarge, message).with_hint(hint));
         }
-        match self {
-            Self::Change(change) => catalog.clone().apply(change),
-            Self::Claim(_) => Ok(()),
-            Self::Rows { writes, .. } | Self::Marked { writes, .. } => writes.iter().try_for_each(|(id, _, rows)| {
-                let (fields, columns) = (&table(catalog, *id)?.fields, rows.columns());
-                let layouts = fields.iter().map(|field| field.ty.layout()).take(columns.len());
-                assert!(
-                    layouts.eq(columns.iter().map(|column| column.layout())),
-                    "rows have columns that their table has had"
-                );
-                Ok(())
-            }),
+        let mut catalog = Cow::Borrowed(catalog);
+        if let Some(change) = self.change() {
+            catalog.to_mut().apply(change)?;
         }
+        self.writes().iter().try_for_each(|(id, _, rows)| {
+            let (fields, columns) = (&table(&catalog, *id)?.fields, rows.columns());
+            let layouts = fields.iter().map(|field| field.ty.layout()).take(columns.len());
+            assert!(
+                layouts.eq(columns.iter().map(|column| column.layout())),
+                "rows have columns that their table has had"
+            );
+            Ok(())
+        })
     }
 }
 
@@ -138,6 +153,7 @@ impl Draft {
                 Request::Claim(claim) => {
                     return Segment::new(Header { judged_at, cargo: Cargo::Claim(claim.clone()) }, &[], cut);
                 }
+                Request::Mixed { change, writes, guard } => return self.pack_mixed(change, writes, guard, cut),
                 Request::Rows { writes, origin, all_or_nothing, .. } => {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
                     let rows: usize = judged.iter().map(|(.., rows)| rows.len()).sum();
@@ -168,6 +184,31 @@ impl Draft {
             }
             _ => Cargo::Batches { tables, batches, backlog: self.lane == Lane::Backlog },
         };
+        Segment::new(Header { judged_at, cargo }, &accepted, cut)
+    }
+
+    /// If any row is refused, the segment has neither the rows nor the change. It still goes to the sequencer, whose
+    /// answer ends the guard's turn and tells the caller by what time the rows were judged.
+    fn pack_mixed(&self, change: &Arc<CatalogChange>, writes: &[Write], guard: &Guard, cut: Cut) -> Segment {
+        let mut changed = Self { judged_at: self.judged_at.clone(), requests: Vec::new(), ..*self };
+        Arc::make_mut(&mut changed.judged_at.catalog)
+            .apply(change)
+            .expect("requests are checked before they are drafted");
+        let judged_at = self.judged_at.time;
+        let guard = guard.clone();
+        let mut batch = BatchHeader { weight: 0, origin: None, bookmark: None };
+        if writes.iter().any(|(id, _, rows)| changed.cutoffs(*id).refusals(rows).next().is_some()) {
+            return Segment::new(
+                Header { judged_at, cargo: Cargo::Guarded { tables: Vec::new(), batch, guard } },
+                &[],
+                cut,
+            );
+        }
+        let accept = |(table, op, rows)| Accepted { place: 0, table: changed.table(table), op, rows };
+        let accepted: Vec<Accepted> = writes.iter().map(|write| accept(changed.judge(write))).collect();
+        batch.weight = weight_of(writes);
+        let tables = accepted.iter().map(|write| write.table.id).dedup().collect();
+        let cargo = Cargo::Mixed { change: change.clone(), tables, batch, guard };
         Segment::new(Header { judged_at, cargo }, &accepted, cut)
     }
 

@@ -34,6 +34,14 @@ pub(super) struct Shell {
     latest: watch::Sender<Position>,
 }
 
+/// A tick, and the position after it.
+struct Followed {
+    entry: Entry,
+    position: Position,
+    /// Whether it made a transaction's definitions, whose rows are in the next tick. No statement may start from here.
+    is_mid_transaction: bool,
+}
+
 impl Shell {
     pub(super) fn new(
         log: Log,
@@ -67,10 +75,12 @@ impl Shell {
             let event = tokio::select! {
                 biased;
                 Some(tick) = ticks.next() => {
-                    let (entry, position) = tick?;
+                    let Followed { entry, position, is_mid_transaction } = tick?;
                     silence.as_mut().reset(Instant::now() + SILENCE_LIMIT);
                     // Before anyone is answered, so that a client's next statement sees the table it just made.
-                    self.latest.send_replace(position.clone());
+                    if !is_mid_transaction {
+                        self.latest.send_replace(position.clone());
+                    }
                     Event::Tick(entry, position)
                 }
                 Some(written) = self.writes.join_next() => {
@@ -113,22 +123,23 @@ async fn write(log: Log, writer: u64, cut: Cut, draft: Draft) -> (u64, Result<No
 }
 
 /// The position at the head, after at least one tick, and each tick from there on with the position that it leads to.
-async fn catch_up(log: &Log) -> Result<(BoxStream<'static, Result<(Entry, Position)>>, Position)> {
+async fn catch_up(log: &Log) -> Result<(BoxStream<'static, Result<Followed>>, Position)> {
     let mut position = log.last_manifest().await?.position;
     let state = (log.clone(), log.entries(position.next), position.clone());
     let ticks = futures::stream::try_unfold(state, |(log, mut entries, mut position)| async move {
         let Some(entry) = entries.try_next().await? else { return Ok(None) };
-        match &entry.change {
-            Some(segment) => {
-                position.advance(&entry, log.header(segment, entry.index).await?.change().map(Arc::as_ref))
-            }
-            None => position.advance(&entry, None),
-        }
-        Ok(Some(((entry, position.clone()), (log, entries, position))))
+        let header = match &entry.change {
+            Some(segment) => Some(log.header(segment, entry.index).await?),
+            None => None,
+        };
+        position.advance(&entry, header.as_ref().and_then(|header| header.change()).map(Arc::as_ref));
+        let is_mid_transaction = header.is_some_and(|header| header.is_mixed());
+        Ok(Some((Followed { entry, position: position.clone(), is_mid_transaction }, (log, entries, position))))
     });
     let (mut ticks, head) = (ticks.boxed(), log.head().await?);
-    while position.next < head.max(1) {
-        (_, position) = ticks.try_next().await?.expect("the log has no end");
+    let mut is_mid_transaction = false;
+    while position.next < head.max(1) || is_mid_transaction {
+        Followed { position, is_mid_transaction, .. } = ticks.try_next().await?.expect("the log has no end");
     }
     Ok((ticks, position))
 }

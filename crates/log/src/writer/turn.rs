@@ -1,11 +1,15 @@
 //! Rows that apply only if some tables are as they were read, and the turn that makes sure that they will be.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{CommitTime, Result, TableId};
+use deltaflow_plan::{Catalog, CatalogChange};
 
-use super::Writer;
-use super::request::Request;
+use super::desk::Outcome;
+use super::request::{Request, table};
+use super::{Writer, check_in_time};
+use crate::Position;
 use crate::segment::Write;
 use crate::sequencer::traffic::{Claim, Guard};
 use crate::tasks::unique_id;
@@ -37,6 +41,31 @@ impl Writer {
         let stamp = self.all_or_nothing(writes, Some(Guard { tables, since: time, ends })).await?;
         turn.iter_mut().for_each(|turn| turn.claim = None);
         Ok(stamp)
+    }
+
+    /// Applies `change` and then `writes`, or neither, and returns the position after both. `changed` is the catalog that
+    /// the change leads to. `None`: the catalog's version has moved on, or a table of the `reading` has been written to.
+    ///
+    /// The rows' stamp is one millisecond after the change, and no writer's head is ever between the two. See
+    /// `journal/definitions-and-rows-commit-together.md`.
+    pub async fn transact_with_change(
+        &self,
+        change: CatalogChange,
+        changed: &Catalog,
+        writes: Vec<Write>,
+        reading: Option<Reading>,
+        mut turn: Option<Turn>,
+    ) -> Result<Option<Position>> {
+        let tables = writes.iter().map(|&(id, ..)| table(changed, id).cloned()).collect::<Result<Vec<_>>>()?;
+        let mut guard = Guard { ends: turn.as_ref().and_then(|turn| turn.claim), ..Guard::default() };
+        if let Some(reading) = reading {
+            guard.tables = reading.tables;
+            guard.since = reading.time;
+        }
+        let request = Request::Mixed { change: Arc::new(change), writes: writes.clone(), guard };
+        let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
+        turn.iter_mut().for_each(|turn| turn.claim = None);
+        check_in_time(&tables, &writes, stamp.judged_at).map(|()| Some(position))
     }
 
     /// Waits for the turns that others have asked for. Every write before this one's is then at the head of the log.

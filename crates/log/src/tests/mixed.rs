@@ -1,0 +1,98 @@
+//! Transactions that have both definitions and rows.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_model::Code;
+use tokio::time::sleep;
+
+use super::*;
+use crate::entry::Entry;
+use crate::{Appended, Reading, TickIndex, TickStore, Turn};
+
+const COPIES: TableId = TableId(1);
+
+/// Appends nothing after a tick that changes the catalog, as if its sequencer had died just then.
+struct DiesAfterChange(Arc<dyn TickStore>);
+
+#[async_trait]
+impl TickStore for DiesAfterChange {
+    async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
+        let last: Entry = Entry::FORMAT.decode(&self.0.read(index - 1).await?[0]).unwrap();
+        if last.change.is_some() { std::future::pending().await } else { self.0.append(index, tick).await }
+    }
+
+    async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        self.0.read(from).await
+    }
+
+    async fn head(&self) -> Result<TickIndex> {
+        self.0.head().await
+    }
+
+    async fn trim(&self, before: TickIndex) -> Result<()> {
+        self.0.trim(before).await
+    }
+}
+
+impl Server {
+    /// Creates the table `copies`, and writes row 7 to it with this event time. Says whether that was applied.
+    async fn create_and_fill(&self, at: CommitTime, reading: Option<Reading>, turn: Option<Turn>) -> Result<bool> {
+        let mut catalog = self.writer.head().await?.catalog;
+        let table = Table { id: COPIES, name: "copies".into(), ..scans() };
+        let edits = vec![Edit::Create(Item::Table(Arc::new(table)))];
+        let change = CatalogChange { version: catalog.version(), edits };
+        Arc::make_mut(&mut catalog).apply(&change)?;
+        let writes = vec![(COPIES, Op::Upsert, rows([(7, at)]))];
+        Ok(self.writer.transact_with_change(change, &catalog, writes, reading, turn).await?.is_some())
+    }
+
+    /// Whether the table `copies` exists, and whether its row does.
+    async fn table_and_row(&self) -> [bool; 2] {
+        let head = self.writer.head().await.unwrap();
+        [head.catalog.table(COPIES).is_some(), self.ids().await.unwrap().contains(&7)]
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_row_keeps_the_definitions_out_too() {
+    let server = Server::with(scans()).await;
+    let refusal = server.create_and_fill(START.saturating_sub(2 * LATENESS), None, None).await.unwrap_err();
+    assert_eq!(refusal.code, Code::TooLate);
+    assert_eq!(server.table_and_row().await, [false, false]);
+
+    assert_eq!(server.create_and_fill(START, None, None).await, Ok(true));
+    assert_eq!(server.table_and_row().await, [true, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_broken_guard_keeps_the_definitions_out_too() {
+    let server = Server::with(scans()).await;
+    let read = async || Some(Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time });
+    let outdated = read().await;
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    assert_eq!(server.create_and_fill(START, outdated, None).await, Ok(false));
+    assert_eq!(server.table_and_row().await, [false, false]);
+
+    let turn = server.writer.take_turn(vec![SCANS], Duration::from_secs(1)).await.unwrap();
+    assert_eq!(server.create_and_fill(START, read().await, Some(turn)).await, Ok(true));
+    assert_eq!(server.table_and_row().await, [true, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rows_follow_their_definitions_though_the_sequencer_dies_between_the_two() {
+    let first = Server::with(scans()).await;
+    sleep(Duration::from_secs(1)).await;
+    let log = first.log.clone();
+    drop(first);
+
+    let mortal = Log { ticks: Arc::new(DiesAfterChange(log.ticks.clone())), ..log.clone() };
+    let dying = Server::start(mortal, RuntimeClock::from(START.saturating_add(Duration::from_secs(1))));
+    assert_eq!(dying.create_and_fill(START, None, None).await.unwrap_err().code, Code::Unavailable);
+    assert!(dying.writer.latest().catalog.table(COPIES).is_none(), "the table is shown without its rows");
+    assert!(dying.writer.head().await.is_err());
+    drop(dying);
+
+    // The outage is longer than the lateness, and than any segment may wait.
+    let next = Server::start(log, RuntimeClock::from(START.saturating_add(10 * LATENESS)));
+    assert_eq!(next.table_and_row().await, [true, true]);
+}
