@@ -3,11 +3,12 @@ CREATE TABLE scans (hub int, at timestamptz) WITH (event_time = 'at', lateness =
 CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM scans;
 INSERT INTO scans VALUES (1, '08:30'), (2, '07:00')
 ---
-ok
+ERROR:  event time 07:00 is before 08:00, the cutoff set by the lateness of "scans" [too_late]
 
 SELECT count(*) FROM pg_tables WHERE tablename = 'scans'
 ---
-ok
+count bigint
+(0)
 
 CREATE TABLE scans (hub int, at timestamptz) WITH (event_time = 'at', lateness = '1 hour');
 CREATE TABLE version (number int);
@@ -24,11 +25,12 @@ UPDATE version SET number = 2;
 INSERT INTO scans VALUES (3, '07:00', 'late');
 COMMIT
 ---
-ok
+ERROR:  event time 07:00 is before 08:00, the cutoff set by the lateness of "scans" [too_late]
 
 SELECT * FROM scans, version
 ---
-ok
+hub integer, at timestamp with time zone, number integer
+(1, 08:30, 1)
 
 BEGIN;
 ALTER TABLE scans ADD note text;
@@ -44,4 +46,5 @@ ok
 
 SELECT * FROM scans, version
 ---
-ok
+hub integer, at timestamp with time zone, note text, number integer
+(1, 08:30, old, 2)

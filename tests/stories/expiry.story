@@ -12,7 +12,9 @@ INSERT INTO readings VALUES (1, '08:30'), (2, '08:45')
 # A table may not accept rows for longer than it keeps them.
 CREATE TABLE brief (taken timestamptz) WITH (event_time = 'taken', lateness = '6 hours', retention = '1 hour')
 ---
-ok
+ERROR:  the retention must not be shorter than the lateness [invalid_definition]
+DETAIL: A row that is older than the one and within the other would be accepted, and never seen.
+HINT:   Make the retention longer, or the lateness shorter.
 
 # With no lateness, a row that has expired already is accepted, and never seen.
 INSERT INTO readings VALUES (3, '07:00')
