@@ -6,10 +6,12 @@
 use std::sync::Arc;
 
 use deltaflow_model::CommitTime;
+use deltaflow_plan::CatalogChange;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::FoldLease;
+use crate::segment::Header;
 use crate::{BlobName, Bookmark, TickIndex};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +92,12 @@ impl Entry {
             archive,
             fold_lease: FoldLease::default(),
         }
+    }
+
+    /// The change to the catalog that it makes, given a header for each of its segments. A segment that it admits for
+    /// its rows may have a change too, which was made by the tick before or has been passed over.
+    pub(crate) fn change_in<'a>(&self, headers: &'a [Arc<Header>]) -> Option<&'a CatalogChange> {
+        self.change.as_ref().and(headers.last())?.change().map(Arc::as_ref)
     }
 
     /// Every segment that it admits, in the order that they apply.

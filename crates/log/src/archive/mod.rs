@@ -135,7 +135,7 @@ impl Folding {
         while let Some(tick) = ticks.try_next().await? {
             tables.keep_up_with(self.outlook.borrow().squads);
             tables.add(tick.batches, &ledger.position).await?;
-            for purge in tick.headers.iter().filter_map(|header| header.change()).flat_map(|change| change.purges()) {
+            for purge in tick.entry.change_in(&tick.headers).into_iter().flat_map(|change| change.purges()) {
                 tables.purge(purge, &ledger.position).await?;
             }
             ledger.apply(&tick.entry, &tick.headers);

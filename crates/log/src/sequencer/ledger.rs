@@ -54,10 +54,9 @@ impl Ledger {
             first.remove();
         }
 
-        let change =
-            entry.change.clone().zip(headers.last().cloned()).map(|(segment, header)| Notice { segment, header });
-        self.position.advance(entry, change.as_ref().and_then(|notice| notice.header.change()).map(Arc::as_ref));
-        self.unfinished = change.filter(|notice| notice.header.is_mixed());
+        self.position.advance(entry, entry.change_in(headers));
+        let mixed = entry.change.as_ref().zip(headers.last()).filter(|(_, header)| header.is_mixed());
+        self.unfinished = mixed.map(|(segment, header)| Notice { segment: segment.clone(), header: header.clone() });
         self.archive.clone_from(&entry.archive);
         self.fold_lease = entry.fold_lease;
         for (admission, header) in entry.admitted.iter().zip(headers) {
@@ -73,7 +72,7 @@ impl Ledger {
                 receipts.record(batch, stamp, self.position.running);
             }
         }
-        for purge in headers.iter().filter_map(|header| header.change()).flat_map(|change| change.purges()) {
+        for purge in entry.change_in(headers).into_iter().flat_map(|change| change.purges()) {
             self.traffic.record_purge(purge.table.id, entry.time);
         }
         if entry.index.is_multiple_of(TIDY_EVERY_TICKS) {
