@@ -72,6 +72,23 @@ async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_restored_from_its_own_disk_counts_before_another_is_saved() {
+    let mut world = World::new().await;
+    let original = start(&world, "original", 2);
+    let stamp = world.churn().await;
+    world.checkpointed("original", stamp).await;
+    drop(original);
+
+    for (name, has_checkpoint) in [("original", true), ("empty", false)] {
+        let mut host = world.host(name);
+        host.checkpoint_every = Duration::from_hours(1);
+        let cells = Cells::local(host, 2);
+        until(async || cells.is_ready()).await;
+        assert_eq!(cells.stats().await[0].checkpoint_age.is_some(), has_checkpoint);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cell_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_checkpoints() {
     let mut world = World::new().await;
     let original = start(&world, "original", 2);
