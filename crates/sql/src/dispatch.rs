@@ -125,7 +125,7 @@ impl Syntax {
                 Item::View(view) if view.materialized => Ok(Statement::Verify(view.id)),
                 other => Err(names::wrong_kind(other, "materialized view")),
             },
-            Syntax::Purge { table, condition } => define::purge(catalog, binder.purge(table, condition)?),
+            Syntax::Purge { table, condition } => binder.purge(table, condition).map(define::purge),
             &Syntax::CancelQuery(id) => define::cancel_query(catalog, id),
             Syntax::SuspendView(name) => define::suspend_view(catalog, name),
             Syntax::ResumeView(name) => define::resume_view(catalog, name),

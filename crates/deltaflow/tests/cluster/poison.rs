@@ -134,12 +134,16 @@ async fn a_server_with_no_workers_gets_out_of_a_poisoned_log_and_its_backups_lac
     let declared = api.declared().await;
     server.kill().await.unwrap();
 
+    // A suspended view is left out too, and stays suspended although a table that it reads is purged.
     server = serve(&api, &data, &["--workers=0"]).await;
+    api.sql(&format!("CREATE MATERIALIZED VIEW paused AS {ENDLESS} AND a.n IN (SELECT n FROM scans)")).await;
     api.send_poison().await;
+    api.sql("ALTER MATERIALIZED VIEW paused SUSPEND").await;
     api.purge_poison().await;
     server.kill().await.unwrap();
     server = serve(&api, &data, &["--workers=2"]).await;
     api.check_recovery(declared).await;
+    assert_eq!(api.try_sql("TABLE paused").await.unwrap().1["error"]["code"], "view_suspended");
     api.purge_under_a_subscriber().await;
 
     let backups = folder.path().join("backups");

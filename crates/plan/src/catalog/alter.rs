@@ -68,9 +68,15 @@ impl Catalog {
     /// view, so nothing downstream has to know of resuming.
     pub(super) fn resume(&mut self, id: ViewId) {
         let Some(first) = self.view(id).filter(|_| self.suspension(id).is_some()).cloned() else { return };
+        self.renew_views(&first.name);
+    }
+
+    /// Gives a new id to the view with this `name`, if it is a view's, and to every view that depends on it, as if each had
+    /// been replaced by itself. Returns the new ids by the old. Only a view that reads a suspended one stays suspended.
+    pub(super) fn renew_views(&mut self, name: &str) -> BTreeMap<ViewId, ViewId> {
         // Each view comes after all that it reads, so one pass finds indirect dependents too.
-        let mut names = BTreeSet::from([first.name.clone()]);
-        let mut affected = vec![first];
+        let mut names = BTreeSet::from([name.to_owned()]);
+        let mut affected = Vec::from_iter(self.get(name).and_then(Item::as_view).cloned());
         for view in self.items().filter_map(Item::as_view) {
             if !view.dependencies.is_disjoint(&names) {
                 names.insert(view.name.clone());
@@ -103,6 +109,7 @@ impl Catalog {
             Arc::make_mut(&mut self.ids).insert(view.name.as_str().into(), id.0);
             Arc::make_mut(&mut self.items).insert(id.0, Item::View(Arc::new(view)));
         }
+        new_ids
     }
 }
 

@@ -47,8 +47,8 @@ pub enum Edit {
     /// Takes the place of the view with its name, under [`Catalog::next_id`]. Edits of the same kind must follow for the
     /// views that depend on that.
     Replace(Arc<View>),
-    /// Removes rows from a table, and begins the next [`Build`]. An [`Edit::Replace`] must follow for each view that
-    /// depends on the table.
+    /// Removes rows from a table, and begins the next [`Build`]. The views that depend on the table get new ids, as if
+    /// each had been replaced by itself.
     Purge(Arc<Purge>),
     /// Has a suspended view, and every view that reads it, computed again from the start. They get new ids, as if each
     /// had been replaced by itself.

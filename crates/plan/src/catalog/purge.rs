@@ -96,8 +96,16 @@ impl Catalog {
         batches
     }
 
-    /// Records a purge. The one-off queries that read its table end, since they began while it held the rows.
+    /// Records a purge. Plans assume that nothing is deleted from an append-only table, so the views that read its table
+    /// begin again under new ids, and the one-off queries that read it end.
     pub(super) fn purge(&mut self, purge: &Arc<Purge>) {
+        // A suspended view stays so, since it may be one that kills workers.
+        let suspensions = self.suspensions.clone();
+        for (old, new) in self.renew_views(&purge.table.name) {
+            if let Some(reason) = suspensions.get(&old) {
+                Arc::make_mut(&mut self.suspensions).insert(new, reason.clone());
+            }
+        }
         self.build.number += 1;
         Arc::make_mut(&mut self.purges).insert(self.build.number, purge.clone());
         Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table != purge.table.id));

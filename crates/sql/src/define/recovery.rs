@@ -5,14 +5,11 @@ use std::sync::Arc;
 use deltaflow_model::{Code, Error, Result, ViewId};
 use deltaflow_plan::{Catalog, Edit, Purge};
 
-use super::replace::with_dependents_replaced;
 use crate::Statement;
 
-/// Plans assume that nothing is deleted from an append-only table, so the views that read the table are made anew.
-pub(crate) fn purge(catalog: &Catalog, purge: Purge) -> Result<Statement> {
-    let name = purge.table.name.clone();
-    let edits = with_dependents_replaced(catalog, &name, Edit::Purge(Arc::new(purge)))?;
-    Ok(Statement::Define { tag: "PURGE", edits })
+/// Puts a purge in the log. It looks at no row, so it can't say how many it removes.
+pub(crate) fn purge(purge: Purge) -> Statement {
+    Statement::Define { tag: "PURGE", edits: vec![Edit::Purge(Arc::new(purge))] }
 }
 
 /// Withdraws a one-off query from the log.

@@ -15,17 +15,7 @@ use crate::parse::with_view_syntax;
 
 /// The edits that put `view` in the place of the one with its name.
 pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
-    let depends_on = |name: &String| view.dependencies.contains(name);
-    if depends_on(&view.name) || dependents(catalog, &view.name).iter().any(|other| depends_on(&other.name)) {
-        return Err(invalid(format!("view \"{}\" would depend on itself", view.name)));
-    }
-    with_dependents_replaced(catalog, &view.name.clone(), Edit::Replace(Arc::new(view)))
-}
-
-/// The views that depend on `name`, directly or not, each after those that it reads.
-fn dependents<'a>(catalog: &'a Catalog, name: &str) -> Vec<&'a Arc<View>> {
-    let mut affected = BTreeSet::from([name.to_owned()]);
-    let mut dependents = Vec::new();
+    let (mut affected, mut dependents) = (BTreeSet::from([view.name.clone()]), Vec::new());
     // Each view comes after all that it reads, so one pass finds indirect dependents too.
     for other in catalog.items().filter_map(Item::as_view) {
         if !other.dependencies.is_disjoint(&affected) {
@@ -33,18 +23,16 @@ fn dependents<'a>(catalog: &'a Catalog, name: &str) -> Vec<&'a Arc<View>> {
             dependents.push(other);
         }
     }
-    dependents
-}
+    if !view.dependencies.is_disjoint(&affected) {
+        return Err(invalid(format!("view \"{}\" would depend on itself", view.name)));
+    }
 
-/// An `edit` to the table or view `name`, together with the edits that make anew every view that depends on it.
-pub(super) fn with_dependents_replaced(catalog: &Catalog, name: &str, edit: Edit) -> Result<Vec<Edit>> {
-    let mut dependents = dependents(catalog, name);
     // Whoever made an understudy knows it by its id, and so would never drop one that was made anew.
     let understudies = Vec::from_iter(dependents.extract_if(.., |other| other.is_understudy()));
     let mut edits = Vec::from_iter(understudies.iter().rev().map(|other| Edit::Drop(other.name.clone())));
-    let mut draft = catalog.clone();
+    let (name, mut draft) = (view.name.clone(), catalog.clone());
     edits.iter().try_for_each(|edit| draft.edit(edit))?;
-    edits.push(edit);
+    edits.push(Edit::Replace(Arc::new(view)));
     for dependent in dependents {
         draft.edit(&edits[edits.len() - 1])?;
         let bind = |syntax, is_final| bind_again(dependent, syntax, is_final, catalog, &draft);
