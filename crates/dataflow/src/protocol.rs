@@ -86,7 +86,7 @@ pub struct Changes {
 }
 
 /// Changes whenever a [`WorkerState`] that was saved before would be misread.
-pub const STATE_VERSION: u32 = 5;
+pub const STATE_VERSION: u32 = 6;
 
 /// All that one worker holds. In a cell of another size, see [`WorkerState::inherit`].
 #[derive(Clone, Default)]

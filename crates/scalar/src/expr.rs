@@ -152,6 +152,17 @@ impl Expr {
         Self::Case(vec![(count.compare(Comparison::Gt, Self::bigint(1)), failure)], Box::new(self))
     }
 
+    /// The square root of a `numeric` variance, rounded once to the variance's own scale.
+    pub fn deviation(self) -> Self {
+        Self::Call(Function::Math(crate::MathFunction::Deviation), vec![self], Type::Numeric(None))
+    }
+
+    /// This value, or an error for the rows where `condition` is true.
+    pub fn failing_if(self, condition: Self, code: Code, message: &str) -> Self {
+        let failure = Self::Call(Function::Raise(code), vec![Self::Literal(message.into(), Type::Text)], self.ty());
+        Self::Case(vec![(condition, failure)], Box::new(self))
+    }
+
     /// A value that is equal to, and orders against, others of this expression as its representation does.
     /// Only intervals and numerics of no fixed scale need changing for that: `1.0 = 1.00`, `'1 day' = '24 hours'`.
     /// And `jsonb`, which becomes a text that is good for nothing else.

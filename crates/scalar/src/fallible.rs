@@ -91,7 +91,7 @@ fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
         Sign | Round | Trunc | Ceil | Floor | Scale | TrimScale | Cbrt | Atan | Atan2 | Sinh | Cosh | Tanh => true,
         BitAnd | BitOr | BitXor | BitNot | ShiftLeft | ShiftRight => true,
         Gcd | Lcm | WidthBucket => false,
-        Sqrt | Power | Exp | Ln | Log | Sin | Cos | Tan | Asin | Acos | Radians | Degrees => false,
+        Sqrt | Deviation | Power | Exp | Ln | Log | Sin | Cos | Tan | Asin | Acos | Radians | Degrees => false,
     }
 }
 

@@ -128,6 +128,8 @@ pub enum MathFunction {
     Sinh,
     Cosh,
     Tanh,
+    /// See [`Expr::deviation`](crate::Expr::deviation).
+    Deviation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -82,6 +82,20 @@ fn functions_of_many_or_special_arguments_agree() {
         for template in ["Hh12 Mi Am fmdd Day dAY Mon mOn tz", r#"\"DD\" "a\"DD\\" \DD "\"#] {
             compare("to_char", &[column(Type::TimestampTz, 0), Term::quoted(template)]);
         }
+        let fields = "HH HH12 HH24 MI SS MS US FF1 FF2 FF3 FF4 FF5 FF6 FF7 SSSS SSSSS AM PM A.M. P.M. Y,YYY YYYY YYY YY Y \
+                      IYYY IYY IY I BC AD B.C. A.D. MONTH Month MON Mon MM DAY Day DY Dy DDD IDDD DD D ID W WW IW CC J \
+                      Q RM Rm TZ TZH TZM OF FX - \"";
+        let modifiers = iproduct!(["", "FM", "TM", "FMTM"], ["", "TH", "th", "Th", "SP", "THSP"]);
+        for ((prefix, suffix), ty) in iproduct!(modifiers, [Type::Date, Type::Timestamp, Type::TimestampTz]) {
+            for field in fields.split_whitespace() {
+                let template = format!("{prefix}{field}{suffix}|");
+                compare("to_char", &[column(ty, 0), Term::quoted(&(template.to_lowercase() + &template))]);
+            }
+        }
+        let readings = [("2024 5 p.m.", "YYYY HH12 A.M."), ("2024 1.25", "YYYY SS.FF3")];
+        for (text, template) in readings {
+            compare("to_timestamp", &[Term::quoted(text), Term::quoted(template)]);
+        }
         compare("format", &[Term::quoted("%s%% of %s."), column(Type::Bool, 0), text]);
         let small = |copy| Term::call("%", &[column(Type::Int4, copy), Term::number("30")]);
         compare("make_timestamp", &[Term::number("2024"), Term::number("2"), small(0), small(1), small(2), money(0)]);

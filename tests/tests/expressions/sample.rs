@@ -37,7 +37,7 @@ pub(crate) enum Agreement {
     Exact,
     /// Likewise, but for the last digits of a number.
     Close,
-    /// On each row that PostgreSQL succeeds on. It fails on constants that no row needs, and reads `AND` from left to right.
+    /// As `Exact`, except that the two may compute different parts of it: see [`Sample::explains_failure`].
     Nested,
 }
 
@@ -102,7 +102,8 @@ impl Sample {
             for (row, (ours, theirs)) in self.evaluate(form)?.into_iter().zip(&theirs).enumerate() {
                 // Folding drops a call whose other argument is a null constant, and with it the call's errors.
                 let folded_away = ours.is_err() && *form != folded;
-                if !folded_away && !agree(&ours, theirs, form.ty(), agreement) {
+                let is_explained = || agreement == Agreement::Nested && self.explains_failure(&expr, form, row, theirs);
+                if !folded_away && !agree(&ours, theirs, form.ty(), agreement) && !is_explained() {
                     let input = |index| text::to_string(self.rows.column(index).get(row), TYPES[index % TYPES.len()]);
                     let inputs = form.columns().into_iter().map(input).collect_vec();
                     // PostgreSQL overflows when it negates this count.
@@ -114,6 +115,29 @@ impl Sample {
             }
         }
         Ok(())
+    }
+
+    /// Whether PostgreSQL's error for a row comes from a part of `expr` that fails in the same way for us, but that we
+    /// had a right to skip when we computed `form`, which is `expr` either folded or as it is.
+    ///
+    /// If `form` fails too, any part may be the one that PostgreSQL computed first. If it succeeds, only these may: a
+    /// constant, which PostgreSQL computes even if no row needs it; a term of `AND` or `OR`, which it reads from left
+    /// to right; and a call with a null constant for an argument, which folding drops.
+    fn explains_failure(&self, expr: &Expr, form: &Expr, row: usize, theirs: &str) -> bool {
+        let result_of = |part: &Expr| self.evaluate(part).ok().map(|mut results| results.swap_remove(row));
+        let fails = result_of(form).is_some_and(|result| result.is_err());
+        let is_null = |part: &Expr| matches!(part.clone().fold(), Expr::Literal(Value::Null, _));
+        let mut skippable = Vec::new();
+        expr.visit(&mut |part| match part {
+            _ if fails || part.columns().is_empty() => skippable.push(part),
+            Expr::And(terms) | Expr::Or(terms) => skippable.extend(terms),
+            _ if form != expr && is_null(part) => skippable.push(part),
+            _ => {}
+        });
+        let fails_alike = |part: &&Expr| {
+            result_of(part).is_some_and(|result| result.is_err() && agree(&result, theirs, part.ty(), Agreement::Exact))
+        };
+        theirs.starts_with('!') && skippable.iter().any(fails_alike)
     }
 
     fn each_row(&mut self, term: &Term) -> Vec<String> {
@@ -159,7 +183,13 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
         ours == theirs || (agreement == Agreement::Close && (ours / theirs - 1.0).abs() < 1e-14)
     };
     match (ours, theirs.strip_prefix('!').filter(|state| state.len() == 5)) {
-        (_, Some(_)) if agreement == Agreement::Nested => true,
+        // It reads more spellings of a date than we do, so it may find another fault in a text that both refuse.
+        (Err(error), Some("22007" | "22008" | "22009"))
+            if agreement == Agreement::Nested
+                && matches!(error.code, Code::InvalidDatetime | Code::DatetimeOverflow) =>
+        {
+            true
+        }
         // PostgreSQL has a few more states for arguments that are out of bounds.
         (Err(error), Some(state)) => {
             error.code.sqlstate() == state

@@ -4,7 +4,7 @@
 //! *grain*: its rows need to be looked at again only as each new one begins.
 
 use deltaflow_model::Type;
-use deltaflow_scalar::{Expr, Function, TimeFunction, Unit};
+use deltaflow_scalar::{Expr, Function, TimeFunction, Unit, text};
 
 use super::micros::{DAY, months_and_micros};
 use super::turning_points;
@@ -51,7 +51,9 @@ fn grain_of(expr: &Expr) -> Option<i64> {
         {
             return Some(QUARTER_HOUR);
         }
-        (Function::Time(TimeFunction::ToChar), [instant, template]) => (instant, finest_field(template.as_text()?)),
+        (Function::Time(TimeFunction::ToChar), [instant, template]) => {
+            (instant, text::template_resolution(template.as_text()?).max(TICK))
+        }
         (Function::Time(TimeFunction::DateBin), [stride, instant, origin]) => {
             (instant, gcd(fixed_length(stride)?, origin.as_word()?))
         }
@@ -83,12 +85,6 @@ fn fixed_length(interval: &Expr) -> Option<i64> {
     let months = interval.as_interval()?.months;
     let micros = months_and_micros(interval.clone()).1.as_word()?;
     Some(if months == 0 { micros } else { gcd(micros, DAY) })
-}
-
-fn finest_field(template: &str) -> i64 {
-    let fields = [("MS", TICK), ("US", TICK), ("SS", SECOND), ("MI", MINUTE), ("HH", HOUR), ("AM", HOUR), ("PM", HOUR)];
-    let template = template.to_ascii_uppercase();
-    fields.into_iter().find(|(pattern, _)| template.contains(pattern)).map_or(DAY, |(_, grain)| grain)
 }
 
 fn gcd(this: i64, that: i64) -> i64 {

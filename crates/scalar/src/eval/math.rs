@@ -124,6 +124,7 @@ fn of_numerics(function: MathFunction, call: &Call<'_>) -> Evaluated {
         Scale => call.map(|a: Numeric| i64::from(a.scale())),
         TrimScale => call.map(Numeric::trim),
         Sqrt => call.map(Numeric::sqrt),
+        Deviation => call.map(Numeric::deviation),
         Power => call.map2(Numeric::power),
         Exp => call.map(Numeric::exp),
         Ln => call.map(Numeric::ln),

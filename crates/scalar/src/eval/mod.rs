@@ -20,7 +20,7 @@ mod time;
 
 use deltaflow_model::{Chunk, Column, Error, Result, Value, ValueRef};
 pub(crate) use failures::Failures;
-pub(crate) use pattern::is_valid_pattern;
+pub(crate) use pattern::{check_like, check_regex, check_replace_flags, is_valid_pattern};
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth};
 pub(crate) use time::stride;
 

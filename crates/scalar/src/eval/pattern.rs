@@ -68,9 +68,7 @@ fn resumption(text: &str, last: &Range<usize>) -> Option<usize> {
 }
 
 pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str) -> Result<String> {
-    if !flags.chars().all(|flag| "gi".contains(flag)) {
-        return Err(Error::new(Code::NotSupported, "regexp_replace takes only the flags g and i"));
-    }
+    check_replace_flags(flags)?;
     with_regex(pattern, flags.contains('i'), text, |regex| {
         let (mut replaced, mut copied, mut from) = (String::new(), 0, Some(0));
         while let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) {
@@ -92,13 +90,31 @@ pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str)
     })?
 }
 
+/// Fails if `regexp_replace` does not take these flags.
+pub(crate) fn check_replace_flags(flags: &str) -> Result<()> {
+    if flags.chars().all(|flag| "gi".contains(flag)) {
+        return Ok(());
+    }
+    Err(Error::new(Code::NotSupported, "regexp_replace takes only the flags g and i"))
+}
+
+/// Fails if `pattern` is not a regular expression that we can run.
+pub(crate) fn check_regex(pattern: &str, any_case: bool) -> Result<()> {
+    with_regex(pattern, any_case, "", |_| ())
+}
+
+/// Fails if `pattern` and `escape` make no sense to `LIKE`.
+pub(crate) fn check_like(pattern: &str, escape: Option<&str>) -> Result<()> {
+    tokenize(pattern, escape).map(drop)
+}
+
 /// Whether a call of one of these functions has a literal pattern that makes sense.
 pub(crate) fn is_valid_pattern(function: TextFunction, arguments: &[Expr]) -> bool {
     match function {
         TextFunction::Like | TextFunction::Ilike => literal_like(arguments).is_some(),
         _ => arguments[1]
             .as_text()
-            .is_some_and(|pattern| with_regex(pattern, function == TextFunction::MatchesAnyCase, "", |_| ()).is_ok()),
+            .is_some_and(|pattern| check_regex(pattern, function == TextFunction::MatchesAnyCase).is_ok()),
     }
 }
 

@@ -29,7 +29,8 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         (Shift, _) => call.map2(i64::saturating_add),
         (Age, _) => call.map2(calendar::age),
         (ToChar, _) => call.map2(|at, template: &str| {
-            (!template.is_empty()).then(|| written(move |out| text::format_timestamp(at, template, out)))
+            (!template.is_empty())
+                .then(|| written(move |out| text::format_timestamp(at, call.type_of(0), template, out)))
         }),
         (ToTimestamp, _) => call.map(from_epoch),
         (MakeDate, _) => call.map3(make_date),

@@ -16,10 +16,20 @@ const MAX_EXPONENT: f64 = 6000.0;
 
 impl Numeric {
     pub(crate) fn sqrt(self) -> Result<Self> {
+        let scale = inexact_scale(2 * self.leading_group().0 + 1, self.scale);
+        self.sqrt_to(scale)
+    }
+
+    /// The square root of a variance, at the variance's own scale.
+    pub(crate) fn deviation(self) -> Result<Self> {
+        let scale = self.scale;
+        self.sqrt_to(scale)
+    }
+
+    fn sqrt_to(self, scale: u32) -> Result<Self> {
         if self.is_negative() {
             return Err(errors::negative_root());
         }
-        let scale = inexact_scale(2 * self.leading_group().0 + 1, self.scale);
         Ok(self.root(scale + 1).nearest(scale))
     }
 

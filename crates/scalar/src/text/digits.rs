@@ -4,6 +4,11 @@ use deltaflow_model::{Code, Error, Result};
 
 use crate::numeric::{Numeric, Rounding};
 
+/// Fails if no number could be printed by `template`.
+pub(crate) fn check_number_template(template: &str) -> Result<()> {
+    format_number(Numeric::new(0_i64, 0), template).map(drop)
+}
+
 pub(crate) fn format_number(number: Numeric, template: &str) -> Result<String> {
     let (is_tight, template) = match template.split_at_checked(2) {
         Some((mode, rest)) if mode.eq_ignore_ascii_case("fm") => (true, rest),

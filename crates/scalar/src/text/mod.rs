@@ -11,9 +11,10 @@ use std::num::IntErrorKind;
 
 pub use datetime::print_rfc3339;
 use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word, word_to_float};
-pub(crate) use digits::format_number;
-pub(crate) use scan::scan_timestamp;
+pub(crate) use digits::{check_number_template, format_number};
+pub(crate) use scan::{check_scan_template, scan_timestamp};
 pub(crate) use template::format_timestamp;
+pub use template::template_resolution;
 
 use crate::numeric::Numeric;
 use crate::{Interval, array, check_range, errors, json};
@@ -93,11 +94,20 @@ fn parse_boolean(text: &str) -> Result<bool> {
 fn parse_integer(text: &str, ty: Type) -> Result<i64> {
     let too_large =
         || Error::new(Code::OutOfRange, format!("value {} is out of range for type {ty}", errors::quoted(text)));
-    match text.trim_ascii().parse() {
-        Ok(integer) => check_range(integer, ty).map_err(|_| too_large()),
+    let read = |digits: &str| match digits.parse() {
+        Ok(integer) => check_range(integer, ty).map(Some).map_err(|_| too_large()),
         Err(error) if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => Err(too_large()),
-        Err(_) => Err(errors::invalid_text(ty, text)),
+        Err(_) => Ok(None),
+    };
+    let trimmed = text.trim_ascii();
+    if let Some(integer) = read(trimmed)? {
+        return Ok(integer);
     }
+    // PostgreSQL reads from the left, so digits that overflow are reported before any junk after them.
+    let sign = usize::from(trimmed.starts_with(['+', '-']));
+    let digits = trimmed.bytes().skip(sign).take_while(u8::is_ascii_digit).count();
+    read(&trimmed[..sign + digits])?;
+    Err(errors::invalid_text(ty, text))
 }
 
 pub(crate) fn parse_float(text: &str, ty: Type) -> Result<f64> {

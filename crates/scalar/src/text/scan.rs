@@ -2,69 +2,102 @@
 
 use chrono::NaiveDate;
 use deltaflow_model::{Code, Error, Result, Type};
+use itertools::Itertools;
 
-use super::template::MONTHS;
+use super::template::{Field, MONTHS, Pattern, Token, tokens};
 use crate::calendar::{self, HOUR, MINUTE, SECOND};
 use crate::errors;
 
-/// Each with the field that it sets, and the most digits that it takes. Each comes before those that it begins with.
-const PATTERNS: [(&str, usize, usize); 14] = [
-    ("YYYY", YEAR, 4),
-    ("MONTH", MONTH, 0),
-    ("MON", MONTH, 0),
-    ("MM", MONTH, 2),
-    ("DD", DAY, 2),
-    ("HH24", HOURS, 2),
-    ("HH12", DIAL, 2),
-    ("HH", DIAL, 2),
-    ("MI", MINUTES, 2),
-    ("SS", SECONDS, 2),
-    ("MS", MICROS, 3),
-    ("US", MICROS, 6),
-    ("AM", AFTERNOON, 0),
-    ("PM", AFTERNOON, 0),
-];
-const YEAR: usize = 0;
-const MONTH: usize = 1;
-const DAY: usize = 2;
-const HOURS: usize = 3;
-const DIAL: usize = 4;
-const MINUTES: usize = 5;
-const SECONDS: usize = 6;
-const MICROS: usize = 7;
-const AFTERNOON: usize = 8;
+/// The parts of a time that a template may give, each at most once.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Part {
+    Year,
+    Month,
+    Day,
+    Hour24,
+    Hour12,
+    Minute,
+    Second,
+    Microsecond,
+    /// 0 before noon, and 1 after.
+    Meridiem,
+}
+
+/// The part that a pattern gives, unless we cannot read that pattern.
+fn part_of(pattern: Pattern<'_>) -> Option<Part> {
+    if !pattern.prefix.is_empty() || !pattern.suffix.is_empty() {
+        return None;
+    }
+    Some(match pattern.field {
+        Field::Year(4) => Part::Year,
+        Field::Month | Field::MonthName { .. } => Part::Month,
+        Field::DayOfMonth => Part::Day,
+        Field::Hour24 => Part::Hour24,
+        Field::Hour12 => Part::Hour12,
+        Field::Minute => Part::Minute,
+        Field::Second => Part::Second,
+        Field::Fraction(3 | 6) => Part::Microsecond,
+        Field::Meridiem { .. } => Part::Meridiem,
+        _ => return None,
+    })
+}
+
+/// Fails if no text could be read by `template`.
+pub(crate) fn check_scan_template(template: &str) -> Result<()> {
+    let patterns = tokens(template).filter_map(|token| match token {
+        Token::Pattern(pattern) => Some(pattern),
+        Token::Literal(_) => None,
+    });
+    let is_supported = |parts: Vec<Part>| {
+        let mixes_clocks =
+            parts.contains(&Part::Hour24) && (parts.contains(&Part::Hour12) || parts.contains(&Part::Meridiem));
+        let lacks_hour = parts.contains(&Part::Meridiem) && !parts.contains(&Part::Hour12);
+        parts.contains(&Part::Year) && parts.iter().all_unique() && !mixes_clocks && !lacks_hour
+    };
+    if patterns.map(part_of).collect::<Option<Vec<Part>>>().is_some_and(is_supported) {
+        return Ok(());
+    }
+    Err(Error::new(Code::NotSupported, format!("the template {} is not supported", errors::quoted(template)))
+        .with_hint(
+            "Use YYYY, and at most one each of MM or Mon or Month, DD, HH24 or HH12 with AM, MI, SS, and MS or US.",
+        ))
+}
 
 pub(crate) fn scan_timestamp(text: &str, template: &str) -> Result<i64> {
-    let unsupported =
-        || Error::new(Code::NotSupported, format!("the template {} is not supported", errors::quoted(template)));
+    check_scan_template(template)?;
     let invalid = || errors::invalid_text(Type::TimestampTz, text);
-    let (upper, template) = (text.to_ascii_uppercase(), template.to_ascii_uppercase());
-    let (mut rest, mut patterns, mut fields) = (upper.trim_start(), &*template, [None; 9]);
-    while let Some(first) = patterns.chars().next() {
-        if let Some(&(pattern, field, digits)) = PATTERNS.iter().find(|(pattern, ..)| patterns.starts_with(pattern)) {
-            patterns = &patterns[pattern.len()..];
-            if fields[field].replace(take(&mut rest, pattern, digits).ok_or_else(invalid)?).is_some() {
-                return Err(unsupported());
+    let upper_case = text.to_ascii_uppercase();
+    let mut rest = upper_case.trim_start();
+    let mut parts = [None; Part::Meridiem as usize + 1];
+    let mut tokens = tokens(template).peekable();
+    while let Some(token) = tokens.next() {
+        match token {
+            Token::Pattern(pattern) => {
+                let part = part_of(pattern).expect("the template has been checked");
+                parts[part as usize] = Some(take(&mut rest, pattern.field).ok_or_else(invalid)?);
+                // Before a literal, PostgreSQL would go on to read every digit as part of this number.
+                let is_delimited = matches!(tokens.peek(), Some(Token::Literal(_)));
+                let is_name = matches!(pattern.field, Field::MonthName { .. } | Field::Meridiem { .. });
+                if is_delimited && rest.starts_with(|next: char| next.is_ascii_digit()) && !is_name {
+                    return Err(invalid());
+                }
             }
-        } else if let Some((quoted, after)) = patterns.strip_prefix('"').and_then(|rest| rest.split_once('"')) {
-            (rest, patterns) = (rest.strip_prefix(quoted).ok_or_else(invalid)?, after);
-        } else if !first.is_alphanumeric() {
-            rest = rest.strip_prefix(|c: char| !c.is_alphanumeric()).unwrap_or(rest).trim_start();
-            patterns = &patterns[first.len_utf8()..];
-        } else {
-            return Err(unsupported());
+            Token::Literal(letter) if letter.is_alphanumeric() => {
+                rest = rest.strip_prefix(letter.to_ascii_uppercase()).ok_or_else(invalid)?;
+            }
+            Token::Literal(_) => rest = rest.strip_prefix(|c: char| !c.is_alphanumeric()).unwrap_or(rest).trim_start(),
         }
     }
     if !rest.trim().is_empty() {
         return Err(invalid());
     }
-    let [Some(year), month, day, hours, dial, minutes, seconds, micros, afternoon] = fields else {
-        return Err(unsupported());
-    };
-    let hours = match (hours, dial, afternoon) {
-        (hours, None, None) => hours.unwrap_or(0),
-        (None, Some(dial @ 1..=12), afternoon) => dial % 12 + 12 * afternoon.unwrap_or(0),
-        _ => return Err(invalid()),
+
+    let [year, month, day, hour24, hour12, minutes, seconds, micros, meridiem] = parts;
+    let year = year.expect("the template has a year");
+    let hours = match hour12 {
+        None => hour24.unwrap_or(0),
+        Some(hour @ 1..=12) => hour % 12 + 12 * meridiem.unwrap_or(0),
+        Some(_) => return Err(invalid()),
     };
     let [minutes, seconds, micros] = [minutes, seconds, micros].map(|field| field.unwrap_or(0));
     let date = NaiveDate::from_ymd_opt(year as i32, month.unwrap_or(1) as u32, day.unwrap_or(1) as u32);
@@ -74,18 +107,21 @@ pub(crate) fn scan_timestamp(text: &str, template: &str) -> Result<i64> {
     Ok(calendar::midnight(date) + hours * HOUR + minutes * MINUTE + seconds * SECOND + micros)
 }
 
-/// The value of the field that `rest` begins with.
-fn take(rest: &mut &str, pattern: &str, digits: usize) -> Option<i64> {
-    let month = |(name, number): (&&str, i64)| {
-        let name = name[..if pattern == "MON" { 3 } else { name.len() }].to_ascii_uppercase();
-        rest.starts_with(&name).then_some((number, name.len()))
-    };
-    let (value, length) = match pattern {
-        "MON" | "MONTH" => MONTHS.iter().zip(1..).find_map(month)?,
-        "AM" | "PM" => (["AM", "PM"].iter().position(|half| rest.starts_with(half))? as i64, 2),
+/// Takes the value of `field` from the start of `rest`, which is in upper case.
+fn take(rest: &mut &str, field: Field) -> Option<i64> {
+    let (value, length) = match field {
+        Field::MonthName { short } => MONTHS.iter().zip(1..).find_map(|(name, number)| {
+            let name = name[..if short { 3 } else { name.len() }].to_ascii_uppercase();
+            rest.starts_with(&name).then_some((number, name.len()))
+        })?,
+        Field::Meridiem { dotted } => {
+            let names = if dotted { ["A.M.", "P.M."] } else { ["AM", "PM"] };
+            (names.iter().position(|name| rest.starts_with(name))? as i64, names[0].len())
+        }
         _ => {
-            let length = rest.bytes().take(digits).take_while(u8::is_ascii_digit).count();
-            let scale = if matches!(pattern, "MS" | "US") { 10_i64.pow(6 - length as u32) } else { 1 };
+            let most_digits = if let Field::Year(digits) | Field::Fraction(digits) = field { digits } else { 2 };
+            let length = rest.bytes().take(most_digits as usize).take_while(u8::is_ascii_digit).count();
+            let scale = if let Field::Fraction(_) = field { 10_i64.pow(6 - length as u32) } else { 1 };
             (rest[..length].parse::<i64>().ok()? * scale, length)
         }
     };

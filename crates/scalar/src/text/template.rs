@@ -1,9 +1,13 @@
-//! The templates of `to_char`, such as `YYYY-MM-DD HH24:MI`. Whatever is not a known pattern is copied.
+//! The templates of `to_char`, `to_timestamp` and `to_date`, such as `YYYY-MM-DD HH24:MI`, and printing a time by one.
+//!
+//! Invariant: [`PATTERNS`] has every pattern that PostgreSQL 15 has. Text that is no pattern is copied, so a pattern
+//! that was missing here would be printed as it was written, without an error.
 
-use chrono::Datelike;
+use chrono::{Datelike, NaiveDate};
+use deltaflow_model::Type;
 
 use super::print_integer;
-use crate::calendar::{self, HOUR, MINUTE, SECOND};
+use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
 
 pub(super) const MONTHS: [&str; 12] = [
     "January",
@@ -20,120 +24,309 @@ pub(super) const MONTHS: [&str; 12] = [
     "December",
 ];
 const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+const ROMAN_MONTHS: [&str; 12] = ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
+/// The Julian day of 1 January 1970.
+const JULIAN_EPOCH: i64 = 2_440_588;
 
-/// What a pattern stands for, and the width that it is padded to.
+/// What a pattern stands for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Field {
+    Century,
+    /// With so many digits. Four stands for all of them.
+    Year(u32),
+    /// The year with a comma after its thousands.
+    YearWithComma,
+    IsoYear(u32),
+    Era {
+        dotted: bool,
+    },
+    Quarter,
+    Month,
+    MonthName {
+        short: bool,
+    },
+    RomanMonth,
+    WeekOfYear,
+    WeekOfMonth,
+    IsoWeek,
+    JulianDay,
+    DayOfYear,
+    IsoDayOfYear,
+    DayOfMonth,
+    DayOfWeek,
+    IsoDayOfWeek,
+    DayName {
+        short: bool,
+    },
+    Meridiem {
+        dotted: bool,
+    },
+    Hour24,
+    Hour12,
+    Minute,
+    Second,
+    SecondOfDay,
+    /// So many digits of the fraction of a second.
+    Fraction(u32),
+    ZoneName,
+    ZoneHours,
+    ZoneMinutes,
+    ZoneOffset,
+    /// `FX`, which prints nothing. It makes reading strict.
+    FixedFormat,
+}
+
+/// Each pattern comes before those that it begins with.
+const PATTERNS: [(&str, Field); 54] = [
+    ("YYYY", Field::Year(4)),
+    ("MM", Field::Month),
+    ("DDD", Field::DayOfYear),
+    ("DD", Field::DayOfMonth),
+    ("HH24", Field::Hour24),
+    ("HH12", Field::Hour12),
+    ("HH", Field::Hour12),
+    ("MI", Field::Minute),
+    ("SSSSS", Field::SecondOfDay),
+    ("SSSS", Field::SecondOfDay),
+    ("SS", Field::Second),
+    ("MS", Field::Fraction(3)),
+    ("US", Field::Fraction(6)),
+    ("FF1", Field::Fraction(1)),
+    ("FF2", Field::Fraction(2)),
+    ("FF3", Field::Fraction(3)),
+    ("FF4", Field::Fraction(4)),
+    ("FF5", Field::Fraction(5)),
+    ("FF6", Field::Fraction(6)),
+    ("AM", Field::Meridiem { dotted: false }),
+    ("PM", Field::Meridiem { dotted: false }),
+    ("A.M.", Field::Meridiem { dotted: true }),
+    ("P.M.", Field::Meridiem { dotted: true }),
+    ("Y,YYY", Field::YearWithComma),
+    ("YYY", Field::Year(3)),
+    ("YY", Field::Year(2)),
+    ("Y", Field::Year(1)),
+    ("CC", Field::Century),
+    ("BC", Field::Era { dotted: false }),
+    ("AD", Field::Era { dotted: false }),
+    ("B.C.", Field::Era { dotted: true }),
+    ("A.D.", Field::Era { dotted: true }),
+    ("IYYY", Field::IsoYear(4)),
+    ("IYY", Field::IsoYear(3)),
+    ("IY", Field::IsoYear(2)),
+    ("IW", Field::IsoWeek),
+    ("IDDD", Field::IsoDayOfYear),
+    ("ID", Field::IsoDayOfWeek),
+    ("I", Field::IsoYear(1)),
+    ("Q", Field::Quarter),
+    ("MONTH", Field::MonthName { short: false }),
+    ("MON", Field::MonthName { short: true }),
+    ("RM", Field::RomanMonth),
+    ("WW", Field::WeekOfYear),
+    ("W", Field::WeekOfMonth),
+    ("DAY", Field::DayName { short: false }),
+    ("DY", Field::DayName { short: true }),
+    ("D", Field::DayOfWeek),
+    ("J", Field::JulianDay),
+    ("TZH", Field::ZoneHours),
+    ("TZM", Field::ZoneMinutes),
+    ("TZ", Field::ZoneName),
+    ("OF", Field::ZoneOffset),
+    ("FX", Field::FixedFormat),
+];
+
+/// One part of a template.
 #[derive(Clone, Copy)]
-enum Piece {
-    Number(i64, usize),
-    Name(&'static str, usize),
+pub(super) enum Token<'a> {
+    Pattern(Pattern<'a>),
+    /// A character that stands for itself.
+    Literal(char),
 }
 
-pub(crate) fn format_timestamp(timestamp: i64, template: &str, out: &mut Vec<u8>) {
-    let (pieces, mut rest) = (pieces(timestamp), template.as_bytes());
-    while !rest.is_empty() {
-        let padded = !starts_with(rest, "FM");
-        rest = if padded { rest } else { &rest[2..] };
-        let consumed = match (pieces.iter().find(|(pattern, _)| starts_with(rest, pattern)), rest) {
-            (Some((pattern, piece)), _) => {
-                piece.print(&rest[..pattern.len()], padded, out);
-                pattern.len()
-            }
-            (None, [b'"', quoted @ ..]) => copy_quoted(quoted, out) + 2,
-            (None, [b'\\', b'"', ..]) => {
-                out.push(b'"');
-                2
-            }
-            (None, _) => {
-                out.extend(rest.first());
-                1
-            }
-        };
-        rest = rest.get(consumed..).unwrap_or_default();
-    }
+/// A field with its modifiers, such as `FMDDth`.
+#[derive(Clone, Copy)]
+pub(super) struct Pattern<'a> {
+    pub field: Field,
+    /// The field as it was written, which decides the case of a name.
+    written: &'a str,
+    /// `FM` or `TM` in either case, or empty.
+    pub prefix: &'a str,
+    /// `TH`, `th` or `SP`, or empty.
+    pub suffix: &'a str,
 }
 
-/// A pattern is written in one case, but that the name of a month or a day may begin with a capital.
-fn starts_with(text: &[u8], pattern: &str) -> bool {
-    let start = text.get(..pattern.len()).filter(|start| start.eq_ignore_ascii_case(pattern.as_bytes()));
-    let free = usize::from(["MONTH", "MON", "DAY", "DY"].contains(&pattern));
-    start.is_some_and(|start| start == pattern.as_bytes() || !start[free..].iter().any(u8::is_ascii_uppercase))
-}
-
-/// Copies up to the closing quote, and says how far on that is.
-fn copy_quoted(quoted: &[u8], out: &mut Vec<u8>) -> usize {
-    let mut length = 0;
-    while quoted.get(length).is_some_and(|&byte| byte != b'"') {
-        length += usize::from(matches!(quoted[length..], [b'\\', _, ..]));
-        out.push(quoted[length]);
-        length += 1;
-    }
-    length
-}
-
-impl Piece {
-    /// A name takes the case in which its pattern was `written`.
-    fn print(self, written: &[u8], padded: bool, out: &mut Vec<u8>) {
-        match self {
-            Self::Number(number, width) => print_integer(number, if padded { width } else { 1 }, out),
-            Self::Name(name, width) => {
-                let start = out.len();
-                out.extend_from_slice(name.as_bytes());
-                out.resize(start + name.len().max(if padded { width } else { 0 }), b' ');
-                if written[0].is_ascii_lowercase() {
-                    out[start..].make_ascii_lowercase();
-                } else if written[1].is_ascii_uppercase() {
-                    out[start..].make_ascii_uppercase();
+/// The parts of a template. `FMDD"th" Mon` is the pattern `FMDD`, the literals `t`, `h` and a space, and `Mon`.
+pub(super) fn tokens(template: &str) -> impl Iterator<Item = Token<'_>> {
+    let mut rest = template;
+    let mut in_quotes = false;
+    std::iter::from_fn(move || {
+        loop {
+            if !in_quotes {
+                // A prefix that no field follows is dropped.
+                let prefix = take_any(&mut rest, &["FM", "fm", "TM", "tm"]);
+                if let Some((written, field)) = take_field(&mut rest) {
+                    let suffix = take_any(&mut rest, &["TH", "th", "SP"]);
+                    return Some(Token::Pattern(Pattern { field, written, prefix, suffix }));
                 }
             }
+            // A backslash escapes anything within quotes, and only a quote outside them.
+            let mut chars = rest.chars();
+            let first = chars.next()?;
+            let is_escape = first == '\\' && chars.clone().next().is_some_and(|next| in_quotes || next == '"');
+            let literal = if is_escape { chars.next()? } else { first };
+            rest = chars.as_str();
+            if first != '"' {
+                return Some(Token::Literal(literal));
+            }
+            in_quotes = !in_quotes;
+        }
+    })
+}
+
+/// Takes whichever of `choices` the text begins with, or else nothing.
+fn take_any<'a>(text: &mut &'a str, choices: &[&str]) -> &'a str {
+    let length = choices.iter().find(|choice| text.starts_with(**choice)).map_or(0, |choice| choice.len());
+    let (taken, rest) = text.split_at(length);
+    *text = rest;
+    taken
+}
+
+/// A field is written in upper or in lower case. The name of a month or a day may also be capitalised.
+fn take_field<'a>(text: &mut &'a str) -> Option<(&'a str, Field)> {
+    let first = text.bytes().next().filter(u8::is_ascii_alphabetic)?.to_ascii_uppercase();
+    for &(pattern, field) in PATTERNS.iter().filter(|(pattern, _)| pattern.as_bytes()[0] == first) {
+        let Some((written, rest)) = text.split_at_checked(pattern.len()) else { continue };
+        let may_be_capital = usize::from(matches!(field, Field::MonthName { .. } | Field::DayName { .. }));
+        let is_lower_case = !written.bytes().skip(may_be_capital).any(|byte| byte.is_ascii_uppercase());
+        if written == pattern || (is_lower_case && written.eq_ignore_ascii_case(pattern)) {
+            *text = rest;
+            return Some((written, field));
+        }
+    }
+    None
+}
+
+/// The length in microseconds of the periods, such as whole minutes, within which `template` prints every time alike.
+pub fn template_resolution(template: &str) -> i64 {
+    let resolution = |token| match token {
+        Token::Literal(_) => DAY,
+        Token::Pattern(Pattern { field, .. }) => match field {
+            Field::Fraction(digits) => SECOND / 10_i64.pow(digits),
+            Field::Second | Field::SecondOfDay => SECOND,
+            Field::Minute => MINUTE,
+            Field::Hour24 | Field::Hour12 | Field::Meridiem { .. } => HOUR,
+            _ => DAY,
+        },
+    };
+    tokens(template).map(resolution).min().unwrap_or(DAY)
+}
+
+/// `to_char` of a value of type `ty`, which is a timestamp with or without a time zone.
+pub(crate) fn format_timestamp(timestamp: i64, ty: Type, template: &str, out: &mut Vec<u8>) {
+    let (date, time) = calendar::split(timestamp);
+    for token in tokens(template) {
+        match token {
+            Token::Literal(literal) => out.extend_from_slice(literal.encode_utf8(&mut [0; 4]).as_bytes()),
+            Token::Pattern(pattern) => pattern.print(date, time, ty, out),
         }
     }
 }
 
-/// Each pattern comes before those that it begins with.
-fn pieces(timestamp: i64) -> [(&'static str, Piece); 35] {
-    let (date, time) = calendar::split(timestamp);
-    let (month, day) = (MONTHS[date.month0() as usize], DAYS[date.weekday().num_days_from_monday() as usize]);
-    let (after_christ, year) = date.year_ce();
-    let iso_year = calendar::without_year_zero(date.iso_week().year()).unsigned_abs();
-    let era = Piece::Name(if after_christ { "AD" } else { "BC" }, 2);
-    let count = |count: u32, width| Piece::Number(count.into(), width);
-    let twelve_hour = Piece::Number((time / HOUR + 11) % 12 + 1, 2);
-    let meridiem = Piece::Name(if time < 12 * HOUR { "AM" } else { "PM" }, 2);
-    [
-        ("YYYY", count(year, 4)),
-        ("YYY", count(year % 1000, 3)),
-        ("YY", count(year % 100, 2)),
-        ("Y", count(year % 10, 1)),
-        ("BC", era),
-        ("AD", era),
-        ("IYYY", count(iso_year, 4)),
-        ("IYY", count(iso_year % 1000, 3)),
-        ("IY", count(iso_year % 100, 2)),
-        ("IW", count(date.iso_week().week(), 2)),
-        ("ID", count(date.weekday().number_from_monday(), 1)),
-        ("I", count(iso_year % 10, 1)),
-        ("Q", count(date.quarter(), 1)),
-        ("MONTH", Piece::Name(month, 9)),
-        ("MON", Piece::Name(&month[..3], 3)),
-        ("MM", count(date.month(), 2)),
-        ("WW", count(date.ordinal0() / 7 + 1, 2)),
-        ("W", count(date.day0() / 7 + 1, 1)),
-        ("DAY", Piece::Name(day, 9)),
-        ("DY", Piece::Name(&day[..3], 3)),
-        ("DDD", count(date.ordinal(), 3)),
-        ("DD", count(date.day(), 2)),
-        ("D", count(date.weekday().number_from_sunday(), 1)),
-        ("HH24", Piece::Number(time / HOUR, 2)),
-        ("HH12", twelve_hour),
-        ("HH", twelve_hour),
-        ("MI", Piece::Number(time / MINUTE % 60, 2)),
-        ("SSSS", Piece::Number(time / SECOND, 1)),
-        ("SS", Piece::Number(time / SECOND % 60, 2)),
-        ("MS", Piece::Number(time % SECOND / 1000, 3)),
-        ("US", Piece::Number(time % SECOND, 6)),
-        ("AM", meridiem),
-        ("PM", meridiem),
-        ("TZ", Piece::Name("UTC", 3)),
-        ("OF", Piece::Name("+00", 3)),
-    ]
+impl Pattern<'_> {
+    /// `time` is in microseconds since midnight.
+    fn print(self, date: NaiveDate, time: i64, ty: Type, out: &mut Vec<u8>) {
+        let is_padded = !self.prefix.eq_ignore_ascii_case("FM");
+        let padded = |width: usize| if is_padded { width } else { 0 };
+        let (is_common_era, year) = date.year_ce();
+        let iso_day = date.weekday().number_from_monday();
+        let last_digits = |year: u32, digits| if digits == 4 { year } else { year % 10_u32.pow(digits) };
+
+        // A name is printed here. A number is left, with its least width, for the step below.
+        let (number, width): (i64, usize) = match self.field {
+            Field::MonthName { short } => return self.print_name(MONTHS[date.month0() as usize], short, out),
+            Field::DayName { short } => return self.print_name(DAYS[iso_day as usize - 1], short, out),
+            Field::RomanMonth => return self.print_text(ROMAN_MONTHS[date.month0() as usize], padded(4), out),
+            Field::Era { dotted } => {
+                let names = if dotted { ["B.C.", "A.D."] } else { ["BC", "AD"] };
+                return self.print_text(names[usize::from(is_common_era)], 0, out);
+            }
+            Field::Meridiem { dotted } => {
+                let names = if dotted { ["A.M.", "P.M."] } else { ["AM", "PM"] };
+                return self.print_text(names[usize::from(time >= 12 * HOUR)], 0, out);
+            }
+            Field::ZoneName if ty == Type::TimestampTz => return self.print_text("UTC", 0, out),
+            Field::ZoneName | Field::FixedFormat => return,
+            Field::ZoneOffset if !is_padded => return out.extend_from_slice(b"+0"),
+            Field::ZoneOffset | Field::ZoneHours => return out.extend_from_slice(b"+00"),
+            Field::ZoneMinutes => return out.extend_from_slice(b"00"),
+            Field::YearWithComma => {
+                print_integer(year / 1000, 1, out);
+                out.push(b',');
+                ((year % 1000).into(), 3)
+            }
+            Field::Century => {
+                out.extend((!is_common_era).then_some(b'-'));
+                (year.div_ceil(100).into(), padded(2))
+            }
+            Field::Year(digits) => (last_digits(year, digits).into(), padded(digits as usize)),
+            Field::IsoYear(digits) => {
+                let year = calendar::without_year_zero(date.iso_week().year()).unsigned_abs();
+                (last_digits(year, digits).into(), padded(digits as usize))
+            }
+            Field::Quarter => (date.quarter().into(), 1),
+            Field::Month => (date.month().into(), padded(2)),
+            Field::WeekOfYear => ((date.ordinal0() / 7 + 1).into(), padded(2)),
+            Field::WeekOfMonth => ((date.day0() / 7 + 1).into(), 1),
+            Field::IsoWeek => (date.iso_week().week().into(), padded(2)),
+            Field::JulianDay => (i64::from(date.to_epoch_days()) + JULIAN_EPOCH, 1),
+            Field::DayOfYear => (date.ordinal().into(), padded(3)),
+            Field::IsoDayOfYear => ((date.iso_week().week0() * 7 + iso_day).into(), padded(3)),
+            Field::DayOfMonth => (date.day().into(), padded(2)),
+            Field::DayOfWeek => (date.weekday().number_from_sunday().into(), 1),
+            Field::IsoDayOfWeek => (iso_day.into(), 1),
+            Field::Hour24 => (time / HOUR, padded(2)),
+            Field::Hour12 => ((time / HOUR + 11) % 12 + 1, padded(2)),
+            Field::Minute => (time / MINUTE % 60, padded(2)),
+            Field::Second => (time / SECOND % 60, padded(2)),
+            Field::SecondOfDay => (time / SECOND, 1),
+            Field::Fraction(digits) => (time % SECOND / 10_i64.pow(6 - digits), digits as usize),
+        };
+        print_integer(number, width, out);
+        self.print_ordinal_suffix(number, out);
+    }
+
+    /// The name of a month or a day. `TM` asks for it in the session's language, which is English, and unpadded.
+    fn print_name(self, name: &str, short: bool, out: &mut Vec<u8>) {
+        const LONGEST: usize = "September".len();
+        let width = if short || !self.prefix.is_empty() { 0 } else { LONGEST };
+        self.print_text(if short { &name[..3] } else { name }, width, out);
+    }
+
+    /// Prints `text` in the case that the pattern was written in, padded with spaces to `width`.
+    fn print_text(self, text: &str, width: usize, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(text.as_bytes());
+        out.resize(start + text.len().max(width), b' ');
+        if !self.written.bytes().any(|byte| byte.is_ascii_uppercase()) {
+            out[start..].make_ascii_lowercase();
+        } else if !self.written.bytes().any(|byte| byte.is_ascii_lowercase()) {
+            out[start..].make_ascii_uppercase();
+        }
+    }
+
+    fn print_ordinal_suffix(self, number: i64, out: &mut Vec<u8>) {
+        let mut suffix = *match (number % 100, number % 10) {
+            (11..=13, _) => b"th",
+            (_, 1) => b"st",
+            (_, 2) => b"nd",
+            (_, 3) => b"rd",
+            _ => b"th",
+        };
+        match self.suffix {
+            "th" => {}
+            "TH" => suffix.make_ascii_uppercase(),
+            // PostgreSQL accepts `SP`, for spelling a number out, and does nothing for it.
+            _ => return,
+        }
+        out.extend(suffix);
+    }
 }

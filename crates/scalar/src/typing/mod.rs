@@ -2,6 +2,7 @@
 
 mod array;
 mod cast;
+mod constants;
 mod format;
 mod forms;
 mod json;

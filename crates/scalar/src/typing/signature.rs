@@ -4,6 +4,7 @@ use deltaflow_model::{Code, Error, Result, Type};
 use itertools::Itertools;
 
 use super::cast::{Category, base, common_type};
+use super::constants::check_constants;
 use super::forms::{self, Builder, Form, Meaning};
 use super::{array, format, json, numeric, overload};
 use crate::types::Family;
@@ -71,7 +72,10 @@ impl Signature {
     /// Calls it, casting the arguments as needed.
     pub fn call(&self, arguments: Vec<Expr>) -> Result<Expr> {
         let arguments =
-            arguments.into_iter().zip(&self.parameters).map(|(argument, &ty)| adapt(argument, ty)).collect();
+            arguments.into_iter().zip(&self.parameters).map(|(argument, &ty)| adapt(argument, ty)).collect_vec();
+        if let Meaning::Call(function, _) | Meaning::Not(function) = self.meaning {
+            check_constants(function, &arguments)?;
+        }
         Ok(match self.meaning {
             Meaning::Call(function @ (Function::Compare(Comparison::Eq | Comparison::Ne) | Function::Same), _) => {
                 equality(function, arguments)

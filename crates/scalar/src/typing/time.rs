@@ -2,9 +2,10 @@
 
 use deltaflow_model::{Code, Error, Result, Type, Value};
 
+use super::constants::check_constants;
 use crate::calendar::Unit;
 use crate::numeric::numeric_type;
-use crate::zones::{Zone, is_utc};
+use crate::zones::is_utc;
 use crate::{Expr, Function, TimeFunction, errors};
 
 pub(super) fn date_trunc(arguments: Vec<Expr>) -> Result<Expr> {
@@ -86,8 +87,9 @@ pub(super) fn age(mut only: Vec<Expr>) -> Result<Expr> {
 }
 
 fn zoned(function: TimeFunction, source: Expr, zone: Expr, ty: Type) -> Result<Expr> {
-    zone.as_text().map(Zone::named).transpose()?;
-    Ok(Expr::Call(Function::Time(function), vec![source, zone], ty))
+    let arguments = vec![source, zone];
+    check_constants(Function::Time(function), &arguments)?;
+    Ok(Expr::Call(Function::Time(function), arguments, ty))
 }
 
 /// The first of two arguments, which must be constant, and the second.

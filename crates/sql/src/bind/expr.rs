@@ -1,7 +1,7 @@
 //! Binds expressions. Most forms of syntax are other spellings of a function, and `deltaflow_scalar` types those.
 
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Coercion, Expr};
+use deltaflow_scalar::{Coercion, Comparison, Expr};
 use sqlparser::ast::{self, BinaryOperator, CeilFloorKind, DateTimeField, TrimWhereField, UnaryOperator};
 
 use super::Binder;
@@ -90,12 +90,43 @@ impl Binder<'_> {
             let value = self.operand(value)?;
             return self.object(registry, value);
         }
+        let alias = if let ast::DataType::Custom(name, _) = to { names::builtin(name) } else { String::new() };
         let to = types::of_value(to)?;
         let value = match (value, to.element()) {
             (ast::Expr::Array(array), element @ Some(_)) => self.array(&array.elem, element)?.into(),
             _ => self.operand(value)?,
         };
-        self.coerce(value, to, Coercion::Explicit).map(Operand::Typed)
+        let cast = match &*alias {
+            "oid" => self.cast_to_oid(value)?,
+            "char" => self.cast_to_single_byte(value)?,
+            _ => self.coerce(value, to, Coercion::Explicit)?,
+        };
+        Ok(cast.into())
+    }
+
+    /// An `oid` is an unsigned 32-bit number, which we hold as a `bigint`. A negative `integer` wraps around.
+    fn cast_to_oid(&mut self, value: Operand) -> Result<Expr> {
+        let least = if value.ty() == Some(Type::Int8) { 0 } else { i32::MIN.into() };
+        let most = Expr::bigint(u32::MAX.into());
+        let number = self.coerce(value, Type::Int8, Coercion::Explicit)?.into();
+        let mut number = || self.copy(&number).and_then(|copy| self.settle(copy));
+        let is_too_small = number()?.compare(Comparison::Lt, Expr::bigint(least));
+        let is_too_large = number()?.compare(Comparison::Gt, most.clone());
+        let wrapped = Expr::call("&", vec![number()?, most])?;
+        Ok(wrapped.failing_if(Expr::or([is_too_small, is_too_large]), Code::OutOfRange, "OID out of range").fold())
+    }
+
+    /// A `"char"` is the first byte of a text. We hold it as a text, so that byte must be a whole character.
+    fn cast_to_single_byte(&mut self, value: Operand) -> Result<Expr> {
+        if let Some(ty) = value.ty().filter(|ty| !matches!(ty, Type::Text | Type::Varchar(_))) {
+            return Err(unsupported(format_args!("a cast from {ty} to \"char\"")));
+        }
+        let text = self.coerce(value, Type::Text, Coercion::Explicit)?.into();
+        let mut text = || self.copy(&text).and_then(|copy| self.settle(copy));
+        // PostgreSQL reads and prints the other bytes in octal, as in `\303`.
+        let is_other = Expr::call("~", vec![text()?, Expr::parse(r"^([^\x00-\x7f]|\\[0-7]{3}$)", Type::Text)?])?;
+        let first = Expr::call("left", vec![text()?, Expr::number("1")?])?;
+        Ok(first.failing_if(is_other, Code::NotSupported, "a \"char\" that is not ASCII is not supported").fold())
     }
 
     /// The functions that SQL spells with keywords.
@@ -215,11 +246,27 @@ impl Binder<'_> {
     fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
         let text = match (self.operand(&interval.value)?, &interval.leading_field, &interval.last_field) {
             (text, None, None) => text,
-            (Operand::Quoted(count), Some(unit), None) if count.trim().parse::<i64>().is_ok() => {
+            (Operand::Quoted(text), Some(DateTimeField::Second), None)
+                if interval.fractional_seconds_precision.is_none() =>
+            {
+                return rounded_interval(&text, interval.leading_precision.unwrap_or(6));
+            }
+            (Operand::Quoted(count), Some(unit), None)
+                if interval.leading_precision.is_none() && count.trim().parse::<i64>().is_ok() =>
+            {
                 Operand::Quoted(format!("{count} {unit}"))
             }
             _ => return Err(unsupported(interval).with_hint("Put the units inside the quotes: INTERVAL '1.5 hours'.")),
         };
         self.coerce(text, Type::Interval, Coercion::Explicit)
     }
+}
+
+/// An interval literal with so many `digits` after the point of its seconds. A half is rounded away from zero.
+fn rounded_interval(text: &str, digits: u64) -> Result<Expr> {
+    let exact = Expr::parse(text, Type::Interval)?;
+    let unit = 10_i64.pow(6 - digits.min(6) as u32);
+    let excess = exact.as_interval().expect("it was read as an interval").micros % unit;
+    let correction = if 2 * excess.abs() < unit { -excess } else { excess.signum() * unit - excess };
+    Expr::call("+", vec![exact, Expr::parse(&format!("{correction} microseconds"), Type::Interval)?]).map(Expr::fold)
 }

@@ -45,11 +45,11 @@ impl Spread {
         let variance = call("/", &excess, &call("*", &count.clone().cast(numeric, Coercion::Implicit)?, &degrees)?)?;
 
         let ty = if is_float { Type::Float8 } else { numeric };
-        let mut spread = variance.clone().cast(ty, Coercion::Explicit)?;
-        if self.is_root {
-            spread = Expr::call("sqrt", vec![spread])?;
-            spread = if is_float { spread } else { call("round", &spread, &Expr::call("scale", vec![variance])?)? };
-        }
+        let spread = match (self.is_root, variance.cast(ty, Coercion::Explicit)?) {
+            (false, variance) => variance,
+            (true, variance) if is_float => Expr::call("sqrt", vec![variance])?,
+            (true, variance) => variance.deviation(),
+        };
         let mut specials = vec![(degrees.compare(Comparison::Le, Expr::bigint(0)), Expr::null(ty))];
         if is_float {
             let has_infinity = over_rows(AggregateFunction::Count, number)?.compare(Comparison::Lt, count);

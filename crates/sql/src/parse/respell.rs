@@ -17,6 +17,7 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     }
     for at in (0..spelled.len()).rev() {
         open_quantified_query(&mut spelled, at);
+        move_interval_precision(&mut spelled, at);
     }
     spelled
 }
@@ -55,6 +56,26 @@ fn open_quantified_query(tokens: &mut Vec<TokenWithSpan>, at: usize) {
         let (word, placed) = (Token::make_keyword, |token| TokenWithSpan::new(token, span));
         tokens.splice(after..after, [word("AS"), word("q")].map(placed));
         tokens.splice(at..at, [word("SELECT"), Token::Mul, word("FROM")].map(placed));
+    }
+}
+
+/// It drops the precision of `INTERVAL (2) '1.234'`, so that becomes `INTERVAL '1.234' SECOND (2)`, which means the same.
+fn move_interval_precision(tokens: &mut Vec<TokenWithSpan>, at: usize) {
+    let [word, open, _, close, text, ..] = &tokens[at..] else { return };
+    let is_text = matches!(
+        text.token,
+        Token::SingleQuotedString(_)
+            | Token::EscapedStringLiteral(_)
+            | Token::UnicodeStringLiteral(_)
+            | Token::DollarQuotedString(_)
+    );
+    if is_text
+        && keyword(&word.token) == Keyword::INTERVAL
+        && [&open.token, &close.token] == [&Token::LParen, &Token::RParen]
+    {
+        let unit = TokenWithSpan::new(Token::make_keyword("SECOND"), open.span);
+        tokens[at + 1..=at + 4].rotate_right(1);
+        tokens.insert(at + 2, unit);
     }
 }
 
