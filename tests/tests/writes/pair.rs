@@ -23,13 +23,18 @@ pub(crate) fn server() -> TestServer {
 }
 
 pub(crate) fn ask(client: &mut Client, sql: &str) -> Reply {
+    ask_in_order(client, sql).map(|rows| rows.into_iter().sorted().collect())
+}
+
+/// As [`ask`], with the rows in the order in which they came.
+pub(crate) fn ask_in_order(client: &mut Client, sql: &str) -> Reply {
     let messages = client.simple_query(sql).map_err(sqlstate)?;
     let show = |message: &SimpleQueryMessage| match message {
         SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| row.get(at).unwrap_or("null")).join(",")),
         SimpleQueryMessage::CommandComplete(count) => Some(format!("~{count}")),
         _ => None,
     };
-    Ok(messages.iter().filter_map(show).sorted().collect())
+    Ok(messages.iter().filter_map(show).collect())
 }
 
 pub(crate) fn sqlstate(error: postgres::Error) -> String {

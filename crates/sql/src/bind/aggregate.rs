@@ -88,7 +88,7 @@ impl Binder<'_> {
 
     /// The level of the innermost query whose columns the aggregate reads. So in `(SELECT max(outer.x))`, it is the
     /// outer query that aggregates.
-    fn owner(&self, aggregate: &Aggregate) -> Result<usize> {
+    pub(super) fn owner(&self, aggregate: &Aggregate) -> Result<usize> {
         let read: Vec<Variable> =
             aggregate.filter.iter().chain([&aggregate.argument]).flat_map(|expr| self.variables_behind(expr)).collect();
         let innermost = read.iter().map(|variable| self.variables[variable.index()].level).max();

@@ -10,13 +10,15 @@ use super::operand::Operand;
 use super::series::gives_records;
 use super::subquery::Kind;
 use super::{Binder, Query};
-use crate::errors::unsupported;
+use crate::errors::{refuse_any, unsupported};
 use crate::names;
 
 impl Binder<'_> {
     /// `ARRAY[...]`. If it is being cast, that says what its `element` is.
     pub(super) fn array(&mut self, items: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
         let items = self.operands(items)?;
+        let is_nested = items.iter().filter_map(Operand::ty).any(|ty| ty.element().is_some());
+        refuse_any(&[(is_nested, "an array of more than one dimension")])?;
         let items: Vec<Expr> = match element {
             Some(ty) => items.into_iter().map(|item| self.coerce(item, ty, Coercion::Explicit)).try_collect()?,
             None => self.unify("ARRAY", items)?,
@@ -27,7 +29,7 @@ impl Binder<'_> {
 
     /// `ARRAY(SELECT ...)`, which is `array_agg` in the query's order, except that no rows make an empty array.
     pub(super) fn array_of_rows(&mut self, query: &ast::Query) -> Result<Expr> {
-        let Query { relation, fields, order } = self.query_of_width(query, 1)?;
+        let Query { relation, fields, order, .. } = self.query_of_width(query, 1)?;
         let key = |key: &SortKey| relation.column(key.column).list_key(key.descending, key.nulls_first);
         let keys = order.iter().map(key).chain([relation.column(0).list_key(false, false)]).collect();
         let list = Aggregate::new(AggregateFunction::List, written(relation.column(0))?.list_entry(keys));

@@ -1,5 +1,7 @@
 //! `FROM`: tables, views, subqueries and the joins between them.
 
+use std::mem::take;
+
 use deltaflow_model::{Code, Error, Result, SortKey};
 use deltaflow_plan::{JoinType, Operator, Ranking, Window};
 use deltaflow_scalar::{Comparison, Expr, Function};
@@ -7,6 +9,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::call::plain_arguments;
+use super::input_order::InputOrder;
 use super::operand::Operand;
 use super::scope::{Column, Scope, find};
 use super::{Binder, Clause, Query};
@@ -28,7 +31,8 @@ impl Binder<'_> {
         let Some((first, rest)) = items.split_first() else { return Ok((Rows::unit(), Scope::default())) };
         let (mut rows, mut scope) = self.joined(first, &[])?;
         for item in rest {
-            let (next, names) = self.joined(item, &[&scope])?;
+            let (next, mut names) = self.joined(item, &[&scope])?;
+            scope.order = take(&mut scope.order).joined(&rows, &next, take(&mut names.order));
             scope.append(names)?;
             rows = self.join(rows, next, Kind::Inner, Expr::boolean(true))?;
         }
@@ -58,7 +62,8 @@ impl Binder<'_> {
         let (mut rows, mut scope) = self.factor(&item.relation, before)?;
         for step in &item.joins {
             let (kind, constraint) = kind_of(&step.join_operator)?;
-            let (mut right, names) = self.factor(&step.relation, &[before, &[&scope]].concat())?;
+            let (mut right, mut names) = self.factor(&step.relation, &[before, &[&scope]].concat())?;
+            let right_order = take(&mut names.order);
             let mut on = self.constraint(&mut scope, names, kind, constraint)?;
             if let JoinOperator::AsOf { match_condition, .. } = &step.join_operator {
                 let bind = |binder: &mut Self| binder.condition(match_condition, "MATCH_CONDITION");
@@ -66,6 +71,11 @@ impl Binder<'_> {
                 (right, on) = (self.nearest(right, on, condition)?, Expr::boolean(true));
             }
             self.note_window_join(&on);
+            scope.order = match (kind, &step.join_operator) {
+                (_, JoinOperator::AsOf { .. }) => take(&mut scope.order),
+                (Kind::Inner | Kind::Left, _) => take(&mut scope.order).joined(&rows, &right, right_order),
+                (Kind::Right | Kind::Full, _) => InputOrder::default(),
+            };
             rows = self.join(rows, right, kind, on)?;
         }
         Ok((rows, scope))
@@ -75,7 +85,7 @@ impl Binder<'_> {
         match factor {
             TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } => {
                 let (query, key) = self.named(name)?;
-                let (rows, mut scope) = self.name_columns(&query, names::parts(name).pop(), alias.as_ref())?;
+                let (rows, mut scope) = self.name_with_order(&query, names::parts(name).pop(), alias.as_ref())?;
                 scope.ranges[0].key = key;
                 Ok((rows, scope))
             }
@@ -105,7 +115,7 @@ impl Binder<'_> {
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let visible = Scope::of_all(if *lateral { before } else { &[] })?;
                 let query = self.in_scope(visible, |binder| binder.query(subquery))?;
-                self.name_columns(&query, None, alias.as_ref())
+                self.name_with_order(&query, None, alias.as_ref())
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 let (rows, scope) = self.deeper(|binder| binder.joined(table_with_joins, before))?;
@@ -113,7 +123,8 @@ impl Binder<'_> {
                 let (titles, exprs): (_, Vec<_>) = scope.columns.into_iter().map(|c| (c.name, c.expr)).unzip();
                 let columns =
                     renamed(titles, Some(alias))?.into_iter().zip(exprs).map(|(name, expr)| Column { name, expr });
-                Ok((rows, Scope::of(Some(names::folded(&alias.name)), columns.collect(), Vec::new())))
+                let renamed = Scope::of(Some(names::folded(&alias.name)), columns.collect(), Vec::new());
+                Ok((rows, Scope { order: scope.order, ..renamed }))
             }
             other => Err(unsupported(format_args!("FROM {other}"))),
         }

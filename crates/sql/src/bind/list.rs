@@ -1,5 +1,5 @@
-//! `string_agg`, `jsonb_agg` and `array_agg`, the aggregates that have an order. Without one, theirs is that of their
-//! values.
+//! `string_agg`, `jsonb_agg` and `array_agg`, the aggregates that have an order. With no `ORDER BY` of their own they
+//! take the order of their input, and where that leaves a choice, the order of their values.
 
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_plan::{Aggregate, AggregateFunction};
@@ -45,20 +45,31 @@ impl Binder<'_> {
 
         let mut keys = Vec::new();
         for term in arguments.order {
-            let (expr, key) = Ordering::new(self.expr(&term.expr)?, term)?.into_pair();
-            if arguments.distinct && expr != value {
+            let term = Ordering::new(self.expr(&term.expr)?, term)?;
+            if arguments.distinct && term.expr != value {
                 let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
                 return Err(Error::new(Code::InvalidReference, message));
             }
-            keys.push(expr.list_key(key.descending, key.nulls_first));
+            keys.push(term.into_list_key());
         }
-        keys.extend((keys.is_empty() && name != "string_agg").then(|| value.clone().list_key(false, false)));
         let filter = call
             .filter
             .as_ref()
             .map(|filter| self.in_clause(Clause::Filter, |binder| binder.condition(filter, "FILTER")));
-        let (function, argument) = (AggregateFunction::List, written.list_entry(keys));
-        let list = Aggregate { function, argument, distinct: arguments.distinct, filter: filter.transpose()? };
+        let mut list = Aggregate {
+            function: AggregateFunction::List,
+            argument: written.clone(),
+            distinct: arguments.distinct,
+            filter: filter.transpose()?,
+        };
+        if keys.is_empty() {
+            if !arguments.distinct {
+                let input_order = &self.levels[self.owner(&list)?].scope.order;
+                keys.extend(input_order.keys(&[]).into_iter().map(Ordering::into_list_key));
+            }
+            keys.extend((name != "string_agg").then(|| value.clone().list_key(false, false)));
+        }
+        list.argument = written.list_entry(keys);
         let joined = self.note_aggregate(name, list)?.list_join(separator);
         if name == "string_agg" {
             return Ok(joined);

@@ -14,6 +14,7 @@ mod expr;
 mod frame;
 mod from;
 mod group;
+mod input_order;
 mod list;
 mod operand;
 mod order;

@@ -13,7 +13,7 @@ use crate::errors::{refuse_any, syntax, unsupported};
 use crate::names;
 
 /// One term of an `ORDER BY`, before its expression has a column.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Ordering {
     pub expr: Expr,
     descending: bool,
@@ -28,6 +28,26 @@ impl Ordering {
             Some(OrderBySort::Using(_)) => return Err(unsupported("ORDER BY ... USING")),
         };
         Ok(Self { expr, descending, nulls_first: syntax.options.nulls_first.unwrap_or(descending) })
+    }
+
+    /// Sorts by `expr` in the default direction.
+    pub(super) fn ascending(expr: Expr) -> Self {
+        Self { expr, descending: false, nulls_first: false }
+    }
+
+    /// Sorts by `expr` in the direction of `key`.
+    pub(super) fn like(expr: Expr, key: SortKey) -> Self {
+        Self { expr, descending: key.descending, nulls_first: key.nulls_first }
+    }
+
+    /// The same term, over a value whose representation sorts as SQL says.
+    pub(super) fn canonical(&self) -> Self {
+        Self { expr: self.expr.clone().canonical(), ..*self }
+    }
+
+    /// The term as a sort key of a list aggregate.
+    pub(super) fn into_list_key(self) -> Expr {
+        self.expr.list_key(self.descending, self.nulls_first)
     }
 
     pub(super) fn into_pair(self) -> (Expr, SortKey) {
@@ -80,11 +100,13 @@ impl Binder<'_> {
                 (if quantity.is_some() { self.count(quantity.as_ref(), "FETCH")? } else { Some(1) }, *with_ties)
             }
         };
-        if with_ties && query.order.is_empty() {
+        if with_ties && query.declared_keys == 0 {
             return Err(syntax("WITH TIES cannot be specified without ORDER BY clause"));
         }
         let top = |input: Relation, ranking, offset, limit: Option<u64>| {
-            let window = Window { group: Vec::new(), order: query.order.clone(), ranking };
+            // Only the query's own `ORDER BY` says which rows tie.
+            let keys = if ranking == Ranking::Rank { query.declared_keys } else { query.order.len() };
+            let window = Window { group: Vec::new(), order: query.order[..keys].to_vec(), ranking };
             if offset == 0 && limit.is_none() { input } else { Operator::Top { input, window, offset, limit }.into() }
         };
         let relation = match limit {

@@ -33,7 +33,9 @@ impl Binder<'_> {
                 SelectItem::ExprWithAlias { expr, alias } => {
                     outputs.push(Column { name: names::folded(alias), expr: self.expr(expr)? });
                 }
-                SelectItem::Wildcard(_) if self.level().scope.columns.is_empty() => {
+                SelectItem::Wildcard(_)
+                    if self.level().scope.columns.is_empty() && self.level().scope.ranges.is_empty() =>
+                {
                     return Err(syntax("SELECT * with no tables specified is not valid"));
                 }
                 SelectItem::Wildcard(_) => outputs.extend_from_slice(&self.level().scope.columns),

@@ -16,12 +16,21 @@ pub(crate) struct Query {
     /// Has a column for each of `fields`, and then any that only `order` needs.
     pub relation: Relation,
     pub fields: Vec<Field>,
+    /// The order of its rows, whether declared by its own `ORDER BY` or carried up from its input.
     pub order: Vec<SortKey>,
+    /// How many of the first keys of `order` its own `ORDER BY` declared.
+    pub declared_keys: usize,
 }
 
 impl Query {
     pub(crate) fn unordered(relation: Relation, fields: Vec<Field>) -> Self {
-        Self { relation, fields, order: Vec::new() }
+        Self { relation, fields, order: Vec::new(), declared_keys: 0 }
+    }
+
+    /// Rows whose last column, which `fields` may leave out, is their position.
+    pub(super) fn by_position(relation: Relation, fields: Vec<Field>) -> Self {
+        let order = vec![SortKey { column: relation.width() - 1, descending: false, nulls_first: false }];
+        Self { relation, fields, order, declared_keys: 0 }
     }
 
     pub(super) fn renamed(mut self, alias: &ast::TableAlias) -> Result<Self> {
@@ -56,11 +65,7 @@ impl Binder<'_> {
 
     pub(super) fn body(&mut self, body: &SetExpr, order_by: Option<&ast::OrderBy>) -> Result<Query> {
         let query = match body {
-            SetExpr::Select(select) => match whole_of(select) {
-                // A view keeps its order, so that its first rows can be asked for with a bare `LIMIT`.
-                Some(name) if order_by.is_none() => return Ok(self.named(name)?.0),
-                _ => return self.select(select, order_by),
-            },
+            SetExpr::Select(select) => return self.select(select, order_by),
             SetExpr::Query(query) => self.query(query)?,
             SetExpr::SetOperation { .. } => self.deeper(|binder| binder.set_operations(body))?,
             SetExpr::Values(values) => self.values(values)?,
@@ -96,7 +101,7 @@ impl Binder<'_> {
                         view.relation.clone()
                     }
                 };
-                (Query { relation, fields, order: view.order.clone() }, Vec::new())
+                (Query { relation, fields, order: view.order.clone(), declared_keys: 0 }, Vec::new())
             }
         })
     }
@@ -123,12 +128,4 @@ impl Binder<'_> {
         }
         Ok(())
     }
-}
-
-/// The `name` in `SELECT * FROM name`, if that is all there is to it.
-fn whole_of(select: &ast::Select) -> Option<&ast::ObjectName> {
-    let ([ast::SelectItem::Wildcard(_)], [from]) = (&select.projection[..], &select.from[..]) else { return None };
-    let ast::TableFactor::Table { name, .. } = &from.relation else { return None };
-    let plain = from.joins.is_empty() && select.selection.is_none();
-    (plain && select.to_string() == format!("SELECT * FROM {name}")).then_some(name)
 }

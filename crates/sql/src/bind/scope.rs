@@ -5,6 +5,7 @@ use deltaflow_scalar::{Expr, work};
 use itertools::Itertools;
 
 use super::Binder;
+use super::input_order::InputOrder;
 use crate::{names, system};
 
 /// What some part of a `FROM` clause offers.
@@ -15,6 +16,8 @@ pub(super) struct Scope {
     /// Other names for some of those, which `*` leaves out.
     pub synonyms: Vec<Column>,
     pub ranges: Vec<Range>,
+    /// The order of its rows.
+    pub order: InputOrder,
 }
 
 /// A table, view or subquery in `FROM`, under its name or alias.
@@ -45,6 +48,7 @@ impl Scope {
             ranges: name.map(|name| Range { name, columns: columns.clone(), key }).into_iter().collect(),
             columns,
             synonyms: Vec::new(),
+            order: InputOrder::default(),
         }
     }
 

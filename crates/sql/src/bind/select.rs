@@ -10,16 +10,20 @@ use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::input_order::InputOrder;
 use super::order::Ordering;
 use super::scope::Column;
 use super::{Binder, Clause, Query};
-use crate::algebra::{Rows, equality, position_or_push, project};
+use crate::algebra::{Rows, Variable, equality, position_or_push, project};
 use crate::errors::refuse_any;
 
 /// The clauses that say what becomes of the rows at the very end.
 struct Finish {
     outputs: Vec<Column>,
+    /// The `ORDER BY` clause.
     order: Vec<Ordering>,
+    /// The order that the rows already have. It is applied after `order`, and so breaks its ties.
+    carried: InputOrder,
     distinct: Distinct,
 }
 
@@ -54,7 +58,7 @@ impl Binder<'_> {
             let outputs = scope.columns.clone();
             binder.level().scope = scope;
             let order = binder.order_by(order_by, &outputs)?;
-            binder.finish(rows, Finish { outputs, order, distinct: Distinct::No })
+            binder.finish(rows, Finish { outputs, order, carried: InputOrder::default(), distinct: Distinct::No })
         })
     }
 
@@ -64,7 +68,9 @@ impl Binder<'_> {
         let mut having = self.optional_condition(select.having.as_ref(), Clause::Having)?;
         let order = self.order_by(order_by, &outputs)?;
         let distinct = self.distinct(select.distinct.as_ref(), &outputs)?;
-        let mut finish = Finish { outputs, order, distinct };
+        let mut finish = Finish { outputs, order, carried: InputOrder::default(), distinct };
+        finish.check_order()?;
+        let mut input_order = self.level().scope.order.clone();
         let mut series = self.take_series(keys.as_deref().unwrap_or_default())?;
         let mut windows = std::mem::take(&mut self.level().windows);
 
@@ -73,6 +79,7 @@ impl Binder<'_> {
             let counts = series.iter_mut().flat_map(|(_, counts)| counts);
             let later = finish.exprs_mut().chain(&mut having).chain(in_windows).chain(counts).collect();
             rows = self.group(rows, keys.unwrap_or_default(), later)?;
+            input_order = InputOrder::default();
         }
         if let Some(predicate) = having {
             rows = self.filter(rows, predicate)?;
@@ -80,11 +87,41 @@ impl Binder<'_> {
         if self.levels.len() == 1 && std::mem::take(&mut self.emits_final) {
             rows = self.only_final(rows, !windows.is_empty())?;
         }
+        input_order = input_order.through_windows(&mut windows);
         rows = self.with_windows(rows, windows)?;
+
+        // `DISTINCT ON` picks by the input's order where its own leaves a choice. Otherwise an `ORDER BY` replaces it.
+        if finish.order.is_empty() || matches!(finish.distinct, Distinct::On(_)) {
+            finish.carried = input_order;
+        }
         if let Some(series) = series {
+            rows = self.before_series(rows, &mut finish, series.0)?;
             rows = self.with_series(rows, series)?;
         }
         self.finish(rows, finish)
+    }
+
+    /// PostgreSQL runs the select list's set-returning functions after `ORDER BY` and `DISTINCT ON`, unless those read
+    /// their results. So each row's series stays whole and in order. `position` numbers the rows of a series.
+    fn before_series(&mut self, mut rows: Rows, finish: &mut Finish, position: Variable) -> Result<Rows> {
+        let distinct_keys = if let Distinct::On(keys) = &finish.distinct { keys.clone() } else { Vec::new() };
+        let sorted_by = finish.order.iter().map(|term| &term.expr).chain(&distinct_keys).cloned().collect_vec();
+        let reads_series = sorted_by.iter().any(|key| self.variables_behind(key).contains(&position));
+        if !finish.order.is_empty() && !distinct_keys.is_empty() && !reads_series {
+            rows = self.with_subqueries(rows, &sorted_by)?;
+            let terms = finish.order.iter().map(Ordering::canonical).chain(finish.carried.keys(&[])).collect_vec();
+            let keys = distinct_keys.iter().cloned().map(Expr::canonical);
+            let (input, mut group) = rows.with(keys.chain(terms.iter().map(|term| term.expr.clone())));
+            let columns = group.split_off(distinct_keys.len());
+            let order = terms.iter().zip(columns).map(|(term, column)| term.at(column)).collect();
+            let width = rows.variables.len();
+            rows.relation = first_of_each(input, group.into_iter().unique().collect(), order).select(0..width);
+            finish.order.retain(|term| distinct_keys.contains(&term.expr));
+            finish.carried = InputOrder::default();
+            finish.distinct = Distinct::No;
+        }
+        finish.carried = std::mem::take(&mut finish.carried).expanded(&rows, InputOrder::of_series(position));
+        Ok(rows)
     }
 
     pub(super) fn optional_condition(&mut self, condition: Option<&ast::Expr>, clause: Clause) -> Result<Option<Expr>> {
@@ -102,25 +139,44 @@ impl Binder<'_> {
     }
 
     fn finish(&mut self, rows: Rows, mut finish: Finish) -> Result<Query> {
-        finish.check_order()?;
         let rows = self.with_subqueries(rows, finish.exprs_mut().map(|expr| &*expr))?;
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
         for Column { name, expr } in finish.outputs {
             fields.push(Field { name, ty: expr.ty(), nullable: self.nullable(&expr) });
             columns.push(expr);
         }
-        let mut column_for = |key: &Expr| position_or_push(&mut columns, key.clone().canonical());
-        let order = finish.order.iter().map(|ordering| ordering.at(column_for(&ordering.expr)));
-        let order: Vec<SortKey> = order.unique_by(|key| key.column).collect();
-        let (relation, order) = match finish.distinct {
-            Distinct::No => (rows.project(columns), order),
-            Distinct::Rows => (equality::distinct(rows.project(columns)), order),
+        let carried =
+            if matches!(finish.distinct, Distinct::Rows) { Vec::new() } else { finish.carried.keys(&columns) };
+        let mut declared_keys = finish.order.iter().map(|term| term.canonical().expr).unique().count();
+        let mut declared = finish.order;
+        if let Distinct::On(keys) = &finish.distinct
+            && !carried.is_empty()
+        {
+            // PostgreSQL sorts by the keys to find the groups, so they order the result, and not the input's order.
+            declared.extend(keys.iter().cloned().map(Ordering::ascending));
+        }
+
+        // Each sort key gets a column, which is hidden unless it is also an output.
+        let terms = declared.iter().map(Ordering::canonical).chain(carried);
+        let order = terms.map(|term| term.at(position_or_push(&mut columns, term.expr.clone())));
+        let mut order = order.unique_by(|key| key.column).collect_vec();
+
+        let relation = match finish.distinct {
+            Distinct::No => rows.project(columns),
+            Distinct::Rows => equality::distinct(rows.project(columns)),
             Distinct::On(keys) => {
-                let group = keys.iter().map(column_for).unique().collect();
-                first_of_each(rows.project(columns), group, order, fields.len())
+                let column_for = |key: Expr| position_or_push(&mut columns, key.canonical());
+                let group = keys.into_iter().map(column_for).unique().collect_vec();
+                let firsts = first_of_each(rows.project(columns), group.clone(), order.clone());
+                // The result is in the order of the keys, so the columns that only pick each group's row can go.
+                order.retain(|key| group.contains(&key.column));
+                declared_keys = declared_keys.min(order.len());
+                let width = order.iter().map(|key| key.column + 1).fold(fields.len(), usize::max);
+                let kept = firsts.columns().into_iter().take(width).collect();
+                project(firsts, kept)
             }
         };
-        Ok(Query { relation, fields, order })
+        Ok(Query { relation, fields, order, declared_keys })
     }
 }
 
@@ -147,13 +203,12 @@ impl Finish {
     }
 }
 
-/// `DISTINCT ON`, and the order of its result. That needs only the keys, so the columns that just pick winners can go.
-fn first_of_each(input: Relation, group: Vec<usize>, order: Vec<SortKey>, visible: usize) -> (Relation, Vec<SortKey>) {
-    let (between, within): (Vec<SortKey>, _) = order.into_iter().partition(|key| group.contains(&key.column));
-    let width = between.iter().map(|key| key.column + 1).fold(visible, usize::max);
-    let kept = input.columns().into_iter().take(width).collect();
-    let window = Window { group, order: within, ranking: Ranking::RowNumber };
-    (project(Operator::Top { input, window, offset: 0, limit: Some(1) }.into(), kept), between)
+/// `DISTINCT ON`: the first row, by `order`, of those that agree on the columns `group`.
+fn first_of_each(input: Relation, group: Vec<usize>, mut order: Vec<SortKey>) -> Relation {
+    order.retain(|key| !group.contains(&key.column));
+    let order = order.into_iter().unique_by(|key| key.column).collect();
+    let window = Window { group, order, ranking: Ranking::RowNumber };
+    Operator::Top { input, window, offset: 0, limit: Some(1) }.into()
 }
 
 fn refuse_foreign_clauses(select: &ast::Select) -> Result<()> {

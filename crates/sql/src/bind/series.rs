@@ -49,7 +49,9 @@ impl Binder<'_> {
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Rows, Scope)> {
         let Series { count, mut columns } = self.series(name, arguments)?;
-        columns.extend(ordinality.then(|| (Some("ordinality"), BEFORE.shift_count(1))));
+        // The ordinality is the order of the rows, so it is there even if it has no field.
+        let visible = columns.len() + usize::from(ordinality);
+        columns.push((Some("ordinality"), BEFORE.shift_count(1)));
         let exprs = || columns.iter().map(|(_, expr)| expr);
         let source = self.with_subqueries(Rows::unit(), exprs().chain([&count]))?;
         let (input, count) = source.with([count.clone()]);
@@ -64,8 +66,8 @@ impl Binder<'_> {
             ty: expr.ty(),
             nullable: true,
         };
-        let query = Query::unordered(relation, columns.iter().map(field).collect());
-        let (rows, mut scope) = self.name_columns(&query, Some(name.into()), alias)?;
+        let query = Query::by_position(relation, columns[..visible].iter().map(field).collect());
+        let (rows, mut scope) = self.name_with_order(&query, Some(name.into()), alias)?;
         // It may also be read by the alias when it has a name of its own.
         if let [only] = &scope.columns[..]
             && only.name != own

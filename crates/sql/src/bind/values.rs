@@ -18,17 +18,22 @@ impl Binder<'_> {
             let width = rows.iter().map(Vec::len).all_equal_value().ok().filter(|&width| width > 0);
             let width = width.ok_or_else(|| syntax("VALUES lists must all be the same length"))?;
             let type_of = |column: usize| common_type("VALUES", &rows.iter().map(|row| row[column].ty()).collect_vec());
-            let types: Vec<Type> = (0..width).map(type_of).try_collect()?;
+            let mut types: Vec<Type> = (0..width).map(type_of).try_collect()?;
             let coerce = |row: Vec<Operand>| -> Result<Vec<Expr>> {
                 row.into_iter().zip(&types).map(|(value, &ty)| binder.coerce(value, ty, Coercion::Implicit)).collect()
             };
-            let rows: Vec<Vec<Expr>> = rows.into_iter().map(coerce).try_collect()?;
+            let mut rows: Vec<Vec<Expr>> = rows.into_iter().map(coerce).try_collect()?;
             let field = |(column, &ty): (usize, &Type)| {
                 let nullable = rows.iter().any(|row| binder.nullable(&row[column]));
                 Field { name: format!("column{}", column + 1), ty, nullable }
             };
             let fields = types.iter().enumerate().map(field).collect();
-            Ok(Query::unordered(binder.listed(types, rows)?, fields))
+            if rows.len() == 1 {
+                return Ok(Query::unordered(binder.listed(types, rows)?, fields));
+            }
+            types.push(Type::Int8);
+            rows.iter_mut().zip(0..).for_each(|(row, position)| row.push(Expr::bigint(position)));
+            Ok(Query::by_position(binder.listed(types, rows)?, fields))
         })
     }
 

@@ -51,7 +51,7 @@ pub(super) fn bind_query(
 }
 
 pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateView, is_final: bool) -> Result<View> {
-    let (Query { relation, mut fields, order }, dependencies) = bind_query(catalog, statement, is_final)?;
+    let (Query { relation, mut fields, order, .. }, dependencies) = bind_query(catalog, statement, is_final)?;
     if statement.columns.len() > fields.len() {
         return Err(syntax("CREATE VIEW specifies more column names than columns"));
     }

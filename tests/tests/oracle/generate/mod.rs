@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod joins;
+mod ordered;
 mod queries;
 mod recursion;
 mod scalars;

@@ -128,7 +128,8 @@ impl<'a> Writer<'a> {
 
     /// A query whose columns are of the `wanted` kinds, or of any.
     pub(super) fn query(&self, wanted: Option<&[Kind]>) -> Query {
-        match self.dice.roll(26) {
+        match self.dice.roll(29) {
+            26.. if self.depth > 0 => self.over_sorted_subquery(wanted),
             20..24 if wanted.is_none() => self.windowed(),
             24 if wanted.is_none() && self.depth > 0 => self.recursive(),
             25 if wanted.is_none() => self.time_windows().unwrap_or_else(|| self.ranked()),

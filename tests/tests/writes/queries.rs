@@ -1,0 +1,173 @@
+//! Queries whose answers are compared row by row, in order: asked once, and kept as materialized views while rows change.
+
+use deltaflow_tests::postgres::Postgres;
+
+use crate::pair::{Pair, ask, ask_in_order, server};
+
+const ROUTES: &str = "
+    CREATE TABLE r (route int, delay int, hub int, cost numeric, note text);
+    INSERT INTO r VALUES (1, 5, 1, 1.50, 'the quick brown fox'), (2, 50, 2, 0.5, 'b a'), (3, 500, 1, 12, 'z y x'),
+                         (4, 7, 2, 3.25, 'c a b');
+    CREATE VIEW late AS SELECT route, hub FROM r ORDER BY delay DESC";
+const WORST: &str = "VIEW worst AS SELECT route, delay FROM r ORDER BY delay DESC LIMIT 3";
+const DEAREST: &str = "VIEW dearest AS SELECT route FROM r ORDER BY cost DESC";
+const CHANGES: [&str; 2] = [
+    "INSERT INTO r VALUES (5, 60, 1, 0.75, 'n m'), (0, 900, 2, 2, 'k j l')",
+    "DELETE FROM r WHERE route = 3; UPDATE r SET delay = 55 WHERE route = 1",
+];
+
+#[test]
+fn an_inner_order_reaches_whatever_depends_on_it() {
+    compare_in_order(&[
+        "SELECT * FROM worst LIMIT 1",
+        "SELECT route FROM worst LIMIT 1",
+        "SELECT route FROM dearest WHERE route > 0 OFFSET 1",
+        "SELECT * FROM worst WHERE route > 0",
+        "SELECT route + 1 AS next FROM late WHERE hub IN (SELECT 1 FROM r OFFSET 0) OR route > 1",
+        "SELECT string_agg(route::text, ','), array_agg(route), jsonb_agg(route) FROM worst",
+        "SELECT array_agg(DISTINCT route) AS a, array_agg(route ORDER BY hub, route) AS b FROM late",
+        "SELECT hub, array_agg(route) FROM (SELECT * FROM r ORDER BY hub, delay DESC) x GROUP BY hub ORDER BY hub",
+        "SELECT * FROM (SELECT * FROM r ORDER BY delay DESC) x LIMIT 1",
+        "WITH a AS (SELECT route FROM r ORDER BY -delay), b AS (SELECT route * 2 AS twice FROM a) SELECT * FROM b LIMIT 2",
+        "SELECT route FROM late ORDER BY route",
+        "SELECT FROM late LIMIT 2",
+        "SELECT route FROM late, (SELECT count(*) FROM r) total LIMIT 2",
+        "SELECT ARRAY(SELECT route FROM late)",
+        "SELECT route, (SELECT x.route FROM (SELECT * FROM r i WHERE i.hub = o.hub ORDER BY delay DESC) x LIMIT 1) AS top,
+                ARRAY(SELECT route FROM late WHERE hub = o.hub) FROM r o ORDER BY route",
+        "SELECT (SELECT array_agg(late.route)) FROM late",
+        "SELECT route, row_number() OVER (), rank() OVER (), lag(route) OVER (), first_value(route) OVER (),
+                sum(route) OVER (ROWS 1 PRECEDING), count(*) OVER (), cume_dist() OVER (), ntile(2) OVER () FROM late",
+        "SELECT DISTINCT ON (hub) hub, route FROM (SELECT * FROM r ORDER BY hub, delay DESC) x",
+        "SELECT DISTINCT ON (hub) route FROM (SELECT * FROM r ORDER BY hub, delay DESC) x ORDER BY hub",
+        "SELECT string_agg(x, '') FROM (VALUES ('c'), ('a'), ('b')) t (x)",
+    ]);
+}
+
+#[test]
+fn an_order_that_nothing_depends_on_leaves_the_plan_as_it_is() {
+    let server = server();
+    let mut client = server.connect().unwrap();
+    ask(&mut client, ROUTES).unwrap();
+    for query in [
+        "SELECT hub, sum(route) FROM # x WHERE route > 1 GROUP BY hub",
+        "SELECT DISTINCT hub FROM # x",
+        "SELECT route FROM # x ORDER BY hub LIMIT 1",
+        "SELECT x.route, r.note FROM # x JOIN r USING (hub)",
+        "SELECT note FROM r WHERE hub IN (SELECT route FROM # x)",
+        "SELECT hub, rank() OVER (ORDER BY route) FROM # x",
+    ] {
+        let [plain, sorted] = ["", "ORDER BY cost / delay"].map(|order| {
+            let query = query.replace('#', &format!("(SELECT route, hub FROM r {order})"));
+            ask_in_order(&mut client, &format!("EXPLAIN {query}")).unwrap()
+        });
+        assert_eq!(plain, sorted, "{query}");
+    }
+}
+
+#[test]
+fn a_set_returning_function_gives_its_rows_in_order() {
+    compare_in_order(&[
+        r#"SELECT array(SELECT jsonb_array_elements_text('["c","a","b"]'))"#,
+        "SELECT string_agg(x, ' ') FROM unnest(string_to_array('the quick brown fox', ' ')) x",
+        "SELECT * FROM generate_series(5, 1, -1) LIMIT 3",
+        "SELECT x FROM unnest(ARRAY[3, 1, 2]) WITH ORDINALITY t (x, n) WHERE n > 0",
+        "SELECT route, string_agg(word, '-') FROM (SELECT * FROM r ORDER BY route) r, unnest(string_to_array(note, ' ')) word
+         GROUP BY route ORDER BY route",
+        "SELECT route, (SELECT string_agg(word, '-') FROM unnest(string_to_array(note, ' ')) word) FROM r ORDER BY route",
+        "SELECT word FROM r, unnest(string_to_array(note, ' ')) word WHERE route = 1",
+        "SELECT route, unnest(string_to_array(note, ' ')) FROM r ORDER BY delay",
+        "SELECT unnest(ARRAY[9, route]) FROM worst LIMIT 3",
+        "SELECT generate_series(2, 1, -1) FROM r ORDER BY delay FETCH FIRST 1 ROW WITH TIES",
+        "SELECT DISTINCT ON (a) a, generate_series(1, 3) FROM (VALUES (1)) t (a) ORDER BY a",
+        "SELECT DISTINCT ON (hub) route, generate_series(2, 1, -1) FROM r ORDER BY hub, delay DESC",
+        "SELECT DISTINCT ON (hub) hub, generate_series(1, 3) g FROM r ORDER BY hub, g DESC",
+        "SELECT DISTINCT ON (a) a, generate_series(3, 1, -1) FROM (VALUES (1)) t (a)",
+    ]);
+}
+
+#[test]
+fn a_deviation_is_rounded_once() {
+    compare_in_order(&[
+        "SELECT stddev(x) FROM (VALUES (103), (513)) t (x)",
+        "SELECT g, stddev(g * i * 7919 % 1009), stddev_pop(g * i * 7919 % 1009 * 0.01)
+         FROM generate_series(1, 400) g, generate_series(1, 2) i GROUP BY g ORDER BY g",
+    ]);
+}
+
+#[test]
+fn an_interval_is_rounded_to_its_precision() {
+    compare_in_order(&[
+        "SELECT interval(0) '1.6 seconds' AS a, interval(2) '1 day -01:23:45.675' AS b, interval '1.25' second(1) AS c,
+                interval(6) '1:30' AS d, interval '7' second AS e",
+    ]);
+}
+
+#[test]
+fn unusual_casts_agree_or_are_refused() {
+    compare_in_order(&[
+        r#"SELECT 'abc'::"char" AS a, ''::"char" AS b, (-1)::oid AS c, '-2'::oid AS d, 4294967295::oid AS e"#,
+        r#"SELECT note::"char", (-route)::oid FROM r ORDER BY route"#,
+    ]);
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    assert!(!pair.run("SELECT 4294967296::oid") && !pair.run("SELECT (-1)::bigint::oid"));
+    for refused in ["ARRAY[[1], [2]]::text[]", r#"65::"char""#, r#"'é'::"char""#] {
+        assert_eq!(ask(&mut pair.ours, &format!("SELECT {refused}")), Err("0A000".into()), "{refused}");
+    }
+}
+
+#[test]
+fn a_constant_that_no_row_could_use_is_refused_when_the_view_is_created() {
+    let server = server();
+    let mut client = server.connect().unwrap();
+    ask(&mut client, "CREATE TABLE t (n int, s text, at timestamptz)").unwrap();
+    for (index, (refused, accepted)) in [
+        ("to_char(n, 'S999')", "to_char(n, s)"),
+        ("to_char(n, 'S' || '999')", "to_char(n, '9' || '99')"),
+        ("to_date(s, 'YY-MM-DD')", "to_date(s, 'YYYY-MM-DD')"),
+        ("to_timestamp(s, 'YYYY DDD')", "to_timestamp(s, s)"),
+        ("s ~ 'a(?=b)'", "s ~ 'a(b)'"),
+        ("s !~* '('", "s !~* s"),
+        ("substring(s FROM '[')", "substring(s FROM '[a]')"),
+        ("regexp_count(s, '(a)\\1')", "regexp_count(s, NULL)"),
+        ("regexp_replace(s, s, 'b', 'n')", "regexp_replace(s, s, 'b', 'gi')"),
+        ("regexp_replace(s, '*', 'b')", "regexp_replace(s, 'a*', 'b')"),
+        ("s NOT LIKE 'a\\'", "s NOT LIKE 'a\\' ESCAPE '!'"),
+        ("s LIKE s ESCAPE 'ab'", "s LIKE s ESCAPE 'a'"),
+        ("date_bin('1 month', at, at)", "date_bin('1 day', at, at)"),
+        ("at AT TIME ZONE 'No/Where'", "at AT TIME ZONE s"),
+        ("date_trunc('fortnight', at)", "date_trunc('week', at)"),
+        ("format('%I', s)", "format('%s', s)"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut create =
+            |value| ask(&mut client, &format!("CREATE MATERIALIZED VIEW v{index} AS SELECT {value} FROM t"));
+        assert!(create(refused).is_err(), "{refused} was accepted");
+        assert_eq!(create(accepted).err(), None, "{accepted} was refused");
+    }
+}
+
+/// PostgreSQL's materialized views are not kept up to date, so there every view is a plain one.
+fn compare_in_order(queries: &[&str]) {
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    assert!(pair.run(ROUTES));
+    for view in [WORST, DEAREST] {
+        ask(&mut pair.ours, &format!("CREATE MATERIALIZED {view}")).unwrap();
+        ask(&mut pair.theirs, &format!("CREATE {view}")).unwrap();
+    }
+    for (index, query) in queries.iter().enumerate() {
+        ask(&mut pair.ours, &format!("CREATE MATERIALIZED VIEW v{index} AS {query}")).expect(query);
+    }
+    for change in [None].into_iter().chain(CHANGES.map(Some)) {
+        assert!(change.is_none_or(|change| pair.run(change)));
+        for (index, query) in queries.iter().enumerate() {
+            let expected = Ok(ask_in_order(&mut pair.theirs, query).expect(query));
+            assert_eq!(ask_in_order(&mut pair.ours, query), expected, "{query}");
+            assert_eq!(ask_in_order(&mut pair.ours, &format!("TABLE v{index}")), expected, "a view of {query}");
+        }
+    }
+}
