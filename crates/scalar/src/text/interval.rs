@@ -73,6 +73,9 @@ impl Total {
                 self.add(negative, years, Unit::Year)?;
                 self.add(negative, months, Unit::Month)?;
             } else {
+                if runs_on(text) {
+                    return None;
+                }
                 let unit = match take(&mut text, |c| c.is_ascii_alphabetic()) {
                     "" if text.is_empty() => Unit::Second,
                     "" if text.split_ascii_whitespace().next()?.contains(':') => Unit::Day,
@@ -142,6 +145,19 @@ impl Total {
         self.days += part(one.days.into(), days);
         self.micros += part(one.micros, micros);
         Some(())
+    }
+}
+
+/// Whether `text` begins with a unit that runs into the next amount, as in `2 days3 hours`, which PostgreSQL takes for a
+/// malformed date. It allows that only for the few units that it also knows from dates, as in `2d3h`.
+fn runs_on(text: &str) -> bool {
+    let (unit, rest) = text.split_at(text.find(|c: char| !c.is_ascii_alphabetic()).unwrap_or(text.len()));
+    let is_known_from_dates =
+        ["y", "mon", "d", "h", "m", "s", "dec"].iter().any(|known| unit.eq_ignore_ascii_case(known));
+    match rest.bytes().next() {
+        _ if unit.is_empty() => false,
+        Some(b'0'..=b'9' | b'+') => !is_known_from_dates,
+        next => matches!(next, Some(b'-' | b'.')),
     }
 }
 
