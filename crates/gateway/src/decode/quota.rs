@@ -15,9 +15,9 @@ const LEAST_EXPANDED_BYTES: usize = 8 << 20;
 /// For cells, which a wide table has many of even when they are null. It is half of a gateway's room for input.
 const MOST_CELL_BYTES: usize = 256 << 20;
 /// The estimated time that each byte sent pays for. Dense `jsonb`, the costliest ordinary input, needs a tenth of it.
-const NANOS_PER_BYTE: usize = 2_000;
-/// A quarter of the second that a small input may take, since an estimate may be low on a slow machine.
-const LEAST_NANOS: usize = 250_000_000;
+const NANOS_PER_BYTE: usize = 1_500;
+/// A tenth of the second that a small input may take, since a slow machine or a fuzzer's build is several times slower.
+const LEAST_NANOS: usize = 100_000_000;
 /// Enough for a whole batch of dense `jsonb`.
 const MOST_NANOS: usize = 16_000_000_000;
 /// What a Kafka record gets besides [`NANOS_PER_BYTE`]. It is enough for a few numbers of a thousand digits.

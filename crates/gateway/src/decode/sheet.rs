@@ -11,6 +11,8 @@ use super::{Decoded, MOST_ROWS, Quota, too_large};
 
 /// A message may quote a value, and a value may be huge.
 const LONGEST_FAULT_BYTES: usize = 300;
+/// Looking through a string of this length costs about as much as its cell, which has been paid for.
+const SHORT_STRING_BYTES: usize = 32;
 /// Noting a fault takes a few allocations and some formatting.
 const FAULT_NANOS: usize = 1_000;
 /// Comparing a name with that of one column.
@@ -124,6 +126,17 @@ impl<'a> Sheet<'a> {
         self.push(column, cell)?;
         self.scratch = scratch;
         Ok(())
+    }
+
+    /// Fills a `text` column's next cell. A short string, which is what most batches hold, needs no parsing.
+    #[inline]
+    pub(super) fn push_string(&mut self, column: usize, text: &str) -> Result<()> {
+        debug_assert_eq!(self.ty(column), Type::Text);
+        if text.len() <= SHORT_STRING_BYTES && text.bytes().all(|byte| byte != 0) {
+            self.push(column, Ok(ValueRef::Bytes(text.as_bytes())))
+        } else {
+            self.push_text(column, Ok(Some(text)))
+        }
     }
 
     /// Parses a value that several of the column's cells will have.

@@ -220,8 +220,11 @@ impl Cells<'_, '_> {
             return self.dictionary_strings(string);
         }
         (0..self.len).try_for_each(|cell| {
-            let text = self.place(cell).map(|at| string(at, &mut self.sheet.quota)).transpose()?;
-            self.sheet.push_text(self.column, text.transpose())
+            let Some(at) = self.place(cell) else { return self.sheet.push(self.column, Ok(ValueRef::Null)) };
+            match string(at, &mut self.sheet.quota)? {
+                Ok(text) if self.ty == Type::Text => self.sheet.push_string(self.column, text),
+                text => self.sheet.push_text(self.column, text.map(Some)),
+            }
         })
     }
 
