@@ -36,6 +36,12 @@ fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
 }
 
 #[test]
+fn hostile_tokens_end_no_process_and_stop_no_other_client() {
+    let faults = vec!["hostile-tokens".to_owned()];
+    keeps_its_promises(Options { faults, secure: true, seconds: 0, ..options(Shape::Cluster, 13) });
+}
+
+#[test]
 fn the_suite_notices_when_acknowledged_batches_are_lost() {
     let out = tempfile::tempdir().unwrap();
     let faults = vec!["lose-every-disk".to_owned()];

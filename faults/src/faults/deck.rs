@@ -3,7 +3,8 @@
 use anyhow::Result;
 
 use super::{
-    Nemesis, backups, brokers, clients, definitions, degraded, disks, drives, laggard, networks, operators, processes,
+    Nemesis, backups, brokers, clients, definitions, degraded, disks, drives, intruders, laggard, networks, operators,
+    processes,
 };
 
 pub(crate) struct Fault {
@@ -22,6 +23,8 @@ pub(super) enum Needs {
     Cluster,
     Isolation,
     Kafka,
+    /// An engine with TLS and a token.
+    Tokens,
     /// A cluster, and five minutes.
     LongRun,
 }
@@ -93,6 +96,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("stuck-subscriber", Needs::Nothing, 1, clients::stop_reading),
     fault("exploding-view", Needs::Nothing, 1, clients::explode),
     fault("exploding-query", Needs::Nothing, 1, clients::explode_once),
+    fault("hostile-tokens", Needs::Tokens, 1, intruders::attack),
     // This takes five minutes, so it is dealt only when asked for.
     fault("lagging-view", Needs::Nothing, 0, laggard::crash_behind),
     // This takes three minutes, and the next needs a small `--memory`, so they too are dealt only when asked for.

@@ -11,6 +11,7 @@ mod definitions;
 mod degraded;
 mod disks;
 mod drives;
+mod intruders;
 mod laggard;
 mod networks;
 mod operators;
@@ -98,6 +99,7 @@ impl<'a> Nemesis<'a> {
             Needs::Drives => self.has_drives(),
             Needs::DrivesInCluster => self.has_drives() && self.is_cluster(),
             Needs::Kafka => self.system.broker.is_some(),
+            Needs::Tokens => self.system.is_secure,
             Needs::Cluster => self.is_cluster(),
             Needs::LongRun => self.is_cluster() && duration.as_secs() >= 300,
             Needs::Isolation => self.is_cluster() && self.system.is_isolated,

@@ -1,8 +1,10 @@
 //! The clients. They do what the documents tell a client to do, and record it. They judge nothing.
 
+pub(crate) mod attacks;
 mod catalog;
 mod client;
 mod credentials;
+mod intruder;
 mod kafka;
 mod photos;
 mod postgres;

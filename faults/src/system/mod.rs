@@ -40,7 +40,7 @@ pub(crate) struct System {
     server: Option<Child>,
     pub shape: Shape,
     pub is_isolated: bool,
-    is_secure: bool,
+    pub is_secure: bool,
     pub shim: Shim,
     pub broker: Option<Broker>,
     pub nodes: Vec<Node>,

@@ -54,6 +54,15 @@ impl Node {
         Ok(())
     }
 
+    /// The most memory that the process has had resident, or zero if it is dead.
+    pub(crate) fn peak_resident_bytes(&self) -> u64 {
+        let status =
+            self.pid.and_then(|pid| fs::read_to_string(format!("/proc/{pid}/status")).ok()).unwrap_or_default();
+        let kibibytes =
+            status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse::<u64>().ok());
+        kibibytes.unwrap_or(0) << 10
+    }
+
     /// The last lines of its log.
     pub(crate) fn last_words(&self) -> String {
         let log = self.log();

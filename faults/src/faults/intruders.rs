@@ -1,0 +1,89 @@
+//! Stolen tokens send the costliest requests that we know of, amid the ordinary load.
+
+use anyhow::{Context, Result, ensure};
+
+use super::Nemesis;
+use super::clients::execute;
+use crate::load::attacks::{self, Attack};
+use crate::record::{Promise, Violation, clock};
+
+/// As many as a token may have by default.
+const SLOW_SUBSCRIBERS: usize = 100;
+/// Few enough to fit, with the subscribers, under the usual limit of 1,024 open files.
+const STRANGERS: usize = 500;
+/// How far the attacks may raise any process's peak of resident memory. A copy of the view for each slow subscriber
+/// would take three times this.
+const MOST_GROWTH_BYTES: u64 = 1 << 30;
+
+pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.announce(&[]);
+    let id = clock();
+    let columns = attacks::COLUMNS;
+    execute(
+        nemesis,
+        &format!(
+            "CREATE TABLE IF NOT EXISTS exposed_{id} ({columns}) WITH (append_only = true);
+            CREATE MATERIALIZED VIEW IF NOT EXISTS sums_{id} AS SELECT kind, sum(qty * cents) FROM exposed_{id} GROUP BY 1;
+            CREATE TABLE IF NOT EXISTS bulky_{id} (n bigint PRIMARY KEY, padding text);
+            CREATE MATERIALIZED VIEW IF NOT EXISTS wide_{id} AS SELECT * FROM bulky_{id};
+            CREATE ROLE IF NOT EXISTS scanner_{id} CONNECTION LIMIT 4; GRANT INSERT ON exposed_{id} TO scanner_{id};
+            CREATE ROLE IF NOT EXISTS dashboard_{id}; GRANT SELECT ON wide_{id} TO dashboard_{id};
+            CREATE ROLE IF NOT EXISTS nobody_{id} LOGIN"
+        ),
+    )?;
+    let rows = "SELECT n, repeat(md5(n::text), 10) FROM generate_series(1, 100000) n";
+    execute(nemesis, &format!("INSERT INTO bulky_{id} {rows} ON CONFLICT DO NOTHING"))?;
+    let scanner = issue_token(nemesis, &format!("scanner_{id}"))?;
+    let dashboard = issue_token(nemesis, &format!("dashboard_{id}"))?;
+    let nobody = issue_token(nemesis, &format!("nobody_{id}"))?;
+    let peaks_before = Vec::from_iter(nemesis.system.nodes.iter().map(|node| node.peak_resident_bytes()));
+
+    // The subscribers and the strangers stay connected while the other attacks are made.
+    let held = nemesis.load.within_patience("slow subscribers and strangers to connect", async |client| {
+        let subscriptions = client.subscribe_slowly(&dashboard, &format!("wide_{id}"), SLOW_SUBSCRIBERS).await;
+        (subscriptions, client.send_endless_headers(STRANGERS).await)
+    })?;
+    for batch in attacks::batches() {
+        send(nemesis, &scanner, &format!("/v1/tables/exposed_{id}/rows"), &batch)?;
+    }
+    for script in attacks::scripts() {
+        send(nemesis, &nobody, "/v1/sql", &script)?;
+    }
+    nemesis.load.await_every_gateway("amid hostile tokens")?;
+    for (node, before) in nemesis.system.nodes.iter().zip(peaks_before) {
+        let growth_bytes = node.peak_resident_bytes().saturating_sub(before);
+        let what = format!("hostile tokens made {} grow by {} MiB", node.name, growth_bytes >> 20);
+        ensure!(growth_bytes <= MOST_GROWTH_BYTES, Violation { promise: Promise::NoCrash, what });
+    }
+    drop(held);
+
+    let roles =
+        ["scanner", "dashboard", "nobody"].map(|role| format!("DROP ROLE IF EXISTS {role}_{id} CASCADE;")).concat();
+    execute(nemesis, &format!("{roles} DROP TABLE IF EXISTS exposed_{id}, bulky_{id} CASCADE")).map(drop)
+}
+
+/// Checks that every gateway answers the attack, that no process has ended, and that the ordinary load is still served.
+fn send(nemesis: &Nemesis, token: &str, path: &str, attack: &Attack) -> Result<()> {
+    let name = attack.name;
+    let answers =
+        nemesis.load.within_patience(name, async |mut client| client.attack_each_gateway(token, path, attack).await)?;
+    if let Some(node) = nemesis.system.nodes.iter().find(|node| !node.is_alive()) {
+        let what = format!("{} died of {name}: {}", node.name, node.last_words());
+        return Err(Violation { promise: Promise::NoCrash, what }.into());
+    }
+    for answer in answers {
+        let what = format!("{name} was answered {:?} {:.300}", answer.status, answer.body.to_string());
+        ensure!(!answer.is_in_doubt(), Violation { promise: Promise::Progress, what });
+        // A token that is not let in would make the attack prove nothing.
+        let is_proper = answer.status != Some(401) && !(attack.must_be_refused && answer.succeeded());
+        ensure!(is_proper, Violation { promise: Promise::Access, what });
+    }
+    Ok(nemesis.load.await_progress(&format!("after {name}"))?)
+}
+
+/// Issues a token that has its role's name.
+fn issue_token(nemesis: &Nemesis, role: &str) -> Result<String> {
+    let script = format!("CREATE OR REPLACE TOKEN {role} FOR ROLE {role}");
+    let (answer, _) = nemesis.load.within_patience("a token", async |mut client| client.insist(&script).await)?;
+    Ok(answer.body["rows"][0][1].as_str().with_context(|| format!("{script} was answered {}", answer.body))?.to_owned())
+}
