@@ -13,5 +13,5 @@ independent load generator and checker, which uses only the public interfaces an
 | **The dataflow** | [arrangements](arrangements.md) · [keys in order](keys-in-order.md) · [hot state](hot-state.md) · [top-k](top-k.md) · [spilling](spilling.md) · [merging aside](merging-aside.md) · [tracking progress](progress-tracking.md) · [the length of a tick](tick-length.md) · [where a row waits](where-a-row-waits.md) |
 | **The log** | [every answer is a tick](every-answer-is-a-tick.md) · [torn or damaged](a-torn-tick-or-a-damaged-one.md) · [two of three stores](two-of-three-stores.md) · [what "caught up" means](what-caught-up-means.md) · [etcd forgets](etcd-forgets.md) · [a clock that jumps](a-clock-that-jumps.md) · [the layout](the-layout-is-in-the-log.md) · [folding into Parquet](folding-into-parquet.md) · [wide rows](wide-rows.md) · [receipts](saving-receipts.md) · [a backup is a fold](a-backup-is-a-fold.md) · [backlogs](backlogs-are-paced-by-the-cells.md) · [what it costs](what-the-log-costs.md) |
 | **Cells** | [twins](twins.md) · [feeds](feeds.md) · [checkpoints](checkpoints.md) · [bounded history](bounded-history.md) · [catching up](catching-up.md) · [containing failures](containing-failures.md) · [leaving a poisoned log](leaving-a-poisoned-log.md) · [the cut](the-cut.md) · [squads](squads.md) · [a resize that lost its twin](a-resize-that-lost-its-twin.md) · [shares](a-share-for-each-cell.md) |
-| **Clients** | [the cost of input](gateway-input-cost.md) · [subscribers pull](subscribers-pull.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) |
+| **Clients** | [the cost of input](gateway-input-cost.md) · [the cost of decoding](the-cost-of-decoding.md) · [subscribers pull](subscribers-pull.md) · [openings in pieces](openings-in-pieces.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) |
 | **Finding bugs** | [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [verifying a view](verifying-a-view.md) |
