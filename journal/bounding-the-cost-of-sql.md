@@ -36,6 +36,8 @@ One charge depends on more than the text: a regular expression that the thread h
 **Wrong guess.** The review, and we at first, blamed the planner for the forty `WITH` queries. But it already plans a shared part
 once, and a test planned thirty such levels. It is the workers that double the rows: `UNION ALL` passes on each input's rows without
 merging them. So the number of branches has a limit of its own, counted through materialized views too.
+Counting only `UNION ALL` was a second wrong guess: forty levels of `FULL JOIN ... ON false` hung a real server in the same way, because
+the planner makes unions of them. So the branches are also counted in the trial plan, whatever operator they came from.
 
 ## Stack
 

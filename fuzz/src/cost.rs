@@ -48,7 +48,8 @@ pub fn run_within_limits(target: Target, input: &[u8]) -> Cost {
     cost
 }
 
-fn measure(work: impl FnOnce()) -> Cost {
+/// Runs `work`, and returns what it took.
+pub fn measure(work: impl FnOnce()) -> Cost {
     let _alone = MEASURING.lock().unwrap_or_else(PoisonError::into_inner);
     let bytes_before = LIVE_BYTES.load(Relaxed);
     PEAK_BYTES.store(bytes_before, Relaxed);

@@ -95,8 +95,8 @@ HINT:   PostgreSQL has it, but DeltaFlow does not. docs/sql.md lists the functio
 
 ALTER MATERIALIZED VIEW v RENAME TO w
 ---
-ERROR:  ALTER MATERIALIZED VIEW is not supported [not_supported]
-HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+ERROR:  this form of ALTER MATERIALIZED VIEW is not supported [not_supported]
+HINT:   Use CREATE OR REPLACE to change a view.
 
 REFRESH MATERIALIZED VIEW v
 ---

@@ -13,7 +13,7 @@ use deltaflow_scalar::Expr;
 use crate::family::Family;
 use crate::lower::Sharing;
 use crate::prepare::prepare;
-use crate::{Catalog, Node, Operator, Planner, Relation};
+use crate::{Catalog, Graph, JoinType, Node, NodeId, Operator, Planner, Relation};
 
 /// The most branches that `UNION ALL` may have once all shared inputs are written out. A worker passes each branch's
 /// rows on separately, at about 1.2 kB a branch. A query that shares nothing reaches the limit on operators first.
@@ -38,6 +38,7 @@ pub fn check_cost(catalog: &Catalog, relation: &Relation, now: Option<CommitTime
     for prepared in fixed.into_iter().chain([moving]) {
         let (graph, _) = planner.plan_family(&Family::alone(prepared), Sharing::Existing(planner.graph()), false);
         check_expression_heights(graph.iter().flat_map(|(_, node)| expressions(node)))?;
+        check_branch_count(most_branches_in_plan(&graph))?;
     }
     Ok(())
 }
@@ -51,9 +52,13 @@ pub fn check_union_branches(catalog: &Catalog, relation: &Relation) -> Result<()
     for (id, query) in catalog.views_under(relation) {
         of_views.insert(id, union_branches(query, &of_views));
     }
-    if union_branches(relation, &of_views) > MAX_UNION_BRANCHES {
+    check_branch_count(union_branches(relation, &of_views))
+}
+
+fn check_branch_count(branches: usize) -> Result<()> {
+    if branches > MAX_UNION_BRANCHES {
         let detail = format!(
-            "With its views and WITH queries written out, it has more than {MAX_UNION_BRANCHES} branches of UNION ALL."
+            "With its views and WITH queries written out, it has more than {MAX_UNION_BRANCHES} branches of UNION ALL or FULL JOIN."
         );
         return Err(too_complex(detail).with_hint("Use UNION or GROUP BY between the levels, to merge equal rows."));
     }
@@ -66,7 +71,7 @@ fn union_branches(relation: &Relation, of_views: &BTreeMap<ViewId, usize>) -> us
     for part in relation.parts() {
         let inputs = part.operator().inputs().into_iter().map(|input| branches[input]);
         let count = match part.operator() {
-            Operator::Union { .. } => inputs.sum(),
+            Operator::Union { .. } | Operator::Join { kind: JoinType::Full, .. } => inputs.sum(),
             Operator::View { id, .. } => of_views.get(id).copied().unwrap_or(1),
             Operator::Aggregate { .. } | Operator::Distinct { .. } => 1,
             // The planner may do away with any other operator, as it does with a join to a single constant row.
@@ -80,25 +85,30 @@ fn union_branches(relation: &Relation, of_views: &BTreeMap<ViewId, usize>) -> us
     branches[relation]
 }
 
+/// The same count for a plan, which also has the unions that the planner makes of other operators. It cannot replace
+/// the count for relations, since a trial plan lacks the nodes of the materialized views that it reads.
+fn most_branches_in_plan(graph: &Graph) -> usize {
+    let mut branches: HashMap<NodeId, usize> = HashMap::new();
+    for id in graph.reachable(graph.iter().map(|(id, _)| id)) {
+        let node = graph.node(id);
+        let inputs = node.inputs().into_iter().map(|input| branches[&input]);
+        let count = match node {
+            Node::Union(_) => inputs.fold(0, usize::saturating_add),
+            // A node that keeps state merges equal rows.
+            _ if node.route().is_some() => 1,
+            _ => inputs.max().unwrap_or(1),
+        };
+        branches.insert(id, count);
+    }
+    branches.into_values().max().unwrap_or(1)
+}
+
 /// Puts a table in place of each materialized view, whose own plan was paid for when the view was created.
 fn with_views_as_tables(relation: &Relation) -> Relation {
     relation.rewrite(|_, operator| match operator {
         Operator::View { id, types } => {
             let field = |ty: Type| Field { name: String::new(), ty, nullable: true };
-            let table = Table {
-                id: TableId(id.0),
-                name: String::new(),
-                fields: types.into_iter().map(field).collect(),
-                key: Vec::new(),
-                append_only: false,
-                event_time: None,
-                lateness: None,
-                earliness: None,
-                retention: None,
-                partition_by: Vec::new(),
-                replicated: false,
-                max_row_bytes: 0,
-            };
+            let table = Table::new(TableId(id.0), "", types.into_iter().map(field).collect());
             Operator::Table(Arc::new(table)).into()
         }
         other => other.into(),

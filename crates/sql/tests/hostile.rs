@@ -140,6 +140,9 @@ fn union_all_may_not_double_without_end() {
     for statement in ["@", "CREATE MATERIALIZED VIEW v AS @", "INSERT INTO t @", "COPY (@) TO STDOUT", "EXPLAIN @"] {
         assert_eq!(refusal(&statement.replace('@', &doubled(40))), Code::TooComplex, "{statement}");
     }
+    // The planner makes a plain union of a full join that matches nothing.
+    let levels = (1..=40).map(|n| format!("c{n} AS (SELECT x.a FROM c{0} x FULL JOIN c{0} y ON false)", n - 1));
+    assert_eq!(refusal(&format!("WITH c0 AS (TABLE t), {} TABLE c40", levels.format(", "))), Code::TooComplex);
     let views = (1..=40).map(|n| format!("CREATE MATERIALIZED VIEW v{n} AS TABLE v{0} UNION ALL TABLE v{0};", n - 1));
     assert_eq!(refusal(&format!("CREATE VIEW v0 AS TABLE t; {}", views.format(""))), Code::TooComplex);
 }

@@ -165,7 +165,7 @@ fn is_like<'a>(mut text: &'a [u8], mut tokens: &[Token], any_case: bool) -> bool
             }
             _ => match retry {
                 Some((from @ [_, ..], rest)) => {
-                    work::spend(from.len() - text.len());
+                    work::spend(2 * (from.len() - text.len()));
                     *retry.insert((past_char(from), rest))
                 }
                 _ => return false,
@@ -208,11 +208,11 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     const LIMITS_BYTES: [usize; 3] = [8 << 10, 128 << 10, 1 << 20];
     const CACHE_BYTES: usize = 256 << 10;
     /// The limit does not cover reading the pattern, in which two bytes such as `\w` may stand for 6 kB of ranges.
-    const UNITS_PER_ESCAPE: usize = 50_000;
+    const UNITS_PER_ESCAPE: usize = 100_000;
     const UNITS_PER_BYTE: usize = 200;
     let reading = UNITS_PER_BYTE * pattern.len() + UNITS_PER_ESCAPE * pattern.matches(['\\', '[']).count();
     for bytes in LIMITS_BYTES {
-        work::spend(reading + 4 * bytes);
+        work::spend(reading + 8 * bytes);
         let outcome = RegexBuilder::new(&translate(pattern))
             .case_insensitive(any_case)
             .dot_matches_new_line(true)

@@ -8,6 +8,7 @@ use deltaflow_model::Type;
 
 use super::print_integer;
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
+use crate::work;
 
 pub(super) const MONTHS: [&str; 12] = [
     "January",
@@ -192,6 +193,8 @@ fn take_any<'a>(text: &mut &'a str, choices: &[&str]) -> &'a str {
 
 /// A field is written in upper or in lower case. The name of a month or a day may also be capitalised.
 fn take_field<'a>(text: &mut &'a str) -> Option<(&'a str, Field)> {
+    // This tries each spelling of each field in turn, at every position in a template.
+    work::spend(400);
     let first = text.bytes().next().filter(u8::is_ascii_alphabetic)?.to_ascii_uppercase();
     for &(pattern, field) in PATTERNS.iter().filter(|(pattern, _)| pattern.as_bytes()[0] == first) {
         let Some((written, rest)) = text.split_at_checked(pattern.len()) else { continue };

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_scalar::{Comparison, Expr, Map};
+use deltaflow_scalar::{Comparison, Expr, Map, work};
 
 use super::{Key, Step};
 use crate::exprs::{as_equality, conjuncts, inline, inline_map};
@@ -152,6 +152,8 @@ impl Part {
     }
 
     pub(in crate::lower) fn has(&self, column: usize) -> bool {
+        // Choosing the order of joins asks this for every pair of parts and every term, at every step.
+        work::spend(8 + self.columns.0.len() / 4);
         self.columns.0.contains(&column)
     }
 
