@@ -46,11 +46,11 @@ One run each, on a machine that was very busy. *Before* is a release build, and 
 
 | | before | after |
 | --- | --- | --- |
-| Rows of 3 kB for 150 s, on two cores: rows acknowledged | 98,568, and then none | 83,916, and still taking them |
-| folds in 180 s | 3 | 18 |
+| Rows of 3 kB on two cores: rows acknowledged | 98,568 by 82 s, and then none | 342,990 in 300 s |
+| folds in the first 180 s | 3 | 18 |
 | times that a sequencer took the lead | 37 | 3 |
-| `tables/` on a store of 2,000 MB | 1,715 MB | 152 MB |
-| a sequencer's peak memory | 960 MB | 166 MB |
+| `tables/` on a store of 2,000 MB | 1,715 MB | 622 MB |
+| a sequencer's peak memory | 960 MB | 267 MB |
 | 3 GB of rows of 50 kB into `serve --memory 512MiB`: peak memory | 4,710 MB | 182 MB |
 
 **Still open.** The speed of narrow rows was not measured again. A view's content is one update in its feed, and is encoded whole, though it travels in

@@ -178,8 +178,11 @@ async fn a_position_whose_segments_are_gone_is_refused_though_its_tick_is_still_
     let position = server.writer.latest();
     assert!(server.log.contains(&position).await.unwrap());
     sleep(Duration::from_secs(100)).await;
-    assert!(server.log.ticks.read(position.next - 1).await.is_ok());
-    assert_eq!(server.log.contains(&position).await.unwrap_err().code, Code::HistoryGone);
+    drop(server);
+    // A log that has just been opened has every tick of its files again.
+    let log = reopen(folder.path()).await.unwrap();
+    assert!(log.ticks.read(position.next - 1).await.is_ok());
+    assert_eq!(log.contains(&position).await.unwrap_err().code, Code::HistoryGone);
 }
 
 /// A real file system of 8 MiB, which only root can make.
