@@ -4,7 +4,7 @@
 Six short texts overflowed a stack, which aborts the process. Forty nested calls of `position(` never finished parsing. We want every
 text under 64 kB accepted or refused within a second and 100 MB, before a worker or the log sees it.
 
-**How we knew what else there was.** `fuzz/tests/repeats.rs` repeats about 165 fragments from 12 times to as often as 64 KiB holds.
+**How we knew what else there was.** `fuzz/tests/repeats.rs` repeats about 180 fragments from 12 times to as often as 64 KiB holds.
 The figures below are CPU time in the test profile, on a busy machine. With the first budget in place, the sweep still found:
 
 | text | cost | what was not counted |
