@@ -93,3 +93,19 @@ async fn an_opening_that_shares_an_earlier_snapshot_has_the_content_of_its_own_t
     assert!(copies(&earlier.next().await).len() < ROWS);
     assert_eq!(earlier.next().await["error"]["code"], json!("forbidden"));
 }
+
+#[tokio::test]
+async fn one_token_cannot_hold_a_copy_of_a_view_on_each_of_its_connections() {
+    let depot = Depot::open().await;
+    depot.owner.sql(&format!("{WIDE}; GRANT SELECT ON wide TO dashboard")).await.expect(200);
+    depot.owner.sql(&fill()).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let mut unread = Vec::new();
+    for _ in 0..12 {
+        unread.push(wall.request(reqwest::Method::GET, "/v1/views/wide").send().await.unwrap());
+    }
+    assert_eq!([unread[0].status(), unread[11].status()], [200, 429]);
+    assert_eq!(depot.client("desk", "dashboard").await.get("/v1/views/wide").await.status, 200);
+    drop(unread);
+    while wall.get("/v1/views/wide").await.status == 429 {}
+}

@@ -41,7 +41,7 @@ pub(crate) struct Gatekeeper {
 
 impl Caller {
     /// Its token, if that is held to a role's limits.
-    fn limited(&self) -> Option<&Token> {
+    pub(crate) fn limited(&self) -> Option<&Token> {
         match self {
             Self::Holder(token) if token.role != ADMIN => Some(token),
             _ => None,

@@ -82,6 +82,15 @@ impl Snapshots {
 }
 
 impl Gateway {
+    /// The right to hold `rows` while they are sent to a role that reads a whole view. They take the same room as a snapshot.
+    pub(crate) fn room_to_send(&self, caller: &Caller, rows: &Chunk) -> Result<Option<Allowance>> {
+        if caller.limited().is_none() {
+            return Ok(None);
+        }
+        let mut allowance = self.snapshot_allowance(caller);
+        charge(&mut allowance, rows.heap_bytes()).map(|()| Some(allowance))
+    }
+
     /// The content of a view at `time`, as a snapshot that may be of another time, and the correction that it then needs.
     pub(super) async fn share_content(
         &self,
@@ -192,7 +201,7 @@ fn charge(allowance: &mut Allowance, bytes: usize) -> Result<()> {
         return Ok(());
     }
     allowance.grow(bytes.min(MOST_CHARGED_BYTES)).map_err(|_| {
-        Error::new(Code::Overloaded, "this node holds as many rows for slow subscribers as it may")
-            .with_hint("Subscribe again shortly, or at another node.")
+        Error::new(Code::Overloaded, "this node holds as many rows for slow readers as it may")
+            .with_hint("Try again shortly, or at another node.")
     })
 }

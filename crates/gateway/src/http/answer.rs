@@ -8,13 +8,15 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use serde_json::json;
 
+use crate::budget::Allowance;
 use crate::json::{self, Bigints, RowWriter};
 use crate::read::{Answer, outward};
 
 const PIECE_BYTES: usize = 128 << 10;
 
-pub(super) fn respond(answer: Answer, bigints: Bigints) -> Response {
-    let mut pieces = pieces(answer, bigints).peekable();
+/// `room` is kept for as long as the answer's rows are.
+pub(super) fn respond(answer: Answer, bigints: Bigints, room: Option<Allowance>) -> Response {
+    let mut pieces = pieces(answer, bigints, room).peekable();
     let first = pieces.next().unwrap_or_default();
     let body = if pieces.peek().is_none() {
         Body::from(first)
@@ -28,10 +30,11 @@ pub(super) fn respond(answer: Answer, bigints: Bigints) -> Response {
     ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
-fn pieces(answer: Answer, bigints: Bigints) -> impl Iterator<Item = Vec<u8>> {
+fn pieces(answer: Answer, bigints: Bigints, room: Option<Allowance>) -> impl Iterator<Item = Vec<u8>> {
     let mut listing = answer.listing().enumerate();
     let mut begun = Some(opening(&answer));
     std::iter::from_fn(move || {
+        let _room = &room;
         let mut piece = begun.take()?;
         for (position, row) in listing.by_ref() {
             if position > 0 {

@@ -151,7 +151,11 @@ async fn read_view(
         rights.check(Privilege::Select, &name)?;
         match gateway.read_view(&head, materialized_view(&head.catalog, &name)?, options.as_of).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
-            answer => return Ok(answer::respond(answer.map_err(Failure::of_view)?, options.bigint)),
+            answer => {
+                let answer = answer.map_err(Failure::of_view)?;
+                let room = gateway.room_to_send(&caller, &answer.rows)?;
+                return Ok(answer::respond(answer, options.bigint, room));
+            }
         }
     }
 }

@@ -40,7 +40,7 @@ pub(super) async fn run(
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
     let answer =
         run_script(script, Session::new(gateway, caller, Settings::default())).await.map_err(Failure::of_statement)?;
-    Ok(answer::respond(answer, options.bigint))
+    Ok(answer::respond(answer, options.bigint, None))
 }
 
 async fn run_script(script: String, mut session: Session) -> Result<Answer> {
