@@ -201,7 +201,7 @@ paths:
     get:
       tags: [inspect]
       operationId: getStatus
-      summary: Each view's progress, each operator's cost, and each squad's workers
+      summary: Each view's progress, each operator's cost, and each shard's workers
       responses:
         "200":
           description: It asks every worker, so don't poll it fast.
@@ -499,7 +499,7 @@ components:
           additionalProperties: { type: array, items: { type: string } }
     Status:
       type: object
-      required: [time, views, connectors, operators, squads]
+      required: [time, views, connectors, operators, shards]
       properties:
         time: { $ref: "#/components/schemas/Time" }
         views:
@@ -526,7 +526,7 @@ components:
           additionalProperties:
             type: object
             properties: { busy_s: { type: number }, rows: { type: integer }, bytes: { type: integer }, spilled_bytes: { type: integer } }
-        squads:
+        shards:
           type: array
           items:
             type: array
@@ -535,7 +535,7 @@ components:
               properties:
                 name: { type: string }
                 is_up: { type: boolean }
-                cell: { type: [string, "null"], description: The node that leads its cell. }
+                replica: { type: [string, "null"], description: The node that leads its replica. }
                 lag_ms: { type: [integer, "null"] }
                 checkpoint_age_ms: { type: [integer, "null"] }
                 workers:

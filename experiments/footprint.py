@@ -2,7 +2,7 @@
 """Measures what each role of a running local cluster takes: cores, threads, private memory and peers.
 
 Usage: footprint.py DIR [SECONDS]. Threads and peers are the most seen in a sample a second. A worker that leads a
-cell is told from the others by its collector thread. A peer on another machine is counted once for each way in which
+replica is told from the others by its collector thread. A peer on another machine is counted once for each way in which
 it is connected, so across machines the figure is up to twice too high.
 """
 

@@ -20,7 +20,7 @@ made a single row, or none yet, so they tripped no budget of memory either. A re
 straggler is left out of checkpoints, so it came back as a view that had not begun, and its 90 s never ran out.
 
 **Fix.** A view that stands still, new or not, has a budget of work for each row that its tables hold
-(`crates/cluster/src/cell/stall.rs`), counted over all the processes of its cell. The last row has passed since views that change by too much at one time are suspended.
+(`crates/cluster/src/replica/stall.rs`), counted over all the processes of its cell. The last row has passed since views that change by too much at one time are suspended.
 
 ## A store says that it has caught up while its files are damaged, and acknowledged rows are lost
 
@@ -93,7 +93,7 @@ as long as it catches up the log grows, as do a large cluster's letters and the 
 
 Writing the test found a second fault, by reading. Histories were taken after the slowest view had arrived, and if that took over a minute
 the others no longer reached back to the checkpoint. A cell of a large cluster saved it without them, and after a restart those views
-would never have begun. Now each is taken as it arrives. `crates/cluster/src/cell/checkpoints_tests.rs` has a view lag for an hour.
+would never have begun. Now each is taken as it arrives. `crates/cluster/src/replica/checkpoints_tests.rs` has a view lag for an hour.
 
 ## A view that is dear to compute holds back everything
 

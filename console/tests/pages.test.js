@@ -87,7 +87,7 @@ test("the console, from signing in to a view that falls silent", async (t) => {
   await t.test("the theme is remembered", async () => {
     await page.getByLabel("Switch between light and dark").click();
     await page.reload();
-    await see("Cells");
+    await see("Replicas");
     assert.equal(await page.evaluate(() => document.documentElement.style.colorScheme), "dark");
   });
 

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, Code, CommitTime, Op, Result, Table, Value};
-use deltaflow_plan::{Catalog, Cut, Graph, Node, Planner, choose_plans, explain};
+use deltaflow_plan::{Catalog, Graph, Node, Planner, Sharding, choose_plans, explain};
 use deltaflow_sql::{Parsed, Source, Statement, Write, parse};
 
 use crate::cost::SMALL_INPUT_BYTES;
@@ -87,10 +87,15 @@ fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
         Statement::Select { source: Source::Query { relation, .. }, .. }
         | Statement::Write(Write { source: Source::Query { relation, .. }, .. }) => {
             let (graph, mut plan) = planner(catalog).query(&relation, Some(NOW))?;
-            install(&Cut { leaves: 2, mergers: 1 }.apply(graph, [&mut plan]));
+            install(&Sharding { leaves: 2, mergers: 1 }.apply(graph, [&mut plan]));
         }
         Statement::Explain { relation, verbose } => {
-            explain(catalog, &relation, if verbose { Cut { leaves: 2, mergers: 1 } } else { Cut::WHOLE }, verbose)?;
+            explain(
+                catalog,
+                &relation,
+                if verbose { Sharding { leaves: 2, mergers: 1 } } else { Sharding::WHOLE },
+                verbose,
+            )?;
         }
         _ => {}
     }

@@ -14,7 +14,7 @@ use crate::clients::{ACCOUNTS, LATENESS, LEAF, Record, Request, SCANS};
 use crate::cluster::Cluster;
 use crate::history::History;
 use crate::machine::{Machine, Role};
-use crate::worker::{Cell, Worker};
+use crate::worker::{Replica, Worker};
 
 /// How far one wrong clock may move commit time.
 const CLOCK_LIMIT: Duration = Duration::from_secs(5);
@@ -44,13 +44,13 @@ pub(crate) async fn record(record: &Record, history: &Arc<History>) {
         assert_eq!(accounts.get(id), stamp.as_ref(), "the writer of account {id} was misled");
     }
     for (position, checksum) in &record.ticks {
-        assert_eq!(ticks[position.next as usize - 1], (position.time, *checksum), "a cell read another log");
+        assert_eq!(ticks[position.next as usize - 1], (position.time, *checksum), "a replica read another log");
     }
 }
 
 /// Reads back every tick and blob that should still be there. [`History`] objects to any that is missing or differs.
 pub(crate) async fn nothing_is_lost(cluster: &Cluster) {
-    let log = cluster.log_of(&cluster.those(Role::Cell)[0]).await;
+    let log = cluster.log_of(&cluster.those(Role::Replica)[0]).await;
     let (mut next, end) = (0, cluster.history.len());
     while next < end {
         next = next.max(cluster.history.first_kept_tick());
@@ -66,7 +66,7 @@ pub(crate) async fn nothing_is_lost(cluster: &Cluster) {
 
 /// Waits until an idle cluster's stores hold next to nothing, whatever old disks have brought back.
 pub(crate) async fn garbage_goes(cluster: &Cluster) {
-    let log = cluster.log_of(&cluster.those(Role::Cell)[0]).await;
+    let log = cluster.log_of(&cluster.those(Role::Replica)[0]).await;
     let count = async |folder| log.blobs.list(folder).await.unwrap().len();
     let held_ticks = || cluster.history.len() - cluster.history.first_kept_tick();
     while count("segments").await > 0 || count("snapshots").await > 14 || held_ticks() > 100 * 20 {
@@ -74,15 +74,16 @@ pub(crate) async fn garbage_goes(cluster: &Cluster) {
     }
 }
 
-/// Waits until the workers have made exactly two cells, of different members, and have left them alone for a while.
+/// Waits until the workers have made exactly two replicas, of different members, and have left them alone for a while.
 pub(crate) async fn placement_settles(cluster: &Cluster) {
-    let cells = || Vec::from_iter(cluster.workers().iter().filter_map(|worker| worker.leading.lock().clone()));
+    let replicas = || Vec::from_iter(cluster.workers().iter().filter_map(|worker| worker.leading.lock().clone()));
     let mut earlier = Vec::new();
     while !cluster.workers().is_empty() {
-        let (now, is_seated) = (cells(), |worker: &&Arc<Worker>| worker.standing() != Standing::Idle);
-        let members = BTreeSet::from_iter(now.iter().filter(|cell| cell.caught_up).flat_map(|cell| &cell.members));
+        let (now, is_seated) = (replicas(), |worker: &&Arc<Worker>| worker.standing() != Standing::Idle);
+        let members =
+            BTreeSet::from_iter(now.iter().filter(|replica| replica.caught_up).flat_map(|replica| &replica.members));
         let counts = [members.len(), cluster.workers().iter().filter(is_seated).count()];
-        if now == earlier && now.len() == 2 && counts == [2 * cluster.processes_per_cell; 2] {
+        if now == earlier && now.len() == 2 && counts == [2 * cluster.processes_per_replica; 2] {
             return;
         }
         earlier = now;
@@ -90,9 +91,9 @@ pub(crate) async fn placement_settles(cluster: &Cluster) {
     }
 }
 
-/// Whether some cell that has caught up does without this machine.
-pub(crate) fn a_cell_does_without(cluster: &Cluster, machine: &Machine) -> bool {
-    let does_without = |cell: &Cell| cell.caught_up && !cell.members.contains(&machine.number);
+/// Whether some replica that has caught up does without this machine.
+pub(crate) fn a_replica_does_without(cluster: &Cluster, machine: &Machine) -> bool {
+    let does_without = |replica: &Replica| replica.caught_up && !replica.members.contains(&machine.number);
     machine.role != Role::Worker
         || cluster.workers().iter().any(|worker| worker.leading.lock().iter().any(does_without))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deltaflow_log::{Batch, Link, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
-use deltaflow_plan::{CatalogChange, Cut, Edit, Item, Place};
+use deltaflow_plan::{CatalogChange, Edit, Item, Place, Sharding};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -19,14 +19,14 @@ pub(crate) const SCANS: TableId = TableId(0);
 pub(crate) const ACCOUNTS: TableId = TableId(1);
 const NEVER_READ: CommitTime = CommitTime(1 << 50);
 pub(crate) const LATENESS: Duration = Duration::from_secs(60);
-/// Each cell also reads the log as this leaf would.
-pub(crate) const LEAF: Place = Place { cut: Cut { leaves: 2, mergers: 0 }, cell: 1 };
+/// Each replica also reads the log as this leaf would.
+pub(crate) const LEAF: Place = Place { sharding: Sharding { leaves: 2, mergers: 0 }, shard: 1 };
 
 /// What everyone has seen so far.
 #[derive(Default)]
 pub(crate) struct Record {
     pub(crate) requests: Vec<Request>,
-    /// Each tick that a cell read, with the checksum of its rows.
+    /// Each tick that a replica read, with the checksum of its rows.
     pub(crate) ticks: Vec<(Position, u64)>,
     /// The id of each row of [`ACCOUNTS`] whose fate was told, and its stamp if it has one.
     pub(crate) accounts: Vec<(i64, Option<CommitTime>)>,
@@ -73,8 +73,9 @@ impl Clients {
         let scanners = [Some("truck"), Some("hub"), None].map(|name| tokio::spawn(self.clone().scanner(name)));
         let editors = [(); 2].map(|()| tokio::spawn(self.clone().editor()));
         let tellers = [(); 2].map(|()| tokio::spawn(self.clone().teller()));
-        let cells = self.cluster.those(Role::Cell).into_iter().map(|cell| tokio::spawn(self.clone().cell(cell)));
-        join_all(scanners.into_iter().chain(editors).chain(tellers).chain(cells)).await;
+        let replicas =
+            self.cluster.those(Role::Replica).into_iter().map(|replica| tokio::spawn(self.clone().replica(replica)));
+        join_all(scanners.into_iter().chain(editors).chain(tellers).chain(replicas)).await;
     }
 
     /// Sends one batch, once, to this gateway.
@@ -90,7 +91,7 @@ impl Clients {
 
     /// Nothing pins this base, so the log may move on while a slow network carries it. There is no other excuse.
     pub(crate) async fn load_base(&self) {
-        let log = self.cluster.log_of(&self.cluster.those(Role::Cell)[0]).await;
+        let log = self.cluster.log_of(&self.cluster.those(Role::Replica)[0]).await;
         let slow_until = self.cluster.machines.iter().filter_map(|it| it.ailments.lock().slow_network.end()).max();
         match (self.start_from_base(&log, None).await, slow_until) {
             (Err(error), Some(end)) if error.code == Code::HistoryGone => {
@@ -208,16 +209,16 @@ impl Clients {
     }
 
     /// Follows the log, and now and then starts again from its last checkpoint or from a base.
-    async fn cell(self, machine: Arc<Machine>) {
+    async fn replica(self, machine: Arc<Machine>) {
         let mut checkpoint = None;
         while Instant::now() < self.until {
             let life = self.cluster.call(&machine, async |node| {
-                let Node::Cell(log, link) = node else { unreachable!("it is a cell") };
+                let Node::Replica(log, link) = node else { unreachable!("it is a replica") };
                 self.follow(log, link, &mut checkpoint).await
             });
             match timeout_at(self.until.min(Instant::now() + millis(1_000..60_000)), life).await {
                 Ok(Err(error)) if error.code == Code::HistoryGone => checkpoint = None,
-                Ok(Err(error)) => assert!(error.code == Code::Unavailable, "a cell cannot read the log: {error}"),
+                Ok(Err(error)) => assert!(error.code == Code::Unavailable, "a replica cannot read the log: {error}"),
                 _ => {}
             }
             checkpoint.take_if(|_| one_in(4));

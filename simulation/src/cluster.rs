@@ -9,7 +9,7 @@ use deltaflow_cluster::{Seating, Seats};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{Link, Log, Sequencer, Writer};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::Cut;
+use deltaflow_plan::Sharding;
 use deltaflow_quorum::{MedianClock, Store, Stores, Ticks, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use futures::future::OptionFuture;
@@ -31,7 +31,7 @@ pub(crate) struct Cluster {
     pub(crate) machines: Vec<Arc<Machine>>,
     pub(crate) etcd: Arc<Etcd>,
     pub(crate) history: Arc<History>,
-    pub(crate) processes_per_cell: usize,
+    pub(crate) processes_per_replica: usize,
     network: Arc<Network>,
     /// By machine.
     nodes: Mutex<BTreeMap<String, (Arc<Process>, Node)>>,
@@ -43,7 +43,7 @@ pub(crate) enum Node {
     Store(Arc<Store>, Option<Arc<Witness>>),
     Sequencer(Arc<Sequencer>),
     Gateway(Writer),
-    Cell(Log, Link),
+    Replica(Log, Link),
     Worker(Arc<Worker>),
 }
 
@@ -51,15 +51,15 @@ impl Cluster {
     pub(crate) fn new(scratch: &Path) -> Arc<Self> {
         let (stores, sequencers) = (any(&[3, 3, 3, 4]), any(&[2, 2, 3]));
         let roles = [(Role::Store, stores), (Role::Etcd, 3), (Role::Sequencer, sequencers), (Role::Gateway, 2)];
-        let processes_per_cell = fastrand::usize(1..=3);
+        let processes_per_replica = fastrand::usize(1..=3);
         // Their chatter is costly, and has no bearing on the log.
-        let workers = if one_in(6) { 2 * processes_per_cell + fastrand::usize(..=processes_per_cell) } else { 0 };
+        let workers = if one_in(6) { 2 * processes_per_replica + fastrand::usize(..=processes_per_replica) } else { 0 };
         let machine = |role, number| {
             let name = format!("{role:?}-{number}").to_lowercase();
             let (disk, (ailments, process)) = (Disk::empty(scratch.join(&name)), Default::default());
             Arc::new(Machine { role, number, name, disk, ailments, process })
         };
-        let machines: Vec<_> = (roles.into_iter().chain([(Role::Cell, 2), (Role::Worker, workers)]))
+        let machines: Vec<_> = (roles.into_iter().chain([(Role::Replica, 2), (Role::Worker, workers)]))
             .flat_map(|(role, count)| (0..count).map(move |number| machine(role, number)))
             .collect();
         let members = machines.iter().filter(|machine| machine.role == Role::Etcd).cloned().collect();
@@ -68,7 +68,7 @@ impl Cluster {
             machines,
             etcd,
             history: Arc::default(),
-            processes_per_cell,
+            processes_per_replica,
             network: Network::install(),
             nodes: Mutex::default(),
         })
@@ -114,10 +114,10 @@ impl Cluster {
         }
     }
 
-    /// The log as a running cell's machine reaches it.
-    pub(crate) async fn log_of(&self, cell: &Machine) -> Log {
-        let log = async |node| if let Node::Cell(log, _) = node { Ok(log) } else { unreachable!("it is a cell") };
-        self.call(cell, log).await.unwrap()
+    /// The log as a running replica's machine reaches it.
+    pub(crate) async fn log_of(&self, replica: &Machine) -> Log {
+        let log = async |node| if let Node::Replica(log, _) = node { Ok(log) } else { unreachable!("it is a replica") };
+        self.call(replica, log).await.unwrap()
     }
 
     /// Those that are running.
@@ -138,7 +138,7 @@ impl Cluster {
             }
             Node::Sequencer(sequencer) => sequencer.catch_up().await,
             Node::Gateway(writer) => writer.head().await.map(drop),
-            Node::Cell(..) => Ok(()),
+            Node::Replica(..) => Ok(()),
             Node::Worker(worker) => {
                 Seating::caught_up(&*worker).await.map_err(|why| Error::new(Code::Unavailable, why))
             }
@@ -161,10 +161,10 @@ impl Wiring<'_> {
             Role::Sequencer => self.run_sequencer().await,
             Role::Gateway => {
                 // So that a leaf meets segments that were dealt for its cut, and others that were not.
-                let cut = if self.process.machine.number == 0 { LEAF.cut } else { Cut::WHOLE };
-                self.offer(Node::Gateway(Writer::dealing_to(cut, self.log(), self.link())));
+                let sharding = if self.process.machine.number == 0 { LEAF.sharding } else { Sharding::WHOLE };
+                self.offer(Node::Gateway(Writer::dealing_to(sharding, self.log(), self.link())));
             }
-            Role::Cell => self.offer(Node::Cell(self.log(), self.link())),
+            Role::Replica => self.offer(Node::Replica(self.log(), self.link())),
             Role::Worker => self.run_worker().await,
             Role::Etcd => {}
         }
@@ -201,7 +201,7 @@ impl Wiring<'_> {
     async fn run_worker(&self) {
         let peers = self.addresses(Role::Worker, "worker");
         let machines = Vec::from_iter(peers.iter().map(String::as_str));
-        let seats = Seats::new(&machines, peers.len(), self.cluster.processes_per_cell, Duration::from_millis(200));
+        let seats = Seats::new(&machines, peers.len(), self.cluster.processes_per_replica, Duration::from_millis(200));
         let worker = Worker::new(Seating::new(self.process.machine.number), seats, peers, id());
         self.offer(Node::Worker(worker.clone()));
         worker.run(self.listen("worker"), id()).await;

@@ -26,8 +26,8 @@ pub(crate) enum Role {
     Etcd,
     Sequencer,
     Gateway,
-    /// Reads the log as a cell does.
-    Cell,
+    /// Reads the log as a replica does.
+    Replica,
     /// Is placed as a worker is.
     Worker,
 }

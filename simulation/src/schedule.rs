@@ -53,7 +53,7 @@ pub(crate) async fn run(scratch: PathBuf) -> Summary {
         work.await.unwrap();
     };
     timeout(RECOVERY_LIMIT, recover).await.expect("every request is answered once the faults stop");
-    timeout(RECOVERY_LIMIT, check::placement_settles(&cluster)).await.expect("the workers settle into two cells");
+    timeout(RECOVERY_LIMIT, check::placement_settles(&cluster)).await.expect("the workers settle into two replicas");
     timeout(RECOVERY_LIMIT, outlast_blackout(&striker, &clients)).await.expect("the cluster resumes by itself");
     if is_long {
         timeout(RECOVERY_LIMIT, check::garbage_goes(&cluster)).await.expect("garbage is deleted in the end");
@@ -92,7 +92,11 @@ async fn strike_singly(striker: &Arc<Striker>, clients: &Clients) {
         while Instant::now() < healed {
             let outcome = timeout(FAILOVER_LIMIT, clients.probe(&gateway)).await;
             assert!(matches!(outcome, Ok(Ok(()))), "{fault:?} on {} alone stopped input: {outcome:?}", victim.name);
-            assert!(check::a_cell_does_without(cluster, &victim), "{fault:?} on {} alone left no cell", victim.name);
+            assert!(
+                check::a_replica_does_without(cluster, &victim),
+                "{fault:?} on {} alone left no replica",
+                victim.name
+            );
             sleep(millis(..300)).await;
         }
         striker.relent().await;

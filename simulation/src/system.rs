@@ -55,7 +55,7 @@ pub(crate) fn elapsed() -> std::time::Duration {
 
 /// From now on, a sync only calls `hook` with the path of the file or folder.
 pub(crate) fn on_sync(hook: impl Fn(&Path) + 'static) {
-    ON_SYNC.with(|cell| assert!(cell.set(Box::new(hook)).is_ok()));
+    ON_SYNC.with(|replica| assert!(replica.set(Box::new(hook)).is_ok()));
 }
 
 /// The runtime would keep a task's panic to itself, where the real program would stop.

@@ -1,7 +1,7 @@
 //! A worker with the real placement and no engine.
 //!
 //! The real [`Seating`] decides, and invitations last as long as their real connections. In place of a dataflow, whose
-//! threads no seed could replay, a cell takes a while to catch up and then just exists.
+//! threads no seed could replay, a replica takes a while to catch up and then just exists.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,14 +23,14 @@ pub(crate) struct Worker {
     seating: Seating,
     seats: Seats,
     peers: Vec<Client<Control>>,
-    pub(crate) leading: Mutex<Option<Cell>>,
+    pub(crate) leading: Mutex<Option<Replica>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Cell {
+pub(crate) struct Replica {
     pub(crate) members: Vec<usize>,
     pub(crate) caught_up: bool,
-    /// Tells it from an earlier cell of the same members.
+    /// Tells it from an earlier replica of the same members.
     incarnation: u64,
 }
 
@@ -65,7 +65,7 @@ impl Worker {
 
     pub(crate) fn standing(&self) -> Standing {
         match self.leading.lock().clone() {
-            Some(Cell { members, caught_up, .. }) => {
+            Some(Replica { members, caught_up, .. }) => {
                 Standing::Leading { members, trails: caught_up.then(Default::default) }
             }
             None => self.seating.standing(),
@@ -83,7 +83,7 @@ impl Worker {
         }
     }
 
-    /// Ends when the cell does.
+    /// Ends when the replica does.
     async fn gather(&self, members: &[usize]) -> Option<()> {
         let invite = async |&member: &usize| {
             let mut news = self.peers[member].stream(&Request::Join).await.ok()?;
@@ -94,7 +94,7 @@ impl Worker {
             invitations?.into_iter().map(async |mut news| news.next().await).collect();
         let catch_up = async {
             sleep(millis(..3_000)).await;
-            self.leading.lock().iter_mut().for_each(|cell| cell.caught_up = true);
+            self.leading.lock().iter_mut().for_each(|replica| replica.caught_up = true);
             std::future::pending().await
         };
         tokio::select! {
@@ -115,9 +115,9 @@ impl Founder for Worker {
     }
 
     async fn lead(&self, members: Vec<usize>) -> Error {
-        tracing::info!("founding a cell of {members:?}");
+        tracing::info!("founding a replica of {members:?}");
         *self.leading.lock() =
-            Some(Cell { members: members.clone(), caught_up: false, incarnation: fastrand::u64(..) });
+            Some(Replica { members: members.clone(), caught_up: false, incarnation: fastrand::u64(..) });
         self.gather(&members).await;
         Error::new(Code::Unavailable, "a member was lost")
     }

@@ -24,8 +24,8 @@ fn large_views_equal_their_queries() {
 
 fn play(dice: &Dice, seed: u64) {
     let size = || Size { memory_bytes: dice.pick(&[usize::MAX, 1 << 20]), ..Size::one_process(1 + dice.roll(3)) };
-    let cells = dice.several(1..=dice.pick(&[1, 3]), || vec![size()]);
-    let mut rig = Rig::layered(&cells, dice.roll(2).min(cells.len() - 1), Dice::new(seed), CommitTime(1));
+    let shards = dice.several(1..=dice.pick(&[1, 3]), || vec![size()]);
+    let mut rig = Rig::layered(&shards, dice.roll(2).min(shards.len() - 1), Dice::new(seed), CommitTime(1));
     rig.crowd = dice.pick(&[None, Some(0), Some(6)]);
     let mut plain = Rig::start(Size::one_process(1), CommitTime(1));
     rig.define(TABLES).unwrap();

@@ -32,7 +32,7 @@ export type ViewStatus = {
 export type WorkerNode = {
   name: string;
   is_up: boolean;
-  cell?: string | null;
+  replica?: string | null;
   lag_ms?: number | null;
   checkpoint_age_ms?: number | null;
   workers: { busy_s: number; bytes: number }[];
@@ -42,7 +42,7 @@ export type Status = {
   views: ViewStatus[];
   connectors: { name: string; kind: "source" | "sink"; is_stalled: boolean }[];
   operators: Record<string, { busy_s: number; rows: number; bytes: number; spilled_bytes: number }>;
-  squads: WorkerNode[][];
+  shards: WorkerNode[][];
 };
 
 export type OtherNode = { name: string; trouble: string | null };

@@ -1,4 +1,4 @@
-// Whether all is well, and if not, why not. Each squad is one line, so a thousand nodes fit on a screen.
+// Whether all is well, and if not, why not. Each shard is one line, so a thousand nodes fit on a screen.
 
 import { client } from "../api/client";
 import { type Polled, useInputs, usePoll } from "../api/poll";
@@ -8,7 +8,7 @@ import { Panel, STALE_MS, Tile } from "../parts/figures";
 import { Empty, Waiting } from "../parts/states";
 
 const MOST_NAMED = 5;
-/** With more squads than this, each gets a line and not a card. */
+/** With more shards than this, each gets a line and not a card. */
 const MOST_CARDS = 3;
 
 /** A worker, and how busy each of its threads is. */
@@ -20,10 +20,10 @@ export function Cluster() {
   const inputs = useInputs();
   if (!status.latest || !status.earlier) return <Waiting what="Asking the nodes" failure={status.failure} />;
 
-  const squads = withLoads(status);
-  const [nodes, loads] = [squads.flat(), squads.flat().flatMap((node) => node.loads)];
+  const shards = withLoads(status);
+  const [nodes, loads] = [shards.flat(), shards.flat().flatMap((node) => node.loads)];
   const up = nodes.filter((node) => node.is_up).length + others.filter((node) => !node.trouble).length;
-  const worries = status.failure ? [status.failure.message] : worriesOf(squads, others, status.latest);
+  const worries = status.failure ? [status.failure.message] : worriesOf(shards, others, status.latest);
   return (
     <main class="cluster">
       <div class={`verdict ${worries.length ? "bad" : "good"}`} role="status">
@@ -38,10 +38,10 @@ export function Cluster() {
         <Tile label="Busiest thread">{percent(Math.max(0, ...loads))}</Tile>
         <Tile label="Views' state">{bytes(sum(nodes.map(bytesOf)))}</Tile>
       </div>
-      <Panel title="Cells" aside={<span class="quiet">Each block is a thread, filled by how busy it is.</span>}>
-        <div class={`squads ${squads.length > MOST_CARDS ? "dense" : ""}`}>
-          {squads.map((squad, number) => (
-            <Squad nodes={squad} name={squads.length > 1 ? `${number}` : ""} />
+      <Panel title="Replicas" aside={<span class="quiet">Each block is a thread, filled by how busy it is.</span>}>
+        <div class={`shards ${shards.length > MOST_CARDS ? "dense" : ""}`}>
+          {shards.map((shard, number) => (
+            <Shard nodes={shard} name={shards.length > 1 ? `${number}` : ""} />
           ))}
         </div>
       </Panel>
@@ -53,21 +53,21 @@ export function Cluster() {
   );
 }
 
-function Squad({ nodes, name }: { nodes: Loaded[]; name: string }) {
-  const cells = Map.groupBy(nodes, (node) => node.cell ?? (node.is_up ? "spare" : "down"));
-  const cell = ([leader, members]: [string, Loaded[]]) => {
+function Shard({ nodes, name }: { nodes: Loaded[]; name: string }) {
+  const replicas = Map.groupBy(nodes, (node) => node.replica ?? (node.is_up ? "spare" : "down"));
+  const replica = ([leader, members]: [string, Loaded[]]) => {
     const { lag_ms, checkpoint_age_ms } = members.find((node) => node.name === leader) ?? {};
-    const isCell = members[0].cell;
-    const tone = leader === "down" || (isCell && (lag_ms ?? Infinity) > STALE_MS) ? "bad" : "";
+    const isReplica = members[0].replica;
+    const tone = leader === "down" || (isReplica && (lag_ms ?? Infinity) > STALE_MS) ? "bad" : "";
     return (
-      <div class={`cell ${tone} ${isCell ? "" : leader}`} key={leader}>
+      <div class={`replica ${tone} ${isReplica ? "" : leader}`} key={leader}>
         <header>
           <strong>
             {members.length > 3
               ? `${members[0].name} and ${members.length - 1} more`
               : members.map((node) => node.name).join(", ")}
           </strong>
-          <span class="lag">{!isCell ? leader : lag_ms == null ? "starting" : span(lag_ms)}</span>
+          <span class="lag">{!isReplica ? leader : lag_ms == null ? "starting" : span(lag_ms)}</span>
         </header>
         <div class="workers">
           {members.flatMap(({ name, loads }) =>
@@ -76,7 +76,7 @@ function Squad({ nodes, name }: { nodes: Loaded[]; name: string }) {
             )),
           )}
         </div>
-        {isCell && (
+        {isReplica && (
           <p class="quiet">
             {bytes(sum(members.map(bytesOf)))} ·{" "}
             {checkpoint_age_ms == null ? "no checkpoint yet" : `checkpoint ${span(checkpoint_age_ms)} old`}
@@ -86,9 +86,9 @@ function Squad({ nodes, name }: { nodes: Loaded[]; name: string }) {
     );
   };
   return (
-    <div class="squad">
+    <div class="shard">
       {name && <span class="quiet name">{name}</span>}
-      {[...cells].sort(([, [a]], [, [b]]) => Number(!a.cell) - Number(!b.cell)).map(cell)}
+      {[...replicas].sort(([, [a]], [, [b]]) => Number(!a.replica) - Number(!b.replica)).map(replica)}
     </div>
   );
 }
@@ -134,22 +134,22 @@ function Refused({ inputs }: { inputs?: Input[] }) {
   );
 }
 
-function worriesOf(squads: Loaded[][], others: OtherNode[], { views, connectors, time }: Status) {
+function worriesOf(shards: Loaded[][], others: OtherNode[], { views, connectors, time }: Status) {
   const some = (names: string[], predicate: string) => {
     const more = names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : "";
     return names.length ? [`${predicate}: ${names.slice(0, MOST_NAMED).join(", ")}${more}.`] : [];
   };
   const names = <T extends { name: string }>(all: T[], is: (each: T) => unknown) =>
     all.filter(is).map(({ name }) => name);
-  const isLevel = (node: Loaded) => node.cell === node.name && (node.lag_ms ?? Infinity) <= STALE_MS;
-  const alone = squads.filter((squad) => squad.length > 1 && squad.filter(isLevel).length < 2).length;
+  const isLevel = (node: Loaded) => node.replica === node.name && (node.lag_ms ?? Infinity) <= STALE_MS;
+  const alone = shards.filter((shard) => shard.length > 1 && shard.filter(isLevel).length < 2).length;
   return [
     ...some(
-      names(squads.flat(), (node) => !node.is_up),
+      names(shards.flat(), (node) => !node.is_up),
       "Down",
     ),
     ...others.filter(({ trouble }) => trouble).map(({ name, trouble }) => `${name}: ${trouble}.`),
-    ...(alone ? [`${plural(alone, "squad")} without a twin that could take over.`] : []),
+    ...(alone ? [`${plural(alone, "shard")} without a twin that could take over.`] : []),
     ...some(
       names(views, (view) => view.trouble),
       "Stopped",
@@ -170,12 +170,12 @@ function worriesOf(squads: Loaded[][], others: OtherNode[], { views, connectors,
 }
 
 function withLoads({ latest, earlier }: Polled<Status>): Loaded[][] {
-  const before = new Map(earlier?.value.squads.flat().map((node) => [node.name, node.workers]));
+  const before = new Map(earlier?.value.shards.flat().map((node) => [node.name, node.workers]));
   const loaded = (node: WorkerNode) => {
     const load = (busy_s: number, then = busy_s) => Math.max(busy_s - then, 0) / (earlier?.seconds ?? 1);
     return { ...node, loads: node.workers.map(({ busy_s }, at) => load(busy_s, before.get(node.name)?.[at]?.busy_s)) };
   };
-  return latest!.squads.map((squad) => squad.map(loaded));
+  return latest!.shards.map((shard) => shard.map(loaded));
 }
 
 /** A gateway that has come or gone in between would look like a flood or an ebb. */

@@ -1,11 +1,11 @@
-//! Carries letters between cells. Each cell's first process collects its own, from both twins of every other squad.
+//! Carries letters between replicas. Each replica's first process collects its own, from both twins of every other shard.
 //!
 //! ```text
 //!   reader ── collect, after this time ──▶ each twin of the writer
 //!          ◀── letters; and every second, how far back that twin's own checkpoints go
 //! ```
 //!
-//! The second is how a cell learns which of the letters that it wrote may go, since every reader is a writer too.
+//! The second is how a replica learns which of the letters that it wrote may go, since every reader is a writer too.
 //! Invariant: letters that go too soon cost only time. Their reader is told so, and starts again from a later checkpoint.
 
 use std::collections::HashMap;
@@ -21,10 +21,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::Topology;
-use crate::cell::Cell;
 use crate::leaders::{Leader, Leaders};
 use crate::placement::{Control, Request, Response};
 use crate::post::{Post, TooOld};
+use crate::replica::Replica;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Letters are kept this long for a twin that has gone, which is time enough for it to restart.
@@ -32,16 +32,16 @@ const KEPT_FOR: Duration = Duration::from_secs(30);
 /// When one twin has released the letters that we need, the other is sought for this long.
 const SEEK_TWIN_FOR: Duration = Duration::from_secs(10);
 
-/// No twin of some squad has the letters that follow this time.
+/// No twin of some shard has the letters that follow this time.
 pub(crate) struct Stranded {
-    pub(crate) squad: usize,
+    pub(crate) shard: usize,
     pub(crate) after: CommitTime,
 }
 
-/// One cell's dealings with another squad.
+/// One replica's dealings with another shard.
 struct Round {
     post: Post,
-    squad: usize,
+    shard: usize,
     leaders: Leaders,
     /// What each of its leaders has said of its checkpoints, and when.
     saved: Mutex<HashMap<String, (CommitTime, Instant)>>,
@@ -55,41 +55,47 @@ struct Refusal {
     at: Instant,
 }
 
-/// Collects a cell's letters from all the other squads, for as long as they can be had.
+/// Collects a replica's letters from all the other shards, for as long as they can be had.
 pub(crate) async fn collect(post: &Post, topology: &watch::Receiver<Topology>) -> Stranded {
     let (place, mut rounds, (stranded, mut first_stranded)) = (post.place(), JoinSet::new(), mpsc::channel(1));
     post.wanted_after().await;
-    for squad in (0..place.cut.cells()).filter(|&squad| squad != place.cell) {
+    for shard in (0..place.sharding.shards()).filter(|&shard| shard != place.shard) {
         // Until both twins have had time to be found, any letter may be wanted.
         let unheard = (String::new(), (CommitTime::default(), Instant::now()));
         let round = Arc::new(Round {
             post: post.clone(),
-            squad,
+            shard,
             leaders: Leaders::default(),
             saved: Mutex::new([unheard].into()),
             refusal: Mutex::default(),
             stranded: stranded.clone(),
         });
         let leaders = round.leaders.clone();
-        rounds.spawn(leaders.keep_listening(topology.clone(), squad, move |leader| round.clone().call_on(leader)));
+        rounds.spawn(leaders.keep_listening(topology.clone(), shard, move |leader| round.clone().call_on(leader)));
     }
     first_stranded.recv().await.expect("we hold a sender")
 }
 
-/// Hands over this cell's letters for the cell `to`, until they run out or the reader hangs up.
-pub(crate) async fn hand_over(cell: Cell, to: usize, build: Build, after: CommitTime, replies: &Replies<Control>) {
-    // Even a cell that has yet to open must say something, or the reader would look no further for its twin.
+/// Hands over this replica's letters for the replica `to`, until they run out or the reader hangs up.
+pub(crate) async fn hand_over(
+    replica: Replica,
+    to: usize,
+    build: Build,
+    after: CommitTime,
+    replies: &Replies<Control>,
+) {
+    // Even a replica that has yet to open must say something, or the reader would look no further for its twin.
     let reporting = async {
-        let report = || Response::Saved { through: cell.post.saved(build), caught_up: cell.is_caught_up() };
+        let report = || Response::Saved { through: replica.post.saved(build), caught_up: replica.is_caught_up() };
         while replies.send(&report()).await.is_ok() {
             tokio::time::sleep(REPORT_EVERY).await;
         }
     };
     let handing = async {
-        if cell.post.build().await != build {
+        if replica.post.build().await != build {
             return Ok(());
         }
-        let mut letters = match cell.post.outgoing(to, after).await {
+        let mut letters = match replica.post.outgoing(to, after).await {
             Ok(letters) => letters.boxed(),
             Err(TooOld) => return replies.send(&Response::TooOld).await,
         };
@@ -108,7 +114,7 @@ impl Round {
     async fn call_on(self: Arc<Self>, leader: Arc<Leader>) -> Result<(), Error> {
         let (build, after) = (self.post.build().await, self.post.wanted_after().await);
         let mut responses =
-            leader.client.stream(&Request::Collect { to: self.post.place().cell, build, after }).await?;
+            leader.client.stream(&Request::Collect { to: self.post.place().shard, build, after }).await?;
         loop {
             match responses.next().await? {
                 Some(Response::Letter(letter)) => self.post.deliver(letter),
@@ -117,7 +123,7 @@ impl Round {
                     self.note_saved(&leader, through);
                 }
                 Some(Response::TooOld) if self.is_stranded(&leader, after) => {
-                    self.stranded.try_send(Stranded { squad: self.squad, after }).ok();
+                    self.stranded.try_send(Stranded { shard: self.shard, after }).ok();
                 }
                 _ => return Ok(()),
             }
@@ -128,7 +134,7 @@ impl Round {
         let mut saved = self.saved.lock();
         saved.insert(leader.name.clone(), (through, Instant::now()));
         saved.retain(|_, (_, at)| at.elapsed() < KEPT_FOR);
-        self.post.release(self.squad, saved.values().map(|&(through, _)| through).min().unwrap_or_default());
+        self.post.release(self.shard, saved.values().map(|&(through, _)| through).min().unwrap_or_default());
     }
 
     /// Notes that `leader` has refused, and says whether there is nobody left to ask.

@@ -1,4 +1,4 @@
-//! What a node gives to each cell that it takes part in.
+//! What a node gives to each replica that it takes part in.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

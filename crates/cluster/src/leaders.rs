@@ -1,7 +1,7 @@
-//! Finds the workers that lead a squad's cells, and listens to them all at once.
+//! Finds the workers that lead a shard's replicas, and listens to them all at once.
 //!
-//! Nobody announces who leads. While fewer than two cells of the squad are heard to be current, its workers are tried
-//! one at a time, and any that doesn't lead just hangs up. So listening to a squad takes two links, however many workers
+//! Nobody announces who leads. While fewer than two replicas of the shard are heard to be current, its workers are tried
+//! one at a time, and any that doesn't lead just hangs up. So listening to a shard takes two links, however many workers
 //! it has, and there is no failing over: a twin that dies or pauses is just one that is never first.
 
 use std::collections::HashMap;
@@ -16,17 +16,17 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Topology;
-use crate::placement::{CELLS, Control};
+use crate::placement::{Control, REPLICAS};
 
-/// Between tries while a cell is missing. Everyone seeks it at once, so in a large cluster each goes more slowly.
+/// Between tries while a replica is missing. Everyone seeks it at once, so in a large cluster each goes more slowly.
 const SEEK_EVERY: Duration = Duration::from_millis(25);
-const SQUADS_A_SEEK: usize = 8;
-/// Between tries while both cells are heard but one is behind, since a third may have taken its place.
+const SHARDS_A_SEEK: usize = 8;
+/// Between tries while both replicas are heard but one is behind, since a third may have taken its place.
 const DOUBT_EVERY: Duration = Duration::from_secs(1);
-/// A cell that has been quiet this long is stuck.
+/// A replica that has been quiet this long is stuck.
 const QUIET_AT_MOST: Duration = Duration::from_secs(2);
 
-/// Those of one squad that are being listened to, or tried, by name. Clones share them.
+/// Those of one shard that are being listened to, or tried, by name. Clones share them.
 #[derive(Clone, Default)]
 pub(crate) struct Leaders(Arc<Mutex<HashMap<String, Arc<Leader>>>>);
 
@@ -40,7 +40,7 @@ pub(crate) struct Leader {
 #[derive(Clone, Copy)]
 pub(crate) struct Heard {
     pub(crate) at: Instant,
-    /// How far it said that its cell had got.
+    /// How far it said that its replica had got.
     pub(crate) time: CommitTime,
     caught_up: bool,
 }
@@ -50,15 +50,15 @@ impl Leaders {
     pub(crate) async fn keep_listening<F>(
         self,
         topology: watch::Receiver<Topology>,
-        squad: usize,
+        shard: usize,
         listen: impl Fn(Arc<Leader>) -> F,
     ) where
         F: Future<Output = Result<(), deltaflow_wire::Error>> + Send + 'static,
     {
-        let seek_every = SEEK_EVERY * topology.borrow().cut.cells().div_ceil(SQUADS_A_SEEK) as u32;
+        let seek_every = SEEK_EVERY * topology.borrow().sharding.shards().div_ceil(SHARDS_A_SEEK) as u32;
         let (mut listening, mut rank) = (JoinSet::new(), 0);
         loop {
-            if let Some(leader) = self.next_to_try(&topology.borrow(), squad, &mut rank) {
+            if let Some(leader) = self.next_to_try(&topology.borrow(), shard, &mut rank) {
                 let (leaders, listened) = (self.clone(), listen(leader.clone()));
                 listening.spawn(async move {
                     if let Err(error) = listened.await {
@@ -69,7 +69,7 @@ impl Leaders {
             }
             sleep(seek_every).await;
             while listening.try_join_next().is_some() {}
-            if self.heard().len() >= CELLS {
+            if self.heard().len() >= REPLICAS {
                 timeout(DOUBT_EVERY, listening.join_next()).await.ok();
             }
         }
@@ -80,17 +80,17 @@ impl Leaders {
         self.0.lock().values().filter_map(|leader| Some((leader.clone(), leader.heard()?))).collect()
     }
 
-    /// How many lead a cell that has caught up, and have said so lately.
+    /// How many lead a replica that has caught up, and have said so lately.
     pub(crate) fn current(&self) -> usize {
         self.heard().iter().filter(|(_, heard)| heard.caught_up && heard.at.elapsed() < QUIET_AT_MOST).count()
     }
 
     /// `rank` is where the last search left off.
-    fn next_to_try(&self, topology: &Topology, squad: usize, rank: &mut usize) -> Option<Arc<Leader>> {
-        if self.current() >= CELLS {
+    fn next_to_try(&self, topology: &Topology, shard: usize, rank: &mut usize) -> Option<Arc<Leader>> {
+        if self.current() >= REPLICAS {
             return None;
         }
-        let (mut leaders, workers) = (self.0.lock(), Vec::from_iter(topology.squad(squad)));
+        let (mut leaders, workers) = (self.0.lock(), Vec::from_iter(topology.shard(shard)));
         if leaders.values().any(|leader| leader.heard().is_none()) {
             return None;
         }

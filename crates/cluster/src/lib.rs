@@ -1,10 +1,8 @@
 //! Turns the log into views, and keeps doing so while machines fail.
 //!
-//! A cell follows the log through a dataflow, and writes a [`Feed`]. A gateway reads that through [`Cells`]: either
-//! the feed of a cell in its own process, or a mirror of those of the twin cells that [`Worker`]s form.
+//! A replica follows the log through a dataflow, and writes a [`Feed`]. A gateway reads that through [`Replicas`]: either
+//! the feed of a replica in its own process, or a mirror of those of the twin replicas that [`Worker`]s form.
 
-mod cell;
-mod cells;
 mod checkpoint;
 mod courier;
 mod feed;
@@ -16,17 +14,19 @@ mod mirror;
 mod placement;
 mod post;
 mod recompute;
+mod replica;
+mod replicas;
 mod stats;
 mod threads;
 mod topology;
 
-pub use cells::Cells;
 pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
-pub use deltaflow_plan::Cut;
+pub use deltaflow_plan::Sharding;
 pub use feed::{Advance, Content, Feed, Subscription, Update, ViewFeed};
 pub use host::Host;
 pub use placement::{Founder, Listeners, Seating, Seats, Standing, Worker};
 pub use recompute::recompute;
+pub use replicas::Replicas;
 pub use stats::ProcessStats;
 pub use topology::{Topology, WorkerAddress};
 

@@ -1,4 +1,4 @@
-//! A gateway's copy of the feeds, each written by every cell of its squad that can be heard.
+//! A gateway's copy of the feeds, each written by every replica of its shard that can be heard.
 //!
 //! Both twins send everything, all the time, and each view takes each time from whichever brings it first.
 
@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
-use deltaflow_plan::{Cut, Relation};
+use deltaflow_plan::{Relation, Sharding};
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
 use tokio::sync::watch;
@@ -21,7 +21,7 @@ use crate::placement::{Request, Response};
 use crate::stats::ProcessStats;
 use crate::{Topology, WorkerAddress};
 
-/// A cell sends a bulletin at every tick. Once it has been quiet this long, its twin is asked the same queries.
+/// A replica sends a bulletin at every tick. Once it has been quiet this long, its twin is asked the same queries.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
 /// Workers are asked how they are doing only when somebody wants to know, and so many at a time.
 const STATS_AT_ONCE: usize = 4;
@@ -29,7 +29,7 @@ const STATS_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Mirror {
     topology: watch::Receiver<Topology>,
-    pub(crate) cut: Cut,
+    pub(crate) sharding: Sharding,
     /// One for each of the cut's fronts.
     fronts: Vec<(Feed, Leaders)>,
     queries: AtomicUsize,
@@ -38,20 +38,20 @@ pub(crate) struct Mirror {
 
 impl Mirror {
     pub(crate) fn start(topology: watch::Receiver<Topology>) -> Self {
-        let (cut, mut fronts, mut tasks) = (topology.borrow().cut, Vec::new(), JoinSet::new());
-        for (squad, feed) in cut.fronts().zip(Feed::several(cut.fronts().len())) {
+        let (sharding, mut fronts, mut tasks) = (topology.borrow().sharding, Vec::new(), JoinSet::new());
+        for (shard, feed) in sharding.owners().zip(Feed::several(sharding.owners().len())) {
             let leaders = Leaders::default();
             fronts.push((feed.clone(), leaders.clone()));
-            tasks.spawn(leaders.keep_listening(topology.clone(), squad, move |leader| follow(leader, feed.clone())));
+            tasks.spawn(leaders.keep_listening(topology.clone(), shard, move |leader| follow(leader, feed.clone())));
         }
-        Self { topology, cut, fronts, queries: AtomicUsize::new(0), _tasks: tasks }
+        Self { topology, sharding, fronts, queries: AtomicUsize::new(0), _tasks: tasks }
     }
 
     pub(crate) fn feed_of(&self, view: ViewId) -> &Feed {
-        &self.fronts[self.cut.front_of(view) - self.cut.fronts().start].0
+        &self.fronts[self.sharding.owner_of(view) - self.sharding.owners().start].0
     }
 
-    /// Asks the cell that is furthest along, and the next if that one is lost or falls quiet. Fronts take turns.
+    /// Asks the replica that is furthest along, and the next if that one is lost or falls quiet. Fronts take turns.
     pub(crate) async fn query(
         &self,
         relation: Relation,
@@ -60,11 +60,11 @@ impl Mirror {
     ) -> Result<Content> {
         let (feed, leaders) = &self.fronts[self.queries.fetch_add(1, Ordering::Relaxed) % self.fronts.len()];
         feed.listed(at_least).await;
-        let mut cells = leaders.heard();
-        cells.sort_by_key(|(_, heard)| Reverse(heard.time));
+        let mut replicas = leaders.heard();
+        replicas.sort_by_key(|(_, heard)| Reverse(heard.time));
         let request = &Request::Query { relation, at_least, most_bytes };
         let mut asked = FuturesUnordered::new();
-        for (leader, _) in &cells {
+        for (leader, _) in &replicas {
             asked.push(ask(leader, request));
             tokio::select! {
                 Some(outcome) = asked.next() => if let Some(answer) = outcome {
@@ -75,7 +75,7 @@ impl Mirror {
         }
         let answer = asked.filter_map(std::future::ready).next().await;
         answer.unwrap_or_else(|| {
-            Err(Error::new(Code::Unavailable, "no cell could run the query").with_hint("Try again."))
+            Err(Error::new(Code::Unavailable, "no replica could run the query").with_hint("Try again."))
         })
     }
 
@@ -83,9 +83,11 @@ impl Mirror {
         self.fronts.iter().all(|(_, leaders)| leaders.current() > 0)
     }
 
-    pub(crate) fn squads(&self) -> Vec<Vec<String>> {
+    pub(crate) fn shards(&self) -> Vec<Vec<String>> {
         let topology = self.topology.borrow();
-        (0..self.cut.cells()).map(|squad| topology.squad(squad).map(|worker| worker.name.clone()).collect()).collect()
+        (0..self.sharding.shards())
+            .map(|shard| topology.shard(shard).map(|worker| worker.name.clone()).collect())
+            .collect()
     }
 
     pub(crate) async fn stats(&self) -> Vec<ProcessStats> {
@@ -120,7 +122,7 @@ async fn follow(leader: Arc<Leader>, feed: Feed) -> Result<(), deltaflow_wire::E
     }
 }
 
-/// `None` if the cell was lost first.
+/// `None` if the replica was lost first.
 async fn ask(leader: &Leader, query: &Request) -> Option<Result<Content>> {
     match leader.client.call(query).await {
         Ok(Response::Answer(Err(error))) if error.code == Code::Unavailable => None,

@@ -1,7 +1,7 @@
 //! Works a view out afresh, on an engine of its own, from what the log has stored.
 //!
-//! Invariant: it takes nothing from any cell: no arrangement, no checkpoint, and no change. The view is computed once, from
-//! whole tables, where the cells have come to theirs by every change since it was made. Only the plan is the same.
+//! Invariant: it takes nothing from any replica: no arrangement, no checkpoint, and no change. The view is computed once, from
+//! whole tables, where the replicas have come to theirs by every change since it was made. Only the plan is the same.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! What a cell's processes say about themselves.
+//! What a replica's processes say about themselves.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,34 +9,34 @@ use deltaflow_model::ViewId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::cell::Condition;
+use crate::replica::Condition;
 
-/// A cell is caught up while it has completed all that the log held this long ago. That is more than the lag at which
-/// input is held back, so that overload alone doesn't make a cell unready.
+/// A replica is caught up while it has completed all that the log held this long ago. That is more than the lag at which
+/// input is held back, so that overload alone doesn't make a replica unready.
 pub(crate) const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
 
-/// One process of a cell, for `/metrics`.
+/// One process of a replica, for `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProcessStats {
     /// The name of its node.
     pub node: String,
-    /// If it leads a cell, the ranks in its squad of that cell's processes.
+    /// If it leads a replica, the ranks in its shard of that replica's processes.
     pub members: Vec<usize>,
     pub workers: Vec<WorkerStats>,
-    /// Whether it is a spare, which is in no cell and so has no state to save.
+    /// Whether it is a spare, which is in no replica and so has no state to save.
     pub is_spare: bool,
     /// Whether it is a spare, or else has a checkpoint, saved the last that it tried to, and if it leads is current.
     pub is_in_order: bool,
-    /// How long ago the latest checkpoint on its own disk was taken. None if it has none for its present cell.
+    /// How long ago the latest checkpoint on its own disk was taken. None if it has none for its present replica.
     pub checkpoint_age: Option<Duration>,
-    /// How far the cell trails the log. Only its first process knows.
+    /// How far the replica trails the log. Only its first process knows.
     pub lag: Option<Duration>,
     /// The views that have yet to begin, and the rows that each has absorbed so far. Only from the first process.
     pub catching_up: Vec<(ViewId, u64)>,
 }
 
 impl ProcessStats {
-    /// Of a worker that is in no cell.
+    /// Of a worker that is in no replica.
     pub(crate) fn of_spare(node: &str) -> Self {
         Self { is_spare: true, is_in_order: true, ..Readings::default().stats(node, Vec::new()) }
     }
@@ -63,7 +63,7 @@ pub(crate) type Vitals = Arc<Mutex<Readings>>;
 #[derive(Default)]
 pub(crate) struct Readings {
     pub(crate) workers: Vec<WorkerStats>,
-    /// The latest from each of the cell's other processes, in its first.
+    /// The latest from each of the replica's other processes, in its first.
     pub(crate) members: BTreeMap<usize, Usage>,
     /// Of the latest checkpoint that this process saved, or that it restored from its own disk.
     pub(crate) checkpoint_taken: Option<Instant>,
@@ -71,7 +71,7 @@ pub(crate) struct Readings {
     pub(crate) checkpoint_failure: Option<String>,
     pub(crate) lag: Option<Duration>,
     pub(crate) catching_up: Vec<(ViewId, u64)>,
-    /// The cell has completed all that the log held at this moment.
+    /// The replica has completed all that the log held at this moment.
     pub(crate) current_as_of: Option<Instant>,
     /// As of the driver's last rounds. Read it through [`Self::condition`].
     pub(crate) condition: Condition,
@@ -106,12 +106,12 @@ impl Readings {
         self.trails().is_some()
     }
 
-    /// How far the cell is behind the log, if it is caught up and could take over every view from another replica.
+    /// How far the replica is behind the log, if it is caught up and could take over every view from another replica.
     pub(crate) fn trails(&self) -> Option<Duration> {
         self.trails_log().filter(|_| !self.is_degraded)
     }
 
-    /// How the cell is doing with its views.
+    /// How the replica is doing with its views.
     pub(crate) fn condition(&self) -> Condition {
         Condition { is_current: self.trails_log().is_some(), ..self.condition.clone() }
     }

@@ -2,15 +2,15 @@
 //!
 //! ```text
 //!   workers   0 1 2 3 4 5 6 7 8 9 …      are dealt in turn to
-//!   squads    0 1 2 0 1 2 0 1 2 0 …      each of which forms a cell and its twin, for one place in the cut
+//!   shards    0 1 2 0 1 2 0 1 2 0 …      each of which forms a replica and its twin, for one place in the cut
 //! ```
 //!
 //! Invariant: the cut is fixed for a cluster's life, and workers come and go only at the end of the list. So a worker
-//! never changes squads, and nodes that hold different versions of the topology still agree on who does what.
+//! never changes shards, and nodes that hold different versions of the topology still agree on who does what.
 
 use std::time::Duration;
 
-use deltaflow_plan::{Cut, Place};
+use deltaflow_plan::{Place, Sharding};
 use deltaflow_wire::{Client, ClusterId};
 use serde::{Deserialize, Serialize};
 
@@ -24,13 +24,13 @@ const WORKERS_A_CENSUS: usize = 200;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
     pub cluster: ClusterId,
-    /// There is a squad for each of its cells.
-    pub cut: Cut,
-    /// Those that their squad's two cells have no need of are spares.
+    /// There is a shard for each of its replicas.
+    pub sharding: Sharding,
+    /// Those that their shard's two replicas have no need of are spares.
     pub workers: Vec<WorkerAddress>,
-    /// How many at the end of the list are leaving, and so join no new cell.
+    /// How many at the end of the list are leaving, and so join no new replica.
     pub draining: usize,
-    pub processes_per_cell: usize,
+    pub processes_per_replica: usize,
     /// In each process.
     pub threads: usize,
 }
@@ -40,33 +40,33 @@ pub struct WorkerAddress {
     pub name: String,
     /// Workers with the same one may all be lost at once.
     pub machine: String,
-    /// The `host:port` for gateways, for other cells and for placement.
+    /// The `host:port` for gateways, for other replicas and for placement.
     pub control: String,
-    /// The `host:port` for the rows that a cell's processes exchange.
+    /// The `host:port` for the rows that a replica's processes exchange.
     pub exchange: String,
 }
 
 impl Topology {
-    /// The place that a worker's squad fills, and the worker's rank in that squad.
+    /// The place that a worker's shard fills, and the worker's rank in that shard.
     pub(crate) fn post_of(&self, worker: usize) -> (Place, usize) {
-        (Place { cut: self.cut, cell: worker % self.cut.cells() }, worker / self.cut.cells())
+        (Place { sharding: self.sharding, shard: worker % self.sharding.shards() }, worker / self.sharding.shards())
     }
 
     /// By rank.
-    pub(crate) fn squad(&self, squad: usize) -> impl ExactSizeIterator<Item = &WorkerAddress> {
-        self.workers.iter().skip(squad).step_by(self.cut.cells())
+    pub(crate) fn shard(&self, shard: usize) -> impl ExactSizeIterator<Item = &WorkerAddress> {
+        self.workers.iter().skip(shard).step_by(self.sharding.shards())
     }
 
-    pub(crate) fn seats(&self, squad: usize) -> Seats {
-        let machines = Vec::from_iter(self.squad(squad).map(|worker| worker.machine.as_str()));
-        let staying = (squad..self.workers.len() - self.draining).step_by(self.cut.cells()).count();
+    pub(crate) fn seats(&self, shard: usize) -> Seats {
+        let machines = Vec::from_iter(self.shard(shard).map(|worker| worker.machine.as_str()));
+        let staying = (shard..self.workers.len() - self.draining).step_by(self.sharding.shards()).count();
         let census_every = CENSUS_EVERY * self.workers.len().div_ceil(WORKERS_A_CENSUS) as u32;
-        Seats::new(&machines, staying, self.processes_per_cell, census_every)
+        Seats::new(&machines, staying, self.processes_per_replica, census_every)
     }
 }
 
 impl WorkerAddress {
-    /// The greeting names the worker, so a node whose list is in another order can't take it for one of another squad.
+    /// The greeting names the worker, so a node whose list is in another order can't take it for one of another shard.
     pub(crate) fn client(&self, cluster: ClusterId) -> Client<Control> {
         Client::on_demand(&self.control, cluster.qualified(self.name.as_bytes()))
     }

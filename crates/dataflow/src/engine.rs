@@ -20,7 +20,7 @@ use crate::peer::Peer;
 use crate::worker::{self, Leader, Order};
 use crate::{Command, Held, Heritage, Inbox, Memory, Opening, Report, WorkerState, WorkerStats, collector};
 
-/// This process's part of a cell. Dropping it stops the workers, and the other processes see it fail.
+/// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
 ///
 /// No queue in here is bounded. The caller bounds them all, by how many ticks it lets be in flight.
 pub struct Engine {
@@ -41,14 +41,14 @@ pub struct Engine {
     network: Option<CommsGuard>,
 }
 
-/// Where a process stands in its cell, and what it has to work with.
+/// Where a process stands in its replica, and what it has to work with.
 pub struct Shape {
     pub place: Place,
     /// How many workers each process has.
     pub threads: usize,
     pub memory: Arc<Memory>,
     pub process: usize,
-    /// A connection to each process of the cell, and `None` in place of this one.
+    /// A connection to each process of the replica, and `None` in place of this one.
     pub peers: Vec<Option<Duplex>>,
 }
 
@@ -69,7 +69,7 @@ pub(crate) struct Orders {
 }
 
 impl Shape {
-    /// A cell of one process, which keeps everything in memory.
+    /// A replica of one process, which keeps everything in memory.
     pub fn alone(threads: usize) -> Self {
         Self { place: Place::default(), threads, memory: Memory::unbounded(), process: 0, peers: vec![None] }
     }
@@ -77,7 +77,7 @@ impl Shape {
 
 impl Engine {
     /// `restored` is empty, or has a state for each worker of this process, from the checkpoint that every process of
-    /// the cell restores. `report` is called on the engine's threads, and must not keep them.
+    /// the replica restores. `report` is called on the engine's threads, and must not keep them.
     pub fn start(shape: Shape, restored: Vec<WorkerState>, report: impl Fn(Report) + Send + Sync + 'static) -> Self {
         assert!(restored.is_empty() || restored.len() == shape.threads, "each worker restores, or none does");
         let shared = Arc::new(Shared {
@@ -102,7 +102,9 @@ impl Engine {
             network: None,
         };
         let allocators = engine.connect(shape).unwrap_or_else(|error| {
-            (engine.shared.report)(Report::Failed(format!("cannot use the connections to the cell's peers: {error}")));
+            (engine.shared.report)(Report::Failed(format!(
+                "cannot use the connections to the replica's peers: {error}"
+            )));
             Vec::new()
         });
 
@@ -122,7 +124,7 @@ impl Engine {
         engine
     }
 
-    /// Only the cell's first process takes commands.
+    /// Only the replica's first process takes commands.
     pub fn send(&mut self, command: Command) {
         let orders = match command {
             Command::Tick { time, batches } => self.deal(time, batches),
@@ -131,7 +133,7 @@ impl Engine {
                     let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
                     self.tables.insert(table.id, table.clone());
                 }
-                let mut graph = self.shared.place.cut.apply(graph, views.iter_mut().map(|(_, plan, _)| plan));
+                let mut graph = self.shared.place.sharding.apply(graph, views.iter_mut().map(|(_, plan, _)| plan));
                 let (held, held_opening) = &self.held;
                 graph.import(&held.graph, held.nodes.iter().copied());
                 let opening = views.first().map_or(*held_opening, |&(.., opening)| opening);
@@ -148,10 +150,10 @@ impl Engine {
             }
             Command::Checkpoint { views } => vec![Order::Checkpoint { views }; self.workers],
         };
-        self.orders.as_ref().expect("this is the cell's first process").give(orders);
+        self.orders.as_ref().expect("this is the replica's first process").give(orders);
     }
 
-    /// For what other cells send. Only the cell's first process takes any.
+    /// For what other replicas send. Only the replica's first process takes any.
     pub fn inbox(&self) -> Inbox {
         self.events.as_ref().map(|events| Inbox(Arc::downgrade(events))).unwrap_or_default()
     }
@@ -161,7 +163,7 @@ impl Engine {
         lock(&self.shared.stats).values().cloned().collect()
     }
 
-    /// Gives each worker its rows of each table, in the order in which they were sent. Other cells' rows are left out.
+    /// Gives each worker its rows of each table, in the order in which they were sent. Other replicas' rows are left out.
     fn deal(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<Order> {
         let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
         let mut shares = vec![BTreeMap::new(); self.workers];

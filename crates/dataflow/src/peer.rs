@@ -1,4 +1,4 @@
-//! A connection to another process of the cell, in the form that timely takes.
+//! A connection to another process of the replica, in the form that timely takes.
 
 use std::io::{Read, Result, Write};
 use std::net::Shutdown;

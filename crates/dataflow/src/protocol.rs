@@ -17,12 +17,12 @@ pub enum Command {
     /// Starts those nodes of `graph` that `tables` and `views` need and that aren't running. Each takes up its
     /// restored state if there is any, and otherwise catches up with its inputs in the background.
     ///
-    /// The cells of a cut must all have the same views at each time, and can't drop one and then install at one time.
+    /// The shards of a cut must all have the same views at each time, and can't drop one and then install at one time.
     /// What they send each other can't be made up for later, so either all the views open with their content, in every
-    /// cell, or this cell has restored all that they need.
+    /// shard, or this shard has restored all that they need.
     Install { graph: Graph, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
     /// From the next install on, runs these nodes too, and no longer those that were held before. Those that aren't running
-    /// begin to send rows between cells as `opening` says, which must be as for the views of that install.
+    /// begin to send rows between shards as `opening` says, which must be as for the views of that install.
     Hold { held: Held, opening: Opening },
     /// Frees whatever only these used.
     Drop { tables: Vec<TableId>, views: Vec<ViewId> },
@@ -30,10 +30,10 @@ pub enum Command {
     Checkpoint { views: Vec<ViewId> },
 }
 
-/// Nodes that run although no view reads them yet, because other cells are running them.
+/// Nodes that run although no view reads them yet, because other shards are running them.
 #[derive(Clone, Debug, Default)]
 pub struct Held {
-    /// The nodes and all that they read, in the form that [`Cut::apply`](deltaflow_plan::Cut::apply) gives them.
+    /// The nodes and all that they read, in the form that [`Sharding::apply`](deltaflow_plan::Sharding::apply) gives them.
     pub graph: Graph,
     /// The nodes to run.
     pub nodes: Vec<NodeId>,
@@ -54,7 +54,7 @@ impl Opening {
     }
 }
 
-/// Only a view's [front](deltaflow_plan::Cut::front_of) reports it as completed.
+/// Only a view's [front](deltaflow_plan::Sharding::owner_of) reports it as completed.
 pub enum Report {
     /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
     /// order. One time may be spread over several reports, since a slow view holds back no other.
@@ -65,9 +65,9 @@ pub enum Report {
     ViewsFailed(Vec<(ViewId, String)>),
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
-    /// Each twin of the cell `to` needs this in its [`Inbox`](crate::Inbox), or what this cell's twin sends in its place.
+    /// Each twin of the shard `to` needs this in its [`Inbox`](crate::Inbox), or what this shard's twin sends in its place.
     Parcel { to: usize, parcel: Parcel },
-    /// No parcel of an earlier time has yet to be reported, or is still needed. A cell with no others never says so.
+    /// No parcel of an earlier time has yet to be reported, or is still needed. A shard with no others never says so.
     Crossed { sent_before: CommitTime, received_before: CommitTime },
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
     Checkpoint { time: CommitTime, worker: usize, state: WorkerState },
@@ -88,7 +88,7 @@ pub struct Changes {
 /// Changes whenever a [`WorkerState`] that was saved before would be misread.
 pub const STATE_VERSION: u32 = 6;
 
-/// All that one worker holds. In a cell of another size, see [`WorkerState::inherit`].
+/// All that one worker holds. In a shard of another size, see [`WorkerState::inherit`].
 #[derive(Clone, Default)]
 pub struct WorkerState {
     pub traces: Vec<(TraceId, Vec<Arc<Run>>)>,

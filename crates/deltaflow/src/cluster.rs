@@ -26,7 +26,7 @@ pub enum Command {
         /// The node's role and its place in that role's list, such as store-1.
         name: NodeName,
     },
-    /// Adds or drains workers while the cluster serves, and waits until its cells have changed over.
+    /// Adds or drains workers while the cluster serves, and waits until its replicas have changed over.
     Resize {
         /// The folder that holds the cluster.
         dir: PathBuf,
@@ -82,7 +82,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Restart { dir } => {
             let announce = |wave: &[NodeName]| match wave {
                 [one] => println!("restarting {one}"),
-                _ => println!("restarting {} and {} workers of other squads", wave[0], wave.len() - 1),
+                _ => println!("restarting {} and {} workers of other shards", wave[0], wave.len() - 1),
             };
             LocalCluster::open(&dir)?.restart(announce).await
         }

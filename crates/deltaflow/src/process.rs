@@ -116,12 +116,12 @@ fn allow_many_connections() {
     }
 }
 
-/// Spares the dataflow's own threads: timely panics when it loses a peer, and their cell hears of that and rebuilds.
+/// Spares the dataflow's own threads: timely panics when it loses a peer, and their replica hears of that and rebuilds.
 /// It also spares work for one view, whose panic is caught and stops that view.
 fn exit_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        // Several threads in each of a cell's processes do so at once, and their backtraces take seconds to print.
+        // Several threads in each of a replica's processes do so at once, and their backtraces take seconds to print.
         if panic.location().is_some_and(|location| location.file().contains("timely_communication")) {
             return tracing::debug!("{panic}");
         }

@@ -1,4 +1,4 @@
-//! `deltaflow serve`: the log, its sequencer, one cell and a gateway in one process, durable in one folder.
+//! `deltaflow serve`: the log, its sequencer, one replica and a gateway in one process, durable in one folder.
 
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_cluster::{Cells, Host};
+use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener, Tls};
 use deltaflow_launcher::{Certificates, Security};
 use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer};
@@ -55,7 +55,7 @@ pub struct Server {
     pub pg: SocketAddr,
     _serving: AbortOnDropHandle<Infallible>,
     gateway: Gateway,
-    cells: Cells,
+    replicas: Replicas,
     sequencer: Sequencer,
 }
 
@@ -120,14 +120,15 @@ impl Server {
 
         let sequencer = Sequencer::start(log.clone(), clock, 0);
         let host = Host::new(log.clone(), sequencer.link(), &options.data, memory_bytes(options.memory));
-        let cells = Cells::local(host, options.workers);
-        let gateway = Gateway::new(Writer::start(log, sequencer.link()), cells.clone(), options.token.as_deref(), None);
+        let replicas = Replicas::local(host, options.workers);
+        let gateway =
+            Gateway::new(Writer::start(log, sequencer.link()), replicas.clone(), options.token.as_deref(), None);
         Ok(Self {
             http: http.address()?,
             pg: pg.address()?,
             _serving: AbortOnDropHandle::new(tokio::spawn(gateway.clone().serve(http, pg))),
             gateway,
-            cells,
+            replicas,
             sequencer,
         })
     }
@@ -149,7 +150,7 @@ impl Server {
     pub async fn failed(&self) -> anyhow::Error {
         tokio::select! {
             error = self.sequencer.failed() => process::explain(error).context("the log has failed"),
-            error = self.cells.failed() => process::explain(error).context("the workers have failed"),
+            error = self.replicas.failed() => process::explain(error).context("the workers have failed"),
         }
     }
 }

@@ -16,7 +16,7 @@ fn a_cluster_keeps_its_promises() {
 }
 
 #[test]
-fn a_cluster_with_cells_of_several_processes_keeps_its_promises() {
+fn a_cluster_with_replicas_of_several_processes_keeps_its_promises() {
     keeps_its_promises(Options { secure: true, ..options(Shape::WideCluster, 3) });
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use deltaflow_cluster::Cells;
+use deltaflow_cluster::Replicas;
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result};
 
@@ -21,14 +21,14 @@ const IN_FLIGHT_BYTES: usize = 512 << 20;
 /// A node that takes longer than this to learn the head of the log is of no use to a client.
 const READY_WITHIN: Duration = Duration::from_secs(1);
 
-/// Serves clients. It can't tell whether its log and its cells are in this process or on other machines.
+/// Serves clients. It can't tell whether its log and its replicas are in this process or on other machines.
 #[derive(Clone)]
 pub struct Gateway(Arc<Parts>);
 
 /// Behind one pointer, since each request clones the gateway several times, on threads that contend for every count.
 pub struct Parts {
     pub(crate) writer: Writer,
-    pub(crate) cells: Cells,
+    pub(crate) replicas: Replicas,
     pub(crate) gatekeeper: Gatekeeper,
     pub(crate) budget: Budget,
     pub(crate) snapshots: Snapshots,
@@ -61,10 +61,15 @@ pub(crate) struct Counters {
 
 impl Gateway {
     /// With a `token`, clients must present it, or one that was created with it.
-    pub fn new(writer: Writer, cells: Cells, token: Option<&str>, neighbours: Option<Box<dyn Neighbours>>) -> Self {
+    pub fn new(
+        writer: Writer,
+        replicas: Replicas,
+        token: Option<&str>,
+        neighbours: Option<Box<dyn Neighbours>>,
+    ) -> Self {
         Self(Arc::new(Parts {
             writer,
-            cells,
+            replicas,
             gatekeeper: Gatekeeper::new(token),
             budget: Budget::new(IN_FLIGHT_BYTES),
             snapshots: Snapshots::default(),
@@ -92,8 +97,8 @@ impl Gateway {
 
     /// Whether it could take input and answer now, and if not, why.
     pub async fn ready(&self) -> Result<()> {
-        if !self.cells.is_ready() {
-            return Err(no_cell());
+        if !self.replicas.is_ready() {
+            return Err(no_replica());
         }
         let head = tokio::time::timeout(READY_WITHIN, self.writer.head()).await;
         head.unwrap_or_else(|_| Err(Error::new(Code::Unavailable, "this node cannot reach the log"))).map(|_| ())
@@ -108,7 +113,7 @@ impl Deref for Gateway {
     }
 }
 
-pub(crate) fn no_cell() -> Error {
+pub(crate) fn no_replica() -> Error {
     Error::new(Code::Unavailable, "this node hears from no workers that have caught up with the log")
         .with_hint("Try again shortly, or try another node.")
 }

@@ -1,12 +1,12 @@
-//! The front door: HTTP and the PostgreSQL protocol, over a log to write to and cells to read from.
+//! The front door: HTTP and the PostgreSQL protocol, over a log to write to and replicas to read from.
 //!
 //! ```text
 //!  http ─────┬─ decode ───────────────▶ log
 //!            ├─ session ─┬─ commit ───▶ log
-//!  postgres ─┤           └─ read ◀───── cells
-//!            └─ follow ◀─────────────── cells
+//!  postgres ─┤           └─ read ◀───── replicas
+//!            └─ follow ◀─────────────── replicas
 //!  kafka ────┬─ source ───────────────▶ log
-//!            └─ sink ◀───────────────── cells
+//!            └─ sink ◀───────────────── replicas
 //! ```
 //!
 //! Invariant: a gateway keeps nothing that matters. Any gateway serves any client, and one that can't reach the log

@@ -13,7 +13,7 @@ use deltaflow_plan::{Catalog, Item, Relation, View};
 use deltaflow_scalar::MAX_PRECISION;
 
 use crate::access::Rights;
-use crate::gateway::{Gateway, no_cell};
+use crate::gateway::{Gateway, no_replica};
 use crate::offload::{QUICK_ROWS, offload_if};
 
 /// Long enough to sit out a twin's taking over, or a short restart.
@@ -28,8 +28,8 @@ pub(crate) struct Answer {
 
 impl Gateway {
     pub(crate) async fn read_view(&self, head: &Position, view: &View, as_of: Option<CommitTime>) -> Result<Answer> {
-        let content = self.while_cells_live(async {
-            let feed = self.cells.view(view.id, head.time).await?;
+        let content = self.while_replicas_live(async {
+            let feed = self.replicas.view(view.id, head.time).await?;
             match as_of {
                 Some(time) => feed.read_as_of(declared(time, head)?).await,
                 None => feed.read(head.time).await,
@@ -44,7 +44,7 @@ impl Gateway {
 
     pub(crate) async fn query(&self, head: &Position, relation: Relation, rights: &Rights) -> Result<Content> {
         let most_bytes = rights.limits().map(|limits| limits.query_bytes);
-        unbroken(self.while_cells_live(self.cells.query(relation, head.time, most_bytes)).await?)
+        unbroken(self.while_replicas_live(self.replicas.query(relation, head.time, most_bytes)).await?)
     }
 
     /// Whether a read may have failed only because a view was replaced after `head`, and so is worth making again.
@@ -59,13 +59,13 @@ impl Gateway {
     }
 
     /// A view may take long to catch up, and a query to run. So a wait is given up only when nobody is working on it.
-    pub(crate) async fn while_cells_live<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(crate) async fn while_replicas_live<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
         let mut wait = std::pin::pin!(wait);
         loop {
             match tokio::time::timeout(PATIENCE, &mut wait).await {
                 Ok(outcome) => return outcome,
-                Err(_) if self.cells.is_ready() => {}
-                Err(_) => return Err(no_cell()),
+                Err(_) if self.replicas.is_ready() => {}
+                Err(_) => return Err(no_replica()),
             }
         }
     }

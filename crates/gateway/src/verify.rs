@@ -23,7 +23,8 @@ impl Gateway {
         let tables = names.iter().filter_map(|name| head.catalog.get(name).and_then(Item::as_table));
         let replay = self.writer.replay(tables.map(|table| table.id).collect()).await?;
         let at_least = self.writer.head().await?.time;
-        let held = self.while_cells_live(async { self.cells.view(id, head.time).await?.read(at_least).await }).await?;
+        let held =
+            self.while_replicas_live(async { self.replicas.view(id, head.time).await?.read(at_least).await }).await?;
         let (time, expected) = (held.time, recompute(replay, head.catalog, id, held.time).await?);
 
         let row = offload(move || {

@@ -161,7 +161,7 @@ async fn call(
 }
 
 /// Unlike [`Roster::id`], this leaves out the layout, so that a node with the wrong one can learn the right one. It
-/// names a worker, whose place in its list decides its squad but is not part of the layout.
+/// names a worker, whose place in its list decides its shard but is not part of the layout.
 fn greeting(roster: &Roster, node: NodeName) -> ClusterId {
     let cluster = ClusterId::named(&roster.name);
     if node.role == Role::Worker { cluster.qualified(node.to_string().as_bytes()) } else { cluster }

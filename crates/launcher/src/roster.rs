@@ -41,21 +41,21 @@ pub struct Roster {
     /// The nodes that clients talk to.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub gateways: Vec<Address>,
-    /// The nodes that maintain the views. Each squad of them forms a cell and its twin, and the rest are spares.
+    /// The nodes that maintain the views. Each shard of them forms a replica and its twin, and the rest are spares.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub workers: Vec<Address>,
-    /// Among how many squads the workers are dealt, in turn, and the work divided [default: 1].
+    /// Among how many shards the workers are dealt, in turn, and the work divided [default: 1].
     #[arg(long, value_name = "N")]
-    pub squads: Option<usize>,
-    /// How many of the squads hold no tables, and only merge what the others find [default: 0].
+    pub shards: Option<usize>,
+    /// How many of the shards hold no tables, and only merge what the others find [default: 0].
     #[arg(long, value_name = "N")]
     pub mergers: Option<usize>,
-    /// How many workers, at the end of their list, are to leave their cells so that they can be removed [default: 0].
+    /// How many workers, at the end of their list, are to leave their replicas so that they can be removed [default: 0].
     #[arg(long, value_name = "N")]
     pub draining: Option<usize>,
-    /// How many workers make a cell [default: 1].
+    /// How many workers make a replica [default: 1].
     #[arg(long, value_name = "N")]
-    pub processes_per_cell: Option<usize>,
+    pub processes_per_replica: Option<usize>,
     /// How many threads each worker runs. Set it if their machines differ [default: by the machine's cores].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
@@ -86,16 +86,16 @@ impl Roster {
         ensure!(witnesses.len() >= Witnesses::COUNT, "this cluster needs at least three {}s", self.witness_role());
         ensure!(!self.sequencers.is_empty(), "the cluster needs `sequencers`");
         ensure!(!self.gateways.is_empty(), "the cluster needs `gateways`");
-        let per_cell = self.processes_per_cell();
+        let per_replica = self.processes_per_replica();
         ensure!(
-            (1..=MOST_PROCESSES_PER_CELL).contains(&per_cell),
-            "a cell has 1 to {MOST_PROCESSES_PER_CELL} processes"
+            (1..=MOST_PROCESSES_PER_REPLICA).contains(&per_replica),
+            "a replica has 1 to {MOST_PROCESSES_PER_REPLICA} processes"
         );
-        ensure!(self.mergers.unwrap_or(0) < self.squads(), "some of the `squads` must not be `mergers`");
-        let fewest = per_cell * self.squads() + self.draining.unwrap_or(0);
+        ensure!(self.mergers.unwrap_or(0) < self.shards(), "some of the `shards` must not be `mergers`");
+        let fewest = per_replica * self.shards() + self.draining.unwrap_or(0);
         ensure!(
             self.workers.len() >= fewest,
-            "the cluster needs at least {fewest} `workers`, to form a cell in each squad"
+            "the cluster needs at least {fewest} `workers`, to form a replica in each shard"
         );
         ensure!(self.tick_ms.is_none_or(|tick| TICKS_MS.contains(&tick)), "`tick-ms` must be in {TICKS_MS:?}");
         ensure!(self.threads != Some(0), "a worker needs at least one thread");
@@ -119,8 +119,8 @@ impl Roster {
         Ok(())
     }
 
-    pub fn squads(&self) -> usize {
-        self.squads.unwrap_or(1)
+    pub fn shards(&self) -> usize {
+        self.shards.unwrap_or(1)
     }
 
     /// The id with which nodes greet each other. It covers the name and the layout.
@@ -134,7 +134,7 @@ impl Roster {
         let mut witnesses = listed(self.addresses(self.witness_role()));
         witnesses.truncate(Witnesses::COUNT);
         Layout {
-            squads: self.squads(),
+            shards: self.shards(),
             mergers: self.mergers.unwrap_or(0),
             stores: listed(&self.stores),
             bucket: self.bucket.clone(),
@@ -149,8 +149,8 @@ impl Roster {
         outcome.map_err(|error| anyhow!("{}\nhint: {}", error.message, error.hint.unwrap_or_default()))
     }
 
-    pub fn processes_per_cell(&self) -> usize {
-        self.processes_per_cell.unwrap_or(1)
+    pub fn processes_per_replica(&self) -> usize {
+        self.processes_per_replica.unwrap_or(1)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (NodeName, &Address)> {
@@ -197,9 +197,9 @@ pub fn layout_on_disk(data: &Path) -> Option<Layout> {
     Witness::layout_in(&data.join(WITNESS_FOLDER))
 }
 
-/// Beyond this, a cell spends its ticks on keeping its processes in step.
-pub(crate) const MOST_PROCESSES_PER_CELL: usize = 16;
-/// A batch must be admitted within a few seconds, and a cell that is silent for two counts as stuck.
+/// Beyond this, a replica spends its ticks on keeping its processes in step.
+pub(crate) const MOST_PROCESSES_PER_REPLICA: usize = 16;
+/// A batch must be admitted within a few seconds, and a replica that is silent for two counts as stuck.
 pub(crate) const TICKS_MS: RangeInclusive<u64> = 10..=1000;
 
 /// A size would otherwise be written rounded.

@@ -9,7 +9,7 @@ use deltaflow_quorum::Witnesses;
 use itertools::Itertools;
 
 use crate::machine::usual_memory;
-use crate::roster::MOST_PROCESSES_PER_CELL;
+use crate::roster::MOST_PROCESSES_PER_REPLICA;
 use crate::sizing::{self, PAIR};
 use crate::{Address, Roster, Security};
 
@@ -43,19 +43,19 @@ pub struct Shape {
     /// How many are stores.
     #[arg(long, value_name = "N", default_value_t = STORES)]
     pub stores: usize,
-    /// Among how many squads the workers and the work are divided, for good [default: one for every nine workers].
+    /// Among how many shards the workers and the work are divided, for good [default: one for every nine workers].
     #[arg(long, value_name = "N")]
-    pub squads: Option<usize>,
-    /// How many of the squads hold no tables, and only merge what the others find [default: a fifth, if over 16].
+    pub shards: Option<usize>,
+    /// How many of the shards hold no tables, and only merge what the others find [default: a fifth, if over 16].
     #[arg(long, value_name = "N")]
     pub mergers: Option<usize>,
-    /// How many workers make a cell [default: as many as leave each squad a twin and a spare].
+    /// How many workers make a replica [default: as many as leave each shard a twin and a spare].
     #[arg(long, value_name = "N")]
-    pub processes_per_cell: Option<usize>,
+    pub processes_per_replica: Option<usize>,
     /// How many threads each worker runs [default: by the cores of its machine, and how many share them].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
-    /// How much memory each worker uses. State that doesn't fit goes to disk [default: so that the cells have half the machine's].
+    /// How much memory each worker uses. State that doesn't fit goes to disk [default: so that the replicas have half the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// The time between ticks [default: 50, or more if the workers are too many for the cores].
@@ -74,7 +74,7 @@ pub struct Shape {
     pub security: Security,
 }
 
-/// How a cluster's workers change. It keeps its squads, and their cells grow or shrink.
+/// How a cluster's workers change. It keeps its shards, and their replicas grow or shrink.
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
 pub struct Resize {
@@ -84,9 +84,9 @@ pub struct Resize {
     /// Where the new workers go [default: beside the old].
     #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
     pub worker_machines: Vec<String>,
-    /// How many workers make a cell [default: the same share of its squad as before].
+    /// How many workers make a replica [default: the same share of its shard as before].
     #[arg(long, value_name = "N")]
-    pub processes_per_cell: Option<usize>,
+    pub processes_per_replica: Option<usize>,
 }
 
 impl Shape {
@@ -117,7 +117,7 @@ impl Shape {
         }
 
         let others = etcd + stores + sequencers + gateways;
-        let fewest_workers = PAIR * self.processes_per_cell.unwrap_or(1) * self.squads.unwrap_or(1);
+        let fewest_workers = PAIR * self.processes_per_replica.unwrap_or(1) * self.shards.unwrap_or(1);
         let fewest = others + fewest_workers;
         let nodes = self.nodes.unwrap_or(fewest);
         ensure!(
@@ -127,15 +127,15 @@ impl Shape {
              hint: `deltaflow serve` runs everything in one process."
         );
         let (workers, machines) = (nodes - others, worker_machines.len().max(1));
-        let squads = self.squads.unwrap_or_else(|| sizing::squads(workers, self.processes_per_cell)).max(1);
-        let per_cell =
-            self.processes_per_cell.unwrap_or_else(|| sizing::processes_per_cell(workers / squads, machines));
-        let seated = (PAIR * per_cell.max(1) * squads).div_ceil(machines);
+        let shards = self.shards.unwrap_or_else(|| sizing::shards(workers, self.processes_per_replica)).max(1);
+        let per_replica =
+            self.processes_per_replica.unwrap_or_else(|| sizing::processes_per_replica(workers / shards, machines));
+        let seated = (PAIR * per_replica.max(1) * shards).div_ceil(machines);
 
         let host = |node: usize| match node.checked_sub(others) {
             _ if self.machines.is_empty() => host(node),
             None => self.machines[node % self.machines.len()].clone(),
-            Some(worker) => sizing::machine_of(worker, squads, worker_machines).clone(),
+            Some(worker) => sizing::machine_of(worker, shards, worker_machines).clone(),
         };
         let mut addresses = addresses(0..nodes, self.base_port, host)?.into_iter();
         let mut take = |count| addresses.by_ref().take(count).collect();
@@ -151,45 +151,45 @@ impl Shape {
             restore: self.restore()?,
             // Isolated nodes are on a bridge that leads nowhere but to this machine.
             security: Security { tls: self.tls()?, insecure: self.security.insecure || self.isolate },
-            squads: Some(squads),
-            mergers: self.mergers.or_else(|| sizing::mergers(squads)),
+            shards: Some(shards),
+            mergers: self.mergers.or_else(|| sizing::mergers(shards)),
             draining: None,
-            processes_per_cell: Some(per_cell),
-            threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, seated, machines, squads))),
+            processes_per_replica: Some(per_replica),
+            threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, seated, machines, shards))),
             memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / seated as u64))),
-            tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, seated, squads)),
+            tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, seated, shards)),
         };
         roster.check().map(|()| roster)
     }
 }
 
 impl Resize {
-    /// The roster while the cells change over: any workers that are to go are still listed, and draining. `host` gives
+    /// The roster while the replicas change over: any workers that are to go are still listed, and draining. `host` gives
     /// a new node's address, if it is to have one of its own.
     pub(crate) fn roster(&self, old: &Roster, host: impl Fn(usize) -> Option<String>) -> Result<Roster> {
-        let (nodes, squads) = (old.nodes().count(), old.squads());
+        let (nodes, shards) = (old.nodes().count(), old.shards());
         let others = nodes - old.workers.len();
         let (before, after) = (old.workers.len() - old.draining.unwrap_or(0), self.nodes.saturating_sub(others));
-        let in_proportion = old.processes_per_cell() * (after / squads) / (before / squads);
-        let per_cell = self.processes_per_cell.unwrap_or(in_proportion.clamp(1, MOST_PROCESSES_PER_CELL));
-        let fewest = others + PAIR * per_cell * squads;
+        let in_proportion = old.processes_per_replica() * (after / shards) / (before / shards);
+        let per_replica = self.processes_per_replica.unwrap_or(in_proportion.clamp(1, MOST_PROCESSES_PER_REPLICA));
+        let fewest = others + PAIR * per_replica * shards;
         ensure!(
             self.nodes >= fewest,
-            "{} nodes are too few: for each cell to have a twin it needs {fewest}",
+            "{} nodes are too few: for each replica to have a twin it needs {fewest}",
             self.nodes
         );
 
         let host = |node: usize| match node - others {
             worker if !self.worker_machines.is_empty() => {
-                sizing::machine_of(worker, squads, &self.worker_machines).clone()
+                sizing::machine_of(worker, shards, &self.worker_machines).clone()
             }
-            worker => host(node).unwrap_or_else(|| old.workers[worker % before.min(PAIR * squads)].host.clone()),
+            worker => host(node).unwrap_or_else(|| old.workers[worker % before.min(PAIR * shards)].host.clone()),
         };
         let last_port = old.nodes().map(|(_, address)| address.port).max().unwrap_or_default();
         let mut roster = old.clone();
         roster.workers.extend(addresses(nodes..self.nodes, last_port + Address::PORTS, host)?);
         roster.draining = Some(roster.workers.len() - after).filter(|&draining| draining > 0);
-        roster.processes_per_cell = Some(per_cell);
+        roster.processes_per_replica = Some(per_replica);
         old.check_change(&roster).map(|()| roster)
     }
 }

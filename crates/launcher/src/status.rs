@@ -36,8 +36,8 @@ impl Status {
             let machines = nodes.iter().map(|node| &node.address.host).unique().count();
             writeln!(f, "{:<14}{:>8}{caught_up:>11}{machines:>10}", nodes[0].name.role.to_string(), nodes.len())?;
         }
-        let (squads, per_cell) = (self.roster.squads(), self.roster.processes_per_cell());
-        writeln!(f, "\nThe workers are in {squads} squads, each of which forms twin cells of {per_cell}.")
+        let (shards, per_replica) = (self.roster.shards(), self.roster.processes_per_replica());
+        writeln!(f, "\nThe workers are in {shards} shards, each of which forms twin replicas of {per_replica}.")
     }
 }
 

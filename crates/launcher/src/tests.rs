@@ -22,9 +22,9 @@ fn twelve_nodes_can_lose_any_one() {
 }
 
 #[test]
-fn more_nodes_make_wider_cells_and_spares() {
+fn more_nodes_make_wider_replicas_and_spares() {
     let roster = roster("--nodes 24").unwrap();
-    assert_eq!((roster.workers.len(), roster.processes_per_cell()), (14, 6));
+    assert_eq!((roster.workers.len(), roster.processes_per_replica()), (14, 6));
 }
 
 #[test]
@@ -41,31 +41,31 @@ fn a_roster_survives_its_file() {
 }
 
 #[test]
-fn a_thousand_nodes_make_few_enough_squads_that_each_may_talk_to_all() {
+fn a_thousand_nodes_make_few_enough_shards_that_each_may_talk_to_all() {
     let roster = roster("--nodes 1000").unwrap();
-    let (squad, others) = (roster.workers.len().div_ceil(roster.squads()), 1000 - roster.workers.len());
-    assert!(2 * (roster.squads() - 1) + squad + others <= 128);
-    assert_eq!(roster.processes_per_cell(), 7);
-    assert!(2 * roster.squads() * roster.processes_per_cell() >= 700, "most workers are in cells");
+    let (shard, others) = (roster.workers.len().div_ceil(roster.shards()), 1000 - roster.workers.len());
+    assert!(2 * (roster.shards() - 1) + shard + others <= 128);
+    assert_eq!(roster.processes_per_replica(), 7);
+    assert!(2 * roster.shards() * roster.processes_per_replica() >= 700, "most workers are in replicas");
 }
 
 #[test]
-fn on_several_machines_each_squad_has_two_and_no_two_stores_share_one() {
+fn on_several_machines_each_shard_has_two_and_no_two_stores_share_one() {
     let machines = (0..25).map(|machine| format!("m{machine}")).join(",");
     let roster = roster(&format!("--nodes 1000 --name test --machines {machines} --stores 5")).unwrap();
     assert!(roster.stores.iter().map(|store| &store.host).all_unique());
-    for squad in 0..roster.squads() {
-        let counts = roster.workers.iter().skip(squad).step_by(roster.squads()).counts_by(|worker| &worker.host);
-        assert!(counts.len() == 2 && counts.values().all(|&workers| workers > roster.processes_per_cell()));
+    for shard in 0..roster.shards() {
+        let counts = roster.workers.iter().skip(shard).step_by(roster.shards()).counts_by(|worker| &worker.host);
+        assert!(counts.len() == 2 && counts.values().all(|&workers| workers > roster.processes_per_replica()));
     }
 }
 
 #[test]
-fn doubling_the_workers_doubles_the_cells_and_halving_them_drains_the_new() {
+fn doubling_the_workers_doubles_the_replicas_and_halving_them_drains_the_new() {
     let resize = |old: &Roster, nodes| {
-        Resize { nodes, worker_machines: Vec::new(), processes_per_cell: None }.roster(old, |_| None).unwrap()
+        Resize { nodes, worker_machines: Vec::new(), processes_per_replica: None }.roster(old, |_| None).unwrap()
     };
-    let shape = |it: &Roster| (it.squads(), it.processes_per_cell(), it.workers.len(), it.draining);
+    let shape = |it: &Roster| (it.shards(), it.processes_per_replica(), it.workers.len(), it.draining);
     let first = roster("--nodes 100").unwrap();
     let doubled = resize(&first, 190);
     let halved = resize(&doubled, 100);

@@ -1,4 +1,4 @@
-//! The certificates that we make, put to use between two ends of a cell's connection.
+//! The certificates that we make, put to use between two ends of a replica's connection.
 
 use std::io::{Read, Write};
 use std::thread;

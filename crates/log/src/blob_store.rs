@@ -24,7 +24,7 @@ pub trait BlobStore: Send + Sync + 'static {
     /// Returns bytes that have passed [`BlobName::verify`], or `None` if there is surely no such blob.
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>>;
 
-    /// The [`Shares`] of a segment that a cell needs. A store that can pick them out before they travel should.
+    /// The [`Shares`] of a segment that a replica needs. A store that can pick them out before they travel should.
     async fn get_shares(&self, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
         self.get(segment).await?.map(|bytes| Ok(Shares::of(segment, &bytes)?.needed_at(place))).transpose()
     }
@@ -52,7 +52,7 @@ impl BlobName {
         &self.0
     }
 
-    /// Whether it is new input: what a disk that is nearly full should refuse first, and what cells are about to read.
+    /// Whether it is new input: what a disk that is nearly full should refuse first, and what replicas are about to read.
     pub fn holds_rows(&self) -> bool {
         self.extension() == ROWS_EXTENSION
     }

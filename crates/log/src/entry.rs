@@ -25,7 +25,7 @@ pub(crate) struct Entry {
     pub bookmarks: Vec<Arc<Bookmark>>,
     /// A segment that changes the catalog, after the rows have been applied. If it has rows too, the next tick admits them.
     pub change: Option<BlobName>,
-    /// Whether rows are being held back because the cells lag.
+    /// Whether rows are being held back because the replicas lag.
     pub throttled: bool,
     /// Repeated in every tick, so that the last one alone tells where to start reading.
     pub archive: Archive,

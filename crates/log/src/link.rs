@@ -1,4 +1,4 @@
-//! How writers and cells reach the sequencers: one way, to all of them, and with no promise of arrival.
+//! How writers and replicas reach the sequencers: one way, to all of them, and with no promise of arrival.
 //!
 //! Every message is repeated until it no longer matters, and every answer comes as a tick. So a full queue simply drops
 //! what it is given, and nobody needs to know which sequencer is leading.

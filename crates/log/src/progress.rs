@@ -1,6 +1,6 @@
-//! What a cell tells the sequencers: how far it has got, which paces input, and what it may still need to read.
+//! What a replica tells the sequencers: how far it has got, which paces input, and what it may still need to read.
 //!
-//! Both last only while they are repeated, so a dead cell neither throttles input nor pins the log for ever.
+//! Both last only while they are repeated, so a dead replica neither throttles input nor pins the log for ever.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::{Link, TickIndex};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(200);
 
-/// Tells the sequencers how a cell is doing, until dropped. None of its calls block.
+/// Tells the sequencers how a replica is doing, until dropped. None of its calls block.
 pub struct Progress {
     report: watch::Sender<Report>,
     _reporter: Task,
@@ -21,16 +21,17 @@ pub struct Progress {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub cell: u64,
-    pub squad: usize,
+    pub replica: u64,
+    pub shard: usize,
     pub applied: Option<TickIndex>,
     pub keep_from: Option<TickIndex>,
 }
 
 impl Progress {
-    /// Cells of one `squad` do the same work, and those of different squads share it.
-    pub fn start(link: Link, squad: usize) -> Self {
-        let (report, mut latest) = watch::channel(Report { cell: unique_id(), squad, applied: None, keep_from: None });
+    /// Replicas of one `shard` do the same work, and those of different shards share it.
+    pub fn start(link: Link, shard: usize) -> Self {
+        let (report, mut latest) =
+            watch::channel(Report { replica: unique_id(), shard, applied: None, keep_from: None });
         let reporter = spawn(async move {
             while !matches!(tokio::time::timeout(REPEAT_EVERY, latest.changed()).await, Ok(Err(_dropped))) {
                 link.send(&Message::Progress(*latest.borrow_and_update()));
@@ -39,7 +40,7 @@ impl Progress {
         Self { report, _reporter: reporter }
     }
 
-    /// The cell has applied every tick before `next`. Input is held back when the fastest cell of any squad lags.
+    /// The replica has applied every tick before `next`. Input is held back when the fastest replica of any shard lags.
     pub fn applied(&self, next: TickIndex) {
         self.report.send_modify(|report| report.applied = Some(next));
     }

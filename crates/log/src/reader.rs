@@ -53,7 +53,7 @@ impl Log {
         self.read_share_after(position, Place::default())
     }
 
-    /// The same, with all the rows that a cell needs, and as few others as may be.
+    /// The same, with all the rows that a replica needs, and as few others as may be.
     pub fn read_share_after(&self, mut position: Position, place: Place) -> Reader {
         let (sender, ticks) = mpsc::channel(PREFETCH_TICKS);
         let mut fetched = self.prefetch(position.next, move |log, entry| log.fetch_share(entry, place)).boxed();

@@ -1,4 +1,4 @@
-//! Everything that has been written to some tables, for a reader who is not a cell: the latest fold, and the ticks since.
+//! Everything that has been written to some tables, for a reader who is not a replica: the latest fold, and the ticks since.
 
 use std::sync::Arc;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_model::{Chunk, CommitTime, Op, TableId};
-use deltaflow_plan::{Catalog, CatalogChange, Cut, Place};
+use deltaflow_plan::{Catalog, CatalogChange, Place, Sharding};
 use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ pub(crate) struct Segment {
     pub shares: Shares,
 }
 
-/// A segment's rows: what every cell needs, and then what each leaf of the writer's cut needs besides.
+/// A segment's rows: what every shard needs, and then what each leaf of the writer's cut needs besides.
 #[derive(Serialize, Deserialize)]
 pub struct Shares(pub(crate) Vec<Bytes>);
 
@@ -92,8 +92,8 @@ pub(crate) struct Notice {
 }
 
 impl Segment {
-    pub(crate) fn new(header: Header, writes: &[Accepted], cut: Cut) -> Self {
-        Self { header: Arc::new(header), shares: Shares(Share::deal(writes, cut)) }
+    pub(crate) fn new(header: Header, writes: &[Accepted], sharding: Sharding) -> Self {
+        Self { header: Arc::new(header), shares: Shares(Share::deal(writes, sharding)) }
     }
 
     /// Its name starts with the time to admit it by. `unique` tells it from any other with the same content.
@@ -113,11 +113,11 @@ impl Shares {
         Ok(Segment::decode(bytes).map_err(unreadable(segment))?.shares)
     }
 
-    /// Those that hold all of a cell's rows. If the segment was dealt for another cut, that takes every one.
+    /// Those that hold all of a shard's rows. If the segment was dealt for another cut, that takes every one.
     pub fn needed_at(&self, place: Place) -> Vec<Bytes> {
         match self.0.split_first() {
-            Some((common, leaves)) if leaves.len() == place.cut.leaves => {
-                [common].into_iter().chain(leaves.get(place.cell)).cloned().collect()
+            Some((common, leaves)) if leaves.len() == place.sharding.leaves => {
+                [common].into_iter().chain(leaves.get(place.shard)).cloned().collect()
             }
             _ => self.0.clone(),
         }

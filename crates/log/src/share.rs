@@ -1,13 +1,13 @@
-//! The rows of a segment that one cell needs, in an envelope of their own.
+//! The rows of a segment that one shard needs, in an envelope of their own.
 //!
-//! A gateway deals each segment's rows among the leaves as it packs them. So a store can hand a cell its share alone, and
-//! what a cell fetches and decodes doesn't grow with the number of cells. See `journal/a-share-for-each-cell.md`.
+//! A gateway deals each segment's rows among the leaves as it packs them. So a store can hand a shard its share alone, and
+//! what a shard fetches and decodes doesn't grow with the number of shards. See `journal/a-share-for-each-cell.md`.
 //!
 //! Invariant: rows that may replace or delete each other are in one share, in the order in which they were sent.
 
 use bytes::Bytes;
 use deltaflow_model::{Chunk, Column, Op, Packed, Table, TableId};
-use deltaflow_plan::Cut;
+use deltaflow_plan::Sharding;
 use deltaflow_wire::{Format, FormatError};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -35,9 +35,9 @@ pub(crate) struct Accepted<'a> {
 }
 
 impl Share {
-    /// What every cell needs, and then what each leaf needs besides. With one leaf there is only the first.
-    pub(crate) fn deal(writes: &[Accepted], cut: Cut) -> Vec<Bytes> {
-        let leaves = if cut.cells() == 1 { 0 } else { cut.leaves };
+    /// What every shard needs, and then what each leaf needs besides. With one leaf there is only the first.
+    pub(crate) fn deal(writes: &[Accepted], sharding: Sharding) -> Vec<Bytes> {
+        let leaves = if sharding.shards() == 1 { 0 } else { sharding.leaves };
         let mut shares = Vec::from_iter((0..=leaves).map(|_| Self::default()));
         for run in writes.chunk_by(|left, right| (left.table.id, left.op) == (right.table.id, right.op)) {
             let (table, op) = (run[0].table, run[0].op);
@@ -50,7 +50,7 @@ impl Share {
             // Each row takes its batch's place along, in one more column.
             let places = run.iter().flat_map(|write| std::iter::repeat_n(write.place.into(), write.rows.len()));
             let labelled = rows.with_columns([rows.columns(), &[Column::from(places.collect::<Vec<i64>>())]].concat());
-            let (dealt, hands) = cut.deal_table(table, &labelled);
+            let (dealt, hands) = sharding.deal_table(table, &labelled);
             let (places, columns) = dealt.columns().split_last().expect("one was just added");
             let rows = dealt.with_columns(columns.to_vec());
             for (leaf, hand) in hands {

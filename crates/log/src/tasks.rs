@@ -52,7 +52,7 @@ pub(crate) async fn joined<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
     }
 }
 
-/// Tells one run of a writer, a sequencer or a cell from every other.
+/// Tells one run of a writer, a sequencer or a replica from every other.
 pub(crate) fn unique_id() -> u64 {
     RandomState::new().hash_one(())
 }

@@ -11,8 +11,8 @@ use itertools::Itertools;
 use crate::family::Template;
 use crate::prepare::prepare;
 use crate::{
-    Catalog, Cut, Edge, Edit, Fold, Framed, Framing, Graph, Item, JoinKind, Losers, Node, NodeId, Planner, Ranking,
-    Relation, Route, Selection, View, ViewPlan, choose_plans,
+    Catalog, Edge, Edit, Fold, Framed, Framing, Graph, Item, JoinKind, Losers, Node, NodeId, Planner, Ranking,
+    Relation, Route, Selection, Sharding, View, ViewPlan, choose_plans,
 };
 
 /// More views than this are counted rather than named.
@@ -31,7 +31,7 @@ struct Drawing<'a> {
 
 /// The plan that `relation` has or would have as a materialized view under a `cut`, and what it shares with which
 /// views. With `verbose`, each node shows its id, by which the metrics know it.
-pub fn explain(catalog: &Catalog, relation: &Relation, cut: Cut, verbose: bool) -> Result<String> {
+pub fn explain(catalog: &Catalog, relation: &Relation, sharding: Sharding, verbose: bool) -> Result<String> {
     let (mut draft, mut planner) = (catalog.clone(), Planner::default());
     let id = find_or_create(&mut draft, relation)?;
     choose_plans(&mut draft);
@@ -39,7 +39,7 @@ pub fn explain(catalog: &Catalog, relation: &Relation, cut: Cut, verbose: bool) 
     let mut plan = planner.plan(id).cloned().ok_or_else(|| Error::new(Code::ViewSuspended, "the view is suspended"))?;
     let others = catalog.materialized_views().filter(|view| view.id != id);
     let mut others = others.filter_map(|view| Some((view.name.as_str(), planner.plan(view.id)?.clone()))).collect_vec();
-    let graph = cut.apply(planner.graph().clone(), others.iter_mut().map(|(_, plan)| plan).chain([&mut plan]));
+    let graph = sharding.apply(planner.graph().clone(), others.iter_mut().map(|(_, plan)| plan).chain([&mut plan]));
     Ok(draw(&graph, &plan, others.iter().map(|(name, plan)| (*name, plan)), verbose))
 }
 

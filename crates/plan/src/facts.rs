@@ -15,7 +15,7 @@ use crate::{Expiry, Graph, Home, Input, JoinKind, Node, NodeId, Ranking, Route, 
 #[derive(Clone, Debug)]
 pub(crate) struct Facts {
     pub(crate) placement: Placement,
-    /// The one worker of each cell that has any rows, if there is one. Then `placement` only tells of cells.
+    /// The one worker of each shard that has any rows, if there is one. Then `placement` only tells of shards.
     pub(crate) home: Option<Home>,
     /// Sets of columns on which no two rows agree.
     pub(crate) keys: Vec<BTreeSet<usize>>,
@@ -66,7 +66,7 @@ impl Facts {
             Node::Distinct { input } => routed(input).grouped(width, width),
             Node::Sum { input, keys } => Self { only_expires: false, ..routed(input).grouped(*keys, width) },
             Node::List { input } => routed(input).grouped(width - 1, width - 1).extended(width, true),
-            Node::Top { input, top } => routed(input).cut(top),
+            Node::Top { input, top } => routed(input).sharding(top),
             Node::Number { input, .. } => routed(input).extended(width, false),
             Node::Window { input, .. } => routed(input).extended(width, true),
             Node::Series { input, .. } => {
@@ -212,7 +212,7 @@ impl Facts {
         }
     }
 
-    fn cut(mut self, top: &Top) -> Self {
+    fn sharding(mut self, top: &Top) -> Self {
         if top.limit == 1 && top.ranking == Ranking::RowNumber && self.is_placed_within(&top.group) {
             self.keys.push(top.group.iter().copied().collect());
         }

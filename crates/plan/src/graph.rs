@@ -44,12 +44,12 @@ impl Graph {
         self.nodes[&id].tier
     }
 
-    /// How many times, at most, rows have changed cells by the time that they reach the node.
+    /// How many times, at most, rows have changed shards by the time that they reach the node.
     pub fn round(&self, id: NodeId) -> usize {
         self.nodes[&id].round
     }
 
-    /// The node's input and its route, if rows come to it from other cells.
+    /// The node's input and its route, if rows come to it from other shards.
     pub fn crossing(&self, id: NodeId) -> Option<(NodeId, &Route)> {
         self.crossing_of(self.node(id))
     }
@@ -102,7 +102,7 @@ impl Graph {
         self.nodes.retain(|id, _| needed.contains(id));
     }
 
-    /// Rows that every cell has need not be sent. Each keeps its own share of them.
+    /// Rows that every shard has need not be sent. Each keeps its own share of them.
     fn crossing_of<'a>(&self, node: &'a Node) -> Option<(NodeId, &'a Route)> {
         let route = node.route().filter(|route| matches!(route, Route::Across { .. }))?;
         Some((node.inputs()[0], route)).filter(|&(input, _)| self.tier(input) != Tier::Every)

@@ -1,4 +1,4 @@
-//! Finds the nodes whose state can be dealt out again, when a cell's number of workers changes.
+//! Finds the nodes whose state can be dealt out again, when a shard's number of workers changes.
 
 use std::collections::BTreeMap;
 

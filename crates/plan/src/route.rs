@@ -1,4 +1,4 @@
-//! Says where each row goes: to which worker of a cell, or to which cell of a tier.
+//! Says where each row goes: to which worker of a shard, or to which shard of a tier.
 //!
 //! Invariant: that depends on the row's values alone, so a retraction follows the row that it undoes.
 
@@ -15,7 +15,7 @@ pub enum Route {
     Stay,
     /// Rows go where a hash of these columns, in this order, says. With no columns, they all go to one worker.
     Hash(Vec<usize>),
-    /// Within a cell, all rows go to the one worker. Among cells, it is as [`Route::Hash`] of `by`.
+    /// Within a shard, all rows go to the one worker. Among shards, it is as [`Route::Hash`] of `by`.
     Home { home: Home, by: Vec<usize> },
     /// Each row goes to one of a few workers that these columns name, by a hash of the whole row. So a hot key's rows
     /// are shared among them.
@@ -24,11 +24,11 @@ pub enum Route {
     Cover(Vec<usize>),
     /// Every worker gets a copy of each row, so the node is only fit to be one side of a join.
     All,
-    /// Rows follow `route` twice: to a cell of a tier, and then to a worker there. Only a [`Cut`](crate::Cut) makes these.
+    /// Rows follow `route` twice: to a shard of a tier, and then to a worker there. Only a [`Sharding`](crate::Sharding) makes these.
     Across { to: Tier, route: Box<Route> },
 }
 
-/// One worker of each cell, however many that has.
+/// One worker of each shard, however many that has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home(pub(crate) u16);
 
@@ -36,7 +36,7 @@ pub struct Home(pub(crate) u16);
 #[derive(Clone, Copy)]
 pub enum Among {
     Workers(usize),
-    Cells(usize),
+    Shards(usize),
 }
 
 enum Places {
@@ -51,7 +51,7 @@ impl Home {
 }
 
 impl Route {
-    /// By a hash of these columns, but within a cell to the `home` if there is one.
+    /// By a hash of these columns, but within a shard to the `home` if there is one.
     pub(crate) fn by(by: Vec<usize>, home: Option<Home>) -> Self {
         match home {
             Some(home) => Self::Home { home, by },
@@ -146,7 +146,7 @@ impl Route {
 
 impl Among {
     fn count(self) -> usize {
-        let (Self::Workers(count) | Self::Cells(count)) = self;
+        let (Self::Workers(count) | Self::Shards(count)) = self;
         count
     }
 
@@ -155,11 +155,11 @@ impl Among {
         (3 * self.count()).div_ceil(8).clamp(2, 8).min(self.count())
     }
 
-    /// One of `count`. Workers go by a hash's low bits. All the others have their uses too, so cells go by a new mix.
+    /// One of `count`. Workers go by a hash's low bits. All the others have their uses too, so shards go by a new mix.
     fn pick(self, hash: u64, count: u64) -> u64 {
         let bits = match self {
             Self::Workers(_) => hash & 0xffff,
-            Self::Cells(_) => hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48,
+            Self::Shards(_) => hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48,
         };
         (bits * count) >> 16
     }

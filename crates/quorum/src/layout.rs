@@ -17,9 +17,9 @@ const FORMAT: Format = Format::new("tick with its layout", 1);
 /// What all the nodes of a cluster must agree on. The fields have the names of the configuration file's keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// Among how many squads the work is divided.
-    pub squads: usize,
-    /// How many of the squads hold no tables.
+    /// Among how many shards the work is divided.
+    pub shards: usize,
+    /// How many of the shards hold no tables.
     pub mergers: usize,
     /// The stores' addresses. A blob's name picks its stores by their places in this list.
     pub stores: Vec<String>,
@@ -68,7 +68,7 @@ impl Layout {
     fn keys(&self) -> [(&'static str, String); 6] {
         let witnessing_sequencers = if self.bucket.is_some() { &self.witnesses[..] } else { &[] };
         [
-            ("squads", self.squads.to_string()),
+            ("shards", self.shards.to_string()),
             ("mergers", self.mergers.to_string()),
             ("stores", format!("{:?}", self.stores)),
             ("bucket", self.bucket.clone().unwrap_or_else(|| "none".into())),
@@ -144,14 +144,14 @@ mod tests {
     #[tokio::test]
     async fn a_tick_is_given_only_to_a_node_with_the_layout_that_it_states() {
         let stores = Vec::from(["a:1", "b:1", "c:1"].map(String::from));
-        let layout = Layout { squads: 2, mergers: 0, witnesses: stores.clone(), stores, bucket: None, etcd: vec![] };
+        let layout = Layout { shards: 2, mergers: 0, witnesses: stores.clone(), stores, bucket: None, etcd: vec![] };
         let right = TicksWithLayout { ticks: InMemory::default(), layout: layout.clone() };
         right.append(0, "first".into()).await.unwrap();
         assert_eq!(right.read(0).await.unwrap(), ["first"]);
 
-        let wrong = TicksWithLayout { ticks: right.ticks.clone(), layout: Layout { squads: 3, ..layout } };
+        let wrong = TicksWithLayout { ticks: right.ticks.clone(), layout: Layout { shards: 3, ..layout } };
         let refusal = wrong.read(0).await.unwrap_err();
-        assert!(refusal.message.ends_with("`squads` is 3, but the cluster was created with 2"), "{refusal}");
+        assert!(refusal.message.ends_with("`shards` is 3, but the cluster was created with 2"), "{refusal}");
         assert_ne!(wrong.layout.cluster_id("test"), right.layout.cluster_id("test"));
     }
 }

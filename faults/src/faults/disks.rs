@@ -119,7 +119,7 @@ pub(super) fn damage_each_in_turn(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// Spoils the tables' files under a running store, and has the cells rebuilt so that they read them.
+/// Spoils the tables' files under a running store, and has the replicas rebuilt so that they read them.
 pub(super) fn rot(nemesis: &mut Nemesis) -> Result<()> {
     let store = nemesis.victim(&["store"]);
     nemesis.node(store).pause();
@@ -132,8 +132,8 @@ pub(super) fn rot(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// For a moment no store can read its blobs, just as the cells are rebuilt from the oldest of them. Nothing is damaged,
-/// so each store may then be replaced as soon as the last has caught up, and the cells can be rebuilt once more.
+/// For a moment no store can read its blobs, just as the replicas are rebuilt from the oldest of them. Nothing is damaged,
+/// so each store may then be replaced as soon as the last has caught up, and the replicas can be rebuilt once more.
 pub(super) fn fail_reads_then_replace_stores(nemesis: &mut Nemesis) -> Result<()> {
     let stores = nemesis.system.with_role("store");
     nemesis.announce(&stores);

@@ -18,12 +18,12 @@ pub(super) fn restart_in_turn(nemesis: &mut Nemesis) -> Result<()> {
     see_through(nemesis, "restart", &[])
 }
 
-/// Widens the cells, and narrows them again. Half the time everything is killed midway, and the operator tries again.
+/// Widens the replicas, and narrows them again. Half the time everything is killed midway, and the operator tries again.
 pub(super) fn resize(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.announce(&nemesis.workers());
     let usual = nemesis.system.shape.layout();
-    let processes_per_cell = usual.processes_per_cell + 1;
-    let wider = Layout { processes_per_cell, workers: 2 * usual.squads * processes_per_cell, ..usual };
+    let processes_per_replica = usual.processes_per_replica + 1;
+    let wider = Layout { processes_per_replica, workers: 2 * usual.shards * processes_per_replica, ..usual };
     for layout in [wider, usual] {
         let size = nemesis.system.size_arguments(layout);
         if nemesis.rng.bool() {
@@ -82,13 +82,13 @@ pub(super) fn misconfigure(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// The text of a configuration file, with one more squad, merger or store.
+/// The text of a configuration file, with one more shard, merger or store.
 fn edit_configuration(nemesis: &mut Nemesis, text: &str) -> String {
-    let Layout { squads, mergers, .. } = nemesis.system.shape.layout();
+    let Layout { shards, mergers, .. } = nemesis.system.shape.layout();
     let (old, new) = match nemesis.rng.u8(..3) {
-        0 if mergers + 1 < squads => (format!("mergers = {mergers}"), format!("mergers = {}", mergers + 1)),
+        0 if mergers + 1 < shards => (format!("mergers = {mergers}"), format!("mergers = {}", mergers + 1)),
         1 if nemesis.system.bucket.is_none() => ("]\nsequencers".into(), "\"127.0.0.9:9000\"]\nsequencers".into()),
-        _ => (format!("squads = {squads}"), format!("squads = {}", squads + 1)),
+        _ => (format!("shards = {shards}"), format!("shards = {}", shards + 1)),
     };
     nemesis.note(format!("the file has {new:?} in place of {old:?}"));
     text.replace(&old, &new)

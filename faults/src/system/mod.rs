@@ -120,7 +120,7 @@ impl System {
 
     pub(crate) fn size_arguments(&self, layout: Layout) -> Vec<String> {
         let nodes = layout.workers + if self.bucket.is_some() { 8 } else { 10 };
-        vec![format!("--nodes={nodes}"), format!("--processes-per-cell={}", layout.processes_per_cell)]
+        vec![format!("--nodes={nodes}"), format!("--processes-per-replica={}", layout.processes_per_replica)]
     }
 
     /// Starts one node, and doesn't wait for it to catch up.
@@ -202,7 +202,7 @@ impl System {
     fn founding_arguments(&self) -> Vec<String> {
         let layout = self.shape.layout();
         let mut arguments = self.size_arguments(layout);
-        arguments.extend([format!("--squads={}", layout.squads), format!("--mergers={}", layout.mergers)]);
+        arguments.extend([format!("--shards={}", layout.shards), format!("--mergers={}", layout.mergers)]);
         arguments.push("--threads=2".to_owned());
         arguments.extend([format!("--memory={}", self.memory), format!("--base-port={}", self.base_port)]);
         arguments.extend(self.bucket.iter().map(|bucket| format!("--bucket={bucket}")));

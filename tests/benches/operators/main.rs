@@ -2,9 +2,9 @@
 //!
 //! `cargo bench --bench operators -- --help`. It ends with a checksum of all output, which no speed-up may change.
 
-mod cells;
 mod growth;
 mod script;
+mod shards;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -15,12 +15,12 @@ use clap::Parser;
 use deltaflow_dataflow::{Memory, WorkerStats};
 use deltaflow_marrow::Schema;
 use deltaflow_model::CommitTime;
-use deltaflow_plan::{Cut, Graph, Item, Migration, Node, NodeId, Planner, Route};
+use deltaflow_plan::{Graph, Item, Migration, Node, NodeId, Planner, Route, Sharding};
 use itertools::Itertools;
 
-use self::cells::Cells;
 use self::growth::Sample;
 use self::script::{START, Script, bind, decode};
+use self::shards::Shards;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -43,7 +43,7 @@ struct Options {
     seconds: u64,
     #[arg(long, default_value_t = 50)]
     tick_ms: u64,
-    /// In each cell
+    /// In each shard
     #[arg(long, default_value_t = 4)]
     workers: usize,
     #[arg(long, default_value_t = 1)]
@@ -78,10 +78,10 @@ fn main() {
         None => Script::marrow(options.rate, options.retention, seconds),
     };
     let catalog = bind(&sql, !options.no_hints);
-    let cut = Cut { leaves: options.leaves, mergers: options.mergers };
+    let sharding = Sharding { leaves: options.leaves, mergers: options.mergers };
     let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
     let memory = Memory::new(options.memory.0 as usize, std::env::temp_dir());
-    let mut rig = Cells::start(cut, options.workers, &memory, &graph, &tables, &views);
+    let mut rig = Shards::start(sharding, options.workers, &memory, &graph, &tables, &views);
 
     let batches = batches.take_while(|batch| batch.due_ms < START.0 + 1000 * seconds);
     let (mut now, mut before, mut latencies) = (START, None, Vec::new());
@@ -105,7 +105,7 @@ fn main() {
     }
 
     rig.print_traffic(latencies.len(), options.seconds);
-    print_costs(&cut.apply(graph, []), &before.expect("the warm-up ends"), &rig.stats(), &options);
+    print_costs(&sharding.apply(graph, []), &before.expect("the warm-up ends"), &rig.stats(), &options);
     latencies.sort();
     let [median, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
     let mean = latencies.iter().sum::<Duration>() / latencies.len() as u32;

@@ -8,12 +8,12 @@ use super::twin::{Checkpoint, Twin};
 use super::{Rig, Size};
 
 impl Rig {
-    /// How many twins there are, of all cells.
+    /// How many twins there are, of all shards.
     pub fn twins(&self) -> usize {
         self.twins.len()
     }
 
-    /// Asks a twin for a checkpoint. A cell among others takes it just before the next tick, as a real one does.
+    /// Asks a twin for a checkpoint. A shard among others takes it just before the next tick, as a real one does.
     pub fn checkpoint(&mut self, twin: usize) {
         match self.is_whole() {
             true => self.begin_checkpoint(twin),
@@ -32,7 +32,7 @@ impl Rig {
         last_words.into_iter().for_each(|(from, report)| self.hear(from, report));
 
         let (time, entries) = checkpoint.as_ref().map_or_else(Default::default, |it| (it.position.time, it.entries));
-        self.post.restart(twin, place.cell, time);
+        self.post.restart(twin, place.shard, time);
         self.twins[twin] = Twin::start(place, size, checkpoint, twin, &self.reporter);
         self.journal[entries..].iter().for_each(|entry| self.twins[twin].follow(entry));
     }

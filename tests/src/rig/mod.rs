@@ -1,4 +1,4 @@
-//! SQL in, changes out: the binder, the planner and the engines of one cell or many, with commit times that the test
+//! SQL in, changes out: the binder, the planner and the engines of one shard or many, with commit times that the test
 //! chooses.
 //!
 //! Nothing waits unless it says so, so ticks, new views and checkpoints overlap as they do in a cluster.
@@ -14,7 +14,7 @@ use std::time::Duration;
 use deltaflow_dataflow::{Changes, Engine, Report, WorkerStats};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
 use deltaflow_plan::{
-    Catalog, CatalogChange, Cut, Item, Migration, Node, Place, Planner, choose_plans, choose_plans_for_crowds_of,
+    Catalog, CatalogChange, Item, Migration, Node, Place, Planner, Sharding, choose_plans, choose_plans_for_crowds_of,
 };
 use deltaflow_scalar::text;
 use deltaflow_sql::{Source, Statement};
@@ -40,7 +40,7 @@ pub struct Rig {
     /// The views that the engines are to report on.
     running: BTreeSet<ViewId>,
     history: History,
-    /// A log changes the catalog once a tick at most. Cells rely on that, so these wait for the next tick.
+    /// A log changes the catalog once a tick at most. Shards rely on that, so these wait for the next tick.
     due_drops: Vec<Migration>,
     due_checkpoints: Vec<usize>,
     /// How many queries are to be planned as a crowd, in place of the usual hundreds.
@@ -72,16 +72,16 @@ enum Entry {
 }
 
 impl Rig {
-    /// One cell, with no twin.
+    /// One shard, with no twin.
     pub fn start(size: Size, time: CommitTime) -> Self {
         Self::layered(&[vec![size]], 0, Dice::new(0), time)
     }
 
-    /// `cells` has the size of each twin of each cell, of which the last few are `mergers`. The `dice` shuffle the post.
-    pub fn layered(cells: &[Vec<Size>], mergers: usize, dice: Dice, time: CommitTime) -> Self {
-        let (cut, (reporter, reports)) = (Cut { leaves: cells.len() - mergers, mergers }, mpsc::channel());
-        let twins = cells.iter().enumerate().flat_map(|(cell, sizes)| sizes.iter().map(move |&size| (cell, size)));
-        let start = |(name, (cell, size))| Twin::start(Place { cut, cell }, size, None, name, &reporter);
+    /// `shards` has the size of each twin of each shard, of which the last few are `mergers`. The `dice` shuffle the post.
+    pub fn layered(shards: &[Vec<Size>], mergers: usize, dice: Dice, time: CommitTime) -> Self {
+        let (sharding, (reporter, reports)) = (Sharding { leaves: shards.len() - mergers, mergers }, mpsc::channel());
+        let twins = shards.iter().enumerate().flat_map(|(shard, sizes)| sizes.iter().map(move |&size| (shard, size)));
+        let start = |(name, (shard, size))| Twin::start(Place { sharding, shard }, size, None, name, &reporter);
         let (twins, post) = (twins.enumerate().map(start).collect(), Post::new(dice));
         let position = Position { time, catalog: Catalog::default(), planner: Planner::default() };
         let (journal, running, history, due_drops, due_checkpoints, crowd) = Default::default();
@@ -240,7 +240,7 @@ impl Rig {
         match report {
             Report::Completed { time, views } => {
                 for (view, Changes { rows, errors }) in views {
-                    assert!(twin.place.is_front_of(view), "{view:?} was reported by {:?}", twin.place);
+                    assert!(twin.place.is_owner_of(view), "{view:?} was reported by {:?}", twin.place);
                     let (times, changes) =
                         (self.history.entry(view).or_default(), Changes { rows: rows.sort(&[]), errors });
                     let is_in_order = times.contains_key(&time) || times.keys().next_back() < Some(&time);
@@ -254,7 +254,7 @@ impl Rig {
             Report::Applied(time) => twin.applied = time,
             Report::Crossed { sent_before, .. } => twin.sent_before = sent_before,
             Report::Parcel { to, parcel } => {
-                self.post.send(from, to, self.twins.iter().positions(|twin| twin.place.cell == to), &parcel);
+                self.post.send(from, to, self.twins.iter().positions(|twin| twin.place.shard == to), &parcel);
             }
             Report::Checkpoint { worker, state, .. } => {
                 drop(twin.taking.as_mut().expect(ASKED).states.insert(worker, state))

@@ -1,4 +1,4 @@
-//! Carries parcels between cells as badly as a network may: in any order, and from both twins.
+//! Carries parcels between shards as badly as a network may: in any order, and from both twins.
 
 use deltaflow_dataflow::Parcel;
 use deltaflow_model::CommitTime;
@@ -16,7 +16,7 @@ pub(super) struct Post {
 #[derive(Clone)]
 struct Letter {
     from_twin: usize,
-    to_cell: usize,
+    to_shard: usize,
     time: CommitTime,
     bytes: Vec<u8>,
 }
@@ -29,12 +29,12 @@ impl Post {
     pub(super) fn send(
         &mut self,
         from_twin: usize,
-        to_cell: usize,
+        to_shard: usize,
         twins: impl Iterator<Item = usize>,
         parcel: &Parcel,
     ) {
         let bytes = postcard::to_stdvec(parcel).expect("it encodes");
-        let letter = Letter { from_twin, to_cell, time: parcel.time, bytes };
+        let letter = Letter { from_twin, to_shard, time: parcel.time, bytes };
         self.travelling.extend(twins.map(|twin| (twin, letter.clone())));
         self.kept.push(letter);
     }
@@ -46,12 +46,12 @@ impl Post {
         Some((twin, postcard::from_bytes(&letter.bytes).expect("it decodes")))
     }
 
-    /// A `twin` of `cell` has gone back to a checkpoint at `time`.
-    pub(super) fn restart(&mut self, twin: usize, cell: usize, time: CommitTime) {
+    /// A `twin` of `shard` has gone back to a checkpoint at `time`.
+    pub(super) fn restart(&mut self, twin: usize, shard: usize, time: CommitTime) {
         let survives = |letter: &Letter| letter.from_twin != twin || letter.time <= time;
         self.kept.retain(survives);
         self.travelling.retain(|(to, letter)| *to != twin && survives(letter));
-        let wanted = self.kept.iter().filter(|letter| letter.to_cell == cell && letter.time > time);
+        let wanted = self.kept.iter().filter(|letter| letter.to_shard == shard && letter.time > time);
         self.travelling.extend(wanted.map(|letter| (twin, letter.clone())));
     }
 }

@@ -1,4 +1,4 @@
-//! One copy of one cell: its processes, though all in this one, joined by real sockets.
+//! One copy of one shard: its processes, though all in this one, joined by real sockets.
 
 use std::collections::BTreeMap;
 use std::net::{TcpListener, TcpStream};

@@ -1,4 +1,4 @@
-//! Our answers: a script played to some cells, which may crash and go back to a checkpoint, perhaps at another size.
+//! Our answers: a script played to some shards, which may crash and go back to a checkpoint, perhaps at another size.
 
 use std::collections::BTreeMap;
 

@@ -4,7 +4,7 @@
 //! seed ─▶ script ─┬─▶ PostgreSQL, after every tick ───────────────────────┐
 //!                 ├─▶ one worker, a step at a time ───────────────────────┼─▶ compare
 //!                 ├─▶ several, in a hurry, with checkpoints and crashes ──┤
-//!                 └─▶ the same, cut among several cells and their twins ──┘
+//!                 └─▶ the same, cut among several shards and their twins ──┘
 //! ```
 //! `DELTAFLOW_SEEDS=100..5000` runs other seeds. Given just one, a failing script is shortened before it is printed.
 
@@ -88,11 +88,11 @@ fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
     let dice = Dice::new(!seed);
     let mergers = dice.roll(3);
     let count = dice.within(1..=4).max(2 - mergers as i64) + mergers as i64;
-    let cells = dice.several(count..=count, || dice.several(1..=2, || actual::any_size(&dice)));
-    let run = |cells: &[Vec<Size>], mergers, faults, twins: Option<&[Record<'_>]>| {
+    let shards = dice.several(count..=count, || dice.several(1..=2, || actual::any_size(&dice)));
+    let run = |shards: &[Vec<Size>], mergers, faults, twins: Option<&[Record<'_>]>| {
         let with = if Option::is_some(&faults) { "with" } else { "without" };
-        attempt(&format!("on {cells:?}, {mergers} of them mergers, {with} faults"), || {
-            let mut rig = Rig::layered(cells, mergers, Dice::new(seed), generate::START);
+        attempt(&format!("on {shards:?}, {mergers} of them mergers, {with} faults"), || {
+            let mut rig = Rig::layered(shards, mergers, Dice::new(seed), generate::START);
             rig.crowd = [None, Some(0), None, Some(8)][seed as usize % 4];
             let records = actual::from_engine(&expected.script, rig, faults);
             records.iter().for_each(|record| check::against_postgres(record, &expected.answers[&record.question.name]));
@@ -103,8 +103,8 @@ fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
         })
     };
     let calm = run(&[vec![Size::one_process(1)]], 0, None, None)?;
-    for (cells, mergers) in [(&[vec![actual::any_size(&dice)]][..], 0), (&cells, mergers)] {
-        run(cells, mergers, Some(&dice), Some(&calm))?;
+    for (shards, mergers) in [(&[vec![actual::any_size(&dice)]][..], 0), (&shards, mergers)] {
+        run(shards, mergers, Some(&dice), Some(&calm))?;
     }
     Ok(())
 }

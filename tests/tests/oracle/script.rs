@@ -52,7 +52,7 @@ pub(crate) enum Comparison {
     Rows,
     /// It fails exactly when PostgreSQL's does, and otherwise has the same rows.
     MayFail,
-    /// SQL leaves a choice of rows, so only their number is compared. Cells of all sizes must still choose alike.
+    /// SQL leaves a choice of rows, so only their number is compared. Shards of all sizes must still choose alike.
     Ambiguous,
 }
 

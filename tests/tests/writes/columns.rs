@@ -1,4 +1,4 @@
-//! Tables that gain columns, in cells that crash and change size, against tables that had them all along.
+//! Tables that gain columns, in shards that crash and change size, against tables that had them all along.
 
 use deltaflow_model::{CommitTime, Op};
 use deltaflow_tests::dice::{Dice, seeds};
@@ -18,8 +18,8 @@ fn views_of_every_age_cannot_tell_when_a_column_was_added() {
 
 fn play(dice: &Dice, seed: u64) {
     let size = || Size::one_process(1 + dice.roll(3));
-    let cells = dice.several(1..=3, || vec![size()]);
-    let mut altered = Rig::layered(&cells, dice.roll(2).min(cells.len() - 1), Dice::new(seed), CommitTime(1));
+    let shards = dice.several(1..=3, || vec![size()]);
+    let mut altered = Rig::layered(&shards, dice.roll(2).min(shards.len() - 1), Dice::new(seed), CommitTime(1));
     let mut plain = Rig::start(Size::one_process(1), CommitTime(1));
 
     let (key, append_only) = (dice.pick(&["", ", PRIMARY KEY (k)"]), dice.percent(30));

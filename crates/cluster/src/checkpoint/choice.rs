@@ -1,4 +1,4 @@
-//! Picks the checkpoint that a new cell starts from, and who supplies each part.
+//! Picks the checkpoint that a new replica starts from, and who supplies each part.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -17,10 +17,10 @@ pub(crate) struct Choice {
     pub(crate) sources: Vec<usize>,
 }
 
-/// `members` are the cell's nodes, by process, and `held` says which nodes hold which parts. A checkpoint of another
+/// `members` are the replica's nodes, by process, and `held` says which nodes hold which parts. A checkpoint of another
 /// shape will do, but less well, since all its state has to be dealt out again.
 pub(crate) fn choose(
-    cell: Incarnation,
+    replica: Incarnation,
     members: &[usize],
     held: &[(usize, PartId)],
     passed_over: &HashSet<CheckpointId>,
@@ -35,7 +35,7 @@ pub(crate) fn choose(
     };
     let merit = |choice: &Choice| {
         let bonus = if choice.sources == members { WORTH_REPLAYING } else { Duration::ZERO };
-        (choice.checkpoint.by.is_shaped_like(cell), choice.checkpoint.time.saturating_add(bonus))
+        (choice.checkpoint.by.is_shaped_like(replica), choice.checkpoint.time.saturating_add(bonus))
     };
     let candidates = held.iter().map(|(_, part)| part.checkpoint).filter(|id| !passed_over.contains(id));
     candidates.filter_map(gather).max_by_key(merit)

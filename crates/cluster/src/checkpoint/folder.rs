@@ -38,7 +38,7 @@ struct OpenPart {
 
 pub(crate) struct Folder {
     path: PathBuf,
-    /// A cell's last save may outlive it, and overlap with the next cell's first.
+    /// A replica's last save may outlive it, and overlap with the next replica's first.
     writer: Mutex<()>,
     pub(super) leases: Leases,
 }

@@ -1,4 +1,4 @@
-//! Saves a cell's state as it runs, so that a restart replays seconds of the log and recomputes nothing.
+//! Saves a replica's state as it runs, so that a restart replays seconds of the log and recomputes nothing.
 //!
 //! A checkpoint has one part for each process. A part is a manifest, which points into data files that it shares with
 //! the parts before it: state is immutable runs and updates, so only the new ones are written. Where memory is
@@ -29,7 +29,7 @@ pub(crate) use self::save::Ledger;
 use crate::feed::History;
 use crate::post::Kept;
 
-/// One life of a cell, from its forming to its first failure. Nothing from two of them is ever mixed.
+/// One life of a replica, from its forming to its first failure. Nothing from two of them is ever mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Incarnation {
     pub(crate) nonce: u64,
@@ -58,7 +58,7 @@ pub(crate) struct Part {
     pub(crate) head: Option<Head>,
 }
 
-/// What a cell holds outside its dataflow. Its plans follow from the position's catalog.
+/// What a replica holds outside its dataflow. Its plans follow from the position's catalog.
 pub(crate) struct Head {
     pub(crate) place: Place,
     /// It may be later than the position knows of, since a build replays the ticks before its own.

@@ -1,4 +1,4 @@
-//! Parts that hold one view of a hand-written feed. A running cell's state is saved and restored by the crate's own tests.
+//! Parts that hold one view of a hand-written feed. A running replica's state is saved and restored by the crate's own tests.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use super::*;
 use crate::feed::tests::{count, counters};
 use crate::feed::{Feed, ViewFeed};
 
-const CELL: Incarnation = Incarnation { nonce: 1, processes: 1, threads: 1 };
+const REPLICA: Incarnation = Incarnation { nonce: 1, processes: 1, threads: 1 };
 
 struct Bench {
     directory: TempDir,
@@ -34,7 +34,7 @@ impl Bench {
 
     fn run_and_save(&mut self) -> io::Result<PartId> {
         count(&self.view, 10);
-        let id = part(self.view.complete().unwrap().0, CELL, 0);
+        let id = part(self.view.complete().unwrap().0, REPLICA, 0);
         let views = vec![(self.view.id(), self.view.history().unwrap())];
         let head = Head {
             place: Default::default(),
@@ -52,7 +52,7 @@ impl Bench {
     }
 
     fn save_pages(&mut self, time: u64, trace: TraceId, pages: &[Arc<Page>]) -> PartId {
-        let (mut run, id) = (Run::new(&Memory::unbounded()), part(time, CELL, 0));
+        let (mut run, id) = (Run::new(&Memory::unbounded()), part(time, REPLICA, 0));
         pages.iter().for_each(|page| run.push_page(page.clone()));
         let workers = vec![WorkerState { traces: vec![(trace, vec![Arc::new(run)])], ..WorkerState::default() }];
         self.ledger.save(&self.folder, id, Part { workers, head: None }).unwrap();
@@ -237,7 +237,7 @@ fn the_choice_is_whole_of_one_incarnation_and_by_preference_of_the_right_shape_a
         (0, part(20_000, ours, 0)),
         (2, part(20_000, twin, 0)),
         (3, part(20_000, twin, 1)),
-        (0, part(90_000, CELL, 0)),
+        (0, part(90_000, REPLICA, 0)),
     ];
     let sources = |passed_over: &[PartId]| {
         let passed_over = passed_over.iter().map(|part| part.checkpoint).collect();

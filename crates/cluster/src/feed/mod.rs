@@ -1,7 +1,7 @@
-//! The one thing between cells, gateways and clients: each view's content, its last minute of changes, and the time
+//! The one thing between replicas, gateways and clients: each view's content, its last minute of changes, and the time
 //! at which it is complete.
 //!
-//! A cell writes its own feed, and a gateway's is written by both twins at once. Views move independently, and no
+//! A replica writes its own feed, and a gateway's is written by both twins at once. Views move independently, and no
 //! reader can hold up a writer. See `journal/feeds.md`.
 
 mod bulletin;

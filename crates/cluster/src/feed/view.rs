@@ -1,4 +1,4 @@
-//! One view in a feed: written by a cell or by two twins, and read by anyone.
+//! One view in a feed: written by a replica or by two twins, and read by anyone.
 //!
 //! Invariant: `complete` only moves forward, and what it has passed never changes. Writers may repeat each other, so
 //! the first to bring a time wins, and the others are checked against it.
@@ -330,7 +330,7 @@ fn stopped(reason: &str) -> Error {
 }
 
 fn disagreement(time: CommitTime) -> Error {
-    Error::new(Code::Damaged, format!("the view was stopped, because twin cells disagree about it at time {time}"))
+    Error::new(Code::Damaged, format!("the view was stopped, because twin replicas disagree about it at time {time}"))
         .with_detail("One of the two has computed a wrong answer, and there is no telling which.")
         .with_hint(format!("{HOW_TO_RESTART} Please report this: it means a bug, or faulty hardware."))
 }

@@ -1,10 +1,10 @@
-//! A squad is drawn with a letter for each worker. The members of a cell share one, which is a capital once the cell has
+//! A shard is drawn with a letter for each worker. The members of a replica share one, which is a capital once the replica has
 //! caught up; `.` is idle and `-` is absent.
 
 use super::*;
 
 /// `machines` has a letter for each worker too, and those beyond its end are draining.
-fn census(drawing: &str, machines: &str, processes_per_cell: usize) -> Census {
+fn census(drawing: &str, machines: &str, processes_per_replica: usize) -> Census {
     let standing = |(worker, letter): (usize, char)| match letter {
         '.' => Standing::Idle,
         '-' => Standing::Absent,
@@ -16,18 +16,18 @@ fn census(drawing: &str, machines: &str, processes_per_cell: usize) -> Census {
     };
     let machine = |worker| machines.get(worker..=worker).unwrap_or("z");
     let all = Vec::from_iter((0..drawing.len()).map(machine));
-    let seats = Seats::new(&all, machines.len(), processes_per_cell, Duration::ZERO);
+    let seats = Seats::new(&all, machines.len(), processes_per_replica, Duration::ZERO);
     Census { seats, standings: drawing.chars().enumerate().map(standing).collect() }
 }
 
-/// What becomes of a squad, step by step, until nobody has anything to do.
-fn story(start: &str, machines: &str, processes_per_cell: usize) -> String {
+/// What becomes of a shard, step by step, until nobody has anything to do.
+fn story(start: &str, machines: &str, processes_per_replica: usize) -> String {
     let (mut steps, mut names) = (vec![start.to_owned()], 'p'..);
     loop {
         let now = &steps[steps.len() - 1];
-        let (census, mut next) = (census(now, machines, processes_per_cell), now.to_uppercase());
+        let (census, mut next) = (census(now, machines, processes_per_replica), now.to_uppercase());
         for (me, letter) in now.to_uppercase().chars().enumerate() {
-            if let Some(members) = census.cell_to_found(me) {
+            if let Some(members) = census.replica_to_found(me) {
                 let name = names.next().unwrap().to_string();
                 members.into_iter().for_each(|member| next.replace_range(member..=member, &name));
             } else if census.is_surplus(me) || census.should_make_way(me) {
@@ -43,12 +43,12 @@ fn story(start: &str, machines: &str, processes_per_cell: usize) -> String {
 }
 
 #[test]
-fn the_first_idle_worker_replaces_a_lost_cell_using_a_spare() {
+fn the_first_idle_worker_replaces_a_lost_replica_using_a_spare() {
     assert_eq!(story("-.AA..", "mmmmmm", 2), "-.AA.. -pAAp. -PAAP.");
 }
 
 #[test]
-fn no_cell_is_founded_short_of_members_or_beside_two_others() {
+fn no_replica_is_founded_short_of_members_or_beside_two_others() {
     assert_eq!(story("-.AA", "mmmm", 2), "-.AA");
     assert_eq!(story(".aB", "mmm", 1), ".aB .AB");
 }
@@ -57,18 +57,18 @@ fn no_cell_is_founded_short_of_members_or_beside_two_others() {
 fn workers_who_have_yet_to_get_their_invitation_are_left_alone() {
     let mut census = census("aa..", "mmmm", 2);
     census.standings[1] = Standing::Idle;
-    assert_eq!([census.cell_to_found(1), census.cell_to_found(2)], [None, Some(vec![2, 3])]);
+    assert_eq!([census.replica_to_found(1), census.replica_to_found(2)], [None, Some(vec![2, 3])]);
 }
 
 #[test]
-fn of_three_cells_one_makes_way_and_only_for_two_that_are_caught_up() {
+fn of_three_replicas_one_makes_way_and_only_for_two_that_are_caught_up() {
     assert_eq!(story("ABC", "mmm", 1), "ABC AB.");
     assert_eq!(story("aBC", "mmm", 1), "aBC .BC");
     assert_eq!(story("abC", "mmm", 1), "abC ABC AB.");
 }
 
 #[test]
-fn a_squad_is_whole_only_once_its_twins_are_level_however_overloaded_both_are() {
+fn a_shard_is_whole_only_once_its_twins_are_level_however_overloaded_both_are() {
     let is_whole = |trails_ms: [u64; 2]| {
         let lead = |(leader, ms)| Standing::Leading { members: vec![leader], trails: Some(Duration::from_millis(ms)) };
         let standings = trails_ms.into_iter().enumerate().map(lead).collect();
@@ -87,20 +87,20 @@ fn twins_never_share_a_machine() {
 }
 
 #[test]
-fn a_spare_with_a_machine_to_itself_helps_either_cell() {
+fn a_spare_with_a_machine_to_itself_helps_either_replica() {
     assert_eq!(story("-A.", "mno", 1), "-A. -Ap -AP");
     assert_eq!(story("A-.", "mno", 1), "A-. A-p A-P");
 }
 
 #[test]
-fn workers_are_added_while_one_cell_or_another_carries_on() {
+fn workers_are_added_while_one_replica_or_another_carries_on() {
     assert_eq!(story("AB..", "mmmm", 2), "AB.. .Bpp .BPP ..PP qqPP QQPP");
     assert_eq!(story("AB..", "mnmn", 2), "AB.. .B.. pBp. PBP. P.P. PqPq PQPQ");
     assert_eq!(story("AB--", "mnmn", 2), "AB--");
 }
 
 #[test]
-fn workers_are_drained_while_one_cell_or_another_carries_on() {
+fn workers_are_drained_while_one_replica_or_another_carries_on() {
     assert_eq!(story("ABAB", "mn", 1), "ABAB .B.B pB.B PB.B P... Pq.. PQ..");
     assert_eq!(story("aaBB", "mm", 1), "aaBB ..BB p.BB PqBB PQBB PQ..");
 }
@@ -112,25 +112,25 @@ fn a_draining_worker_stands_in_for_a_twin_that_was_lost_during_a_resize() {
 }
 
 #[test]
-fn a_cell_makes_way_without_a_twin_only_if_every_other_worker_is_gone() {
+fn a_replica_makes_way_without_a_twin_only_if_every_other_worker_is_gone() {
     assert_eq!(story("AA--", "mm", 1), "AA-- ..-- p.-- Pq-- PQ--");
 }
 
-/// Tries every way in which one or two old cells can lie among up to eight workers.
+/// Tries every way in which one or two old replicas can lie among up to eight workers.
 #[test]
-fn a_resize_ends_with_twins_and_never_stops_the_last_cell_wherever_the_old_cells_are() {
-    for (machines, processes_per_cell) in
+fn a_resize_ends_with_twins_and_never_stops_the_last_replica_wherever_the_old_replicas_are() {
+    for (machines, processes_per_replica) in
         [("mm", 1), ("mn", 1), ("mmm", 1), ("mmmm", 2), ("mnmn", 2), ("mnmnm", 2), ("mmmmmm", 3), ("mnmnmn", 3)]
     {
         for workers in machines.len()..=8 {
             for letters in std::iter::repeat_n(['A', 'B', '.'], workers).multi_cartesian_product() {
                 let start = String::from_iter(letters);
-                let size = |cell: char| start.matches(cell).count();
+                let size = |replica: char| start.matches(replica).count();
                 if size('A') == 0 || 2 * size('A') > workers || ![0, size('A')].contains(&size('B')) {
                     continue;
                 }
-                let story = story(&start, machines, processes_per_cell);
-                let end = census(story.rsplit(' ').next().unwrap(), machines, processes_per_cell);
+                let story = story(&start, machines, processes_per_replica);
+                let end = census(story.rsplit(' ').next().unwrap(), machines, processes_per_replica);
                 assert!(end.is_whole().is_ok(), "{machines}: {story}");
                 assert!(story.split(' ').all(|step| step.contains(char::is_uppercase)), "{machines}: {story}");
             }
@@ -140,7 +140,7 @@ fn a_resize_ends_with_twins_and_never_stops_the_last_cell_wherever_the_old_cells
 
 /// Found by the simulation.
 #[test]
-fn a_squad_is_not_whole_while_a_leader_has_yet_to_miss_a_member() {
+fn a_shard_is_not_whole_while_a_leader_has_yet_to_miss_a_member() {
     let mut census = census("AABB", "mmmm", 2);
     assert!(census.is_whole().is_ok());
     census.standings[3] = Standing::Idle;

@@ -1,4 +1,4 @@
-//! Gathers a cell's processes, as its founder or as one who is invited.
+//! Gathers a replica's processes, as its founder or as one who is invited.
 
 use std::time::Duration;
 
@@ -14,40 +14,40 @@ use super::legacy::{self, PassedOver};
 use super::protocol::{Charter, Control, Membership, Request, Response};
 use super::{Founder, Node, mesh};
 use crate::WorkerAddress;
-use crate::cell::{Cell, Condition, Process, Restored, STATS_EVERY, rebuild, restore};
 use crate::checkpoint::{Choice, Incarnation, PartId};
 use crate::courier::{self, Stranded};
+use crate::replica::{Condition, Process, Replica, Restored, STATS_EVERY, rebuild, restore};
 use crate::stats::Usage;
 
-/// How long a worker that has resigned founds no cell. A spare, if there is one, takes its place in a fraction of that.
+/// How long a worker that has resigned founds no replica. A spare, if there is one, takes its place in a fraction of that.
 const REST_AFTER_RESIGNING: Duration = Duration::from_secs(10);
 /// How long the other replica has to say how it is doing. One that takes longer is in no state to serve a view.
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Why a cell is no more.
+/// Why a replica is no more.
 enum Ending {
     CannotRestore(String),
     Failed(Error),
 }
 
-/// Founds a cell and leads it for as long as it lasts.
+/// Founds a replica and leads it for as long as it lasts.
 pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut PassedOver) -> Error {
-    let squad = node.squad();
-    if members.iter().any(|&member| member >= squad.len()) {
+    let shard = node.shard();
+    if members.iter().any(|&member| member >= shard.len()) {
         return Error::new(Code::Cancelled, "workers have been removed");
     }
-    // The readings may still be those of a cell that this worker assisted.
+    // The readings may still be those of a replica that this worker assisted.
     *node.vitals.lock() = Default::default();
-    let (cell, mut helm) = Cell::new(&node.host, node.vitals.clone());
-    node.leading.send_replace(Some((cell.clone(), members.clone())));
+    let (replica, mut helm) = Replica::new(&node.host, node.vitals.clone());
+    node.leading.send_replace(Some((replica.clone(), members.clone())));
     let incarnation = Incarnation::new(members.len(), node.topology.borrow().threads);
-    let start_from = legacy::choose_start(node, incarnation, &squad, &members, passed_over).await;
-    let charter = Charter { incarnation, squad, members, start_from };
+    let start_from = legacy::choose_start(node, incarnation, &shard, &members, passed_over).await;
+    let charter = Charter { incarnation, shard, members, start_from };
     match &charter.start_from {
         Some(Choice { checkpoint, sources }) => {
-            tracing::info!(members = ?charter.members, ?sources, "founding a cell from {checkpoint}");
+            tracing::info!(members = ?charter.members, ?sources, "founding a replica from {checkpoint}");
         }
-        None => tracing::info!(members = ?charter.members, "founding a cell from the log's tables"),
+        None => tracing::info!(members = ?charter.members, "founding a replica from the log's tables"),
     }
 
     let parts_saved = helm.parts_saved.clone();
@@ -65,19 +65,19 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Pa
     let ending = tokio::select! {
         ending = leading => ending,
         Some(ending) = memberships.next() => ending,
-        Stranded { squad, after } = courier::collect(&cell.post, &node.topology) => {
+        Stranded { shard, after } = courier::collect(&replica.post, &node.topology) => {
             passed_over.stranded_at = Some(after);
-            if charter.start_from.is_none() && let Err(error) = rebuild(&node.host, cell.post.build().await).await {
+            if charter.start_from.is_none() && let Err(error) = rebuild(&node.host, replica.post.build().await).await {
                 return error;
             }
-            return Error::new(Code::HistoryGone, format!("squad {squad} no longer has its letters after {after}"));
+            return Error::new(Code::HistoryGone, format!("shard {shard} no longer has its letters after {after}"));
         }
     };
     match ending {
         Ending::Failed(error) if error.code == Code::Overloaded => {
             // The worker keeps its seat meanwhile, so that the others pass it over when they look for a founder.
             tracing::warn!("{error}");
-            drop((memberships, helm, cell));
+            drop((memberships, helm, replica));
             node.step_down();
             sleep(REST_AFTER_RESIGNING).await;
             error
@@ -90,7 +90,7 @@ pub(super) async fn found(node: &Node, members: Vec<usize>, passed_over: &mut Pa
     }
 }
 
-/// The condition of each other cell of the squad whose leader answers in time.
+/// The condition of each other replica of the shard whose leader answers in time.
 async fn other_replicas(node: &Node) -> Vec<Condition> {
     let ask =
         async |worker: WorkerAddress| match timeout(CONDITION_TIMEOUT, node.peer(&worker).call(&Request::Condition))
@@ -99,14 +99,14 @@ async fn other_replicas(node: &Node) -> Vec<Condition> {
             Ok(Ok(Response::Condition(condition))) => Some(condition),
             _ => None,
         };
-    let others = node.squad().into_iter().filter(|worker| worker.name != node.name);
+    let others = node.shard().into_iter().filter(|worker| worker.name != node.name);
     futures::future::join_all(others.map(ask)).await.into_iter().flatten().collect()
 }
 
-/// Serves as `process` of another's cell, until it fails or the founder hangs up.
+/// Serves as `process` of another's replica, until it fails or the founder hangs up.
 pub(super) async fn join(node: &Node, charter: Charter, process: usize, replies: Replies<Control>) {
     let Some(_seat) = node.seating.take_seat() else { return };
-    tracing::info!(members = ?charter.members, process, "joining a cell");
+    tracing::info!(members = ?charter.members, process, "joining a replica");
     *node.vitals.lock() = Default::default();
     let tell = async |news| replies.send(&Response::Membership(news)).await.is_ok();
     let (shape, Restored { part, ledger, .. }) = match take_place(node, &charter, process).await {
@@ -115,13 +115,13 @@ pub(super) async fn join(node: &Node, charter: Charter, process: usize, replies:
             tell(Membership::CannotRestore(reason)).await;
             return;
         }
-        Err(Ending::Failed(error)) => return tracing::warn!("cannot join the cell: {error}"),
+        Err(Ending::Failed(error)) => return tracing::warn!("cannot join the replica: {error}"),
     };
     let (process, saver) =
         Process::start(&node.host, charter.incarnation, shape, part.workers, ledger, &node.vitals, drop);
     let (on_saved, mut saved) = mpsc::channel(1);
     tokio::select! {
-        error = process.assist(saver, on_saved) => tracing::warn!("the cell has ended: {error}"),
+        error = process.assist(saver, on_saved) => tracing::warn!("the replica has ended: {error}"),
         () = async { while saved.recv().await.is_some() && tell(Membership::PartSaved).await {} } => {}
         () = async { while tell(Membership::Usage(usage(node))).await { sleep(STATS_EVERY).await } } => {}
     }
@@ -147,7 +147,7 @@ async fn invite(node: &Node, charter: &Charter, process: usize, parts_saved: &Se
                 drop(node.vitals.lock().members.insert(process, usage))
             }
             Ok(Some(Response::Membership(Membership::CannotRestore(reason)))) => return Ending::CannotRestore(reason),
-            Ok(_) => return lost("it left, or is in another cell".into()),
+            Ok(_) => return lost("it left, or is in another replica".into()),
             Err(error) => return lost(error.to_string()),
         }
     }
@@ -158,13 +158,13 @@ async fn take_place(node: &Node, charter: &Charter, process: usize) -> Result<(S
     let restored = match &charter.start_from {
         None => Restored::default(),
         Some(Choice { checkpoint, sources }) => {
-            let pieces = |part: PartId| legacy::pieces(node, &charter.squad[sources[part.process]], part);
+            let pieces = |part: PartId| legacy::pieces(node, &charter.shard[sources[part.process]], part);
             let restored = restore(&node.host, *checkpoint, charter.incarnation, process, &node.vitals, pieces).await;
             restored.map_err(|error| Ending::CannotRestore(format!("{checkpoint}, held by {sources:?}: {error}")))?
         }
     };
     let peers = mesh::connect(node, charter, process).await.map_err(|error| {
-        Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the cell's processes: {error}")))
+        Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the replica's processes: {error}")))
     })?;
     Ok((
         Shape {

@@ -1,4 +1,4 @@
-//! Finds what earlier cells of the squad have left for a new one to start from, and fetches it.
+//! Finds what earlier replicas of the shard have left for a new one to start from, and fetches it.
 
 use std::collections::HashSet;
 use std::io;
@@ -24,21 +24,21 @@ pub(super) struct PassedOver {
     pub(super) stranded_at: Option<CommitTime>,
 }
 
-/// With no checkpoint, a cell starts from the log's tables. If there are other squads, that makes them all start their
+/// With no checkpoint, a replica starts from the log's tables. If there are other shards, that makes them all start their
 /// views again, so it is better to wait for a twin to take one.
 pub(super) async fn choose_start(
     node: &Node,
-    cell: Incarnation,
-    squad: &[WorkerAddress],
+    replica: Incarnation,
+    shard: &[WorkerAddress],
     members: &[usize],
     passed_over: &mut PassedOver,
 ) -> Option<Choice> {
     let mut has_waited = false;
     loop {
-        let mut held = parts_held(node, squad).await;
+        let mut held = parts_held(node, shard).await;
         held.retain(|(_, part)| Some(part.checkpoint.time) > passed_over.stranded_at);
         passed_over.unusable.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
-        let choice = choose(cell, members, &held, &passed_over.unusable);
+        let choice = choose(replica, members, &held, &passed_over.unusable);
         if choice.is_some() || node.host.place.is_whole() || !node.seating.has_senior(node).await {
             return choice;
         }
@@ -62,9 +62,9 @@ pub(super) async fn pieces(node: &Node, source: &WorkerAddress, part: PartId) ->
     Ok(pieces.boxed())
 }
 
-async fn parts_held(node: &Node, squad: &[WorkerAddress]) -> Vec<(usize, PartId)> {
+async fn parts_held(node: &Node, shard: &[WorkerAddress]) -> Vec<(usize, PartId)> {
     let answers =
-        futures::future::join_all(squad.iter().map(async |it| node.peer(it).call(&Request::Parts).await)).await;
+        futures::future::join_all(shard.iter().map(async |it| node.peer(it).call(&Request::Parts).await)).await;
     let mut held = Vec::new();
     for (worker, answer) in answers.into_iter().enumerate() {
         if let Ok(Response::Parts(parts)) = answer {

@@ -1,7 +1,7 @@
-//! Connects each pair of a cell's processes by a socket, for the engine's own exchange.
+//! Connects each pair of a replica's processes by a socket, for the engine's own exchange.
 //!
 //! Invariant: both ends of a socket are of one incarnation. The later process dials the earlier and says who it is,
-//! and keeps dialling until it is told that it was expected, so callers left over from earlier cells do no harm.
+//! and keeps dialling until it is told that it was expected, so callers left over from earlier replicas do no harm.
 
 use std::io;
 use std::time::Duration;
@@ -22,7 +22,7 @@ const WELCOME: u8 = 1;
 const GREETING_PATIENCE: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
-/// Waits for as long as it takes: if a member is lost meanwhile, the founder ends the cell. Returns blocking sockets,
+/// Waits for as long as it takes: if a member is lost meanwhile, the founder ends the replica. Returns blocking sockets,
 /// by process, with none for this one.
 pub(super) async fn connect(node: &Node, charter: &Charter, process: usize) -> io::Result<Vec<Option<Duplex>>> {
     let earlier = futures::future::join_all((0..process).map(|earlier| async move {
@@ -55,7 +55,7 @@ async fn dial(address: &str, greeting: &[u8]) -> io::Result<Secured<TcpStream>> 
 async fn welcome(node: &Node, charter: &Charter, first: usize) -> io::Result<Vec<Option<Secured<TcpStream>>>> {
     let expected: Vec<_> = (first..charter.members.len()).map(|process| greeting(node, charter, process)).collect();
     let mut sockets: Vec<_> = expected.iter().map(|_| None).collect();
-    // Callers are heard side by side, so that strangers who say nothing can't keep the cell from forming.
+    // Callers are heard side by side, so that strangers who say nothing can't keep the replica from forming.
     let mut callers = FuturesUnordered::new();
     while sockets.iter().any(Option::is_none) {
         tokio::select! {
@@ -81,7 +81,7 @@ async fn hear(socket: TcpStream, greeting_bytes: usize) -> io::Result<(Secured<T
     Ok((socket, heard))
 }
 
-/// Equally long for every process of a cell.
+/// Equally long for every process of a replica.
 fn greeting(node: &Node, charter: &Charter, process: usize) -> bytes::Bytes {
     GREETING.encode(&(node.cluster, charter.incarnation, (process as u32).to_le_bytes()))
 }

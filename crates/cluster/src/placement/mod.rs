@@ -1,12 +1,12 @@
-//! Makes two cells out of whichever of a squad's workers are alive, with no coordinator.
+//! Makes two replicas out of whichever of a shard's workers are alive, with no coordinator.
 //!
-//! Each worker that is idle or leads keeps asking the others what they are doing. While there are fewer than two cells,
+//! Each worker that is idle or leads keeps asking the others what they are doing. While there are fewer than two replicas,
 //! the first idle worker founds one, and invites the next few to join it. A member belongs for exactly as long as its
-//! invitation's connection lasts, so one that dies, pauses or is cut off ends the cell for all, and they are idle
+//! invitation's connection lasts, so one that dies, pauses or is cut off ends the replica for all, and they are idle
 //! again.
 //!
-//! Nothing here needs agreement or a disk. Any cell computes the same from the same log, so a wrong count of cells
-//! costs only time or cores. All that must hold is that two cells' processes never mix: a worker has one seat, and
+//! Nothing here needs agreement or a disk. Any replica computes the same from the same log, so a wrong count of replicas
+//! costs only time or cores. All that must hold is that two replicas' processes never mix: a worker has one seat, and
 //! every socket and checkpoint names its incarnation. See `journal/twins.md`.
 
 mod census;
@@ -31,9 +31,9 @@ pub use self::census::Standing;
 use self::legacy::PassedOver;
 pub(crate) use self::protocol::{Control, Request, Response};
 pub use self::seating::{Founder, Seating};
-pub(crate) use self::seats::CELLS;
+pub(crate) use self::seats::REPLICAS;
 pub use self::seats::Seats;
-use crate::cell::Cell;
+use crate::replica::Replica;
 use crate::stats::Vitals;
 use crate::threads::Task;
 use crate::{Host, Topology, WorkerAddress};
@@ -59,8 +59,8 @@ struct Node {
     peers: parking_lot::Mutex<HashMap<String, Client<Control>>>,
     seating: Seating,
     exchange: TcpListener,
-    /// The cell whose first process this is, and its members.
-    leading: watch::Sender<Option<(Cell, Vec<usize>)>>,
+    /// The replica whose first process this is, and its members.
+    leading: watch::Sender<Option<(Replica, Vec<usize>)>>,
     vitals: Vitals,
     passed_over: Mutex<PassedOver>,
 }
@@ -85,18 +85,18 @@ impl Worker {
         Self { task: Task::spawn(node.clone().run(listeners.control)), node }
     }
 
-    /// Whether the cluster could now lose any worker of this one's squad, or else why not.
+    /// Whether the cluster could now lose any worker of this one's shard, or else why not.
     ///
-    /// Its cells must have caught up with the log, and each of their processes must have a checkpoint on its own disk.
+    /// Its replicas must have caught up with the log, and each of their processes must have a checkpoint on its own disk.
     /// The reason names the workers that are at fault, since this one may be well.
     pub async fn caught_up(&self) -> Result<(), String> {
-        let squad = self.node.squad();
-        let questions = squad.iter().map(async |worker| self.node.peer(worker).call(&Request::CheckpointTrouble).await);
-        let (cells, answers) = tokio::join!(Seating::caught_up(&*self.node), futures::future::join_all(questions));
+        let shard = self.node.shard();
+        let questions = shard.iter().map(async |worker| self.node.peer(worker).call(&Request::CheckpointTrouble).await);
+        let (replicas, answers) = tokio::join!(Seating::caught_up(&*self.node), futures::future::join_all(questions));
 
         let mut silent = Vec::new();
         let mut troubles = Vec::new();
-        for (worker, answer) in squad.iter().zip(answers) {
+        for (worker, answer) in shard.iter().zip(answers) {
             match answer {
                 Ok(Response::CheckpointTrouble(trouble)) => {
                     troubles.extend(trouble.map(|it| format!("{} {it}", worker.name)))
@@ -104,18 +104,18 @@ impl Worker {
                 _ => silent.push(worker.name.as_str()),
             }
         }
-        match cells {
+        match replicas {
             Err(why_not) if silent.is_empty() => Err(why_not),
             Err(why_not) => Err(format!("no answer from {}, and {why_not}", silent.join(", "))),
-            // A silent worker is then a spare, which the cells do without.
+            // A silent worker is then a spare, which the replicas do without.
             Ok(()) => troubles.into_iter().next().map_or(Ok(()), Err),
         }
     }
 
-    /// The feed of the cell that it leads.
+    /// The feed of the replica that it leads.
     #[cfg(test)]
     pub(crate) fn feed(&self) -> Option<crate::Feed> {
-        self.node.leading.borrow().as_ref().map(|(cell, _)| cell.feed.clone())
+        self.node.leading.borrow().as_ref().map(|(replica, _)| replica.feed.clone())
     }
 
     /// Resolves if the log can't be read, for a reason that trying again won't cure. The process should then exit.
@@ -137,16 +137,16 @@ impl Node {
 
     fn standing(&self) -> Standing {
         match &*self.leading.borrow() {
-            Some((cell, members)) => {
-                Standing::Leading { members: members.clone(), trails: cell.vitals.lock().trails() }
+            Some((replica, members)) => {
+                Standing::Leading { members: members.clone(), trails: replica.vitals.lock().trails() }
             }
             None => self.seating.standing(),
         }
     }
 
     /// By rank, this worker included.
-    fn squad(&self) -> Vec<WorkerAddress> {
-        self.topology.borrow().squad(self.host.place.cell).cloned().collect()
+    fn shard(&self) -> Vec<WorkerAddress> {
+        self.topology.borrow().shard(self.host.place.shard).cloned().collect()
     }
 
     fn peer(&self, worker: &WorkerAddress) -> Client<Control> {
@@ -156,7 +156,7 @@ impl Node {
 
 impl Founder for Node {
     fn seats(&self) -> Seats {
-        self.topology.borrow().seats(self.host.place.cell)
+        self.topology.borrow().seats(self.host.place.shard)
     }
 
     async fn standings(&self) -> Vec<Standing> {
@@ -164,7 +164,7 @@ impl Founder for Node {
             Ok(Response::Standing(standing)) => standing,
             _ => Standing::Absent,
         };
-        futures::future::join_all(self.squad().into_iter().map(ask)).await
+        futures::future::join_all(self.shard().into_iter().map(ask)).await
     }
 
     async fn lead(&self, members: Vec<usize>) -> Error {

@@ -10,17 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use super::census::Standing;
 use crate::WorkerAddress;
-use crate::cell::Condition;
 use crate::checkpoint::{Choice, Incarnation, PartId};
 use crate::feed::{Content, Positions};
 use crate::post::Letter;
+use crate::replica::Condition;
 use crate::stats::{ProcessStats, Usage};
 
 pub(crate) struct Control;
 
 impl Protocol for Control {
     const FORMAT: Format = Format::new("worker conversation", 10);
-    /// Giving up on a member costs its whole cell a restart, and while we wait the twin is doing the work.
+    /// Giving up on a member costs its whole replica a restart, and while we wait the twin is doing the work.
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
     type Response = Response;
@@ -35,14 +35,14 @@ pub(crate) enum Request {
     Parts,
     /// A stream of the pieces of one.
     Fetch(PartId),
-    /// A stream of [`Membership`] that lasts as long as the worker is this process of this cell.
+    /// A stream of [`Membership`] that lasts as long as the worker is this process of this replica.
     Join {
         charter: Charter,
         process: usize,
     },
     /// A stream of bulletins, for a feed that has got this far.
     Follow(Positions),
-    /// A stream of the letters for the cell `to` that are later than `after`, and now and then of what has been saved.
+    /// A stream of the letters for the replica `to` that are later than `after`, and now and then of what has been saved.
     Collect {
         to: usize,
         build: Build,
@@ -55,7 +55,7 @@ pub(crate) enum Request {
     },
     /// Whether it could restart from its own disk.
     CheckpointTrouble,
-    /// How the cell that it leads is doing with its views.
+    /// How the replica that it leads is doing with its views.
     Condition,
 }
 
@@ -72,7 +72,7 @@ pub(crate) enum Response {
         caught_up: bool,
     },
     Letter(Letter),
-    /// The cell needs no letter of this time or earlier, even if it restarts.
+    /// The replica needs no letter of this time or earlier, even if it restarts.
     Saved {
         through: CommitTime,
         caught_up: bool,
@@ -80,20 +80,20 @@ pub(crate) enum Response {
     /// The letters that were asked for have been released.
     TooOld,
     Answer(Result<Content>),
-    /// None from a worker whose checkpoints are in order, and from one that is in no cell.
+    /// None from a worker whose checkpoints are in order, and from one that is in no replica.
     CheckpointTrouble(Option<String>),
     Condition(Condition),
 }
 
-/// All that a process must know to take its place in a cell.
+/// All that a process must know to take its place in a replica.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Charter {
     pub(super) incarnation: Incarnation,
     /// By rank, as the founder knows it. The others may have yet to hear of new workers.
-    pub(super) squad: Vec<WorkerAddress>,
+    pub(super) shard: Vec<WorkerAddress>,
     /// The rank of the worker that is each process.
     pub(super) members: Vec<usize>,
-    /// With none, the cell starts from the log's tables.
+    /// With none, the replica starts from the log's tables.
     pub(super) start_from: Option<Choice>,
 }
 
@@ -108,6 +108,6 @@ pub(crate) enum Membership {
 
 impl Charter {
     pub(super) fn member(&self, process: usize) -> &WorkerAddress {
-        &self.squad[self.members[process]]
+        &self.shard[self.members[process]]
     }
 }

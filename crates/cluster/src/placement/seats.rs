@@ -1,17 +1,17 @@
-//! Which of a squad's workers may sit in a cell together.
+//! Which of a shard's workers may sit in a replica together.
 //!
-//! Invariant: if the squad's machines can be split so that each side has workers enough for a cell, then each cell is
+//! Invariant: if the shard's machines can be split so that each side has workers enough for a replica, then each replica is
 //! drawn from one side. So twins never share a machine, however many failures and repairs there have been.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
-/// A cell and its twin.
-pub(crate) const CELLS: usize = 2;
+/// A replica and its twin.
+pub(crate) const REPLICAS: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct Seats {
-    pub(super) processes_per_cell: usize,
+    pub(super) processes_per_replica: usize,
     /// Workers of this rank and beyond are being drained.
     pub(super) staying: usize,
     pub(super) census_every: Duration,
@@ -21,8 +21,8 @@ pub struct Seats {
 
 impl Seats {
     /// `machines` has each worker's, by rank.
-    pub fn new(machines: &[&str], staying: usize, processes_per_cell: usize, census_every: Duration) -> Self {
-        let (mut side_of, mut sizes) = (HashMap::new(), [0; CELLS]);
+    pub fn new(machines: &[&str], staying: usize, processes_per_replica: usize, census_every: Duration) -> Self {
+        let (mut side_of, mut sizes) = (HashMap::new(), [0; REPLICAS]);
         let mut choose_side = |machine| {
             let side = usize::from(sizes[1] < sizes[0]);
             sizes[side] += machines[..staying].iter().filter(|&&other| other == machine).count();
@@ -30,24 +30,24 @@ impl Seats {
         };
         let mut sides =
             Vec::from_iter(machines.iter().map(|&it| *side_of.entry(it).or_insert_with(|| choose_side(it))));
-        // Where each worker has a machine to itself, sides would only keep a spare from helping either cell.
-        if side_of.len() == machines.len() || sizes.iter().any(|&size| size < processes_per_cell) {
+        // Where each worker has a machine to itself, sides would only keep a spare from helping either replica.
+        if side_of.len() == machines.len() || sizes.iter().any(|&size| size < processes_per_replica) {
             sides.clear();
         }
-        Self { processes_per_cell, staying, census_every, sides }
+        Self { processes_per_replica, staying, census_every, sides }
     }
 
     pub(super) fn are_on_one_side(&self, worker: usize, other: usize) -> bool {
         self.sides.get(worker) == self.sides.get(other)
     }
 
-    pub(super) fn cells_a_side(&self) -> usize {
-        if self.sides.is_empty() { CELLS } else { 1 }
+    pub(super) fn replicas_a_side(&self) -> usize {
+        if self.sides.is_empty() { REPLICAS } else { 1 }
     }
 
-    /// Whether a cell of these workers is one that would be founded now.
+    /// Whether a replica of these workers is one that would be founded now.
     pub(super) fn fit(&self, members: &[usize]) -> bool {
         let belongs = |&member: &usize| member < self.staying && self.are_on_one_side(member, members[0]);
-        members.len() == self.processes_per_cell && members.iter().all(belongs)
+        members.len() == self.processes_per_replica && members.iter().all(belongs)
     }
 }

@@ -9,10 +9,10 @@ use tokio::time::{Instant, sleep_until};
 
 use super::protocol::{Control, Request, Response};
 use super::{Node, Standing, founding};
-use crate::cell::Cell;
 use crate::checkpoint::PartId;
 use crate::courier;
 use crate::feed::{Follower, Positions};
+use crate::replica::Replica;
 use crate::stats::ProcessStats;
 
 /// A checkpoint is drawn from the twin that is doing all the serving, so it gets only so much of its disk and network.
@@ -32,21 +32,20 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
             Standing::Idle | Standing::Absent => None,
         })),
         Request::Condition => {
-            node.leading.borrow().as_ref().map(|(cell, _)| Response::Condition(cell.vitals.lock().condition()))
+            node.leading.borrow().as_ref().map(|(replica, _)| Response::Condition(replica.vitals.lock().condition()))
         }
         Request::Parts => Some(Response::Parts(node.host.folder.parts().await)),
         Request::Fetch(part) => return send_part(&node, part, &replies).await,
         Request::Join { charter, process } => return founding::join(&node, charter, process, replies).await,
-        Request::Follow(known) => while_leading(&node, |cell| send_feed(cell, known, &replies)).await.and(None),
-        Request::Collect { to, build, after } if to < node.host.place.cut.cells() => {
-            while_leading(&node, |cell| courier::hand_over(cell, to, build, after, &replies)).await.and(None)
+        Request::Follow(known) => while_leading(&node, |replica| send_feed(replica, known, &replies)).await.and(None),
+        Request::Collect { to, build, after } if to < node.host.place.sharding.shards() => {
+            while_leading(&node, |replica| courier::hand_over(replica, to, build, after, &replies)).await.and(None)
         }
         Request::Collect { .. } => None,
         Request::Query { relation, at_least, most_bytes } => {
-            while_leading(
-                &node,
-                |cell| async move { Response::Answer(cell.query(relation, at_least, most_bytes).await) },
-            )
+            while_leading(&node, |replica| async move {
+                Response::Answer(replica.query(relation, at_least, most_bytes).await)
+            })
             .await
         }
     };
@@ -55,24 +54,28 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
     }
 }
 
-/// Does `work` with the cell that this worker leads, and gives up if there is none, or as soon as that ends.
-async fn while_leading<F: Future>(node: &Node, work: impl FnOnce(Cell) -> F) -> Option<F::Output> {
+/// Does `work` with the replica that this worker leads, and gives up if there is none, or as soon as that ends.
+async fn while_leading<F: Future>(node: &Node, work: impl FnOnce(Replica) -> F) -> Option<F::Output> {
     let mut leading = node.leading.subscribe();
-    let (cell, _) = leading.borrow_and_update().clone()?;
+    let (replica, _) = leading.borrow_and_update().clone()?;
     tokio::select! {
-        done = work(cell) => Some(done),
+        done = work(replica) => Some(done),
         _ = leading.changed() => None,
     }
 }
 
-async fn send_feed(cell: Cell, known: Positions, replies: &Replies<Control>) -> Result<(), deltaflow_wire::Error> {
-    let mut follower = Follower::new(&cell.feed, known);
+async fn send_feed(
+    replica: Replica,
+    known: Positions,
+    replies: &Replies<Control>,
+) -> Result<(), deltaflow_wire::Error> {
+    let mut follower = Follower::new(&replica.feed, known);
     while let Some(bulletin) = follower.next().await {
         let mut rest = bulletin.encode().await;
         while rest.len() > PIECE_BYTES {
             replies.send(&Response::Piece(rest.split_to(PIECE_BYTES))).await?;
         }
-        let caught_up = cell.is_caught_up() && follower.has_drawn_level();
+        let caught_up = replica.is_caught_up() && follower.has_drawn_level();
         replies.send(&Response::Bulletin { end: rest, caught_up }).await?;
     }
     Ok(())

@@ -84,5 +84,5 @@ pub(super) fn tear(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<Letter> 
 /// One that can't be read is as good as lost, and the twin's may do.
 pub(super) fn open(pages: &[Bytes]) -> Option<Parcel> {
     let parcel = if let [only] = pages { postcard::from_bytes(only) } else { postcard::from_bytes(&pages.concat()) };
-    parcel.inspect_err(|error| tracing::error!("cannot read a parcel from another cell: {error}")).ok()
+    parcel.inspect_err(|error| tracing::error!("cannot read a parcel from another shard: {error}")).ok()
 }

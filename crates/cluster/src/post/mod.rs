@@ -1,10 +1,10 @@
-//! A cell's letters to and from the other cells of its cut, whatever carries them.
+//! A shard's letters to and from the other shards of its cut, whatever carries them.
 //!
-//! The carrier owes little: each letter for a cell must reach each of its twins at least once, from either twin of the
-//! sender, in any order. A cell that restarts asks again for all that is later than its checkpoint.
+//! The carrier owes little: each letter for a shard must reach each of its twins at least once, from either twin of the
+//! sender, in any order. A shard that restarts asks again for all that is later than its checkpoint.
 //!
 //! Invariant: a letter is kept until its reader has released it, through restarts too, since checkpoints hold those
-//! that are kept. So each cell takes its checkpoints when it likes, and no failure makes another cell go back.
+//! that are kept. So each shard takes its checkpoints when it likes, and no failure makes another shard go back.
 
 mod letter;
 mod outbox;
@@ -30,14 +30,14 @@ pub(crate) struct Post(Arc<Office>);
 struct Office {
     place: Place,
     outbox: Mutex<Outbox>,
-    /// By the cell that a new letter is for.
+    /// By the shard that a new letter is for.
     posted: Vec<Notify>,
     inbox: Mutex<Inbox>,
     torn: Mutex<Torn>,
-    /// The latest from each cell: its time, and how many punctual views it has.
+    /// The latest from each shard: its time, and how many punctual views it has.
     greetings: Mutex<Vec<(CommitTime, usize)>>,
     saved: Mutex<CommitTime>,
-    /// `None` until the cell knows where it starts.
+    /// `None` until the shard knows where it starts.
     crossed: watch::Sender<Option<Crossed>>,
 }
 
@@ -56,7 +56,7 @@ pub(crate) struct TooOld;
 
 /// For the carrier.
 impl Post {
-    /// The letters for the cell `to` that are later than `after`, old and new. It ends if it falls behind their release.
+    /// The letters for the shard `to` that are later than `after`, old and new. It ends if it falls behind their release.
     pub(crate) async fn outgoing(
         &self,
         to: usize,
@@ -77,12 +77,12 @@ impl Post {
         }))
     }
 
-    /// Letters may pass only between cells of the same build.
+    /// Letters may pass only between shards of the same build.
     pub(crate) async fn build(&self) -> Build {
         self.crossed(|_| true).await.build
     }
 
-    /// What to ask the other cells for, once this one is ready to take letters.
+    /// What to ask the other shards for, once this one is ready to take letters.
     pub(crate) async fn wanted_after(&self) -> CommitTime {
         CommitTime(self.crossed(|_| true).await.received_before.0.saturating_sub(1))
     }
@@ -106,19 +106,19 @@ impl Post {
         if is_of_build { *self.0.saved.lock() } else { CommitTime::default() }
     }
 
-    /// No twin of the cell `to` will ask again for what is `through` this time or earlier.
+    /// No twin of the shard `to` will ask again for what is `through` this time or earlier.
     pub(crate) fn release(&self, to: usize, through: CommitTime) {
         self.0.outbox.lock().release(to, through);
     }
 }
 
-/// For the cell.
+/// For the shard.
 impl Post {
     pub(crate) fn new(place: Place) -> Self {
-        let cells = place.cut.cells();
-        let (outbox, greetings) = (Outbox::new(cells).into(), vec![Default::default(); cells].into());
+        let shards = place.sharding.shards();
+        let (outbox, greetings) = (Outbox::new(shards).into(), vec![Default::default(); shards].into());
         let (inbox, torn, saved, crossed) = Default::default();
-        let posted = std::iter::repeat_with(Notify::new).take(cells).collect();
+        let posted = std::iter::repeat_with(Notify::new).take(shards).collect();
         Self(Arc::new(Office { place, outbox, posted, inbox, torn, greetings, saved, crossed }))
     }
 
@@ -141,17 +141,17 @@ impl Post {
         self.post(to, letter::write(parcel));
     }
 
-    /// Tells the fronts how this cell is doing, so that they can tell a slow view from an outage or an overload.
+    /// Tells the fronts how this shard is doing, so that they can tell a slow view from an outage or an overload.
     pub(crate) fn greet_fronts(&self, applied: CommitTime, punctual_views: usize) {
-        let Place { cut, cell } = self.0.place;
-        let greeting = Letter::greeting(cell, applied, punctual_views);
-        cut.fronts().filter(|&front| front != cell).for_each(|front| self.post(front, vec![greeting.clone()]));
+        let Place { sharding, shard } = self.0.place;
+        let greeting = Letter::greeting(shard, applied, punctual_views);
+        sharding.owners().filter(|&front| front != shard).for_each(|front| self.post(front, vec![greeting.clone()]));
     }
 
-    /// A time that the tables of every other cell have got to.
+    /// A time that the tables of every other shard have got to.
     pub(crate) fn applied_elsewhere(&self) -> CommitTime {
         let greetings = self.0.greetings.lock();
-        let others = greetings.iter().enumerate().filter(|&(cell, _)| cell != self.0.place.cell);
+        let others = greetings.iter().enumerate().filter(|&(shard, _)| shard != self.0.place.shard);
         others.map(|(_, &(time, _))| time).min().unwrap_or(CommitTime::END)
     }
 

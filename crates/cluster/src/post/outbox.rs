@@ -1,4 +1,4 @@
-//! The letters that other cells may yet ask for: in a queue for each, and in sacks for checkpoints.
+//! The letters that other shards may yet ask for: in a queue for each, and in sacks for checkpoints.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,13 +11,13 @@ use super::{Letter, TooOld};
 const SACK_BYTES: usize = 4 << 20;
 
 pub(super) struct Outbox {
-    /// By cell.
+    /// By shard.
     queues: Vec<Queue>,
     sacks: Vec<Arc<Sack>>,
     open: Sack,
 }
 
-/// Some letters, each with the cell that it is for. It never changes once it is shared, so it is written to disk once.
+/// Some letters, each with the shard that it is for. It never changes once it is shared, so it is written to disk once.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Sack {
     letters: Vec<(usize, Letter)>,
@@ -27,7 +27,7 @@ pub(crate) struct Sack {
 /// What a checkpoint holds of an outbox.
 #[derive(Default)]
 pub(crate) struct Kept {
-    /// By cell.
+    /// By shard.
     pub(crate) released: Vec<CommitTime>,
     pub(crate) sacks: Vec<Arc<Sack>>,
 }
@@ -49,8 +49,8 @@ pub(super) struct Cursor {
 }
 
 impl Outbox {
-    pub(super) fn new(cells: usize) -> Self {
-        Self { queues: vec![Queue::default(); cells], sacks: Vec::new(), open: Sack::default() }
+    pub(super) fn new(shards: usize) -> Self {
+        Self { queues: vec![Queue::default(); shards], sacks: Vec::new(), open: Sack::default() }
     }
 
     pub(super) fn restore(&mut self, Kept { released, sacks }: Kept) {

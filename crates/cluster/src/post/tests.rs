@@ -40,7 +40,7 @@ fn a_restored_outbox_has_all_that_was_not_released_and_says_so_of_the_rest() {
 
 #[test]
 fn a_front_knows_of_an_outage_and_counts_only_recent_word_of_the_others_views() {
-    let post = Post::new(Place { cut: deltaflow_plan::Cut { leaves: 3, mergers: 0 }, cell: 0 });
+    let post = Post::new(Place { sharding: deltaflow_plan::Sharding { leaves: 3, mergers: 0 }, shard: 0 });
     for (from, time, views) in [(1, 9000, 5), (2, 2000, 7), (1, 8000, 1)] {
         post.deliver(Letter::greeting(from, CommitTime(time), views));
     }

@@ -1,4 +1,4 @@
-//! One cell in one process, as `deltaflow serve` runs it.
+//! One replica in one process, as `deltaflow serve` runs it.
 
 use std::fs;
 
@@ -7,20 +7,20 @@ use deltaflow_plan::Edit;
 
 use super::*;
 
-fn start(world: &World, folder: &str, threads: usize) -> Cells {
-    Cells::local(world.host(folder), threads)
+fn start(world: &World, folder: &str, threads: usize) -> Replicas {
+    Replicas::local(world.host(folder), threads)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn views_come_and_go_while_rows_flow() {
     let mut world = World::new().await;
-    let cells = start(&world, "cell", 2);
-    let mut auditor = Auditor::open(&world, &cells).await;
+    let replicas = start(&world, "replica", 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
     auditor.audit(&mut world).await;
 
     let created = world.define("CREATE MATERIALIZED VIEW again AS SELECT hub, count(id) FROM parcels GROUP BY 1").await;
     let stamp = auditor.audit(&mut world).await;
-    let again = world.view(&cells, "again").await.unwrap();
+    let again = world.view(&replicas, "again").await.unwrap();
     for time in [created, stamp] {
         assert_eq!(add(Rows::new(), &patiently(again.read_as_of(time)).await.unwrap().rows), world.loads_at(time));
     }
@@ -35,20 +35,20 @@ async fn views_come_and_go_while_rows_flow() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
     let mut world = World::new().await;
-    let cells = start(&world, "cell", 2);
+    let replicas = start(&world, "replica", 2);
     let stamp = world.churn().await;
-    let nodes = async || cells.stats().await[0].workers.iter().map(|worker| worker.nodes.len()).sum::<usize>();
-    patiently(world.view(&cells, "loads").await.unwrap().reach(stamp)).await.unwrap();
-    until(async || cells.stats().await[0].workers.iter().filter(|worker| worker.nodes.len() > 1).count() == 2).await;
+    let nodes = async || replicas.stats().await[0].workers.iter().map(|worker| worker.nodes.len()).sum::<usize>();
+    patiently(world.view(&replicas, "loads").await.unwrap().reach(stamp)).await.unwrap();
+    until(async || replicas.stats().await[0].workers.iter().filter(|worker| worker.nodes.len() > 1).count() == 2).await;
     let nodes_before = nodes().await;
 
     let relation = world.bind("SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub");
-    let answer = patiently(cells.query(relation, stamp, None)).await.unwrap();
+    let answer = patiently(replicas.query(relation, stamp, None)).await.unwrap();
     assert_eq!(add(Rows::new(), &answer.rows), world.loads_at(stamp));
 
     let endless = world.bind("SELECT max(a.id + b.id * c.id + d.id) FROM parcels a, parcels b, parcels c, parcels d");
     tokio::select! {
-        answer = cells.query(endless, stamp, None) => panic!("it has finished: {answer:?}"),
+        answer = replicas.query(endless, stamp, None) => panic!("it has finished: {answer:?}"),
         () = until(async || nodes().await > nodes_before) => {}
     }
     until(async || nodes().await == nodes_before).await;
@@ -57,17 +57,17 @@ async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
     let mut world = World::new().await;
-    let cells = start(&world, "cell", 2);
-    let mut auditor = Auditor::open(&world, &cells).await;
+    let replicas = start(&world, "replica", 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
     auditor.audit(&mut world).await;
     let stamp = world.churn().await;
-    world.checkpointed("cell", stamp).await;
-    drop(cells);
+    world.checkpointed("replica", stamp).await;
+    drop(replicas);
 
     assert!(work_done(&start(&world, "empty", 2), "local").await > 0);
-    let cells = start(&world, "cell", 2);
-    assert_eq!(work_done(&cells, "local").await, 0);
-    auditor.resume(&world, &cells).await;
+    let replicas = start(&world, "replica", 2);
+    assert_eq!(work_done(&replicas, "local").await, 0);
+    auditor.resume(&world, &replicas).await;
     auditor.audit(&mut world).await;
 }
 
@@ -82,14 +82,14 @@ async fn a_checkpoint_restored_from_its_own_disk_counts_before_another_is_saved(
     for (name, has_checkpoint) in [("original", true), ("empty", false)] {
         let mut host = world.host(name);
         host.checkpoint_every = Duration::from_hours(1);
-        let cells = Cells::local(host, 2);
-        until(async || cells.is_ready()).await;
-        assert_eq!(cells.stats().await[0].checkpoint_age.is_some(), has_checkpoint);
+        let replicas = Replicas::local(host, 2);
+        until(async || replicas.is_ready()).await;
+        assert_eq!(replicas.stats().await[0].checkpoint_age.is_some(), has_checkpoint);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cell_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_checkpoints() {
+async fn a_replica_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_checkpoints() {
     let mut world = World::new().await;
     let original = start(&world, "original", 2);
     let mut auditor = Auditor::open(&world, &original).await;
@@ -103,8 +103,8 @@ async fn a_cell_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_checkpoi
         if let Some(victim) = fs::read_dir(&copy).unwrap().nth(round) {
             fs::write(victim.unwrap().path(), "rot").unwrap();
         }
-        let cells = start(&world, &name, if round % 4 == 3 { 3 } else { 2 });
-        auditor.resume(&world, &cells).await;
+        let replicas = start(&world, &name, if round % 4 == 3 { 3 } else { 2 });
+        auditor.resume(&world, &replicas).await;
         auditor.audit(&mut world).await;
     }
 }
@@ -112,45 +112,45 @@ async fn a_cell_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_checkpoi
 #[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_from_another_log_is_passed_over() {
     let mut other = World::new().await;
-    let cells = start(&other, "cell", 1);
+    let replicas = start(&other, "replica", 1);
     let stamp = other.churn().await;
-    other.checkpointed("cell", stamp).await;
-    drop(cells);
+    other.checkpointed("replica", stamp).await;
+    drop(replicas);
     let ticks_of_other = other.writer.latest().next;
 
     let mut world = World::new().await;
-    copy_folder(&other.checkpoints("cell"), &world.checkpoints("cell"));
+    copy_folder(&other.checkpoints("replica"), &world.checkpoints("replica"));
     until(async || world.writer.latest().next > ticks_of_other).await;
-    let cells = start(&world, "cell", 1);
-    Auditor::open(&world, &cells).await.audit(&mut world).await;
+    let replicas = start(&world, "replica", 1);
+    Auditor::open(&world, &replicas).await.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
     let mut world = World::new().await;
     world.define("CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM parcels a JOIN parcels b USING (hub)").await;
-    let cells = start(&world, "cell", 2);
-    let pairs = world.view(&cells, "pairs").await.unwrap();
+    let replicas = start(&world, "replica", 2);
+    let pairs = world.view(&replicas, "pairs").await.unwrap();
     let edits = vec![Edit::Suspend { view: pairs.id(), reason: "it is too slow".into() }];
     let change = CatalogChange { version: world.writer.latest().catalog.version(), edits };
     let suspended = world.writer.change_catalog(change).await.unwrap().unwrap().time;
     assert_eq!(patiently(pairs.reach(suspended.next())).await.unwrap_err().code, Code::ViewSuspended);
-    world.checkpointed("cell", suspended).await;
-    drop(cells);
+    world.checkpointed("replica", suspended).await;
+    drop(replicas);
 
-    let cells = start(&world, "cell", 2);
-    let refusal = world.view(&cells, "pairs").await.unwrap().read(suspended).await.unwrap_err();
+    let replicas = start(&world, "replica", 2);
+    let refusal = world.view(&replicas, "pairs").await.unwrap().read(suspended).await.unwrap_err();
     assert_eq!(refusal.message, "materialized view \"pairs\" is suspended: it is too slow");
-    Auditor::open(&world, &cells).await.audit(&mut world).await;
+    Auditor::open(&world, &replicas).await.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables() {
     let mut world = World::hurried().await;
-    let cells = start(&world, "cell", 2);
-    let stamp = Auditor::open(&world, &cells).await.audit(&mut world).await;
-    world.checkpointed("cell", stamp).await;
-    drop(cells);
+    let replicas = start(&world, "replica", 2);
+    let stamp = Auditor::open(&world, &replicas).await.audit(&mut world).await;
+    world.checkpointed("replica", stamp).await;
+    drop(replicas);
     let left_at = world.writer.head().await.unwrap();
     until(async || {
         world.churn().await;
@@ -160,37 +160,37 @@ async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables
     .await;
 
     let stamp = world.churn().await;
-    let cells = start(&world, "cell", 2);
-    let loads = world.view(&cells, "loads").await.unwrap();
+    let replicas = start(&world, "replica", 2);
+    let loads = world.view(&replicas, "loads").await.unwrap();
     let content = patiently(loads.read_as_of(stamp)).await.unwrap();
     assert_eq!(add(Rows::new(), &content.rows), world.loads_at(stamp));
-    Auditor::open(&world, &cells).await.audit(&mut world).await;
+    Auditor::open(&world, &replicas).await.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
     const TRIPLES: &str = "SELECT a.id AS a, b.id AS b, c.id AS c FROM parcels a, parcels b, parcels c";
     let mut world = World::new().await;
-    let cells = start(&world, "cell", 2);
-    let mut auditor = Auditor::open(&world, &cells).await;
+    let replicas = start(&world, "replica", 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
     let stamp = auditor.audit(&mut world).await;
-    assert_eq!(patiently(cells.query(world.bind(TRIPLES), stamp, None)).await.unwrap_err().code, Code::TooLarge);
+    assert_eq!(patiently(replicas.query(world.bind(TRIPLES), stamp, None)).await.unwrap_err().code, Code::TooLarge);
 
     world.define(&format!("CREATE MATERIALIZED VIEW triples AS {TRIPLES}")).await;
-    let triples = world.view(&cells, "triples").await.unwrap();
+    let triples = world.view(&replicas, "triples").await.unwrap();
     assert_eq!(patiently(triples.read(stamp)).await.unwrap_err().code, Code::ViewSuspended);
     auditor.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cell_whose_checkpoints_fail_does_not_keep_the_log_from_being_trimmed() {
+async fn a_replica_whose_checkpoints_fail_does_not_keep_the_log_from_being_trimmed() {
     let mut world = World::hurried().await;
-    let _cells = start(&world, "cell", 1);
+    let _replicas = start(&world, "replica", 1);
     let stamp = world.churn().await;
-    world.checkpointed("cell", stamp).await;
+    world.checkpointed("replica", stamp).await;
 
     // With a file in the place of their folder, checkpoints fail as they would on a full disk.
-    let folder = world.checkpoints("cell");
+    let folder = world.checkpoints("replica");
     for attempt in 0.. {
         fs::rename(&folder, folder.with_extension(attempt.to_string())).unwrap();
         if fs::write(&folder, "").is_ok() {

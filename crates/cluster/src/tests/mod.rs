@@ -1,8 +1,8 @@
-//! Real cells on a real log, and what their tests share: a table of parcels that move between hubs, a view that counts
+//! Real replicas on a real log, and what their tests share: a table of parcels that move between hubs, a view that counts
 //! them, and an auditor who subscribes to it and knows what it must hold at every time.
 
-mod cut;
 mod local;
+mod sharding;
 mod twins;
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use deltaflow_plan::{CatalogChange, Relation};
 use deltaflow_sql::{Source, Statement};
 use tempfile::TempDir;
 
-use crate::{Cells, Host, Subscription, ViewFeed, WorkerStats};
+use crate::{Host, Replicas, Subscription, ViewFeed, WorkerStats};
 
 const SCHEMA: &str = "
     CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
@@ -127,9 +127,9 @@ impl World {
         loads.into_iter().map(|(hub, count)| (vec![hub, count], 1)).collect()
     }
 
-    async fn view(&self, cells: &Cells, name: &str) -> Result<Arc<ViewFeed>> {
+    async fn view(&self, replicas: &Replicas, name: &str) -> Result<Arc<ViewFeed>> {
         let head = self.writer.head().await.unwrap();
-        patiently(cells.view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
+        patiently(replicas.view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
     }
 
     /// Waits until `name`'s folder has a checkpoint at `time` or later, and one before that to fall back on.
@@ -140,16 +140,16 @@ impl World {
 }
 
 impl Auditor {
-    async fn open(world: &World, cells: &Cells) -> Self {
-        let view = world.view(cells, "loads").await.unwrap();
+    async fn open(world: &World, replicas: &Replicas) -> Self {
+        let view = world.view(replicas, "loads").await.unwrap();
         let subscription = patiently(Subscription::open(vec![view.clone()], CommitTime::default())).await.unwrap();
         let rows = add(Rows::new(), &view.read_as_of(subscription.position()).await.unwrap().rows);
         Self { subscription, rows }
     }
 
-    /// Goes on from where it was, by way of other cells.
-    async fn resume(&mut self, world: &World, cells: &Cells) {
-        let views = vec![world.view(cells, "loads").await.unwrap()];
+    /// Goes on from where it was, by way of other replicas.
+    async fn resume(&mut self, world: &World, replicas: &Replicas) {
+        let views = vec![world.view(replicas, "loads").await.unwrap()];
         self.subscription = patiently(Subscription::resume(views, self.subscription.position())).await.unwrap();
     }
 
@@ -176,9 +176,9 @@ fn add(mut rows: Rows, changes: &Chunk) -> Rows {
 }
 
 /// How many updates a node's operators had taken in by the time that they were all running.
-async fn work_done(cells: &Cells, node: &str) -> u64 {
+async fn work_done(replicas: &Replicas, node: &str) -> u64 {
     let workers =
-        async || cells.stats().await.into_iter().filter(|stats| stats.node == node).flat_map(|stats| stats.workers);
+        async || replicas.stats().await.into_iter().filter(|stats| stats.node == node).flat_map(|stats| stats.workers);
     let is_running = |worker: WorkerStats| worker.nodes.len() > 1 && worker.nodes.iter().any(|node| node.rows > 0);
     until(async || workers().await.map(is_running).reduce(|all, this| all && this) == Some(true)).await;
     workers().await.map(|worker| worker.updates).sum()

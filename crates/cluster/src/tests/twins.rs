@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use super::*;
-use crate::{Cut, Listeners, Topology, Worker, WorkerAddress};
+use crate::{Listeners, Sharding, Topology, Worker, WorkerAddress};
 
 struct Cluster {
     topology: watch::Sender<Topology>,
@@ -23,8 +23,8 @@ struct Node {
 }
 
 impl Cluster {
-    async fn start(world: &World, workers: usize, processes_per_cell: usize) -> Self {
-        Self::cut(world, Cut::WHOLE, workers, processes_per_cell).await
+    async fn start(world: &World, workers: usize, processes_per_replica: usize) -> Self {
+        Self::sharding(world, Sharding::WHOLE, workers, processes_per_replica).await
     }
 
     /// Waits until worker `index` says that it has not caught up, for a reason that has these words.
@@ -33,7 +33,7 @@ impl Cluster {
         until(async || worker.caught_up().await.is_err_and(|why_not| why_not.contains(words))).await;
     }
 
-    async fn cut(world: &World, cut: Cut, workers: usize, processes_per_cell: usize) -> Self {
+    async fn sharding(world: &World, sharding: Sharding, workers: usize, processes_per_replica: usize) -> Self {
         let ports: Vec<_> = (0..workers).map(|_| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap())).collect();
         let address = |(index, ports): (usize, &[TcpListener; 2])| {
             let [control, exchange] = ports.each_ref().map(|port| port.local_addr().unwrap().to_string());
@@ -41,10 +41,10 @@ impl Cluster {
         };
         let topology = watch::Sender::new(Topology {
             cluster: ClusterId::named("test"),
-            cut,
+            sharding,
             workers: ports.iter().enumerate().map(address).collect(),
             draining: 0,
-            processes_per_cell,
+            processes_per_replica,
             threads: 2,
         });
         let mut cluster = Self { topology, ports, nodes: (0..workers).map(|_| None).collect() };
@@ -65,8 +65,8 @@ impl Cluster {
         self.nodes[index] = Some(Node { worker, runtime: Some(runtime) });
     }
 
-    fn gateway(&self) -> Cells {
-        Cells::remote(self.topology.subscribe())
+    fn gateway(&self) -> Replicas {
+        Replicas::remote(self.topology.subscribe())
     }
 
     fn kill(&mut self, index: usize) {
@@ -80,7 +80,7 @@ impl Cluster {
         thaw
     }
 
-    /// Waits until every living worker finds two cells caught up.
+    /// Waits until every living worker finds two replicas caught up.
     async fn whole(&self) {
         for node in self.nodes.iter().flatten() {
             until(async || node.worker.caught_up().await.is_ok()).await;
@@ -94,8 +94,8 @@ impl Drop for Node {
     }
 }
 
-/// Waits until exactly so many workers are in cells, none of them `absent`, and returns their indices.
-async fn at_work(gateway: &Cells, count: usize, absent: Option<usize>) -> Vec<usize> {
+/// Waits until exactly so many workers are in replicas, none of them `absent`, and returns their indices.
+async fn at_work(gateway: &Replicas, count: usize, absent: Option<usize>) -> Vec<usize> {
     let mut workers = Vec::new();
     until(async || {
         let running = gateway.stats().await.into_iter().filter(|stats| !stats.workers.is_empty());
@@ -200,14 +200,14 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
     assert_eq!(content.rows.len(), world.truth[&stamp].len().pow(2));
 }
 
-/// At first the log still has the base that the cells began from, and later it has not.
+/// At first the log still has the base that the replicas began from, and later it has not.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_squad_that_loses_every_checkpoint_has_all_cells_start_again_and_a_subscription_only_pauses() {
+async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_subscription_only_pauses() {
     let mut world = World::hurried().await;
-    let mut cluster = Cluster::cut(&world, Cut { leaves: 2, mergers: 0 }, 4, 1).await;
+    let mut cluster = Cluster::sharding(&world, Sharding { leaves: 2, mergers: 0 }, 4, 1).await;
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
-    for (squad, has_aged) in [([0, 2], false), ([1, 3], true)] {
+    for (shard, has_aged) in [([0, 2], false), ([1, 3], true)] {
         let stamp = auditor.audit(&mut world).await;
         let base = world.writer.head().await.unwrap().catalog.build().base;
         until(async || {
@@ -215,16 +215,16 @@ async fn a_squad_that_loses_every_checkpoint_has_all_cells_start_again_and_a_sub
             !has_aged || world.log.base_at(base).await.unwrap().is_none()
         })
         .await;
-        for worker in squad {
+        for worker in shard {
             world.checkpointed(&format!("worker-{worker}"), stamp).await;
         }
-        squad.into_iter().for_each(|worker| cluster.kill(worker));
+        shard.into_iter().for_each(|worker| cluster.kill(worker));
         world.churn().await;
-        for worker in squad {
+        for worker in shard {
             let folder = world.checkpoints(&format!("worker-{worker}"));
             std::fs::rename(&folder, folder.with_extension("lost")).unwrap();
         }
-        squad.into_iter().for_each(|worker| cluster.revive(&world, worker));
+        shard.into_iter().for_each(|worker| cluster.revive(&world, worker));
         auditor.audit(&mut world).await;
         cluster.whole().await;
     }
@@ -232,7 +232,7 @@ async fn a_squad_that_loses_every_checkpoint_has_all_cells_start_again_and_a_sub
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_squad_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_and_says_which() {
+async fn a_shard_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_and_says_which() {
     let world = World::new().await;
     let mut cluster = Cluster::start(&world, 2, 1).await;
     cluster.kill(1);
@@ -284,9 +284,9 @@ async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_overflow_among_several_squads_suspends_its_view_and_no_other() {
+async fn an_overflow_among_several_shards_suspends_its_view_and_no_other() {
     let mut world = World::new().await;
-    let cluster = Cluster::cut(&world, Cut { leaves: 2, mergers: 0 }, 4, 1).await;
+    let cluster = Cluster::sharding(&world, Sharding { leaves: 2, mergers: 0 }, 4, 1).await;
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
     let joins = String::from_iter((1..9).map(|copy| format!(" CROSS JOIN parcels p{copy}")));

@@ -143,7 +143,7 @@ impl Spilled {
         Self { file: Arc::clone(&lease.file), offset, bytes, checksum, owner }
     }
 
-    /// If the disk has lost the rows, the worker fails, and its cell starts again from a checkpoint that is sound.
+    /// If the disk has lost the rows, the worker fails, and its replica starts again from a checkpoint that is sound.
     pub(super) fn read(&self, disk: &Disk) -> Vec<u8> {
         let mut rows = vec![0; self.bytes];
         if let Err(error) = self.file.read_exact_at(&mut rows, self.offset) {

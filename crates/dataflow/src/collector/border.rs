@@ -1,6 +1,6 @@
-//! The collector's dealings with other cells: it divides what leaves among them, and what arrives among the workers.
+//! The collector's dealings with other shards: it divides what leaves among them, and what arrives among the workers.
 //!
-//! Here too the shares of a view are added up. A cell that is all there is has the only share, and nothing crosses.
+//! Here too the shares of a view are added up. A shard that is all there is has the only share, and nothing crosses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,7 +29,7 @@ pub(super) struct Border {
     imports: HashMap<NodeId, Import>,
     /// Those that have rows to hand on.
     unloading: BTreeSet<NodeId>,
-    /// The views of which this cell is the front.
+    /// The views of which this shard is the front.
     fronted: HashMap<ViewId, Fronted>,
     now: CommitTime,
     /// As last reported.
@@ -38,7 +38,7 @@ pub(super) struct Border {
     pub(super) failed: Vec<(ViewId, String)>,
 }
 
-/// One cell's changes to a view at one time. The rows are consolidated.
+/// One shard's changes to a view at one time. The rows are consolidated.
 #[derive(Default)]
 pub(super) struct Share {
     pub(super) rows: Option<Chunk>,
@@ -55,7 +55,7 @@ struct Fronted {
 impl Border {
     pub(super) fn new(place: Place, workers: usize, orders: Orders) -> Self {
         let (incoming, exports, imports, unloading, fronted, now, crossed) = Default::default();
-        let outgoing = Outgoing::new(place.cell);
+        let outgoing = Outgoing::new(place.shard);
         Self {
             place,
             workers,
@@ -87,7 +87,7 @@ impl Border {
     }
 
     pub(super) fn add_export(&mut self, node: NodeId, route: Route, round: usize, first: CommitTime) {
-        self.exports.insert(node, Export::new(self.place.cut, route));
+        self.exports.insert(node, Export::new(self.place.sharding, route));
         self.outgoing.open(Strand::Node(node), round, first);
     }
 
@@ -98,7 +98,7 @@ impl Border {
 
     pub(super) fn add_view(&mut self, view: &NewView, first: CommitTime) {
         let (strand, has_share, is_front) =
-            (Strand::View(view.id), !view.watches.is_empty(), self.place.is_front_of(view.id));
+            (Strand::View(view.id), !view.watches.is_empty(), self.place.is_owner_of(view.id));
         let has_the_only_share = is_front && has_share && view.shares == 1;
         if is_front {
             self.fronted.insert(
@@ -137,14 +137,14 @@ impl Border {
         }
     }
 
-    /// Takes this cell's `share` of a view at its next `time`.
+    /// Takes this shard's `share` of a view at its next `time`.
     pub(super) fn add_share(&mut self, view: ViewId, time: CommitTime, share: Share, completed: &mut Completed) {
         if self.fronted.get(&view).is_some_and(|fronted| fronted.has_the_only_share) {
             return self.complete(view, time, || share, completed);
         }
         let [rows, errors] =
             [share.rows.as_slice(), &share.errors].map(|parts| parts.iter().map(Packed::new).collect());
-        let load = (self.place.cut.front_of(view), Load { rows, errors });
+        let load = (self.place.sharding.owner_of(view), Load { rows, errors });
         self.outgoing.send(Strand::View(view), time, [load], &mut self.incoming);
     }
 
@@ -172,7 +172,7 @@ impl Border {
         }
     }
 
-    /// Notes that a view of which this cell is the front is complete at `time`, with the `sum` of all cells' shares.
+    /// Notes that a view of which this shard is the front is complete at `time`, with the `sum` of all shards' shares.
     fn complete(&mut self, view: ViewId, time: CommitTime, sum: impl FnOnce() -> Share, completed: &mut Completed) {
         let fronted = self.fronted.get_mut(&view).expect("only a view's front adds it up");
         if fronted.has_failed {

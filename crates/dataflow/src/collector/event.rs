@@ -18,7 +18,7 @@ pub(crate) enum Event {
         round: usize,
         first: CommitTime,
     },
-    /// A node is to be sent what so many cells have for it, from the time `first` on.
+    /// A node is to be sent what so many shards have for it, from the time `first` on.
     Importing {
         node: NodeId,
         route: Route,
@@ -43,7 +43,7 @@ pub(crate) enum Event {
     },
     /// These views need an operator that has failed on some worker, each for this reason.
     ViewsFailed(Vec<(ViewId, String)>),
-    /// From another cell.
+    /// From another shard.
     Parcel(Parcel),
 }
 
@@ -52,12 +52,12 @@ pub(crate) struct NewView {
     pub(crate) id: ViewId,
     pub(crate) layouts: Vec<Layout>,
     pub(crate) opening: Opening,
-    /// None, if this cell has no share of it.
+    /// None, if this shard has no share of it.
     pub(crate) watches: Vec<Watch>,
-    /// How many cells have a share, and after how many crossings.
+    /// How many shards have a share, and after how many crossings.
     pub(crate) shares: usize,
     pub(crate) round: usize,
-    /// This cell's exports that it can't do without.
+    /// This shard's exports that it can't do without.
     pub(crate) exports: Vec<SinkId>,
 }
 
@@ -77,7 +77,7 @@ pub(crate) enum Purpose {
     Content { install: u64 },
     /// No rows, just how far a table has got.
     Pacing,
-    /// The node's input, on its way to the cells that run the node.
+    /// The node's input, on its way to the shards that run the node.
     Export,
 }
 

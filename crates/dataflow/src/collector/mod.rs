@@ -29,7 +29,7 @@ struct Collector {
     ticks: BTreeSet<CommitTime>,
     applied: Option<CommitTime>,
     sinks: HashMap<SinkId, Sink>,
-    /// Those of which this cell has a share.
+    /// Those of which this shard has a share.
     views: HashMap<ViewId, View>,
     /// The views that may have completed a tick since the last report.
     stirred: BTreeSet<ViewId>,

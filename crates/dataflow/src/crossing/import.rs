@@ -1,4 +1,4 @@
-//! Unpacks what other cells have sent for a node, and divides it among the workers, a batch at a time.
+//! Unpacks what other shards have sent for a node, and divides it among the workers, a batch at a time.
 
 use std::collections::VecDeque;
 

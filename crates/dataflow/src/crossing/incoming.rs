@@ -18,7 +18,7 @@ pub(crate) struct Incoming {
 
 #[derive(Default)]
 struct Arrivals {
-    /// Other cells may install a strand, and send on it, before this one knows of it.
+    /// Other shards may install a strand, and send on it, before this one knows of it.
     expected: Option<Expected>,
     times: BTreeMap<CommitTime, Gathering>,
 }

@@ -1,11 +1,11 @@
-//! Carries rows between cells, as parcels that may come late, early, twice, and from either twin.
+//! Carries rows between shards, as parcels that may come late, early, twice, and from either twin.
 //!
 //! ```text
 //! sinks ─┬─▶ export ─▶ outgoing ══ parcels ══▶ incoming ─┬─▶ import ─▶ workers
 //!        └─▶ a view's share ─┘                           └─▶ a view's changes
 //! ```
 //!
-//! Rows cross in *strands*. At every tick, each cell that feeds a strand sends one *load*, often empty, to each cell that
+//! Rows cross in *strands*. At every tick, each shard that feeds a strand sends one *load*, often empty, to each shard that
 //! reads it, and a reader goes on once it has a load from them all. So a slow strand holds back no other.
 //!
 //! Invariant: a load follows from the log, its sender, its strand and its time. Twins' loads may list their rows
@@ -32,7 +32,7 @@ use crate::collector::Event;
 /// The weight of the rows of a strand that are dealt with before the others get a turn.
 const BATCH_WEIGHT: usize = 4 * PIECE_WEIGHT;
 
-/// Some of what one cell has for another at one time.
+/// Some of what one shard has for another at one time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parcel {
     pub from: usize,

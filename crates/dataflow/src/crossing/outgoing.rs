@@ -1,4 +1,4 @@
-//! Packs loads into parcels, so that a tick costs a pair of cells one message for each round, not one for each strand.
+//! Packs loads into parcels, so that a tick costs a pair of shards one message for each round, not one for each strand.
 //!
 //! A strand's *round* is how many crossings lie behind it. Strands of one round can be ready at about the same moment,
 //! and none depends on another. So a load waits for the others of its round, though never for long.
@@ -17,7 +17,7 @@ const LINGER: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub(crate) struct Outgoing {
-    cell: usize,
+    shard: usize,
     strands: HashMap<Strand, Sending>,
     /// By time and round.
     held: BTreeMap<(CommitTime, usize), Held>,
@@ -33,12 +33,12 @@ struct Held {
     since: Instant,
     /// Just after the tick before. A strand that has yet to get there is behind.
     previous: CommitTime,
-    by_cell: BTreeMap<usize, Vec<(Strand, Load)>>,
+    by_shard: BTreeMap<usize, Vec<(Strand, Load)>>,
 }
 
 impl Outgoing {
-    pub(crate) fn new(cell: usize) -> Self {
-        Self { cell, ..Self::default() }
+    pub(crate) fn new(shard: usize) -> Self {
+        Self { shard, ..Self::default() }
     }
 
     pub(crate) fn open(&mut self, strand: Strand, round: usize, next: CommitTime) {
@@ -49,7 +49,7 @@ impl Outgoing {
         self.strands.remove(&strand);
     }
 
-    /// Takes all of a strand's `loads` for its next `time`, each with its cell. This cell's own goes straight in.
+    /// Takes all of a strand's `loads` for its next `time`, each with its shard. This shard's own goes straight in.
     pub(crate) fn send(
         &mut self,
         strand: Strand,
@@ -59,14 +59,14 @@ impl Outgoing {
     ) {
         let sending = self.strands.get_mut(&strand).expect("a strand is opened before it is used");
         let previous = std::mem::replace(&mut sending.next, time.next());
-        for (cell, load) in loads {
-            if cell == self.cell {
-                own.take_load(cell, time, strand, load);
+        for (shard, load) in loads {
+            if shard == self.shard {
+                own.take_load(shard, time, strand, load);
                 continue;
             }
-            let new = || Held { since: Instant::now(), previous, by_cell: BTreeMap::new() };
+            let new = || Held { since: Instant::now(), previous, by_shard: BTreeMap::new() };
             let held = self.held.entry((time, sending.round)).or_insert_with(new);
-            held.by_cell.entry(cell).or_default().push((strand, load));
+            held.by_shard.entry(shard).or_default().push((strand, load));
         }
     }
 
@@ -77,8 +77,8 @@ impl Outgoing {
             held.since.elapsed() >= LINGER || !self.strands.values().any(is_awaited)
         };
         for ((time, _), held) in self.held.extract_if(.., is_ready) {
-            for (to, loads) in held.by_cell {
-                report(Report::Parcel { to, parcel: Parcel { from: self.cell, time, loads } });
+            for (to, loads) in held.by_shard {
+                report(Report::Parcel { to, parcel: Parcel { from: self.shard, time, loads } });
             }
         }
         self.held.values().map(|held| LINGER.saturating_sub(held.since.elapsed())).min()

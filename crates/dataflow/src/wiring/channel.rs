@@ -76,7 +76,7 @@ impl<Message: Serialize> Envelope<Message> {
 
 impl<Message: Serialize + DeserializeOwned> Bytesable for Envelope<Message> {
     fn from_bytes(bytes: Bytes) -> Self {
-        let message = postcard::from_bytes(&bytes).expect("the processes of a cell speak one version");
+        let message = postcard::from_bytes(&bytes).expect("the processes of a replica speak one version");
         Self { message, encoded: OnceCell::new() }
     }
 

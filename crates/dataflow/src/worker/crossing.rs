@@ -1,4 +1,4 @@
-//! A worker's two ends of a route between cells. Rows leave by a sink, and come back as orders.
+//! A worker's two ends of a route between shards. Rows leave by a sink, and come back as orders.
 
 use std::rc::Rc;
 
@@ -23,7 +23,7 @@ pub(crate) struct Arrival {
 }
 
 impl Worker {
-    /// Sends this worker's share of the node's input, as its `operator` would prepare it, if this cell has a share.
+    /// Sends this worker's share of the node's input, as its `operator` would prepare it, if this shard has a share.
     pub(super) fn export(&mut self, node: NodeId, operator: &dyn Operator, opening: Opening) {
         let Some((input, route)) = self.graph.crossing(node).filter(|(input, _)| self.nodes.contains_key(input)) else {
             return;
@@ -38,12 +38,12 @@ impl Worker {
         self.sinks.insert(id, sink);
     }
 
-    /// The way in for a node whose `input` is in other cells.
+    /// The way in for a node whose `input` is in other shards.
     pub(super) fn import(&mut self, node: NodeId, input: Tier, route: Route, opening: Opening) -> Inlet {
         let (outlet, first) = (Outlet::default(), opening.first_time(self.now));
         let inlet = Inlet::new(0, outlet.subscribe(first), None);
         self.imports.insert(node, outlet);
-        self.announce(Event::Importing { node, route, senders: self.place.cut.cells_of(input).len(), first });
+        self.announce(Event::Importing { node, route, senders: self.place.sharding.shards_of(input).len(), first });
         inlet
     }
 

@@ -1,7 +1,7 @@
-//! Takes up the state of a cell that had another number of workers.
+//! Takes up the state of a replica that had another number of workers.
 //!
 //! Where the plan knows how a node's rows are placed, its old rows are routed to their new workers, as if they were
-//! opening content. That covers tables and all that other cells feed. The rest catch up with those, as a new view does.
+//! opening content. That covers tables and all that other replicas feed. The rest catch up with those, as a new view does.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -14,7 +14,7 @@ use crate::operators::{self, Pieces, Preparation};
 use crate::wiring::{Inlet, Meter, Outlet};
 use crate::{TraceId, WorkerState};
 
-/// The states of some of a cell's former `workers`. Each former worker has exactly one heir, and any will do.
+/// The states of some of a replica's former `workers`. Each former worker has exactly one heir, and any will do.
 #[derive(Clone)]
 pub struct Heritage {
     workers: usize,
@@ -22,8 +22,8 @@ pub struct Heritage {
 }
 
 impl WorkerState {
-    /// A state for each of a process's `threads`, given some of the `states` of a cell of so many `workers`, each with
-    /// its worker's index. Between them, the new cell's processes must be given each state once, and the first some.
+    /// A state for each of a process's `threads`, given some of the `states` of a replica of so many `workers`, each with
+    /// its worker's index. Between them, the new replica's processes must be given each state once, and the first some.
     pub fn inherit(states: Vec<(usize, Self)>, workers: usize, threads: usize) -> Vec<Self> {
         let mut heritages = vec![Heritage { workers, states: Vec::new() }; threads];
         states.into_iter().enumerate().for_each(|(index, state)| heritages[index % threads].states.push(state));

@@ -40,7 +40,7 @@ impl Worker {
         self.heritage = None;
     }
 
-    /// `opening` says what is first sent between cells. A node with a `legacy` inherits its state by that route.
+    /// `opening` says what is first sent between shards. A node with a `legacy` inherits its state by that route.
     fn add_node(&mut self, node: &Node, opening: Opening, legacy: Option<Route>) {
         let (id, now) = (self.graph.add(node.clone()), self.now);
         let runs_here = self.place.is_in(self.graph.tier(id));
@@ -64,7 +64,7 @@ impl Worker {
         let mut inlets = match self.graph.crossing(id) {
             _ if !runs_here => return,
             Some((input, route)) => {
-                assert_eq!(is_empty, opening == Opening::Content, "{id} would miss what other cells sent it before");
+                assert_eq!(is_empty, opening == Opening::Content, "{id} would miss what other shards sent it before");
                 vec![self.import(id, self.graph.tier(input), route.clone(), opening)]
             }
             None => {
@@ -81,7 +81,7 @@ impl Worker {
         }
     }
 
-    /// All that a node reads in this cell, by port. A table reads what is `sent`.
+    /// All that a node reads in this shard, by port. A table reads what is `sent`.
     fn subscribe(&mut self, node: &Node, is_empty: bool, sent: &Outlet) -> Vec<(usize, Rc<Subscription>)> {
         if matches!(node, Node::AtHome { home, .. } if !self.switchboard.is_at(*home)) {
             return vec![(0, Subscription::closed())];
@@ -115,7 +115,7 @@ impl Worker {
         let preparation = || -> Preparation {
             let prepare = operator.preparation();
             match route.cloned() {
-                // Every cell has all of these rows, so this one need only drop the others' shares.
+                // Every shard has all of these rows, so this one need only drop the others' shares.
                 Some(Route::Across { to, route }) => Box::new(move |rows| place.share(&prepare(rows), &route, to)),
                 _ => prepare,
             }
@@ -135,14 +135,14 @@ impl Worker {
     }
 
     fn add_view(&mut self, view: ViewId, plan: ViewPlan, opening: Opening) {
-        let (mut watches, mut cells, cut) = (Vec::new(), BTreeSet::new(), self.place.cut);
+        let (mut watches, mut shards, sharding) = (Vec::new(), BTreeSet::new(), self.place.sharding);
         for (index, Selection { node, member }) in plan.selections().enumerate() {
             let holders = match self.graph.tier(*node) {
-                Tier::Every => cut.front_of(view)..cut.front_of(view) + 1,
-                tier => cut.cells_of(tier),
+                Tier::Every => sharding.owner_of(view)..sharding.owner_of(view) + 1,
+                tier => sharding.shards_of(tier),
             };
-            cells.extend(holders.clone());
-            if !holders.contains(&self.place.cell) {
+            shards.extend(holders.clone());
+            if !holders.contains(&self.place.shard) {
                 continue;
             }
             let content = (opening == Opening::Content).then_some(Purpose::Content { install: self.installs });
@@ -163,7 +163,7 @@ impl Worker {
             layouts,
             opening,
             watches,
-            shares: cells.len(),
+            shares: shards.len(),
             round,
             exports,
         }));

@@ -52,7 +52,7 @@ pub(crate) enum Order {
         views: Vec<(ViewId, ViewPlan, Opening)>,
         /// All the nodes that are to run although no view reads them.
         held: Vec<NodeId>,
-        /// What the new nodes first send between cells.
+        /// What the new nodes first send between replicas.
         opening: Opening,
         heirs: Heirs,
     },
@@ -63,11 +63,11 @@ pub(crate) enum Order {
     Checkpoint {
         views: Vec<ViewId>,
     },
-    /// From other cells, by way of the collector.
+    /// From other replicas, by way of the collector.
     Arrived(Vec<Arrival>),
 }
 
-/// The nodes that take over state from a cell of another size, each with the route to its workers.
+/// The nodes that take over state from a replica of another size, each with the route to its workers.
 pub(crate) type Heirs = BTreeMap<NodeId, Route>;
 
 /// The first worker's ties to the outside.
@@ -77,7 +77,7 @@ pub(crate) struct Leader {
 }
 
 struct Worker {
-    /// Among the workers of its cell.
+    /// Among the workers of its replica.
     index: usize,
     switchboard: Switchboard,
     /// The time of the last tick.
@@ -86,15 +86,15 @@ struct Worker {
     clock: Outlet,
     memory: Arc<Memory>,
     place: Place,
-    /// Of all cells.
+    /// Of all replicas.
     graph: Graph,
-    /// Those that run in this cell.
+    /// Those that run in this replica.
     nodes: BTreeMap<NodeId, Installed>,
     /// Each table's node, and what is sent to it.
     tables: BTreeMap<TableId, (NodeId, Rc<Outlet>)>,
     /// By the node that each feeds.
     relays: BTreeMap<NodeId, Relay>,
-    /// What other cells send to a node.
+    /// What other replicas send to a node.
     imports: BTreeMap<NodeId, Outlet>,
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
     /// The nodes that run although no view reads them. See [`Held`](crate::Held).

@@ -1,10 +1,10 @@
 //! Runs every stateful operator under random changes, and compares each view at each time with a plain recomputation.
 //!
 //! The oracle test does the same from SQL. This one has no planner in between, so it can aim at what the operators
-//! find hard: hot keys that span pages, ties, and cells of several processes.
+//! find hard: hot keys that span pages, ties, and replicas of several processes.
 
-mod cell;
 mod recompute;
+mod replica;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,8 +14,8 @@ use deltaflow_model::{Chunk, CommitTime, Field, Op, SortKey, Table, TableId, Typ
 use deltaflow_plan::{Expiry, Graph, Input, JoinKind, Losers, Node, NodeId, Ranking, Route, Selection, Top, ViewPlan};
 use fastrand::Rng;
 
-use self::cell::Cell;
 use self::recompute::{Rows, Tables, recompute};
+use self::replica::Replica;
 
 /// Each table has a group, a small number, an event time and a later time.
 const EVENT_TIME: usize = 2;
@@ -86,7 +86,7 @@ fn random_batch(random: &mut Rng, table: &Table, held: &Rows, now: CommitTime) -
     (Op::Upsert, (0..count).map(|_| row()).collect())
 }
 
-/// Views are added halfway, and the cell is twice replaced by one restored from a checkpoint.
+/// Views are added halfway, and the replica is twice replaced by one restored from a checkpoint.
 fn check(seed: u64, processes: usize, threads: usize) {
     let mut random = Rng::with_seed(seed);
     let folder = tempfile::tempdir().unwrap();
@@ -103,7 +103,7 @@ fn check(seed: u64, processes: usize, threads: usize) {
     };
 
     let (mut now, mut held, mut contents) = (CommitTime(1_000_000), Tables::default(), BTreeMap::<ViewId, Rows>::new());
-    let mut cell = Cell::start(processes, threads, &memory, Vec::new());
+    let mut replica = Replica::start(processes, threads, &memory, Vec::new());
     for tick in 0..40 {
         now = CommitTime(now.0 + random.u64(1..100));
         let mut batches = Vec::new();
@@ -112,20 +112,20 @@ fn check(seed: u64, processes: usize, threads: usize) {
             held.apply(table, op, &rows, now);
             batches.push((table.id, op, Chunk::from_rows(&table.layouts(), rows.iter().map(|row| (row, 1)))));
         }
-        cell.send(Command::Tick { time: now, batches });
+        replica.send(Command::Tick { time: now, batches });
         if tick % 10 == 0 {
             let all = (0..nodes.len() as u64).map(ViewId);
             let (new, dropped): (Vec<_>, Vec<_>) =
                 all.filter(|_| random.u32(..3) < 2).partition(|view| !contents.contains_key(view));
-            cell.await_views(now, &mut contents);
+            replica.await_views(now, &mut contents);
             contents.retain(|view, _| !dropped[..dropped.len() / 2].contains(view));
-            cell.send(Command::Drop { tables: vec![], views: dropped[..dropped.len() / 2].into() });
-            cell.send(install(&new, Opening::Content));
+            replica.send(Command::Drop { tables: vec![], views: dropped[..dropped.len() / 2].into() });
+            replica.send(install(&new, Opening::Content));
             let mut opened = new.into_iter().map(|view| (view, Rows::new())).collect();
-            cell.await_views(now, &mut opened);
+            replica.await_views(now, &mut opened);
             contents.extend(opened);
         } else {
-            cell.await_views(now, &mut contents);
+            replica.await_views(now, &mut contents);
         }
         for (view, rows) in &contents {
             let node = nodes[view.0 as usize];
@@ -134,9 +134,9 @@ fn check(seed: u64, processes: usize, threads: usize) {
         }
         if tick % 15 == 14 {
             let views: Vec<_> = contents.keys().copied().collect();
-            cell = Cell::start(processes, threads, &memory, cell.checkpoint(views.clone()));
-            cell.send(Command::Tick { time: now, batches: Vec::new() });
-            cell.send(install(&views, Opening::Changes));
+            replica = Replica::start(processes, threads, &memory, replica.checkpoint(views.clone()));
+            replica.send(Command::Tick { time: now, batches: Vec::new() });
+            replica.send(install(&views, Opening::Changes));
         }
     }
 }
@@ -157,15 +157,15 @@ fn several_processes_are_right_at_every_time() {
 }
 
 #[test]
-fn a_cell_that_loses_a_process_fails_rather_than_completing() {
-    let mut cell = Cell::start(2, 1, &Memory::unbounded(), Vec::new());
+fn a_replica_that_loses_a_process_fails_rather_than_completing() {
+    let mut replica = Replica::start(2, 1, &Memory::unbounded(), Vec::new());
     let (graph, tables, _) = plan(&[table(0, &[], true), table(1, &[0], false), table(2, &[], false)]);
-    cell.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
-    cell.send(Command::Install { graph, tables, views: Vec::new() });
-    cell.lose_last_process();
-    cell.send(Command::Tick { time: CommitTime(2), batches: Vec::new() });
+    replica.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
+    replica.send(Command::Install { graph, tables, views: Vec::new() });
+    replica.lose_last_process();
+    replica.send(Command::Tick { time: CommitTime(2), batches: Vec::new() });
     loop {
-        match cell.next_report() {
+        match replica.next_report() {
             Report::Failed(_) => break,
             Report::Applied(time) => assert_eq!(time, CommitTime(1)),
             _ => panic!("nothing else was asked for"),
@@ -186,19 +186,19 @@ fn an_operator_that_panics_fails_the_views_that_need_it_and_no_others() {
         let views = views.iter().map(|&(id, node)| (ViewId(id), plan(node), Opening::Content)).collect();
         Command::Install { graph: graph.clone(), tables: vec![rows], views }
     };
-    let mut cell = Cell::start(2, 2, &Memory::unbounded(), Vec::new());
-    cell.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
-    cell.send(install(&[(0, rows), (1, faulty), (2, reader)]));
+    let mut replica = Replica::start(2, 2, &Memory::unbounded(), Vec::new());
+    replica.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
+    replica.send(install(&[(0, rows), (1, faulty), (2, reader)]));
     let row = ["a".into(), Value::Word(1), Value::Word(0), Value::Word(0)];
     let batch = Chunk::from_rows(graph.layouts(rows), [(row, 1)]);
-    cell.send(Command::Tick { time: CommitTime(2), batches: vec![(definition.id, Op::Upsert, batch)] });
-    cell.send(install(&[(3, reader)]));
-    cell.send(Command::Tick { time: CommitTime(3), batches: Vec::new() });
+    replica.send(Command::Tick { time: CommitTime(2), batches: vec![(definition.id, Op::Upsert, batch)] });
+    replica.send(install(&[(3, reader)]));
+    replica.send(Command::Tick { time: CommitTime(3), batches: Vec::new() });
 
     let mut failed = BTreeMap::new();
     let mut complete = CommitTime(0);
     while failed.len() < 3 || complete < CommitTime(3) {
-        match cell.next_report() {
+        match replica.next_report() {
             Report::Failed(reason) => panic!("{reason}"),
             Report::ViewsFailed(views) => failed.extend(views),
             Report::Completed { time, views } if time > CommitTime(1) => {

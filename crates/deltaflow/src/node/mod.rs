@@ -46,7 +46,7 @@ pub struct Options {
 impl Options {
     /// A worker of one thread, among many, is small. A roster that can't be read is reported when the node is run.
     pub fn size(&self) -> Size {
-        let is_small = |it: &Roster| self.node.role == Role::Worker && it.squads() > 1 && it.threads == Some(1);
+        let is_small = |it: &Roster| self.node.role == Role::Worker && it.shards() > 1 && it.threads == Some(1);
         let Some(roster) = self.read_roster().ok().filter(is_small) else { return Size::Usual };
         let machine = roster.address(self.node).ok().map(|address| &address.host);
         let neighbours = roster.workers.iter().filter(|worker| Some(&worker.host) == machine).count();

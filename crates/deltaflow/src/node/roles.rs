@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use deltaflow_cluster::{Cells, Host, Listeners, Worker};
+use deltaflow_cluster::{Host, Listeners, Replicas, Worker};
 use deltaflow_gateway::{Gateway, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress};
 use deltaflow_launcher::{Address, NodeName, Role, Roster, WITNESS_FOLDER};
@@ -125,10 +125,10 @@ impl Node {
         let tls = self.roster.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
         let http = admit(self.address.first(), tls.clone()).await?;
         let postgres = admit(self.address.second(), tls).await?;
-        let writer = Writer::dealing_to(topology::cut(&self.roster), self.log().await?, self.link());
+        let writer = Writer::dealing_to(topology::sharding(&self.roster), self.log().await?, self.link());
         let neighbours = Box::new(Rostered(self.roster.clone()));
         let gateway =
-            Gateway::new(writer, Cells::remote(self.topology().subscribe()), token.as_deref(), Some(neighbours));
+            Gateway::new(writer, Replicas::remote(self.topology().subscribe()), token.as_deref(), Some(neighbours));
         tokio::spawn(gateway.clone().serve(http, postgres));
         let check = move || {
             let gateway = gateway.clone();

@@ -1,12 +1,12 @@
 //! Keeps a worker's or a gateway's topology in step with the roster's file.
 //!
-//! Nodes need not see a change at the same moment, or in any order: what a cell computes doesn't depend on its size.
+//! Nodes need not see a change at the same moment, or in any order: what a replica computes doesn't depend on its size.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use deltaflow_cluster::{Cut, Topology, WorkerAddress};
+use deltaflow_cluster::{Sharding, Topology, WorkerAddress};
 use deltaflow_launcher::{Role, Roster};
 use tokio::sync::watch;
 
@@ -51,9 +51,9 @@ impl Source {
             Ok(next) if next == *roster => {}
             Ok(next) => {
                 tracing::info!(
-                    "there are now {} workers, in cells of {}",
+                    "there are now {} workers, in replicas of {}",
                     next.workers.len(),
-                    next.processes_per_cell()
+                    next.processes_per_replica()
                 );
                 self.topology.send_replace(topology(&next));
                 *roster = next;
@@ -72,15 +72,15 @@ fn topology(roster: &Roster) -> Topology {
     });
     Topology {
         cluster: roster.id(),
-        cut: cut(roster),
+        sharding: sharding(roster),
         workers: workers.collect(),
         draining: roster.draining.unwrap_or(0),
-        processes_per_cell: roster.processes_per_cell(),
+        processes_per_replica: roster.processes_per_replica(),
         threads: roster.threads.unwrap_or_else(default_workers),
     }
 }
 
-pub(super) fn cut(roster: &Roster) -> Cut {
+pub(super) fn sharding(roster: &Roster) -> Sharding {
     let mergers = roster.mergers.unwrap_or(0);
-    Cut { leaves: roster.squads() - mergers, mergers }
+    Sharding { leaves: roster.shards() - mergers, mergers }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow::serve::{Options, Server};
-use deltaflow_cluster::{Cells, Host};
+use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
 use deltaflow_model::Result;
@@ -149,10 +149,10 @@ async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token
     let (data, cut) = (TempDir::new().unwrap(), watch::Sender::new(false));
     let log = Log::open(data.path()).unwrap();
     let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
-    let cells = Cells::local(Host::new(log.clone(), sequencer.link(), data.path(), 1 << 30), 1);
+    let replicas = Replicas::local(Host::new(log.clone(), sequencer.link(), data.path(), 1 << 30), 1);
     let severable = Log { ticks: Arc::new(Severable(log.ticks.clone(), cut.subscribe())), ..log.clone() };
     let [near, far] = [log, severable].map(|log| {
-        let gateway = Gateway::new(Writer::start(log, sequencer.link()), cells.clone(), Some("sesame"), None);
+        let gateway = Gateway::new(Writer::start(log, sequencer.link()), replicas.clone(), Some("sesame"), None);
         let [http, pg] = [(); 2].map(|()| Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap());
         let client = Client::new(http.address().unwrap());
         tokio::spawn(gateway.serve(http, pg));

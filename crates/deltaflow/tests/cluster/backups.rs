@@ -40,7 +40,7 @@ async fn a_backup_holds_exactly_what_was_stamped_by_its_time() {
     let stamps = load.finish().await;
     drop(cluster);
 
-    let restored = Cluster::up(&format!("--nodes 16 --squads 2 --restore {bucket}"), &s3.aws_variables()).await;
+    let restored = Cluster::up(&format!("--nodes 16 --shards 2 --restore {bucket}"), &s3.aws_variables()).await;
     let totals = stamps.resume_from(later, restored.listing()).await;
     let resuming = format!("http://{}/v1/subscribe?views=totals&after={lost_time}", restored.listing().http[0]);
     assert_eq!(get(&resuming).await, Some(410), "a subscriber goes on from rows that were lost");

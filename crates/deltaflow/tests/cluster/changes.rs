@@ -67,8 +67,8 @@ impl Gateway {
 }
 
 #[tokio::test]
-async fn columns_are_added_and_views_replaced_among_squads() {
-    let cluster = Cluster::up("--nodes 16 --squads 3 --mergers 1", &[]).await;
+async fn columns_are_added_and_views_replaced_among_shards() {
+    let cluster = Cluster::up("--nodes 16 --shards 3 --mergers 1", &[]).await;
     let load = Load::start(&cluster).await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let [first, second] = [0, 1].map(|at| Gateway { http: http.clone(), address: cluster.listing().http[at].clone() });

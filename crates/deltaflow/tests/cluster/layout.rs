@@ -8,14 +8,14 @@ use tokio::time::timeout;
 use crate::load::Load;
 use crate::rig::{Cluster, PATIENCE, deltaflow};
 
-const MORE_SQUADS: &str = "`squads` is 3, but the cluster was created with 2";
+const MORE_SHARDS: &str = "`shards` is 3, but the cluster was created with 2";
 
 #[tokio::test]
 async fn a_node_with_another_layout_is_refused_and_the_right_file_mends_it() {
-    let cluster = Cluster::up("--nodes 16 --squads 2 --processes-per-cell 1", &[]).await;
+    let cluster = Cluster::up("--nodes 16 --shards 2 --processes-per-replica 1", &[]).await;
     let load = Load::start(&cluster).await;
     let right = fs::read_to_string(cluster.roster_file()).unwrap();
-    let more_squads = right.replace("squads = 2", "squads = 3");
+    let more_shards = right.replace("shards = 2", "shards = 3");
     let [first, second, _] =
         cluster.roster().stores.iter().map(|store| format!("\"{store}\"")).collect_array().unwrap();
     let swapped_stores = right.replace(&first, "FIRST").replace(&second, &first).replace("FIRST", &second);
@@ -25,7 +25,7 @@ async fn a_node_with_another_layout_is_refused_and_the_right_file_mends_it() {
     for node in one_by_one {
         cluster.kill(&[node]).await;
         cluster.wipe(node);
-        assert_refused(&cluster, node, &more_squads, MORE_SQUADS).await;
+        assert_refused(&cluster, node, &more_shards, MORE_SHARDS).await;
         assert_refused(&cluster, node, &swapped_stores, "`stores` is").await;
         load.carries_on().await;
         cluster.start(node).await;
@@ -34,18 +34,18 @@ async fn a_node_with_another_layout_is_refused_and_the_right_file_mends_it() {
     // The commands refuse the edit, and stop nothing.
     let process_ids = || Vec::from_iter(cluster.listing().nodes.iter().map(|node| node.process.pid));
     let before = process_ids();
-    fs::write(cluster.roster_file(), &more_squads).unwrap();
+    fs::write(cluster.roster_file(), &more_shards).unwrap();
     for verb in ["restart", "up"] {
         let said = cluster.try_run(verb, &[]).await.unwrap_err();
-        assert!(said.contains(MORE_SQUADS), "{said}");
+        assert!(said.contains(MORE_SHARDS), "{said}");
     }
     assert_eq!(process_ids(), before);
     load.carries_on().await;
 
     // With every node stopped, the witnesses' disks are enough to tell.
     cluster.run("down", &[]).await;
-    assert!(cluster.try_run("up", &[]).await.unwrap_err().contains(MORE_SQUADS));
-    assert_refused(&cluster, "store-0", &more_squads, MORE_SQUADS).await;
+    assert!(cluster.try_run("up", &[]).await.unwrap_err().contains(MORE_SHARDS));
+    assert_refused(&cluster, "store-0", &more_shards, MORE_SHARDS).await;
 
     fs::write(cluster.roster_file(), right).unwrap();
     cluster.run("up", &[]).await;

@@ -13,7 +13,7 @@ mod poison;
 mod rig;
 mod secure;
 mod servers;
-mod squads;
+mod shards;
 
 use std::fs;
 
@@ -82,8 +82,8 @@ async fn either_twin_may_fail() {
 }
 
 #[tokio::test]
-async fn any_process_of_a_cell_may_fail() {
-    survives_losing_each("--nodes 15 --processes-per-cell 2", &["worker-0", "worker-3", "worker-4"]).await;
+async fn any_process_of_a_replica_may_fail() {
+    survives_losing_each("--nodes 15 --processes-per-replica 2", &["worker-0", "worker-3", "worker-4"]).await;
 }
 
 #[tokio::test]

@@ -50,12 +50,12 @@ struct Subscriber {
 }
 
 #[tokio::test]
-async fn a_cluster_of_several_squads_gets_out_of_a_poisoned_log() {
-    recover_cluster("--nodes 16 --squads 3 --mergers 1").await;
+async fn a_cluster_of_several_shards_gets_out_of_a_poisoned_log() {
+    recover_cluster("--nodes 16 --shards 3 --mergers 1").await;
 }
 
 #[tokio::test]
-async fn a_cluster_of_one_squad_gets_out_of_a_poisoned_log() {
+async fn a_cluster_of_one_shard_gets_out_of_a_poisoned_log() {
     recover_cluster("--nodes 12").await;
 }
 
@@ -66,9 +66,9 @@ async fn recover_cluster(shape: &str) {
     let workers = Vec::from_iter(nodes.filter(|name| name.starts_with("worker")));
     let workers = Vec::from_iter(workers.iter().map(String::as_str));
     api.sql(SCHEMA).await;
-    let has_squads = shape.contains("--squads");
-    if has_squads {
-        // With one squad dead, the views of the others stall, and input is refused. Definitions are not.
+    let has_shards = shape.contains("--shards");
+    if has_shards {
+        // With one shard dead, the views of the others stall, and input is refused. Definitions are not.
         cluster.kill(&["worker-0", "worker-3"]).await;
         until(async || api.try_send("numbers", "n\n0").await == StatusCode::TOO_MANY_REQUESTS).await;
         for definition in ["CREATE MATERIALIZED VIEW brief AS TABLE numbers", "DROP MATERIALIZED VIEW brief"] {
@@ -77,11 +77,11 @@ async fn recover_cluster(shape: &str) {
         cluster.run("up", &[]).await;
     }
 
-    // Only where there are several squads does a one-off query go by way of the log. The workers are killed as soon as
+    // Only where there are several shards does a one-off query go by way of the log. The workers are killed as soon as
     // it is there, or they would withdraw it themselves.
     let declared = api.declared().await;
     let mut query = None;
-    if has_squads {
+    if has_shards {
         until(async || api.rows("SHOW QUERIES").await == json!([])).await;
         let asker = api.clone();
         tokio::spawn(async move { asker.try_sql(ENDLESS).await });

@@ -14,7 +14,7 @@ use crate::rig::{Cluster, deltaflow};
 async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
     let folder = TempDir::new().unwrap();
     let [ours, theirs] = ["ours", "theirs"].map(|name| folder.path().join(name));
-    let shape = format!("--nodes 14 --processes-per-cell 2 --tls {} --token sesame", ours.display());
+    let shape = format!("--nodes 14 --processes-per-replica 2 --tls {} --token sesame", ours.display());
     let cluster = Cluster::up(&shape, &[]).await;
     let load = Load::start(&cluster).await;
     for node in ["etcd-0", "store-1", "worker-1"] {
@@ -32,7 +32,7 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
     for (name, address) in roster.nodes() {
         let ports = match name.role {
             Role::Gateway => vec![address.health()],
-            // The second is listened to only while a cell forms, or not at all.
+            // The second is listened to only while a replica forms, or not at all.
             Role::Sequencer | Role::Worker => vec![address.first(), address.health()],
             Role::Etcd => vec![address.first(), address.second()],
             Role::Store => vec![address.first(), address.second(), address.health()],

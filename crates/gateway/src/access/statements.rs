@@ -9,7 +9,7 @@ use deltaflow_sql::{Source, Statement, Verb, Write};
 
 use super::Rights;
 
-/// A cell copies and hashes them many times as it plans a query, and reads no tick meanwhile.
+/// A replica copies and hashes them many times as it plans a query, and reads no tick meanwhile.
 const MOST_LITERAL_BYTES: usize = 4 << 20;
 
 impl Rights {

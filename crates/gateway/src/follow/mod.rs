@@ -89,7 +89,7 @@ impl Follower {
         let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
         let (mut head, mut views) = (head.clone(), views);
         let (feeds, subscription) = loop {
-            let subscription = gateway.while_cells_live(async {
+            let subscription = gateway.while_replicas_live(async {
                 let feeds = feeds_of(gateway, &views, &head).await?;
                 let subscription = match after {
                     _ if feeds.is_empty() => None,

@@ -28,7 +28,7 @@ impl Follower {
                 let widths = self.views.iter().map(|view| view.fields.len());
                 subscription.hand_over(self.feeds.iter().cloned().zip(widths).collect(), head.time).await
             };
-            match self.gateway.while_cells_live(step).await {
+            match self.gateway.while_replicas_live(step).await {
                 Ok(advance) => {
                     self.position = advance.complete;
                     self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));
@@ -44,7 +44,7 @@ impl Follower {
 pub(super) async fn feeds_of(gateway: &Gateway, views: &[Arc<View>], head: &Position) -> Result<Vec<Arc<ViewFeed>>> {
     let mut feeds = Vec::new();
     for view in views {
-        feeds.push(gateway.cells.view(view.id, head.time).await?);
+        feeds.push(gateway.replicas.view(view.id, head.time).await?);
     }
     Ok(feeds)
 }

@@ -18,10 +18,10 @@ use crate::kafka::Standing;
 const MOST_NODES_BY_OPERATOR: usize = 32;
 
 pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse {
-    let (mut page, processes) = (Page::default(), gateway.cells.stats().await);
+    let (mut page, processes) = (Page::default(), gateway.replicas.stats().await);
     workers(&mut page, &processes);
     operators(&mut page, &processes);
-    cells(&mut page, &processes, &gateway.writer.latest().catalog);
+    replicas(&mut page, &processes, &gateway.writer.latest().catalog);
     views(&mut page, &gateway);
     nodes(&mut page, &gateway, &processes).await;
     clients(&mut page, &gateway);
@@ -68,7 +68,7 @@ fn operators(page: &mut Page, processes: &[ProcessStats]) {
     family("operator_bytes", "Memory for those rows.", |it| it.bytes as f64);
 }
 
-fn cells(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
+fn replicas(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
     let mut family = |name, help, seconds: fn(&ProcessStats) -> Option<f64>| {
         let sample = |process: &ProcessStats| Some((labels([("node", &process.node)]), seconds(process)?));
         page.family(name, help, processes.iter().filter_map(sample));
@@ -78,7 +78,7 @@ fn cells(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
         "How much commit time a restart would replay: +Inf with no checkpoint.",
         |process| (!process.is_spare).then(|| process.checkpoint_age.map_or(f64::INFINITY, |age| age.as_secs_f64())),
     );
-    family("cell_lag_seconds", "How far a cell trails the log.", |process| Some(process.lag?.as_secs_f64()));
+    family("replica_lag_seconds", "How far a replica trails the log.", |process| Some(process.lag?.as_secs_f64()));
     let catching_up = processes.iter().flat_map(|process| {
         process.catching_up.iter().filter_map(|&(view, rows)| {
             Some((labels([("node", &process.node), ("view", &catalog.view(view)?.name)]), rows as f64))
@@ -89,7 +89,7 @@ fn cells(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
 
 fn views(page: &mut Page, gateway: &Gateway) {
     let Position { time, catalog, .. } = gateway.writer.latest();
-    let feeds = catalog.materialized_views().map(|view| (view, gateway.cells.view_if_heard(view.id)));
+    let feeds = catalog.materialized_views().map(|view| (view, gateway.replicas.view_if_heard(view.id)));
     let (stopped, running): (Vec<_>, Vec<_>) = feeds.partition(|(view, feed)| {
         catalog.suspension(view.id).is_some() || feed.as_ref().is_some_and(|feed| feed.ending().is_some())
     });
@@ -109,7 +109,7 @@ fn views(page: &mut Page, gateway: &Gateway) {
 
 async fn nodes(page: &mut Page, gateway: &Gateway, processes: &[ProcessStats]) {
     let others = gateway.call_the_roll().await.into_iter().map(|(name, health)| (name, health.is_ok()));
-    let workers = gateway.cells.squads().into_iter().flatten().map(|name| {
+    let workers = gateway.replicas.shards().into_iter().flatten().map(|name| {
         let is_in_order = processes.iter().any(|process| process.node == name && process.is_in_order);
         (name, is_in_order)
     });

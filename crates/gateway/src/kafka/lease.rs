@@ -14,7 +14,7 @@ use super::status::{Gauge, Report, State};
 
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const TERM: Duration = Duration::from_secs(3);
-/// A holder that has been failing for this many renewals may be the only one that can't reach the brokers or the cells.
+/// A holder that has been failing for this many renewals may be the only one that can't reach the brokers or the replicas.
 const FAILURES_ALLOWED: u32 = 15;
 /// Standbys look at random moments within this, so that connectors spread among them.
 const LOOK_WITHIN_MS: u64 = 400;

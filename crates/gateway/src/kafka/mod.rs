@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  topic ──▶ source ── rows, refusals and offsets, at one stamp ──▶ log
-//!  topic ◀── sink ◀─── changes and complete times, in one transaction ── cells
+//!  topic ◀── sink ◀─── changes and complete times, in one transaction ── replicas
 //! ```
 //!
 //! Invariant: nothing rests on the lease but economy. Two instances of a source are told apart by the log, and two of a

@@ -172,8 +172,8 @@ impl Session {
                 Ok(Outcome::Rows(kafka::list(self.transaction.head(), self.transaction.catalog(), kind, fields)))
             }
             Statement::Explain { relation, verbose } => {
-                let (catalog, cut) = (self.transaction.catalog().clone(), self.gateway.cells.cut());
-                let plan = offload(move || explain(&catalog, &relation, cut, verbose)).await?;
+                let (catalog, sharding) = (self.transaction.catalog().clone(), self.gateway.replicas.sharding());
+                let plan = offload(move || explain(&catalog, &relation, sharding, verbose)).await?;
                 Ok(Outcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
         }

@@ -37,7 +37,7 @@ pub(super) struct Transaction {
     pub basis: Basis,
     pub steps: Vec<Step>,
     calls: usize,
-    /// Whether any statement has asked the cells for rows.
+    /// Whether any statement has asked the replicas for rows.
     pub has_read: bool,
     pub understudies: Option<Understudies>,
 }

@@ -14,7 +14,7 @@ use deltaflow_plan::{Catalog, CatalogChange, Edit, Item, View, choose_plans};
 
 use super::Session;
 use crate::Gateway;
-use crate::gateway::no_cell;
+use crate::gateway::no_replica;
 use crate::offload::offload;
 
 /// A view that takes less than this to reach the head of the log has drawn level.
@@ -60,10 +60,10 @@ impl Understudies {
         for _ in 0..MOST_LAPS {
             let (head, began) = (self.gateway.writer.head().await?, Instant::now());
             for view in self.views.iter().filter_map(|&id| head.catalog.view(id)).filter(|view| view.materialized) {
-                let level = async { self.gateway.cells.view(view.id, head.time).await?.reach(head.time).await };
-                match self.gateway.while_cells_live(level).await {
-                    // With no working cell nobody is reading the old view, and replacing it may be what lets a cell start.
-                    Err(error) if error == no_cell() => return Ok(()),
+                let level = async { self.gateway.replicas.view(view.id, head.time).await?.reach(head.time).await };
+                match self.gateway.while_replicas_live(level).await {
+                    // With no working replica nobody is reading the old view, and replacing it may be what lets a replica start.
+                    Err(error) if error == no_replica() => return Ok(()),
                     outcome => outcome?,
                 };
             }

@@ -24,7 +24,7 @@ impl LocalCluster {
         let workers = |numbers: std::ops::Range<usize>| numbers.map(|number| NodeName { role: Role::Worker, number });
         let draining = Vec::from_iter(workers(staying..self.roster.workers.len()).filter(|name| here.contains(name)));
 
-        // The workers that stay say when every cell has the new shape, so a draining one may hang or die meanwhile.
+        // The workers that stay say when every replica has the new shape, so a draining one may hang or die meanwhile.
         // One that stays and dies is started again, as it would be if the operator repeated the command.
         let staying_here = Vec::from_iter(workers(0..staying).filter(|name| here.contains(name)));
         let mut restarts = 0..MAX_RESTARTS_DURING_RESIZE;
@@ -49,14 +49,14 @@ impl LocalCluster {
         write_roster(&self.folder, &self.roster)
     }
 
-    /// Stops and starts each of this machine's nodes: a worker of every squad at once, and the others one by one.
+    /// Stops and starts each of this machine's nodes: a worker of every shard at once, and the others one by one.
     pub async fn restart(&self, mut on_wave: impl FnMut(&[NodeName])) -> Result<()> {
         self.check_layout().await?;
         self.certify()?;
         let names = self.names();
         self.wait_for(&Vec::from_iter(self.roster.nodes().map(|(name, _)| name))).await?;
         let (workers, others): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.role == Role::Worker);
-        let by_rank = workers.into_iter().into_group_map_by(|worker| worker.number / self.roster.squads());
+        let by_rank = workers.into_iter().into_group_map_by(|worker| worker.number / self.roster.shards());
         let by_rank = by_rank.into_iter().sorted_by_key(|&(rank, _)| rank).map(|(_, wave)| wave);
         for wave in others.into_iter().map(|name| vec![name]).chain(by_rank) {
             on_wave(&wave);

@@ -1,4 +1,4 @@
-//! The tables as a fold left them, for a cell that has no checkpoint to start from.
+//! The tables as a fold left them, for a replica that has no checkpoint to start from.
 
 use std::sync::Arc;
 

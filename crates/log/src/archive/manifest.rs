@@ -21,11 +21,11 @@ use crate::{BlobName, Log, Position, TickIndex};
 
 const FORMAT: Format = Format::new("manifest", 9);
 
-/// A base is at least this old, so that a cell that starts from it can rebuild its views' last minute of changes.
+/// A base is at least this old, so that a replica that starts from it can rebuild its views' last minute of changes.
 const BASE_AGE: Duration = Duration::from_secs(60);
-/// It is kept for one more fold, which gives a cell that has just chosen it the time to pin it.
+/// It is kept for one more fold, which gives a replica that has just chosen it the time to pin it.
 const KEPT_AGE: Duration = BASE_AGE.saturating_add(FOLD_EVERY);
-/// Even a living cell, if it is stuck, loses its pin in the end. It can always start again from a base.
+/// Even a living replica, if it is stuck, loses its pin in the end. It can always start again from a base.
 const MAX_PINNED_AGE: Duration = Duration::from_hours(2);
 
 /// The default stands for the start of the log.

@@ -72,9 +72,9 @@ pub(crate) struct Offer {
 /// What the sequencer knows of the present, which the archivist may be far behind.
 pub(crate) struct Outlook {
     pub head: Position,
-    /// The first tick that a cell still needs.
+    /// The first tick that a replica still needs.
     pub pinned_from: Option<TickIndex>,
-    pub squads: usize,
+    pub shards: usize,
 }
 
 impl Archivist {
@@ -133,7 +133,7 @@ impl Folding {
         let mut offered: Option<Manifest> = None;
         let mut ticks = self.log.fetched(ledger.position.next).boxed();
         while let Some(tick) = ticks.try_next().await? {
-            tables.keep_up_with(self.outlook.borrow().squads);
+            tables.keep_up_with(self.outlook.borrow().shards);
             tables.add(tick.batches, &ledger.position).await?;
             for purge in tick.entry.change_in(&tick.headers).into_iter().flat_map(|change| change.purges()) {
                 tables.purge(purge, &ledger.position).await?;

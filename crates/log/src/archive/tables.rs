@@ -54,9 +54,9 @@ impl Tables {
         }
     }
 
-    /// A small cluster's folding is kept to one core and little memory, which its cells would otherwise miss.
-    pub(super) fn keep_up_with(&mut self, squads: usize) {
-        self.hands = squads.min(MOST_HANDS);
+    /// A small cluster's folding is kept to one core and little memory, which its replicas would otherwise miss.
+    pub(super) fn keep_up_with(&mut self, shards: usize) {
+        self.hands = shards.min(MOST_HANDS);
     }
 
     /// Takes the batches of the tick that follows `position`.

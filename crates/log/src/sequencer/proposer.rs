@@ -20,7 +20,7 @@ use crate::link::Message;
 use crate::segment::{Cargo, Header, Notice};
 use crate::{BlobName, Bookmark};
 
-/// The usual time between ticks. Each costs a cell something however few rows it has: see `journal/tick-length.md`.
+/// The usual time between ticks. Each costs a replica something however few rows it has: see `journal/tick-length.md`.
 pub const TICK: Duration = Duration::from_millis(50);
 /// After so many empty ticks they come less often, but still ten times a second. Whatever comes next doesn't wait longer.
 const IDLE_AFTER_TICKS: u32 = 40;
@@ -228,7 +228,7 @@ impl Proposer {
         Outlook {
             head: self.ledger.position.clone(),
             pinned_from: self.pace.pinned_from(now),
-            squads: self.pace.squads(),
+            shards: self.pace.shards(),
         }
     }
 

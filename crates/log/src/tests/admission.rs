@@ -10,8 +10,8 @@ use crate::Progress;
 use crate::tasks::{Task, spawn};
 
 impl Server {
-    /// A cell that takes this long over each thousand rows.
-    fn cell(&self, a_thousand_rows: Duration) -> Task {
+    /// A replica that takes this long over each thousand rows.
+    fn replica(&self, a_thousand_rows: Duration) -> Task {
         let (mut reader, progress) =
             (self.log.read_after(self.writer.latest()), Progress::start(self.sequencer.link(), 0));
         spawn(async move {
@@ -33,9 +33,9 @@ impl Server {
 }
 
 #[tokio::test(start_paused = true)]
-async fn live_rows_overtake_backlogs_which_go_at_the_cells_pace() {
+async fn live_rows_overtake_backlogs_which_go_at_the_replicas_pace() {
     let server = Server::with(scans()).await;
-    let _cell = server.cell(Duration::from_millis(2));
+    let _replica = server.replica(Duration::from_millis(2));
     let backlogs = join_all((0..10).map(|_| server.stamp(80_000, LATENESS / 2)));
     let live = async {
         for _ in 0..40 {
@@ -50,7 +50,7 @@ async fn live_rows_overtake_backlogs_which_go_at_the_cells_pace() {
 #[tokio::test(start_paused = true)]
 async fn backlogs_in_small_batches_are_paced_too_and_a_slow_clock_is_not() {
     let server = Server::with(scans()).await;
-    let _cell = server.cell(Duration::from_millis(2));
+    let _replica = server.replica(Duration::from_millis(2));
     let backlogs = join_all((0..400).map(|_| server.stamp(2000, LATENESS / 2)));
     let slow_scanner = async {
         for _ in 0..20 {
@@ -67,7 +67,7 @@ async fn backlogs_that_outlast_the_admission_window_are_written_once_and_not_ref
     let stores = Memory::default();
     let server = Server::start(stores.log(), RuntimeClock::from(START));
     server.create(Table { lateness: None, ..scans() }).await;
-    let _cell = server.cell(Duration::from_millis(10));
+    let _replica = server.replica(Duration::from_millis(10));
     sleep(Duration::from_secs(1)).await;
     let waits = join_all((0..20).map(|_| server.stamp(80_000, LATENESS))).await;
     assert!(waits.into_iter().map(Result::unwrap).max() > Some(Duration::from_secs(15)));
@@ -75,27 +75,27 @@ async fn backlogs_that_outlast_the_admission_window_are_written_once_and_not_ref
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bulk_load_keeps_the_cell_busy() {
+async fn a_bulk_load_keeps_the_replica_busy() {
     let server = Server::with(scans()).await;
-    let _cell = server.cell(Duration::from_micros(1200));
+    let _replica = server.replica(Duration::from_micros(1200));
     let waits = join_all((0..40).map(|_| server.stamp(50_000, LATENESS / 2))).await;
     let longest = waits.into_iter().map(Result::unwrap).max().unwrap();
     assert!(longest < 40 * Duration::from_millis(75), "the last waited {longest:?}, where each takes 60 ms");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_quick_cell_is_given_larger_helpings() {
+async fn a_quick_replica_is_given_larger_helpings() {
     let server = Server::with(scans()).await;
-    let _cell = server.cell(Duration::from_micros(100));
+    let _replica = server.replica(Duration::from_micros(100));
     let waits = join_all((0..30).map(|_| server.stamp(50_000, LATENESS / 2))).await;
     let longest = waits.into_iter().map(Result::unwrap).max().unwrap();
     assert!(longest < Duration::from_millis(20 * 50), "the last waited {longest:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn input_is_refused_only_while_even_the_fastest_living_cell_lags() {
+async fn input_is_refused_only_while_even_the_fastest_living_replica_lags() {
     let server = Server::with(scans()).await;
-    let (stuck, twin) = (server.cell(Duration::from_hours(1)), server.cell(Duration::ZERO));
+    let (stuck, twin) = (server.replica(Duration::from_hours(1)), server.replica(Duration::ZERO));
     sleep(Duration::from_secs(1)).await;
     server.stamp(1000, Duration::ZERO).await.unwrap();
     sleep(Duration::from_secs(5)).await;
@@ -118,10 +118,10 @@ async fn input_is_refused_only_while_even_the_fastest_living_cell_lags() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stuck_cell_holds_back_input_only_if_no_other_does_its_squads_work() {
-    for (squad, is_held_back) in [(0, false), (1, true)] {
+async fn a_stuck_replica_holds_back_input_only_if_no_other_does_its_shards_work() {
+    for (shard, is_held_back) in [(0, false), (1, true)] {
         let server = Server::with(scans()).await;
-        let (_cell, stuck) = (server.cell(Duration::ZERO), Progress::start(server.sequencer.link(), squad));
+        let (_replica, stuck) = (server.replica(Duration::ZERO), Progress::start(server.sequencer.link(), shard));
         stuck.applied(0);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(server.stamp(1, Duration::ZERO).await.is_err(), is_held_back);
@@ -129,11 +129,11 @@ async fn a_stuck_cell_holds_back_input_only_if_no_other_does_its_squads_work() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cell_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_input() {
+async fn a_replica_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_input() {
     let server = Server::with(scans()).await;
     let (mut reader, progress) =
         (server.log.read_after(server.writer.latest()), Progress::start(server.sequencer.link(), 0));
-    let _cell = spawn(async move {
+    let _replica = spawn(async move {
         while let Ok(tick) = reader.next().await {
             sleep(Duration::from_millis(120)).await;
             progress.applied(tick.position.next);
@@ -146,7 +146,7 @@ async fn a_cell_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_inp
 #[tokio::test(start_paused = true)]
 async fn one_slow_tick_does_not_put_off_those_that_follow() {
     let server = Server::with(scans()).await;
-    let _cell = server.cell(Duration::from_millis(240));
+    let _replica = server.replica(Duration::from_millis(240));
     sleep(Duration::from_secs(1)).await;
     server.stamp(1000, Duration::ZERO).await.unwrap();
     for _ in 0..20 {
@@ -211,7 +211,7 @@ async fn a_tick_stays_small_however_many_batches_it_admits() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cell_that_needs_longer_ticks_gets_them_without_staying_far_behind() {
+async fn a_replica_that_needs_longer_ticks_gets_them_without_staying_far_behind() {
     let server = Server::with(scans()).await;
     let (mut reader, progress) =
         (server.log.read_after(server.writer.latest()), Progress::start(server.sequencer.link(), 0));

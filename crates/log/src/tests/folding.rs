@@ -149,7 +149,7 @@ async fn a_trickle_of_rows_and_absurd_dates_make_few_files() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cell_pins_the_log_only_while_it_lives() {
+async fn a_replica_pins_the_log_only_while_it_lives() {
     let (stores, server) = start(scans()).await;
     let progress = Progress::start(server.sequencer.link(), 0);
     progress.keep_from(0);
@@ -166,7 +166,7 @@ async fn a_cell_pins_the_log_only_while_it_lives() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cell_that_is_stuck_loses_its_pin() {
+async fn a_replica_that_is_stuck_loses_its_pin() {
     let server = Server::with(scans()).await;
     let progress = Progress::start(server.sequencer.link(), 0);
     progress.keep_from(0);

@@ -1,14 +1,14 @@
-//! What each cell of a cut reads.
+//! What each shard of a cut reads.
 
-use deltaflow_plan::{Cut, Place};
+use deltaflow_plan::{Place, Sharding};
 
 use super::*;
 
-const CUT: Cut = Cut { leaves: 3, mergers: 1 };
+const SHARDING: Sharding = Sharding { leaves: 3, mergers: 1 };
 
 async fn dealing_server(table: Table) -> Server {
     let mut server = Server::with(Table { partition_by: vec![0], ..table }).await;
-    server.writer = Writer::dealing_to(CUT, server.log.clone(), server.sequencer.link());
+    server.writer = Writer::dealing_to(SHARDING, server.log.clone(), server.sequencer.link());
     server
 }
 
@@ -16,8 +16,8 @@ fn scans_of(ids: std::ops::Range<i64>) -> Chunk {
     rows(ids.map(|id| (id, START)))
 }
 
-async fn ids_by_cell(server: &Server, cut: Cut) -> Vec<Vec<i64>> {
-    let ids = (0..cut.cells()).map(|cell| server.ids_at(Place { cut, cell }));
+async fn ids_by_shard(server: &Server, sharding: Sharding) -> Vec<Vec<i64>> {
+    let ids = (0..sharding.shards()).map(|shard| server.ids_at(Place { sharding, shard }));
     futures::future::try_join_all(ids).await.unwrap()
 }
 
@@ -26,21 +26,21 @@ async fn ids_by_cell(server: &Server, cut: Cut) -> Vec<Vec<i64>> {
 async fn each_leaf_reads_its_own_rows_and_a_merger_none() {
     let server = dealing_server(scans()).await;
     server.writer.submit(batch(scans_of(0..12))).await.unwrap();
-    assert_eq!(ids_by_cell(&server, CUT).await, [vec![2, 3], vec![0, 4, 5, 6, 8, 9, 11], vec![1, 7, 10], vec![]]);
+    assert_eq!(ids_by_shard(&server, SHARDING).await, [vec![2, 3], vec![0, 4, 5, 6, 8, 9, 11], vec![1, 7, 10], vec![]]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_cell_reads_a_replicated_table() {
+async fn every_shard_reads_a_replicated_table() {
     let server = dealing_server(Table { replicated: true, ..scans() }).await;
     server.writer.submit(batch(scans_of(0..3))).await.unwrap();
-    assert_eq!(ids_by_cell(&server, CUT).await, [[0, 1, 2]; 4]);
+    assert_eq!(ids_by_shard(&server, SHARDING).await, [[0, 1, 2]; 4]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn cells_of_another_cut_read_everything() {
+async fn shards_of_another_cut_read_everything() {
     let server = dealing_server(scans()).await;
     server.writer.submit(batch(scans_of(0..12))).await.unwrap();
-    for mut ids in ids_by_cell(&server, Cut { leaves: 2, mergers: 0 }).await {
+    for mut ids in ids_by_shard(&server, Sharding { leaves: 2, mergers: 0 }).await {
         ids.sort();
         assert_eq!(ids, Vec::from_iter(0..12));
     }
@@ -53,7 +53,7 @@ async fn a_duplicate_among_other_batches_is_left_out_of_every_share() {
     send(2).await.unwrap();
     futures::future::try_join_all((0..5).map(send)).await.unwrap();
 
-    let mut ids = ids_by_cell(&server, CUT).await.concat();
+    let mut ids = ids_by_shard(&server, SHARDING).await.concat();
     ids.sort();
     assert_eq!(ids, Vec::from_iter(0..100));
 }

@@ -1,6 +1,6 @@
 //! How long a writer gathers requests into one segment.
 //!
-//! A segment costs its stores two syncs and every cell a read, however small it is. So the writers between them aim at
+//! A segment costs its stores two syncs and every replica a read, however small it is. So the writers between them aim at
 //! a few segments a tick. They need not talk for that, since each of them reads how many the last tick had.
 
 use std::time::Duration;

@@ -157,10 +157,10 @@ impl Desk {
         let ticket = Ticket { request, caller, arrived: now, attempts: 0, weight, late_weight };
 
         let is_stuck = |flight: &Flight| self.position.time.since(flight.judged_at) > SHED_AFTER;
-        let cells_lag = self.throttled && self.flights.values().any(is_stuck);
+        let replicas_lag = self.throttled && self.flights.values().any(is_stuck);
         let is_refused = match lane {
-            Lane::Live => cells_lag || self.held_bytes > MAX_HELD_BYTES,
-            Lane::Backlog => cells_lag || self.held_bytes > MAX_HELD_BYTES / 4 * 3,
+            Lane::Live => replicas_lag || self.held_bytes > MAX_HELD_BYTES,
+            Lane::Backlog => replicas_lag || self.held_bytes > MAX_HELD_BYTES / 4 * 3,
             Lane::Solo => self.held_bytes > 2 * MAX_HELD_BYTES,
         };
         self.held_bytes += ticket.request.bytes();

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Chunk, CommitTime, Error, Op, Result, Table, TableId};
-use deltaflow_plan::{CatalogChange, Cut};
+use deltaflow_plan::{CatalogChange, Sharding};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -84,15 +84,15 @@ pub struct Refusal {
 impl Writer {
     /// Returns at once. Calls fail with `Unavailable` if the log can't be reached within a few seconds.
     pub fn start(log: Log, link: Link) -> Self {
-        Self::dealing_to(Cut::WHOLE, log, link)
+        Self::dealing_to(Sharding::WHOLE, log, link)
     }
 
-    /// Lays rows out so that each cell of this `cut` can read just its own. Any other reader still gets what it needs.
-    pub fn dealing_to(cut: Cut, log: Log, link: Link) -> Self {
+    /// Lays rows out so that each replica of this `cut` can read just its own. Any other reader still gets what it needs.
+    pub fn dealing_to(sharding: Sharding, log: Log, link: Link) -> Self {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
         let head = Head::start(log.ticks.clone(), latest.clone());
-        let shell = spawn(Shell::new(log.clone(), link.clone(), cut, arriving, publish).run());
+        let shell = spawn(Shell::new(log.clone(), link.clone(), sharding, arriving, publish).run());
         Self(Arc::new(Shared { requests, latest, head, log, link, _shell: shell }))
     }
 
@@ -155,7 +155,7 @@ impl Writer {
 
     /// Asks that the fold at `tick` be kept for another half a minute.
     pub fn keep_from(&self, tick: TickIndex) {
-        self.0.link.send(&Message::Progress(Report { cell: tick, squad: 0, applied: None, keep_from: Some(tick) }));
+        self.0.link.send(&Message::Progress(Report { replica: tick, shard: 0, applied: None, keep_from: Some(tick) }));
     }
 
     /// The latest position that this process has heard of, which may be stale.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Error, Result, Table, TableId};
-use deltaflow_plan::{Catalog, CatalogChange, Cut};
+use deltaflow_plan::{Catalog, CatalogChange, Sharding};
 use itertools::Itertools;
 
 use crate::lateness::Cutoffs;
@@ -142,18 +142,18 @@ impl Request {
 }
 
 impl Draft {
-    pub(super) fn pack(&self, cut: Cut) -> Segment {
+    pub(super) fn pack(&self, sharding: Sharding) -> Segment {
         let (judged_at, mut batches, mut accepted) = (self.judged_at.time, Vec::new(), Vec::new());
         for (place, request) in (0..).zip(&self.requests) {
             let accept = |(table, op, rows)| Accepted { place, table: self.table(table), op, rows };
             match &**request {
                 Request::Change(change) => {
-                    return Segment::new(Header { judged_at, cargo: Cargo::Change(change.clone()) }, &[], cut);
+                    return Segment::new(Header { judged_at, cargo: Cargo::Change(change.clone()) }, &[], sharding);
                 }
                 Request::Claim(claim) => {
-                    return Segment::new(Header { judged_at, cargo: Cargo::Claim(claim.clone()) }, &[], cut);
+                    return Segment::new(Header { judged_at, cargo: Cargo::Claim(claim.clone()) }, &[], sharding);
                 }
-                Request::Mixed { change, writes, guard } => return self.pack_mixed(change, writes, guard, cut),
+                Request::Mixed { change, writes, guard } => return self.pack_mixed(change, writes, guard, sharding),
                 Request::Rows { writes, origin, all_or_nothing, .. } => {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
                     let rows: usize = judged.iter().map(|(.., rows)| rows.len()).sum();
@@ -184,12 +184,12 @@ impl Draft {
             }
             _ => Cargo::Batches { tables, batches, backlog: self.lane == Lane::Backlog },
         };
-        Segment::new(Header { judged_at, cargo }, &accepted, cut)
+        Segment::new(Header { judged_at, cargo }, &accepted, sharding)
     }
 
     /// If any row is refused, the segment has neither the rows nor the change. It still goes to the sequencer, whose
     /// answer ends the guard's turn and tells the caller by what time the rows were judged.
-    fn pack_mixed(&self, change: &Arc<CatalogChange>, writes: &[Write], guard: &Guard, cut: Cut) -> Segment {
+    fn pack_mixed(&self, change: &Arc<CatalogChange>, writes: &[Write], guard: &Guard, sharding: Sharding) -> Segment {
         let mut changed = Self { judged_at: self.judged_at.clone(), requests: Vec::new(), ..*self };
         Arc::make_mut(&mut changed.judged_at.catalog)
             .apply(change)
@@ -201,7 +201,7 @@ impl Draft {
             return Segment::new(
                 Header { judged_at, cargo: Cargo::Guarded { tables: Vec::new(), batch, guard } },
                 &[],
-                cut,
+                sharding,
             );
         }
         let accept = |(table, op, rows)| Accepted { place: 0, table: changed.table(table), op, rows };
@@ -209,7 +209,7 @@ impl Draft {
         batch.weight = weight_of(writes);
         let tables = accepted.iter().map(|write| write.table.id).dedup().collect();
         let cargo = Cargo::Mixed { change: change.clone(), tables, batch, guard };
-        Segment::new(Header { judged_at, cargo }, &accepted, cut)
+        Segment::new(Header { judged_at, cargo }, &accepted, sharding)
     }
 
     fn judge(&self, (id, op, rows): &Write) -> Write {

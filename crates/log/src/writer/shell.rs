@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Result};
-use deltaflow_plan::Cut;
+use deltaflow_plan::Sharding;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
@@ -26,7 +26,7 @@ pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 pub(super) struct Shell {
     log: Log,
     link: Link,
-    cut: Cut,
+    sharding: Sharding,
     id: u64,
     desk: Desk,
     writes: JoinSet<(u64, Result<Notice>)>,
@@ -46,12 +46,12 @@ impl Shell {
     pub(super) fn new(
         log: Log,
         link: Link,
-        cut: Cut,
+        sharding: Sharding,
         requests: mpsc::Receiver<(Arc<Request>, Caller)>,
         latest: watch::Sender<Position>,
     ) -> Self {
         let desk = Desk::new(Position::default(), Instant::now());
-        Self { log, link, cut, id: unique_id(), desk, writes: JoinSet::new(), requests, latest }
+        Self { log, link, sharding, id: unique_id(), desk, writes: JoinSet::new(), requests, latest }
     }
 
     pub(super) async fn run(mut self) {
@@ -104,7 +104,7 @@ impl Shell {
     fn step(&mut self, event: Event) {
         for effect in self.desk.step(event, Instant::now()) {
             match effect {
-                Effect::Write(draft) => drop(self.writes.spawn(write(self.log.clone(), self.id, self.cut, draft))),
+                Effect::Write(draft) => drop(self.writes.spawn(write(self.log.clone(), self.id, self.sharding, draft))),
                 Effect::Announce(notice) => self.link.send(&Message::Written(notice)),
                 Effect::Answer(caller, outcome) => drop(caller.send(outcome)),
             }
@@ -112,10 +112,10 @@ impl Shell {
     }
 }
 
-async fn write(log: Log, writer: u64, cut: Cut, draft: Draft) -> (u64, Result<Notice>) {
+async fn write(log: Log, writer: u64, sharding: Sharding, draft: Draft) -> (u64, Result<Notice>) {
     let number = draft.number;
     let pack = move || {
-        let segment = draft.pack(cut);
+        let segment = draft.pack(sharding);
         (segment.encode(&format!("{writer:016x}-{number}")), segment.header)
     };
     let ((name, bytes), header) = offload(pack).await;

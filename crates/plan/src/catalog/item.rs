@@ -34,14 +34,14 @@ pub struct View {
     pub table_widths: BTreeMap<TableId, usize>,
 }
 
-/// A one-off query that several cells must begin at one tick. It comes with its plan, and has no name.
+/// A one-off query that several shards must begin at one tick. It comes with its plan, and has no name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
     pub graph: Graph,
     pub plan: ViewPlan,
     /// What it may hold on any one node, if its asker has a limit.
     pub most_bytes: Option<u64>,
-    /// The last tick that the cell that was asked had read, for an administrator to tell how old the query is.
+    /// The last tick that the shard that was asked had read, for an administrator to tell how old the query is.
     pub asked_at: CommitTime,
 }
 

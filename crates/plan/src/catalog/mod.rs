@@ -42,7 +42,7 @@ pub struct Catalog {
     origins: Arc<BTreeMap<ViewId, ViewId>>,
 }
 
-/// One start of all the cells from the log's tables. The first is from the start of the log.
+/// One start of all the shards from the log's tables. The first is from the start of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Build {
     pub number: u64,
@@ -107,7 +107,7 @@ impl Catalog {
         &self.access
     }
 
-    /// For a cell's checkpoints, which have no use for them. A fleet's take megabytes.
+    /// For a shard's checkpoints, which have no use for them. A fleet's take megabytes.
     pub fn without_tokens(&self) -> Self {
         Self { access: self.access.without_tokens().into(), ..self.clone() }
     }

@@ -1,7 +1,7 @@
 //! Removes rows from a table by a condition, without the help of any worker.
 //!
-//! A purge replaces every view that reads its table, and begins a new [`Build`](super::Build), so every cell starts again
-//! from the log's tables. On the way to the purge's tick, a cell leaves the rows out of whatever it reads. Nobody can
+//! A purge replaces every view that reads its table, and begins a new [`Build`](super::Build), so every shard starts again
+//! from the log's tables. On the way to the purge's tick, a shard leaves the rows out of whatever it reads. Nobody can
 //! tell that they left early, because the views that would have shown them are never built.
 //! See `journal/leaving-a-poisoned-log.md`.
 

@@ -2,7 +2,7 @@
 
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::{
-    Catalog, CatalogChange, Cut, Migration, Planner, choose_plans, choose_plans_for_crowds_of, explain,
+    Catalog, CatalogChange, Migration, Planner, Sharding, choose_plans, choose_plans_for_crowds_of, explain,
 };
 use deltaflow_sql::{Statement, parse};
 
@@ -10,7 +10,7 @@ use deltaflow_sql::{Statement, parse};
 pub(crate) struct Database {
     pub(crate) catalog: Catalog,
     pub(crate) planner: Planner,
-    pub(crate) cut: Cut,
+    pub(crate) sharding: Sharding,
     pub(crate) is_crowded: bool,
 }
 
@@ -38,7 +38,7 @@ impl Database {
 
     pub(crate) fn explain(&self, statement: &str) -> Result<String> {
         match parse(statement)?[0].bind(&self.catalog, &[], CommitTime(0))? {
-            Statement::Explain { relation, verbose } => explain(&self.catalog, &relation, self.cut, verbose),
+            Statement::Explain { relation, verbose } => explain(&self.catalog, &relation, self.sharding, verbose),
             other => panic!("not an EXPLAIN: {other:?}"),
         }
     }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use deltaflow_plan::Cut;
+use deltaflow_plan::Sharding;
 use itertools::Itertools;
 
 use crate::database::Database;
@@ -41,8 +41,8 @@ fn sharing() {
 }
 
 #[test]
-fn cut() {
-    tell_of(Database { cut: Cut { leaves: 4, mergers: 2 }, ..Database::with(SCHEMA) }, "cut");
+fn sharding() {
+    tell_of(Database { sharding: Sharding { leaves: 4, mergers: 2 }, ..Database::with(SCHEMA) }, "cut");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The blobs that a store was last given, kept in memory.
 //!
-//! Every cell asks for its share of each segment a moment after it was written. From the disk, each such read would
+//! Every shard asks for its share of each segment a moment after it was written. From the disk, each such read would
 //! wake a thread.
 
 use std::collections::{HashMap, VecDeque};
@@ -24,7 +24,7 @@ pub(super) struct Recent {
 
 pub(super) struct Blob {
     bytes: Bytes,
-    /// Taken apart for the first cell that asks.
+    /// Taken apart for the first shard that asks.
     shares: OnceLock<Result<Shares>>,
 }
 

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 use deltaflow_model::Field;
-use deltaflow_plan::{Catalog, Cut, Item, Planner};
+use deltaflow_plan::{Catalog, Item, Planner, Sharding};
 use serde_json::{Map, Value, json};
 
 use super::Failure;
@@ -19,8 +19,8 @@ pub(super) async fn definitions(gateway: State<Gateway>, caller: Extension<Calle
 }
 
 pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>, Failure> {
-    let (catalog, cut) = (gateway.writer.head().await?.catalog, gateway.cells.cut());
-    Ok(Json(offload_if(true, move || plan(&catalog, cut)).await))
+    let (catalog, sharding) = (gateway.writer.head().await?.catalog, gateway.replicas.sharding());
+    Ok(Json(offload_if(true, move || plan(&catalog, sharding)).await))
 }
 
 fn definition(item: &Item) -> Value {
@@ -35,12 +35,12 @@ fn definition(item: &Item) -> Value {
     json!({ "id": view.id, "name": name, "kind": kind, "columns": columns, "sql": view.sql, "order": order })
 }
 
-fn plan(catalog: &Catalog, cut: Cut) -> Value {
+fn plan(catalog: &Catalog, sharding: Sharding) -> Value {
     let mut planner = Planner::default();
     planner.follow(catalog);
     let views = catalog.materialized_views().filter_map(|view| Some((&view.name, planner.plan(view.id)?.clone())));
     let mut views = Vec::from_iter(views);
-    let graph = cut.apply(planner.graph().clone(), views.iter_mut().map(|(_, plan)| plan));
+    let graph = sharding.apply(planner.graph().clone(), views.iter_mut().map(|(_, plan)| plan));
 
     let operators = graph.iter().map(|(id, node)| {
         let inputs = Vec::from_iter(node.inputs().iter().map(ToString::to_string));

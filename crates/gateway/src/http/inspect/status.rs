@@ -24,7 +24,7 @@ struct Cost {
 }
 
 pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
-    let processes = gateway.cells.stats().await;
+    let processes = gateway.replicas.stats().await;
     let mut operators = BTreeMap::<_, Cost>::new();
     for node in processes.iter().flat_map(|process| &process.workers).flat_map(|worker| &worker.nodes) {
         let cost = operators.entry(node.node).or_default();
@@ -33,12 +33,12 @@ pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
         cost.spilled_bytes += node.spilled_bytes;
     }
     let operators = BTreeMap::from_iter(operators.into_iter().map(|(id, cost)| (id.to_string(), cost)));
-    let squads = Vec::from_iter(gateway.cells.squads().iter().map(|names| squad(names, &processes)));
+    let shards = Vec::from_iter(gateway.replicas.shards().iter().map(|names| shard(names, &processes)));
     let latest = gateway.writer.latest();
     let views = Vec::from_iter(latest.catalog.materialized_views().map(|it| view(&gateway, &latest, it, &processes)));
     let connectors = Vec::from_iter(latest.catalog.connectors().map(|it| connector(it, &latest)));
     Json(
-        json!({ "time": latest.time, "views": views, "connectors": connectors, "operators": operators, "squads": squads }),
+        json!({ "time": latest.time, "views": views, "connectors": connectors, "operators": operators, "shards": shards }),
     )
 }
 
@@ -52,7 +52,7 @@ pub(super) async fn input(State(gateway): State<Gateway>) -> Json<Value> {
 }
 
 fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessStats]) -> Value {
-    let feed = gateway.cells.view_if_heard(view.id);
+    let feed = gateway.replicas.view_if_heard(view.id);
     let ending = feed.as_ref().and_then(|feed| feed.ending()).filter(|error| error.code != Code::UndefinedTable);
     let absorbed = processes.iter().flat_map(|process| &process.catching_up).filter(|(id, _)| *id == view.id);
     json!({
@@ -71,7 +71,7 @@ fn connector(connector: &Connector, latest: &Position) -> Value {
 }
 
 /// `names` are by rank.
-fn squad(names: &[String], processes: &[ProcessStats]) -> Value {
+fn shard(names: &[String], processes: &[ProcessStats]) -> Value {
     let heard = Vec::from_iter(names.iter().map(|name| processes.iter().find(|process| process.node == *name)));
     let node = |(rank, name): (usize, &String)| {
         let leader = heard.iter().flatten().find(|process| process.members.contains(&rank));
@@ -79,7 +79,7 @@ fn squad(names: &[String], processes: &[ProcessStats]) -> Value {
         json!({
             "name": name,
             "is_up": true,
-            "cell": leader.map(|leader| &leader.node),
+            "replica": leader.map(|leader| &leader.node),
             "lag_ms": process.lag.map(millis),
             "checkpoint_age_ms": process.checkpoint_age.map(millis),
             "workers": Vec::from_iter(process.workers.iter().map(worker)),

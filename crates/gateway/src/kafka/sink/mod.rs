@@ -53,7 +53,7 @@ pub(super) async fn run(gateway: &Gateway, sink: &Connector, outflow: &Outflow, 
         ));
     }
     let view = materialized_view(&head.catalog, &outflow.view)?;
-    let feed = gateway.while_cells_live(gateway.cells.view(view.id, head.time)).await?;
+    let feed = gateway.while_replicas_live(gateway.replicas.view(view.id, head.time)).await?;
     let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key, head.catalog.lateness(view))?);
     let sink = Sink { gateway, connector: sink, feed, encoder, outlet };
 
@@ -77,7 +77,7 @@ impl Sink<'_> {
                 self.is_of_this_view(oldest).await? && (latest == oldest || self.is_of_this_view(latest).await?);
             Ok(is_ours.then_some((subscription, oldest)))
         };
-        match self.gateway.while_cells_live(resumed).await {
+        match self.gateway.while_replicas_live(resumed).await {
             Err(error) if error.code == Code::HistoryGone => Ok(None),
             outcome => outcome,
         }
@@ -104,7 +104,8 @@ impl Sink<'_> {
             None => None,
         };
         let at_least = self.gateway.writer.head().await?.time.max(last.map_or(CommitTime(0), |it| it.complete.next()));
-        let subscription = self.gateway.while_cells_live(Subscription::open(vec![self.feed.clone()], at_least)).await?;
+        let subscription =
+            self.gateway.while_replicas_live(Subscription::open(vec![self.feed.clone()], at_least)).await?;
         let (time, encoder) = (subscription.position(), self.encoder.clone());
         let content = self.content(time).await?;
         let deliver = move |outlet: &mut Outlet| {
@@ -129,10 +130,10 @@ impl Sink<'_> {
     ) -> Result<Infallible> {
         let mut marked_at = Instant::now();
         loop {
-            let mut advance = self.gateway.while_cells_live(subscription.next()).await?;
+            let mut advance = self.gateway.while_replicas_live(subscription.next()).await?;
             // Partitions that are behind catch up in one transaction, whose mark is new to all the others too.
             while progress.has_reached(advance.complete) {
-                let further = self.gateway.while_cells_live(subscription.next()).await?;
+                let further = self.gateway.while_replicas_live(subscription.next()).await?;
                 advance.complete = further.complete;
                 advance.updates.extend(further.updates);
             }

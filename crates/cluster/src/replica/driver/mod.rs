@@ -121,7 +121,7 @@ impl Driver {
                 },
                 Some(request) = requests.recv(), if !self.lookahead.is_leaving_out() => match request {
                     Request::Query(query) => self.begin_query(query).await,
-                    // The request was left over from before the cell was superseded.
+                    // The request was left over from before the replica was superseded.
                     Request::Checkpoint(answer) if answer.is_closed() => {}
                     Request::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
                 },

@@ -1,6 +1,6 @@
-//! Finds out whether a cell has caught up.
+//! Finds out whether a replica has caught up.
 //!
-//! It asks the log for its head afresh each time, and measures by this machine's own clock: a cell that was paused or
+//! It asks the log for its head afresh each time, and measures by this machine's own clock: a replica that was paused or
 //! cut off has no other way to know that it is behind.
 
 use std::time::{Duration, Instant};
@@ -9,19 +9,19 @@ use deltaflow_log::Writer;
 use deltaflow_model::{CommitTime, Error};
 use tokio::sync::{mpsc, watch};
 
-use super::{Cell, stopped};
+use super::{Replica, stopped};
 use crate::feed::Feed;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
-/// Asking goes on while the cell works towards earlier heads, or a steady lag would be measured as double.
+/// Asking goes on while the replica works towards earlier heads, or a steady lag would be measured as double.
 const HEADS_AHEAD: usize = 16;
-/// A cell that has just started is not caught up until its views have begun, but one of them may never do so.
+/// A replica that has just started is not caught up until its views have begun, but one of them may never do so.
 const OPENING_PATIENCE: Duration = Duration::from_secs(120);
 
-/// `done` is the last tick that the cell counts as done.
-pub(super) async fn keep_checking(cell: &Cell, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
+/// `done` is the last tick that the replica counts as done.
+pub(super) async fn keep_checking(replica: &Replica, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
     tokio::time::timeout(OPENING_PATIENCE, async {
-        tokio::join!(views_begun(&cell.feed), letters_current(cell, writer))
+        tokio::join!(views_begun(&replica.feed), letters_current(replica, writer))
     })
     .await
     .ok();
@@ -39,7 +39,7 @@ pub(super) async fn keep_checking(cell: &Cell, writer: &Writer, mut done: watch:
         while let Some((asked, head)) = heads.recv().await
             && done.wait_for(|&done| done >= head).await.is_ok()
         {
-            cell.vitals.lock().current_as_of = Some(asked);
+            replica.vitals.lock().current_as_of = Some(asked);
         }
     };
     tokio::select! {
@@ -55,12 +55,12 @@ async fn views_begun(feed: &Feed) {
     }
 }
 
-/// A cell may hold no views at all, and be far behind with what it computes for the others.
-async fn letters_current(cell: &Cell, writer: &Writer) {
+/// A replica may hold no views at all, and be far behind with what it computes for the others.
+async fn letters_current(replica: &Replica, writer: &Writer) {
     // The first wait may be long, and the second is for what piles up meanwhile.
     for _ in 0..2 {
         if let Ok(head) = writer.head().await {
-            cell.post.sent(head.time).await;
+            replica.post.sent(head.time).await;
         }
     }
 }

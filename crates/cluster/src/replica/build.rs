@@ -1,11 +1,11 @@
-//! Brings a cell that has no checkpoint in among the others.
+//! Brings a replica that has no checkpoint in among the others.
 //!
-//! Its tables it can load from the log. But its views need all that the other cells have sent since the views began,
-//! and that is soon released. So it starts a new *build*: every cell ends, and begins again from one of the log's bases.
+//! Its tables it can load from the log. But its views need all that the other replicas have sent since the views began,
+//! and that is soon released. So it starts a new *build*: every replica ends, and begins again from one of the log's bases.
 //! That is a minute old, so the views come back with their history, and subscribers see only a pause. A purge begins a
-//! new build too, even where there is only one cell.
+//! new build too, even where there is only one replica.
 //!
-//! Invariant: cells of different builds take nothing from each other, and no checkpoint outlives its build.
+//! Invariant: replicas of different builds take nothing from each other, and no checkpoint outlives its build.
 
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ pub(super) async fn head(writer: &Writer) -> Position {
     }
 }
 
-/// Resolves once the log has a later build than this. A cell that is stuck would never read as far as the tick that says so.
+/// Resolves once the log has a later build than this. A replica that is stuck would never read as far as the tick that says so.
 pub(super) async fn until_superseded(writer: &Writer, build: Build) -> Error {
     match writer.positions().wait_for(|position| position.catalog.build() > build).await {
         Ok(_) => superseded(),
@@ -41,9 +41,9 @@ pub(super) async fn until_superseded(writer: &Writer, build: Build) -> Error {
     }
 }
 
-/// Why a cell ends when a new build begins.
+/// Why a replica ends when a new build begins.
 pub(crate) fn superseded() -> Error {
-    Error::new(Code::Unavailable, "every cell is to start again from the log's tables")
+    Error::new(Code::Unavailable, "every replica is to start again from the log's tables")
 }
 
 /// The latest build and its base. If the log no longer has that, there has to be a new one.
@@ -58,11 +58,11 @@ pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> R
     }
 }
 
-/// Ends the build `old`, unless another cell has.
+/// Ends the build `old`, unless another replica has.
 pub(crate) async fn rebuild(host: &Host, old: Build) -> Result<()> {
-    tracing::warn!("no checkpoint of this cell will do, so every cell must start again from the log's tables");
+    tracing::warn!("no checkpoint of this replica will do, so every replica must start again from the log's tables");
     let (writer, progress) =
-        (Writer::start(host.log.clone(), host.link.clone()), Progress::start(host.link.clone(), host.place.cell));
+        (Writer::start(host.log.clone(), host.link.clone()), Progress::start(host.link.clone(), host.place.shard));
     let base = host.log.base().await?.position.next;
     progress.keep_from(base);
     amend(&writer, |catalog| (catalog.build() == old).then_some(Edit::Rebuild { base })).await;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use deltaflow_dataflow::Shape;
 use deltaflow_model::{CommitTime, Error, Result, ViewId};
-use deltaflow_plan::{Cut, Relation};
+use deltaflow_plan::{Relation, Sharding};
 use tokio::sync::watch;
 
-use crate::cell::{Cell, Restored, restore, superseded};
 use crate::checkpoint::{Incarnation, choose};
 use crate::mirror::Mirror;
+use crate::replica::{Replica, Restored, restore, superseded};
 use crate::stats::Vitals;
 use crate::threads::Task;
 use crate::{Content, Feed, Host, ProcessStats, Topology, ViewFeed};
@@ -18,21 +18,21 @@ use crate::{Content, Feed, Host, ProcessStats, Topology, ViewFeed};
 /// What a lone process is called in metrics.
 const LOCAL: &str = "local";
 
-/// A handle on the cells. Clones share it, and what it started stops when the last is dropped.
+/// A handle on the replicas. Clones share it, and what it started stops when the last is dropped.
 #[derive(Clone)]
-pub struct Cells(Arc<Place>);
+pub struct Replicas(Arc<Place>);
 
 enum Place {
-    Local(Cell, Task),
+    Local(Replica, Task),
     Remote(Mirror),
 }
 
-impl Cells {
-    /// Starts one cell in this process, on the current Tokio runtime. With no `threads` it computes nothing, so that
+impl Replicas {
+    /// Starts one replica in this process, on the current Tokio runtime. With no `threads` it computes nothing, so that
     /// the catalog can be changed although the log holds something that would kill the process.
     pub fn local(host: Host, threads: usize) -> Self {
         let vitals = Vitals::default();
-        let (cell, mut helm) = Cell::new(&host, vitals.clone());
+        let (replica, mut helm) = Replica::new(&host, vitals.clone());
         let task = Task::spawn(async move {
             if threads == 0 {
                 return std::future::pending().await;
@@ -49,24 +49,24 @@ impl Cells {
                 }
             }
         });
-        Self(Arc::new(Place::Local(cell, task)))
+        Self(Arc::new(Place::Local(replica, task)))
     }
 
-    /// Follows whichever cells the topology's workers form, on the current Tokio runtime.
+    /// Follows whichever replicas the topology's workers form, on the current Tokio runtime.
     pub fn remote(topology: watch::Receiver<Topology>) -> Self {
         Self(Arc::new(Place::Remote(Mirror::start(topology))))
     }
 
     #[cfg(test)]
     pub(crate) fn post(&self) -> crate::post::Post {
-        let Place::Local(cell, _) = &*self.0 else { panic!("only a cell has letters") };
-        cell.post.clone()
+        let Place::Local(replica, _) = &*self.0 else { panic!("only a replica has letters") };
+        replica.post.clone()
     }
 
-    pub fn cut(&self) -> Cut {
+    pub fn sharding(&self) -> Sharding {
         match &*self.0 {
-            Place::Local(..) => Cut::WHOLE,
-            Place::Remote(mirror) => mirror.cut,
+            Place::Local(..) => Sharding::WHOLE,
+            Place::Remote(mirror) => mirror.sharding,
         }
     }
 
@@ -84,36 +84,36 @@ impl Cells {
     /// holding more than `most_bytes` on any node.
     pub async fn query(&self, relation: Relation, at_least: CommitTime, most_bytes: Option<u64>) -> Result<Content> {
         match &*self.0 {
-            Place::Local(cell, _) => cell.query(relation, at_least, most_bytes).await,
+            Place::Local(replica, _) => replica.query(relation, at_least, most_bytes).await,
             Place::Remote(mirror) => mirror.query(relation, at_least, most_bytes).await,
         }
     }
 
-    /// Whether every view is being heard of, from a cell that has caught up with the log.
+    /// Whether every view is being heard of, from a replica that has caught up with the log.
     pub fn is_ready(&self) -> bool {
         match &*self.0 {
-            Place::Local(cell, _) => cell.is_caught_up(),
+            Place::Local(replica, _) => replica.is_caught_up(),
             Place::Remote(mirror) => mirror.is_ready(),
         }
     }
 
-    /// The names of each squad's workers, by rank.
-    pub fn squads(&self) -> Vec<Vec<String>> {
+    /// The names of each shard's workers, by rank.
+    pub fn shards(&self) -> Vec<Vec<String>> {
         match &*self.0 {
             Place::Local(..) => vec![vec![LOCAL.into()]],
-            Place::Remote(mirror) => mirror.squads(),
+            Place::Remote(mirror) => mirror.shards(),
         }
     }
 
     /// The latest from each worker that answers.
     pub async fn stats(&self) -> Vec<ProcessStats> {
         match &*self.0 {
-            Place::Local(cell, _) => vec![cell.vitals.lock().stats(LOCAL, vec![0])],
+            Place::Local(replica, _) => vec![replica.vitals.lock().stats(LOCAL, vec![0])],
             Place::Remote(mirror) => mirror.stats().await,
         }
     }
 
-    /// Resolves if a local cell stops for good. The process should then exit. Remote ones replace themselves.
+    /// Resolves if a local replica stops for good. The process should then exit. Remote ones replace themselves.
     pub async fn failed(&self) -> Error {
         match &*self.0 {
             Place::Local(_, task) => task.failed().await,
@@ -123,7 +123,7 @@ impl Cells {
 
     fn feed_of(&self, view: ViewId) -> &Feed {
         match &*self.0 {
-            Place::Local(cell, _) => &cell.feed,
+            Place::Local(replica, _) => &replica.feed,
             Place::Remote(mirror) => mirror.feed_of(view),
         }
     }

@@ -1,7 +1,7 @@
 //! Keeps a new view from setting the pace while it works off the ticks that came during its catching up.
 //!
 //! It begins as far behind as that took, which looks just like being swamped. But holding back input is the cure only
-//! if it is losing ground, or if most views are new, as when a cell has started from the tables.
+//! if it is losing ground, or if most views are new, as when a replica has started from the tables.
 
 use std::collections::HashMap;
 use std::time::Duration;

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{Command, Engine, Inbox, Memory, Opening, Report, Shape, WorkerStats};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, ViewId};
-use deltaflow_plan::{Cut, Graph, NodeId, Place, ViewPlan};
+use deltaflow_plan::{Graph, NodeId, Place, Sharding, ViewPlan};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::script::START;
 
-pub(crate) struct Cells {
+pub(crate) struct Shards {
     engines: Vec<Engine>,
     reports: mpsc::Receiver<Report>,
     views: usize,
@@ -28,9 +28,9 @@ struct Post {
     bytes: AtomicUsize,
 }
 
-impl Cells {
+impl Shards {
     pub(crate) fn start(
-        cut: Cut,
+        sharding: Sharding,
         workers: usize,
         memory: &Arc<Memory>,
         graph: &Graph,
@@ -38,8 +38,8 @@ impl Cells {
         views: &[(ViewId, ViewPlan)],
     ) -> Self {
         let ((sender, reports), post) = (mpsc::channel(), Arc::<Post>::default());
-        let start = |cell| {
-            let shape = Shape { place: Place { cut, cell }, memory: memory.clone(), ..Shape::alone(workers) };
+        let start = |shard| {
+            let shape = Shape { place: Place { sharding, shard }, memory: memory.clone(), ..Shape::alone(workers) };
             let (sender, post) = (sender.clone(), post.clone());
             Engine::start(shape, Vec::new(), move |report| match report {
                 Report::Parcel { to, parcel } => {
@@ -52,16 +52,16 @@ impl Cells {
                 _ => {}
             })
         };
-        let mut engines: Vec<Engine> = (0..cut.cells()).map(start).collect();
+        let mut engines: Vec<Engine> = (0..sharding.shards()).map(start).collect();
         post.inboxes.get_or_init(|| engines.iter().map(Engine::inbox).collect());
         for engine in &mut engines {
             let views = views.iter().map(|(id, plan)| (*id, plan.clone(), Opening::Content)).collect();
             engine.send(Command::Tick { time: START, batches: Vec::new() });
             engine.send(Command::Install { graph: graph.clone(), tables: tables.to_vec(), views });
         }
-        let mut cells = Self { engines, reports, views: views.len(), post, used_before: Duration::ZERO, checksum: 0 };
-        cells.await_views();
-        Self { checksum: 0, ..cells }
+        let mut shards = Self { engines, reports, views: views.len(), post, used_before: Duration::ZERO, checksum: 0 };
+        shards.await_views();
+        Self { checksum: 0, ..shards }
     }
 
     /// Says how long it took until every view was complete.

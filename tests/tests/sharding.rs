@@ -22,22 +22,23 @@ const VIEWS: &str = "
 #[test]
 fn large_joins_off_the_key_are_shared_evenly_and_survive_doubling_and_halving() {
     let mut alone = loaded(Rig::start(Size::one_process(1), CommitTime(1)));
-    let mut cut = loaded(Rig::layered(&vec![vec![Size::one_process(2)]; 3], 0, Dice::new(0), CommitTime(1)));
+    let mut sharding = loaded(Rig::layered(&vec![vec![Size::one_process(2)]; 3], 0, Dice::new(0), CommitTime(1)));
 
-    let held: Vec<usize> = cut.stats().iter().map(|worker| worker.nodes.iter().map(|node| node.rows).sum()).collect();
+    let held: Vec<usize> =
+        sharding.stats().iter().map(|worker| worker.nodes.iter().map(|node| node.rows).sum()).collect();
     let (least, most) = (held.iter().min().unwrap(), held.iter().max().unwrap());
     assert!(most * 10 < least * 13, "the workers hold {held:?} rows");
 
     for (round, threads) in [(1, 4), (2, 1)] {
-        (0..cut.twins()).for_each(|twin| cut.checkpoint(twin));
-        for rig in [&mut alone, &mut cut] {
+        (0..sharding.twins()).for_each(|twin| sharding.checkpoint(twin));
+        for rig in [&mut alone, &mut sharding] {
             rig.tick(rig.time().next(), &[batch("orders", 0..1000, round), batch("visits", 0..1000, round)]);
         }
-        (0..cut.twins()).for_each(|twin| cut.crash(twin, Some(Size::one_process(threads))));
-        for rig in [&mut alone, &mut cut] {
+        (0..sharding.twins()).for_each(|twin| sharding.crash(twin, Some(Size::one_process(threads))));
+        for rig in [&mut alone, &mut sharding] {
             rig.tick(rig.time().next(), &[batch("orders", 1000..2000, round)]);
         }
-        assert!(alone.settle() == cut.settle(), "the views differ with {threads} workers in each cell");
+        assert!(alone.settle() == sharding.settle(), "the views differ with {threads} workers in each shard");
     }
 }
 

@@ -1,4 +1,4 @@
-//! Puts a cell's own decisions in the log, so that every cell, and every later replay, acts on them at the same tick.
+//! Puts a replica's own decisions in the log, so that every replica, and every later replay, acts on them at the same tick.
 
 use std::time::Duration;
 

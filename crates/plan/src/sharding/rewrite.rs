@@ -1,10 +1,10 @@
-//! Chooses a tier for each node, and marks the routes by which rows change cells.
+//! Chooses a tier for each node, and marks the routes by which rows change shards.
 //!
 //! Invariant: a node's new form follows from that node and its inputs, so views share after the cut as they did before.
 
 use std::collections::BTreeMap;
 
-use super::{Cut, Tier};
+use super::{Sharding, Tier};
 use crate::facts::{Facts, Placement};
 use crate::{Graph, Input, Node, NodeId, Route, ViewPlan};
 
@@ -18,11 +18,11 @@ struct Rewriting<'a> {
     rewritten: BTreeMap<NodeId, NodeId>,
 }
 
-impl Cut {
-    /// The graph that cells of this cut run in place of `graph`. The `plans` are made to refer to it, and tables keep
+impl Sharding {
+    /// The graph that shards of this cut run in place of `graph`. The `plans` are made to refer to it, and tables keep
     /// their ids.
     pub fn apply<'a>(self, graph: Graph, plans: impl IntoIterator<Item = &'a mut ViewPlan>) -> Graph {
-        if self.cells() == 1 {
+        if self.shards() == 1 {
             return graph;
         }
         let merging = if self.mergers > 0 { Tier::Mergers } else { Tier::Leaves };
@@ -96,10 +96,10 @@ impl Rewriting<'_> {
     fn routed_to(&mut self, tier: Tier, id: NodeId) -> NodeId {
         let old = self.old.node(id);
         let mut node = old.with_inputs(|input| self.rewritten[&input]);
-        // Each cell cuts its own rows too, so that what it sends doesn't depend on how they lie among its workers.
-        let in_each_cell = self.is_second_round(old).then(|| self.new.add(node.clone()));
+        // Each shard cuts its own rows too, so that what it sends doesn't depend on how they lie among its workers.
+        let in_each_shard = self.is_second_round(old).then(|| self.new.add(node.clone()));
         if let Node::Top { top, .. } = &mut node
-            && in_each_cell.is_some()
+            && in_each_shard.is_some()
             && tier != Tier::Every
         {
             *top = top.among_winners();
@@ -108,13 +108,13 @@ impl Rewriting<'_> {
             let is_here_already = self.new.tier(input.node) == Tier::Every && input.route == Route::All;
             if tier != Tier::Every && !is_here_already {
                 let route = Route::Across { to: tier, route: Box::new(input.route.clone()) };
-                *input = Input { node: in_each_cell.unwrap_or(input.node), route };
+                *input = Input { node: in_each_shard.unwrap_or(input.node), route };
             }
         }
         self.new.add(node)
     }
 
-    /// Whether it chooses among the rows that each worker has chosen, or has one worker choose for a whole cell.
+    /// Whether it chooses among the rows that each worker has chosen, or has one worker choose for a whole shard.
     fn is_second_round(&self, node: &Node) -> bool {
         let Node::Top { input, .. } = node else { return false };
         let is_chosen = matches!(self.old.node(input.node), Node::Top { input, .. } if input.route == Route::Stay);

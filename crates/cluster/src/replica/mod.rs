@@ -1,4 +1,4 @@
-//! A cell: one dataflow, in one process or several, that follows the log and writes a feed.
+//! A replica: one dataflow, in one process or several, that follows the log and writes a feed.
 //!
 //! ```text
 //!   log ──▶ driver ──▶ engine ──▶ publisher ──▶ feed
@@ -6,7 +6,7 @@
 //!           pacer        └───▶ checkpoints ◀─────┘
 //! ```
 //!
-//! Invariant: what a cell declares depends on the log alone, never on when or from what it was started. So a cell is
+//! Invariant: what a replica declares depends on the log alone, never on when or from what it was started. So a replica is
 //! never repaired: at its first failure it is dropped, and another is made.
 
 mod amend;
@@ -52,9 +52,9 @@ use crate::stats::Vitals;
 /// Further one-off queries wait for their turn.
 const QUERIES_AT_ONCE: usize = 32;
 
-/// A handle on a cell, in its first process.
+/// A handle on a replica, in its first process.
 #[derive(Clone)]
-pub(crate) struct Cell {
+pub(crate) struct Replica {
     pub(crate) feed: Feed,
     pub(crate) post: Post,
     pub(crate) vitals: Vitals,
@@ -62,20 +62,20 @@ pub(crate) struct Cell {
     query_turns: Arc<Semaphore>,
 }
 
-/// The right to run a [`Cell`].
+/// The right to run a [`Replica`].
 pub(crate) struct Helm {
-    cell: Cell,
+    replica: Replica,
     requests: mpsc::Receiver<Request>,
     /// Gains a permit whenever another process is done with its part of a checkpoint.
     pub(crate) parts_saved: Arc<Semaphore>,
 }
 
-impl Cell {
+impl Replica {
     pub(crate) fn new(host: &Host, vitals: Vitals) -> (Self, Helm) {
         let (requests, inbox) = mpsc::channel(QUERIES_AT_ONCE);
         let query_turns = Arc::new(Semaphore::new(QUERIES_AT_ONCE));
-        let cell = Self { feed: Feed::new(), post: Post::new(host.place), vitals, requests, query_turns };
-        (cell.clone(), Helm { cell, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
+        let replica = Self { feed: Feed::new(), post: Post::new(host.place), vitals, requests, query_turns };
+        (replica.clone(), Helm { replica, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
     }
 
     pub(crate) async fn query(
@@ -101,9 +101,9 @@ impl Cell {
 }
 
 impl Helm {
-    /// Runs the cell's first process until something fails. With nothing `restored`, it starts from the log's tables.
+    /// Runs the replica's first process until something fails. With nothing `restored`, it starts from the log's tables.
     /// It ends with [`Code::Overloaded`] if it leaves to the `others` a view that it alone has trouble with.
-    /// A cell that is the only one may be led again after it was [`superseded`], and its feed then goes on.
+    /// A replica that is the only one may be led again after it was [`superseded`], and its feed then goes on.
     pub(crate) async fn lead(
         &mut self,
         host: &Host,
@@ -112,13 +112,13 @@ impl Helm {
         restored: Restored,
         others: Option<OtherReplicas<'_>>,
     ) -> Error {
-        let Self { cell, requests, parts_saved } = self;
+        let Self { replica, requests, parts_saved } = self;
         let Restored { part, ledger, progress } = restored;
-        let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.cell));
+        let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
         let writer = Writer::start(host.log.clone(), host.link.clone());
-        let (publisher, publish) = Publisher::new(cell.feed.clone(), cell.post.clone());
+        let (publisher, publish) = Publisher::new(replica.feed.clone(), replica.post.clone());
         let (mut process, saver) =
-            Process::start(host, incarnation, shape, part.workers, ledger, &cell.vitals, publish);
+            Process::start(host, incarnation, shape, part.workers, ledger, &replica.vitals, publish);
         let opened = match opening::open(part.head, host, &writer, &progress, &mut process, &publisher).await {
             Ok(opened) => opened,
             Err(error) => return error,
@@ -126,19 +126,19 @@ impl Helm {
 
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
-        let saving = checkpoints::keep_saving(cell, saver, parts_saved, &progress, opened.position.clone());
+        let saving = checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone());
         let superseded = build::until_superseded(&writer, opened.build);
-        let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), cell.vitals.clone());
+        let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), replica.vitals.clone());
         tokio::select! {
             error = driver.run(reader, requests, &progress, done) => error,
             error = saving => error,
-            error = suspension::keep_judging(&cell.vitals, &writer, others) => error,
-            error = currency::keep_checking(cell, &writer, done_watch) => error,
+            error = suspension::keep_judging(&replica.vitals, &writer, others) => error,
+            error = currency::keep_checking(replica, &writer, done_watch) => error,
             error = superseded => error,
         }
     }
 }
 
 fn stopped() -> Error {
-    Error::new(Code::Unavailable, "the cell has stopped").with_hint("Try again.")
+    Error::new(Code::Unavailable, "the replica has stopped").with_hint("Try again.")
 }

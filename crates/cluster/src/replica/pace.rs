@@ -1,4 +1,4 @@
-//! Decides how far a cell may run ahead of its views, and which views it has stopped waiting for.
+//! Decides how far a replica may run ahead of its views, and which views it has stopped waiting for.
 //!
 //! Two things look alike from here. Under overload views fall behind, and the cure is to hold back input. A runaway
 //! view falls behind too, and must not hold back anything. So input doesn't wait for a lone slow view, unless it has
@@ -87,7 +87,7 @@ impl Pacer {
         Pace { has_room, done: done.time, done_before: done.next }
     }
 
-    /// Blames no view while the tables are late as well, since then it is the whole cell that is stuck.
+    /// Blames no view while the tables are late as well, since then it is the whole replica that is stuck.
     pub(super) fn runaways(
         &mut self,
         now: Duration,

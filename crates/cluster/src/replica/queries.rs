@@ -1,7 +1,7 @@
 //! Runs one-off queries as short-lived views, so that SQL has one meaning, and they share what views have arranged.
 //!
-//! A lone cell installs one at once. Several must all do so at the same tick, so there it goes by way of the log, as a
-//! *question*, and the cell that asks is its front.
+//! A lone replica installs one at once. Several must all do so at the same tick, so there it goes by way of the log, as a
+//! *question*, and the replica that asks is its front.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -55,7 +55,7 @@ impl Queries {
         question: Option<Question>,
     ) -> ViewId {
         let ids = (FIRST_ID + (nonce() >> 2)..).map(ViewId);
-        let id = ids.into_iter().find(|&id| self.place.is_front_of(id)).expect("only a front is asked");
+        let id = ids.into_iter().find(|&id| self.place.is_owner_of(id)).expect("only a front is asked");
         let writer = self.writer.clone();
         self.running.insert(id, most_bytes);
         self.ending.spawn(async move {
@@ -70,7 +70,7 @@ impl Queries {
         id
     }
 
-    /// The queries that have a limit on their bytes, whichever cell was asked.
+    /// The queries that have a limit on their bytes, whichever replica was asked.
     pub(super) fn limits(&self, catalog: &Catalog) -> BTreeMap<ViewId, u64> {
         let questions = catalog.questions().iter().map(|(id, question)| (id, &question.most_bytes));
         questions.chain(&self.running).filter_map(|(&id, &most_bytes)| Some((id, most_bytes?))).collect()
@@ -91,11 +91,11 @@ impl Queries {
         self.running.remove(&id).is_some() && self.place.is_whole()
     }
 
-    /// Withdraws the questions that nobody seems to wait for, now that the cell has been `running` for so long.
+    /// Withdraws the questions that nobody seems to wait for, now that the replica has been `running` for so long.
     pub(super) fn sweep(&mut self, catalog: &Catalog, running: Duration) {
         while self.withdrawing.try_join_next().is_some() {}
         let strangers =
-            catalog.questions().keys().filter(|&id| self.place.is_front_of(*id) && !self.running.contains_key(id));
+            catalog.questions().keys().filter(|&id| self.place.is_owner_of(*id) && !self.running.contains_key(id));
         self.strangers = strangers.map(|&id| (id, *self.strangers.get(&id).unwrap_or(&running))).collect();
         let stale = self.strangers.extract_if(.., |_, seen| *seen + STRANGERS_KEPT < running);
         for (id, _) in stale.collect::<Vec<_>>() {

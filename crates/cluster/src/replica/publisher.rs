@@ -60,10 +60,10 @@ impl Publisher {
         (publisher, publish)
     }
 
-    /// Lists the views of `catalog` of which this cell is the front, as of `time`.
+    /// Lists the views of `catalog` of which this replica is the front, as of `time`.
     pub(super) fn list(&self, time: CommitTime, catalog: &Catalog) {
         let entry = |id, name| (id, catalog.suspension(id).map(|reason| super::suspension::error(name, reason)));
-        let fronted = catalog.materialized_views().filter(|view| self.post.place().is_front_of(view.id));
+        let fronted = catalog.materialized_views().filter(|view| self.post.place().is_owner_of(view.id));
         self.feed.list(time, Some(fronted.map(|view| entry(view.id, &view.name)).collect()));
     }
 

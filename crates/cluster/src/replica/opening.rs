@@ -32,7 +32,7 @@ pub(crate) struct Restored {
     pub(super) progress: Option<Progress>,
 }
 
-/// Where a cell stands once it is open.
+/// Where a replica stands once it is open.
 pub(super) struct Opened {
     pub(super) position: Position,
     pub(super) planner: Arc<Planner>,
@@ -40,24 +40,24 @@ pub(super) struct Opened {
     pub(super) lookahead: Lookahead,
 }
 
-/// Loads what one `process` of a `cell` needs of a checkpoint. An error says why that must be passed over.
+/// Loads what one `process` of a `replica` needs of a checkpoint. An error says why that must be passed over.
 ///
 /// If the process's own disk holds all that it loaded, `vitals` are told that it has a checkpoint.
 pub(crate) async fn restore<Fetch: Future<Output = io::Result<Pieces>>>(
     host: &Host,
     checkpoint: CheckpointId,
-    cell: Incarnation,
+    replica: Incarnation,
     process: usize,
     vitals: &Vitals,
     pieces: impl Fn(PartId) -> Fetch,
 ) -> io::Result<Restored> {
     let Incarnation { processes, threads, .. } = checkpoint.by;
     let mut parts = Vec::new();
-    for process in (process..processes).step_by(cell.processes) {
+    for process in (process..processes).step_by(replica.processes) {
         let id = PartId { checkpoint, process };
         parts.push((process, load(host, id, pieces(id).await?).await?));
     }
-    if checkpoint.by.is_shaped_like(cell) {
+    if checkpoint.by.is_shaped_like(replica) {
         if host.folder.parts().await.contains(&PartId { checkpoint, process }) {
             let age = SystemClock.now().map(|now| now.since(checkpoint.time)).unwrap_or_default();
             vitals.lock().checkpoint_taken = Instant::now().checked_sub(age);
@@ -65,7 +65,7 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Pieces>>>(
         return Ok(parts.remove(0).1);
     }
     let states = parts.iter_mut().flat_map(|(process, old)| (*process * threads..).zip(old.part.workers.drain(..)));
-    let workers = WorkerState::inherit(states.collect(), processes * threads, cell.threads);
+    let workers = WorkerState::inherit(states.collect(), processes * threads, replica.threads);
     let Restored { part, progress, .. } = parts.into_iter().next().map(|(_, first)| first).unwrap_or_default();
     Ok(Restored { part: Part { workers, ..part }, ledger: Ledger::default(), progress })
 }
@@ -84,9 +84,9 @@ async fn load(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
 /// Makes sure that the log goes on from `position`, and will still do so when the loading is done.
 async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<Progress> {
     if build::latest(&Writer::start(host.log.clone(), host.link.clone())).await != build {
-        return Err(io::Error::other("the cells have started again since it was taken"));
+        return Err(io::Error::other("the replicas have started again since it was taken"));
     }
-    let progress = Progress::start(host.link.clone(), host.place.cell);
+    let progress = Progress::start(host.link.clone(), host.place.shard);
     keep_log_for(&position, &progress);
     match host.log.contains(&position).await.map_err(io::Error::other)? {
         true => Ok(progress),
@@ -143,7 +143,7 @@ async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) ->
     if head.catalog.build() != build {
         return Err(build::superseded());
     }
-    let mut lookahead = Lookahead::new(head, host.place.cut);
+    let mut lookahead = Lookahead::new(head, host.place.sharding);
     let plan = move || {
         let mut planner = Planner::default();
         let (_, held) = lookahead.follow(&mut planner, &position);

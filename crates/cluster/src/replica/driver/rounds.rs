@@ -1,4 +1,4 @@
-//! Once a second, notes how the cell is doing, and finds what has failed or is over its budget of time or memory.
+//! Once a second, notes how the replica is doing, and finds what has failed or is over its budget of time or memory.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
@@ -8,10 +8,10 @@ use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::NodeId;
 
 use super::Driver;
-use crate::cell::memory;
-use crate::cell::pace::{RUNAWAY_AFTER, STRAGGLING_AFTER};
-use crate::cell::stall::Stall;
-use crate::cell::trouble::{Cause, Trouble};
+use crate::replica::memory;
+use crate::replica::pace::{RUNAWAY_AFTER, STRAGGLING_AFTER};
+use crate::replica::stall::Stall;
+use crate::replica::trouble::{Cause, Trouble};
 use crate::stats::{CAUGHT_UP_WITHIN, Resource, Usage};
 
 impl Driver {
@@ -70,8 +70,8 @@ impl Driver {
     fn survey_stalls(&mut self, usages: &[Usage]) -> Vec<(ViewId, Stall)> {
         let (views, sent_before) = (self.publisher.feed.listing().views, self.publisher.post.sent_before());
         let stands = self.footprints.keys().map(|&id| {
-            // Of another front's view, this cell knows only that it is no further than all that has been sent.
-            let elsewhere = (!self.host.place.is_front_of(id)).then_some(sent_before);
+            // Of another front's view, this replica knows only that it is no further than all that has been sent.
+            let elsewhere = (!self.host.place.is_owner_of(id)).then_some(sent_before);
             let complete = views.get(&id).map_or(elsewhere, |view| view.complete());
             let before = self.standing.get(&id).copied();
             (id, before.filter(|&(then, _)| then == complete).unwrap_or((complete, self.running)))

@@ -15,17 +15,17 @@ use tokio::sync::{Semaphore, oneshot};
 
 use super::driver::Request;
 use super::process::Saver;
-use super::{Cell, stopped};
+use super::{Replica, stopped};
 use crate::checkpoint::Head;
 use crate::feed::{History, Listing, ViewFeed};
 use crate::threads::blocking;
 
-/// While checkpoints fail, a cell that is one of several keeps the log for its last good one this long, since starting
-/// without a checkpoint may make every other cell start again too.
+/// While checkpoints fail, a replica that is one of several keeps the log for its last good one this long, since starting
+/// without a checkpoint may make every other replica start again too.
 const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
 
 pub(super) async fn keep_saving(
-    cell: &Cell,
+    replica: &Replica,
     mut saver: Saver,
     parts_saved: &Semaphore,
     progress: &Progress,
@@ -36,24 +36,24 @@ pub(super) async fn keep_saving(
     loop {
         tokio::time::sleep(rest).await;
         // Once asked, the workers hold on to their runs until the slowest view is done. So let that catch up first.
-        let Listing { time, views } = cell.feed.listing();
+        let Listing { time, views } = replica.feed.listing();
         join_all(views.values().map(|view| view.reach(time))).await;
         let began = Instant::now();
-        let Some((position, saved)) = take_one(cell, &mut saver, parts_saved).await else { return stopped() };
+        let Some((position, saved)) = take_one(replica, &mut saver, parts_saved).await else { return stopped() };
         // A slow disk is given a rest between one checkpoint and the next.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
-        if saved || gives_up_last_checkpoint(cell.post.place(), position.running - last_saved.running) {
+        if saved || gives_up_last_checkpoint(replica.post.place(), position.running - last_saved.running) {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
             let older = std::mem::replace(&mut last_saved, position);
             keep_log_for(&older, progress);
-            cell.post.note_saved(older.time);
+            replica.post.note_saved(older.time);
         }
     }
 }
 
-/// Whether a cell whose checkpoints have been failing for so long stops keeping the log for the last good one.
+/// Whether a replica whose checkpoints have been failing for so long stops keeping the log for the last good one.
 ///
-/// A cell that computes everything does so at once. The likely cause is a full disk, which under `serve` is the log's
+/// A replica that computes everything does so at once. The likely cause is a full disk, which under `serve` is the log's
 /// own, and which would stay full for as long as the log was kept. The checkpoint can still be used for the minute that
 /// the log is kept in any case, and after that the views can be computed again from the tables.
 fn gives_up_last_checkpoint(place: Place, failing_for: Duration) -> bool {
@@ -65,20 +65,20 @@ pub(super) fn keep_log_for(checkpoint: &Position, progress: &Progress) {
     progress.keep_from(checkpoint.next.saturating_sub(1));
 }
 
-async fn take_one(cell: &Cell, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
+async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
     let (answer, answered) = oneshot::channel();
-    cell.requests.send(Request::Checkpoint(answer)).await.ok()?;
+    replica.requests.send(Request::Checkpoint(answer)).await.ok()?;
     let position = answered.await.ok()?;
-    let listed = cell.feed.listing().views;
+    let listed = replica.feed.listing().views;
     let views = listed.values().filter(|view| position.catalog.view(view.id()).is_some()).cloned().collect();
     let ((time, workers), views) = tokio::join!(saver.collect(), histories(views, position.time));
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");
     let mut saved = false;
     if let Some((workers, views)) = workers.zip(views) {
-        cell.post.sent(time).await;
-        let (place, build) = (cell.post.place(), cell.post.build().await);
+        replica.post.sent(time).await;
+        let (place, build) = (replica.post.place(), replica.post.build().await);
         let position = Position { catalog: position.catalog.without_tokens().into(), ..position.clone() };
-        let head = Head { place, build, position, views, letters: cell.post.kept() };
+        let head = Head { place, build, position, views, letters: replica.post.kept() };
         saved = saver.save(time, workers, Some(head)).await;
     }
     parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();

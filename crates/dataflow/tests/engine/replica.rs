@@ -1,4 +1,4 @@
-//! Several engines in this process, joined by real sockets as the processes of a cell are.
+//! Several engines in this process, joined by real sockets as the processes of a replica are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{TcpListener, TcpStream};
@@ -9,13 +9,13 @@ use deltaflow_model::{CommitTime, ValueRef, ViewId};
 
 use crate::recompute::Rows;
 
-pub(crate) struct Cell {
+pub(crate) struct Replica {
     engines: Vec<Engine>,
     workers: usize,
     reports: mpsc::Receiver<Report>,
 }
 
-impl Cell {
+impl Replica {
     pub(crate) fn start(processes: usize, threads: usize, memory: &Arc<Memory>, restored: Vec<WorkerState>) -> Self {
         let mut peers: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -1,4 +1,4 @@
-//! What every process of a cell does: run its share of the engine, and save its part of each checkpoint.
+//! What every process of a replica does: run its share of the engine, and save its part of each checkpoint.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

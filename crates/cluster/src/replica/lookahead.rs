@@ -1,10 +1,10 @@
-//! Keeps a cell that replays the log from building what the log has since taken back.
+//! Keeps a replica that replays the log from building what the log has since taken back.
 //!
 //! Twins compute the same thing, so a view, a query or a row that kills one kills the other, and would again at every
-//! replay. So a cell first learns the catalog at the head of the log. On its way there it leaves out the tables, views and
+//! replay. So a replica first learns the catalog at the head of the log. On its way there it leaves out the tables, views and
 //! one-off queries that have been dropped, withdrawn or suspended by then, and the rows that have been purged.
 //!
-//! Invariant: for every view that it does build, the cell declares and sends to other cells exactly what it would have if
+//! Invariant: for every view that it does build, the replica declares and sends to other replicas exactly what it would have if
 //! it had left out nothing. See `journal/leaving-a-poisoned-log.md`.
 
 use std::collections::BTreeSet;
@@ -12,30 +12,30 @@ use std::sync::Arc;
 
 use deltaflow_dataflow::Held;
 use deltaflow_log::{Position, Write};
-use deltaflow_plan::{Catalog, Cut, Graph, Migration, NodeId, Planner, ViewPlan};
+use deltaflow_plan::{Catalog, Graph, Migration, NodeId, Planner, Sharding, ViewPlan};
 
 use crate::threads::blocking_if;
 
-/// What a cell knows of the log beyond its own position.
+/// What a replica knows of the log beyond its own position.
 #[derive(Default)]
 pub(super) struct Lookahead {
-    /// The head of the log when the cell started. It never moves, so that an operator is held for all its life or not at all.
+    /// The head of the log when the replica started. It never moves, so that an operator is held for all its life or not at all.
     head: Position,
-    cut: Cut,
-    /// The operators that receive rows from other cells at the head. They are worked out when first needed.
+    sharding: Sharding,
+    /// The operators that receive rows from other replicas at the head. They are worked out when first needed.
     crossings_at_head: Option<BTreeSet<NodeId>>,
-    /// The plans of a cell that leaves out nothing. They are followed only while operators may have to be held.
+    /// The plans of a replica that leaves out nothing. They are followed only while operators may have to be held.
     all_plans: Planner,
     is_leaving_out: bool,
 }
 
 impl Lookahead {
-    /// For a cell of this `cut`, which starts when the log is at `head`.
-    pub(super) fn new(head: Position, cut: Cut) -> Self {
-        Self { head, cut, ..Self::default() }
+    /// For a replica of this `cut`, which starts when the log is at `head`.
+    pub(super) fn new(head: Position, sharding: Sharding) -> Self {
+        Self { head, sharding, ..Self::default() }
     }
 
-    /// Whether the cell lacks anything that the log has at the cell's position. While it does, it must take no checkpoint
+    /// Whether the replica lacks anything that the log has at the replica's position. While it does, it must take no checkpoint
     /// and begin no query.
     pub(super) fn is_leaving_out(&self) -> bool {
         self.is_leaving_out
@@ -47,7 +47,7 @@ impl Lookahead {
         let surviving = is_replaying.then(|| position.catalog.surviving_in(&self.head.catalog)).flatten();
         self.is_leaving_out = surviving.is_some() || self.awaits_purge(&position.catalog);
         let migration = planner.follow(surviving.as_ref().unwrap_or(&position.catalog));
-        if surviving.is_none() || self.cut == Cut::WHOLE {
+        if surviving.is_none() || self.sharding == Sharding::WHOLE {
             self.all_plans = Planner::default();
             return (migration, Held::default());
         }
@@ -68,33 +68,33 @@ impl Lookahead {
 
     /// The operators that must run although the only views that read them are left out.
     ///
-    /// For an operator that receives rows from other cells, each cell sends all its input when the operator starts, and then
-    /// only changes. So all cells must start it at the same tick. Suppose that view A starts it at tick 1, view B comes to
-    /// share it at tick 2, and A is dropped at tick 3. A cell that leaves out A must still start the operator at tick 1, or
+    /// For an operator that receives rows from other replicas, each replica sends all its input when the operator starts, and then
+    /// only changes. So all replicas must start it at the same tick. Suppose that view A starts it at tick 1, view B comes to
+    /// share it at tick 2, and A is dropped at tick 3. A replica that leaves out A must still start the operator at tick 1, or
     /// it would take the others' changes at tick 2 for their whole input, and B would be wrong.
     fn held(&mut self, surviving: &Planner, catalog: &Catalog) -> Held {
         // Only an operator that is needed at the head, and that no surviving view has started yet, can be one of these.
         let at_head = self.crossings_at_head.get_or_insert_with(|| {
             let mut planner = surviving.clone();
             planner.follow(&self.head.catalog);
-            crossings(&planner, self.cut).1
+            crossings(&planner, self.sharding).1
         });
-        let yet_to_start = &*at_head - &crossings(surviving, self.cut).1;
+        let yet_to_start = &*at_head - &crossings(surviving, self.sharding).1;
         if yet_to_start.is_empty() {
             return Held::default();
         }
 
-        // Of those, hold the ones that a cell that left out nothing would be running now.
+        // Of those, hold the ones that a replica that left out nothing would be running now.
         self.all_plans.follow(catalog);
-        let (graph, running) = crossings(&self.all_plans, self.cut);
+        let (graph, running) = crossings(&self.all_plans, self.sharding);
         Held { graph, nodes: Vec::from_iter(&running & &yet_to_start) }
     }
 }
 
-/// The graph that cells of `cut` run for the planner's views, and those of its operators that receive rows from other cells.
-fn crossings(planner: &Planner, cut: Cut) -> (Graph, BTreeSet<NodeId>) {
+/// The graph that replicas of `cut` run for the planner's views, and those of its operators that receive rows from other replicas.
+fn crossings(planner: &Planner, sharding: Sharding) -> (Graph, BTreeSet<NodeId>) {
     let Migration { graph, mut views, .. } = planner.everything();
-    let graph = cut.apply(graph, views.iter_mut().map(|(_, plan)| plan));
+    let graph = sharding.apply(graph, views.iter_mut().map(|(_, plan)| plan));
     let running = graph.reachable(views.iter().flat_map(|(_, plan)| ViewPlan::nodes(plan)));
     let crossings = running.into_iter().filter(|&node| graph.crossing(node).is_some()).collect();
     (graph, crossings)

@@ -6,7 +6,7 @@ use deltaflow_plan::{Graph, Node, NodeId, Place, Tier, ViewPlan};
 pub(super) struct Footprint {
     /// Those that it keeps alive.
     pub(super) nodes: Vec<NodeId>,
-    /// Those that bring it rows: tables, or in a merger the nodes that other cells feed.
+    /// Those that bring it rows: tables, or in a merger the nodes that other replicas feed.
     pub(super) sources: Vec<NodeId>,
 }
 
@@ -14,7 +14,7 @@ impl Footprint {
     /// By the names that the nodes have once they are cut, as in the workers' statistics.
     pub(super) fn of(views: &[(ViewId, ViewPlan)], graph: &Graph, place: Place) -> Vec<(ViewId, Self)> {
         let mut views = views.to_vec();
-        let graph = place.cut.apply(graph.clone(), views.iter_mut().map(|(_, plan)| plan));
+        let graph = place.sharding.apply(graph.clone(), views.iter_mut().map(|(_, plan)| plan));
         let footprint = |(view, plan): (ViewId, ViewPlan)| {
             let reachable = graph.reachable(plan.nodes()).into_iter();
             let (mut sources, nodes): (Vec<_>, Vec<_>) =

@@ -1,4 +1,4 @@
-//! Clusters whose work is shared among squads. Loopback addresses stand for machines.
+//! Clusters whose work is shared among shards. Loopback addresses stand for machines.
 
 use std::time::Duration;
 
@@ -11,8 +11,9 @@ use crate::rig::Cluster;
 const MACHINES: [&str; 3] = ["127.0.0.3", "127.0.0.4", "127.0.0.5"];
 
 #[tokio::test]
-async fn a_whole_machine_may_fail_and_so_may_a_whole_squad() {
-    let shape = format!("--nodes 22 --squads 3 --processes-per-cell 2 --name test --machines {}", MACHINES.join(","));
+async fn a_whole_machine_may_fail_and_so_may_a_whole_shard() {
+    let shape =
+        format!("--nodes 22 --shards 3 --processes-per-replica 2 --name test --machines {}", MACHINES.join(","));
     let cluster = Cluster::up(&shape, &[]).await;
     let load = Load::start(&cluster).await;
     for machine in MACHINES {
@@ -33,7 +34,7 @@ async fn a_whole_machine_may_fail_and_so_may_a_whole_squad() {
 
 #[tokio::test]
 async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
-    let cluster = Cluster::up("--nodes 16 --squads 3 --mergers 1", &[]).await;
+    let cluster = Cluster::up("--nodes 16 --shards 3 --mergers 1", &[]).await;
     let load = Load::start(&cluster).await;
     for nodes in [22, 16] {
         cluster.run("resize", &["--nodes", &nodes.to_string()]).await;
@@ -47,7 +48,7 @@ async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
     assert_eq!(
         logs.matches("from the log's tables").count(),
         3,
-        "each squad began once, and its state has moved since"
+        "each shard began once, and its state has moved since"
     );
 }
 
@@ -55,8 +56,8 @@ async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
 async fn a_resize_ends_though_workers_pause_and_die_during_it() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let load = Load::start(&cluster).await;
-    let once_the_roster_has = async |processes_per_cell| {
-        while cluster.roster().processes_per_cell() != processes_per_cell {
+    let once_the_roster_has = async |processes_per_replica| {
+        while cluster.roster().processes_per_replica() != processes_per_replica {
             sleep(Duration::from_millis(10)).await;
         }
         sleep(Duration::from_millis(500)).await;
@@ -66,9 +67,9 @@ async fn a_resize_ends_though_workers_pause_and_die_during_it() {
         once_the_roster_has(2).await;
         cluster.kill(&["worker-1"]).await;
     };
-    tokio::join!(cluster.run("resize", &["--nodes", "14", "--processes-per-cell", "2"]), kill_one_that_stays);
+    tokio::join!(cluster.run("resize", &["--nodes", "14", "--processes-per-replica", "2"]), kill_one_that_stays);
 
-    // After a restart the cells are of workers 0 and 1, and of 2 and 3. So the first holds both workers that will stay.
+    // After a restart the replicas are of workers 0 and 1, and of 2 and 3. So the first holds both workers that will stay.
     cluster.run("down", &[]).await;
     cluster.run("up", &[]).await;
     let pause_one_that_drains = async {

@@ -2,38 +2,38 @@
 
 use std::pin::pin;
 
-use deltaflow_plan::{Cut, Place};
+use deltaflow_plan::{Place, Sharding};
 use futures::StreamExt;
 use tokio::task::JoinSet;
 
 use super::*;
 
-const CUT: Cut = Cut { leaves: 2, mergers: 1 };
+const SHARDING: Sharding = Sharding { leaves: 2, mergers: 1 };
 const FRONT: usize = 2;
 
 struct Layers {
-    cells: Vec<Cells>,
+    replicas: Vec<Replicas>,
     carriers: JoinSet<()>,
 }
 
 impl Layers {
     async fn start(world: &World) -> Self {
-        let cells = (0..CUT.cells()).map(|cell| start_cell(world, cell, 2)).collect();
-        let mut layers = Self { cells, carriers: JoinSet::new() };
+        let replicas = (0..SHARDING.shards()).map(|replica| start_replica(world, replica, 2)).collect();
+        let mut layers = Self { replicas, carriers: JoinSet::new() };
         layers.connect();
         layers
     }
 
-    fn restart(&mut self, world: &World, cell: usize, threads: usize) {
-        self.cells.remove(cell);
-        self.cells.insert(cell, start_cell(world, cell, threads));
+    fn restart(&mut self, world: &World, replica: usize, threads: usize) {
+        self.replicas.remove(replica);
+        self.replicas.insert(replica, start_replica(world, replica, threads));
         self.connect();
     }
 
     fn connect(&mut self) {
         self.carriers = JoinSet::new();
-        for (from, to) in (0..CUT.cells()).flat_map(|from| (0..CUT.cells()).map(move |to| (from, to))) {
-            let (sender, reader) = (self.cells[from].post(), self.cells[to].post());
+        for (from, to) in (0..SHARDING.shards()).flat_map(|from| (0..SHARDING.shards()).map(move |to| (from, to))) {
+            let (sender, reader) = (self.replicas[from].post(), self.replicas[to].post());
             self.carriers.spawn(async move {
                 loop {
                     let letters = sender.outgoing(to, reader.wanted_after().await).await;
@@ -47,37 +47,37 @@ impl Layers {
         }
     }
 
-    fn front(&self) -> &Cells {
-        &self.cells[FRONT]
+    fn front(&self) -> &Replicas {
+        &self.replicas[FRONT]
     }
 }
 
-fn start_cell(world: &World, cell: usize, threads: usize) -> Cells {
-    let mut host = world.host(&cell.to_string());
-    host.place = Place { cut: CUT, cell };
-    Cells::local(host, threads)
+fn start_replica(world: &World, replica: usize, threads: usize) -> Replicas {
+    let mut host = world.host(&replica.to_string());
+    host.place = Place { sharding: SHARDING, shard: replica };
+    Replicas::local(host, threads)
 }
 
 async fn settled(world: &mut World) -> (Layers, Auditor) {
     let layers = Layers::start(world).await;
     let mut auditor = Auditor::open(world, layers.front()).await;
     let stamp = auditor.audit(world).await;
-    for cell in 0..CUT.cells() {
-        world.checkpointed(&cell.to_string(), stamp).await;
+    for replica in 0..SHARDING.shards() {
+        world.checkpointed(&replica.to_string(), stamp).await;
     }
     (layers, auditor)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_cell_restarts_alone_at_any_size_and_no_subscriber_misses_a_change() {
+async fn each_replica_restarts_alone_at_any_size_and_no_subscriber_misses_a_change() {
     let mut world = World::new().await;
     let (mut layers, mut auditor) = settled(&mut world).await;
-    for (cell, threads) in [(0, 2), (FRONT, 2), (1, 3), (FRONT, 1), (0, 1)] {
+    for (replica, threads) in [(0, 2), (FRONT, 2), (1, 3), (FRONT, 1), (0, 1)] {
         world.churn().await;
-        layers.restart(&world, cell, threads);
+        layers.restart(&world, replica, threads);
         auditor.resume(&world, layers.front()).await;
         let stamp = auditor.audit(&mut world).await;
-        world.checkpointed(&cell.to_string(), stamp).await;
+        world.checkpointed(&replica.to_string(), stamp).await;
     }
 }
 
@@ -113,12 +113,12 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
 }
 
 /// The first view starts an operator that takes rows from both leaves, the second comes to share it, and the first is
-/// dropped. One cell misses some of that, and leaves the first view out when it replays, while the others have run it.
+/// dropped. One replica misses some of that, and leaves the first view out when it replays, while the others have run it.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cell_that_leaves_out_a_dropped_view_still_agrees_about_the_operators_that_it_shared() {
+async fn a_replica_that_leaves_out_a_dropped_view_still_agrees_about_the_operators_that_it_shared() {
     let mut world = World::new().await;
     let (mut layers, mut auditor) = settled(&mut world).await;
-    for (round, (cell, is_checkpointed)) in
+    for (round, (replica, is_checkpointed)) in
         [(0, false), (FRONT, false), (1, true), (FRONT, true)].into_iter().enumerate()
     {
         // Each round has operators of its own, and the same answer as `loads`.
@@ -126,15 +126,15 @@ async fn a_cell_that_leaves_out_a_dropped_view_still_agrees_about_the_operators_
         let create = |name: &str| format!("CREATE MATERIALIZED VIEW {name}_{round} AS {query}");
         if is_checkpointed {
             let created = world.define(&create("first")).await;
-            world.checkpointed(&cell.to_string(), created).await;
+            world.checkpointed(&replica.to_string(), created).await;
         }
-        layers.cells.remove(cell);
+        layers.replicas.remove(replica);
         if !is_checkpointed {
             world.define(&create("first")).await;
         }
         world.define(&create("second")).await;
         world.define(&format!("DROP MATERIALIZED VIEW first_{round}")).await;
-        layers.cells.insert(cell, start_cell(&world, cell, 2));
+        layers.replicas.insert(replica, start_replica(&world, replica, 2));
         layers.connect();
 
         auditor.resume(&world, layers.front()).await;
@@ -142,8 +142,8 @@ async fn a_cell_that_leaves_out_a_dropped_view_still_agrees_about_the_operators_
         let second = world.view(layers.front(), &format!("second_{round}")).await.unwrap();
         let content = patiently(second.read(stamp)).await.unwrap();
         assert_eq!(add(Rows::new(), &content.rows), world.loads_at(content.time));
-        for cell in 0..CUT.cells() {
-            world.checkpointed(&cell.to_string(), stamp).await;
+        for replica in 0..SHARDING.shards() {
+            world.checkpointed(&replica.to_string(), stamp).await;
         }
     }
 }

@@ -53,7 +53,7 @@ fn a_view_that_is_gaining_is_never_suspended_however_far_behind() {
 }
 
 #[test]
-fn a_cell_that_is_stuck_as_a_whole_stops_taking_ticks_and_blames_no_view() {
+fn a_replica_that_is_stuck_as_a_whole_stops_taking_ticks_and_blames_no_view() {
     let (pace, runaways) = run(300, STUCK, &[STUCK, STUCK]);
     assert_eq!((pace.has_room, runaways), (false, vec![]));
 }
