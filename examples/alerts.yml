@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape /metrics on every gateway, as the job "deltaflow". docs/operations.md says what to do.
+# Prometheus alert rules. Scrape /metrics on every gateway, as the job "deltaflow". docs/operations/runbook.md says what to do.
 groups:
   - name: deltaflow
     rules:

@@ -1,6 +1,6 @@
 # An attempt to break in
 
-**Problem.** [The promises about security](../docs/security.md) had been tested only by their author. Someone who wrote none of the code read
+**Problem.** [The promises about security](../docs/operations/security.md) had been tested only by their author. Someone who wrote none of the code read
 every way in, and attacked real processes with a stranger's, a scanner's, a dashboard's, a monitor's and an analyst's (`LOGIN`) rights.
 
 Nobody got in without a token, and nobody read a row without a grant. What gave way was the *time* at which rights are checked, and

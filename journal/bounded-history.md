@@ -8,7 +8,7 @@ log, or etcd.
 | what | by |
 | --- | --- |
 | arrangements | merges, which each reader holds back only to the time that it is working on (`arrangements.md`) |
-| a reader that is stuck | its view's or query's budget of work or time, after which it is dropped (`docs/promises.md`) |
+| a reader that is stuck | its view's or query's budget of work or time, after which it is dropped (`docs/reference/contract.md`) |
 | feeds | 68 marks; a subscriber is only a position, and holds nothing (`feeds.md`) |
 | checkpoints | the last two, in files that are rewritten once half dead (`checkpoints.md`) |
 | segments, ticks and tables | folds and sweeps; a cell that is silent for 30 s pins nothing (`folding-into-parquet.md`) |

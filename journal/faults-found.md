@@ -1,6 +1,6 @@
 # What the fault suite found
 
-Each breach that [the fault suite](../docs/faults.md) has caught, and its cause once known. `B` is the `deltaflow` program.
+Each breach that [the fault suite](../docs/internals/faults.md) has caught, and its cause once known. `B` is the `deltaflow` program.
 A seed repeats the faults but not their timing.
 
 ## A new view that explodes is not suspended
@@ -36,7 +36,7 @@ Since then seed 150 has passed, and so have 66 rounds of `damage-each-in-turn` a
 
 **Seen.** `faults run --bin B --drives --bucket s3://faults --seed 211 --seconds 280`. A worker whose clock was two hours behind was
 restarted, and exited each time with the bucket's 403 `RequestTimeTooSkewed`. The others went on, and no answer was wrong. But
-`docs/cluster.md` said that one wrong clock costs nothing.
+`docs/operations/cluster.md` said that one wrong clock costs nothing.
 
 **Cause.** Every request to S3 is signed with the time, and is refused if that is over 15 minutes out. We state it as a limit. For
 a while the suite then skipped the restart, which was a weaker test than before. It is back: the node must say why it can't start, the

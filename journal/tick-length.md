@@ -28,7 +28,7 @@ halves the overhead at light load. It costs a lone client 12 ms an acknowledgeme
 by *staying* seven or eight behind. The lag was the price of the controller, not of the work.
 
 **Choice.** The spacing now has a memory: it grows while the cell is over two ticks behind, and shrinks while it is under. It settles wherever the
-cell just keeps up. On a busy machine the median fell to 583 ms; `docs/performance.md` has the figure from a quiet one. A cell that keeps up never notices.
+cell just keeps up. On a busy machine the median fell to 583 ms; `docs/operations/performance.md` has the figure from a quiet one. A cell that keeps up never notices.
 
 **A cell that keeps up did notice.** One slow tick of 200 ms leaves it three or four behind for a moment, and the ticks after it came up to 30 ms late, just
 when rows were waiting longest. A longer tick saves Marrow next to nothing, so that was pure loss. Now the first 100 ms of strain are let pass. A cell that

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs DeltaFlow, dbsp and Flink in turn on the same data and queries. See docs/peers.md.
+"""Runs DeltaFlow, dbsp and Flink in turn on the same data and queries. See docs/internals/comparison.md.
 
 Prints a line of CSV for each run: engine, queries, scans a step, scans a second, the 99th percentile of a step in ms.
 """

@@ -1,7 +1,7 @@
 //! Breaks a running DeltaFlow, and checks what its clients saw against what its documents promise.
 //!
 //! Invariant: it knows the engine only from outside, by its commands, its HTTP API and its folders. It shares no code
-//! with it, and takes the right answers from SQLite. `docs/faults.md` lists the promises, the faults and the checks.
+//! with it, and takes the right answers from SQLite. `docs/internals/faults.md` lists the promises, the faults and the checks.
 //!
 //! ```text
 //! faults ──▶ system ◀── load ──▶ record ──▶ check

@@ -190,7 +190,7 @@ pub struct Violation {
     pub what: String,
 }
 
-/// The promises of `docs/promises.md`, and the lesser ones that the other documents add up to.
+/// The promises of `docs/reference/contract.md`, and the lesser ones that the other documents add up to.
 #[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Promise {
     KeptOnce,

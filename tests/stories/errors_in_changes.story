@@ -48,7 +48,7 @@ HINT:   Use CREATE MATERIALIZED VIEW, which stays current.
 CREATE TABLE t (a int) INHERITS (hubs)
 ---
 ERROR:  this form of CREATE TABLE is not supported [not_supported]
-HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
 
 CREATE VIEW v AS SELECT hub, hub FROM hubs
 ---

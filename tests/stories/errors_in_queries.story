@@ -91,7 +91,7 @@ HINT:   Check its spelling.
 SELECT corr(hub, hub) FROM hubs
 ---
 ERROR:  function corr is not supported [not_supported]
-HINT:   PostgreSQL has it, but DeltaFlow does not. docs/sql.md lists the functions.
+HINT:   PostgreSQL has it, but DeltaFlow does not. docs/reference/sql.md lists the functions.
 
 ALTER MATERIALIZED VIEW v RENAME TO w
 ---
@@ -116,7 +116,7 @@ HINT:   Read the definition from pg_views or pg_matviews.
 CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 1
 ---
 ERROR:  CREATE OR REPLACE FUNCTION is not supported [not_supported]
-HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
 
 DESCRIBE hubs
 ---
@@ -208,7 +208,7 @@ HINT:   Derive it from the row, such as id % 100, or store it in a column when y
 SELECT lag(grams, hub) OVER (ORDER BY parcel) FROM parcels
 ---
 ERROR:  lag by anything but a constant is not supported [not_supported]
-HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
 
 SELECT sum(grams) OVER (ORDER BY hub, parcel RANGE 5 PRECEDING) FROM parcels
 ---
@@ -241,7 +241,7 @@ HINT:   Cast the output of the non-recursive term to the correct type.
 SELECT hub, count(*) FROM parcels GROUP BY ROLLUP (hub)
 ---
 ERROR:  the expression ROLLUP (hub) is not supported [not_supported]
-HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
 
 SELECT array_agg(1.5) FROM hubs
 ---
@@ -251,4 +251,4 @@ HINT:   Cast the elements to text or float8, or use jsonb.
 SELECT * FROM string_to_table('a b', ' ')
 ---
 ERROR:  FROM string_to_table(...) is not supported [not_supported]
-HINT:   docs/sql.md lists the SQL that DeltaFlow accepts.
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.

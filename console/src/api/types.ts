@@ -1,4 +1,4 @@
-// The API's answers, as docs/http.md describes them. Times are commit times: milliseconds since the Unix epoch.
+// The API's answers, as docs/reference/http.md describes them. Times are commit times: milliseconds since the Unix epoch.
 
 export type Row = unknown[];
 export type Column = { name: string; type: string };

@@ -1,4 +1,4 @@
-//! The short run of the fault suite in `faults/`, which `docs/faults.md` describes.
+//! The short run of the fault suite in `faults/`, which `docs/internals/faults.md` describes.
 
 use std::net::TcpListener;
 use std::process::Command;

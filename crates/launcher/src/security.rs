@@ -50,7 +50,7 @@ impl Security {
         if !(is_safe || self.insecure || is_loopback(host)) {
             bail!(
                 "{host} is beyond loopback, where others could read or change the data, so it needs {remedy}\n\
-                 hint: see docs/security.md, or on a network that you trust, pass --insecure."
+                 hint: see docs/operations/security.md, or on a network that you trust, pass --insecure."
             );
         }
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! Rows are judged before they have a stamp, as of the latest tick that their gateway has heard of, and must then be
 //! admitted within [`ADMISSION_WINDOW`] or be judged again. So `judged_at < stamp <= judged_at + ADMISSION_WINDOW`, and
-//! both bounds in `docs/time.md` follow. No gateway's clock and no other row has any say.
+//! both bounds in `docs/guides/time.md` follow. No gateway's clock and no other row has any say.
 
 use std::time::Duration;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// The longest that a row may wait for its stamp once it has been judged to be in time, and so how far `sealed` trails
-/// beyond the lateness. `docs/time.md` allows 5 s.
+/// beyond the lateness. `docs/guides/time.md` allows 5 s.
 pub const ADMISSION_WINDOW: Duration = Duration::from_secs(4);
 
 /// When the cluster accepted a batch, in Unix milliseconds. Dataflows advance by this, and it is a view's `now()`.

@@ -6,7 +6,7 @@ use deltaflow_model::{Code, Error, Result};
 
 pub(crate) fn unsupported(what: impl Display) -> Error {
     Error::new(Code::NotSupported, format!("{what} is not supported"))
-        .with_hint("docs/sql.md lists the SQL that DeltaFlow accepts.")
+        .with_hint("docs/reference/sql.md lists the SQL that DeltaFlow accepts.")
 }
 
 /// Refuses the first of these features that is present. The parser accepts many that we must not silently ignore.

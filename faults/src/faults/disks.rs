@@ -249,7 +249,7 @@ fn damage(nemesis: &mut Nemesis, how: Damage) -> Result<()> {
     let node = nemesis.victim(KEEPERS);
     nemesis.kill(&[node]);
     let data = nemesis.node(node).data.clone();
-    // A lone server's last tick can't be told from one that was being written, as `docs/log.md` admits.
+    // A lone server's last tick can't be told from one that was being written, as `docs/internals/log.md` admits.
     let files = disk::files(&data).into_iter().filter(|file| !file.starts_with(data.join("ticks")));
     let folders = files.into_group_map_by(|file| file.parent().map(PathBuf::from));
     let mut originals = Vec::new();

@@ -1,6 +1,6 @@
 //! The faults, and what must hold during and after each.
 //!
-//! Invariant: they stay within what `docs/faults.md` says is survived. Above all, a second disk is harmed only once
+//! Invariant: they stay within what `docs/internals/faults.md` says is survived. Above all, a second disk is harmed only once
 //! the node that had the first says that it has caught up.
 
 mod backups;

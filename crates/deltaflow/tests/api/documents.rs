@@ -23,12 +23,13 @@ async fn the_readme_is_true() {
 
 #[tokio::test]
 async fn the_tutorial_is_true() {
-    follow("docs/tutorial.md").await;
+    follow("docs/guides/tutorial.md").await;
 }
 
 #[tokio::test]
 async fn the_alerts_are_valid_and_explained_and_read_metrics_that_exist() {
-    let [rules, trials, advice] = ["examples/alerts.yml", "examples/alerts.test.yml", "docs/operations.md"].map(read);
+    let [rules, trials, advice] =
+        ["examples/alerts.yml", "examples/alerts.test.yml", "docs/operations/runbook.md"].map(read);
     for check in ["check rules examples/alerts.yml", "test rules examples/alerts.test.yml"] {
         let verdict = Command::new("promtool").args(check.split(' ')).current_dir(ROOT).output().await;
         assert!(verdict.as_ref().expect("./test installs promtool").status.success(), "{verdict:?}");

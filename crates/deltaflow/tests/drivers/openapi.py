@@ -75,7 +75,7 @@ def routes_methods_and_options():
     # The console's files are routed by name, and only its page is of interest.
     sources = [source.read_text() for source in GATEWAY.rglob("*.rs") if source.name != "console.rs"]
     routes = {route.strip('"') for source in sources for route in re.findall(r"\.(?:route|nest)\w*\(\s*([^,]+),", source)}
-    assert routes | {"/"} == set(PATHS), f"docs/openapi.yaml and the gateway differ on {(routes | {'/'}) ^ set(PATHS)}"
+    assert routes | {"/"} == set(PATHS), f"docs/reference/openapi.yaml and the gateway differ on {(routes | {'/'}) ^ set(PATHS)}"
     for path, operations in PATHS.items():
         allowed = set(send("TRACE", path.format(name="x")).headers["Allow"].lower().split(",")) - {"head"}
         assert allowed == set(operations), f"{path} takes {allowed}"

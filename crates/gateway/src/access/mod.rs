@@ -1,4 +1,4 @@
-//! Who is calling, and what they may do, for either protocol. `docs/security.md` has the threats that this answers.
+//! Who is calling, and what they may do, for either protocol. `docs/operations/security.md` has the threats that this answers.
 //!
 //! Invariant: a [`Caller`] says only what was proved. Its [`Rights`] are looked up afresh for each act, in the latest
 //! catalog, so whoever learns the head of the log first obeys every revocation that has been acknowledged.

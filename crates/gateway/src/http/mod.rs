@@ -1,4 +1,4 @@
-//! The HTTP API, as `docs/http.md` describes it.
+//! The HTTP API, as `docs/reference/http.md` describes it.
 
 mod answer;
 mod backup;
@@ -43,7 +43,7 @@ use crate::read::materialized_view;
 use crate::{Gateway, Listener};
 
 /// A test holds it to the routes below.
-const DESCRIPTION: &str = include_str!("../../../../docs/openapi.yaml");
+const DESCRIPTION: &str = include_str!("../../../../docs/reference/openapi.yaml");
 /// Between one request on a connection and the next.
 const LONGEST_IDLE: Duration = Duration::from_mins(10);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(15);
@@ -172,5 +172,5 @@ async fn wrong_method(method: Method, uri: Uri) -> Failure {
 async fn unknown_path(request: Request) -> Failure {
     let error = Error::new(Code::UndefinedObject, format!("there is nothing at {}", request.uri().path()));
     body::discard(request).await;
-    Failure::new(StatusCode::NOT_FOUND, error.with_hint("The API is described in docs/http.md."))
+    Failure::new(StatusCode::NOT_FOUND, error.with_hint("The API is described in docs/reference/http.md."))
 }

@@ -1,4 +1,4 @@
-//! The PostgreSQL protocol, simple and extended, as `docs/postgres.md` describes it.
+//! The PostgreSQL protocol, simple and extended, as `docs/reference/postgres.md` describes it.
 //!
 //! `pgwire` supplies the messages and SCRAM. The conversation is our own loop, because a subscription must flush as it
 //! goes, and because the end of a request is where a transaction commits.

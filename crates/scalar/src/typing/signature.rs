@@ -112,7 +112,7 @@ impl Signature {
         };
         if forms::named(name).is_empty() && super::missing::is_in_postgres(name) {
             return Err(Error::new(Code::NotSupported, format!("function {name} is not supported"))
-                .with_hint("PostgreSQL has it, but DeltaFlow does not. docs/sql.md lists the functions."));
+                .with_hint("PostgreSQL has it, but DeltaFlow does not. docs/reference/sql.md lists the functions."));
         }
         let hint = if forms::named(name).is_empty() {
             "Check its spelling."

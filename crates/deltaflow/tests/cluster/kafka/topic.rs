@@ -1,4 +1,4 @@
-//! A sink's topic as its consumers see it, checked against what `docs/kafka.md` promises of its form.
+//! A sink's topic as its consumers see it, checked against what `docs/guides/kafka.md` promises of its form.
 
 use std::collections::{BTreeMap, BTreeSet};
 

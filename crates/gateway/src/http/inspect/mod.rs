@@ -1,4 +1,4 @@
-//! What the engine says about itself, for the console or anyone else. `docs/http.md` describes each answer.
+//! What the engine says about itself, for the console or anyone else. `docs/reference/http.md` describes each answer.
 
 mod catalog;
 mod status;
