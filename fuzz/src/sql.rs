@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_model::{Chunk, Code, CommitTime, Op, Result, Table, Value};
 use deltaflow_plan::{Catalog, Graph, Node, Planner, Sharding, choose_plans, explain};
-use deltaflow_sql::{Parsed, Source, Statement, Write, parse};
+use deltaflow_sql::{Parsed, SelectSource, Statement, WriteStatement, parse};
 
 use crate::cost::SMALL_INPUT_BYTES;
 
@@ -84,8 +84,8 @@ fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
             let stored: Catalog = postcard::from_bytes(&postcard::to_stdvec(catalog).unwrap()).unwrap();
             install(planner(&stored).graph());
         }
-        Statement::Select { source: Source::Query { relation, .. }, .. }
-        | Statement::Write(Write { source: Source::Query { relation, .. }, .. }) => {
+        Statement::Select { source: SelectSource::Query { relation, .. }, .. }
+        | Statement::Write(WriteStatement { source: SelectSource::Query { relation, .. }, .. }) => {
             let (graph, mut plan) = planner(catalog).query(&relation, Some(NOW))?;
             install(&Sharding { leaves: 2, mergers: 1 }.apply(graph, [&mut plan]));
         }

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use deltaflow_model::{Type, Value};
 use itertools::Itertools;
 
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::{Comparison, Expr, Function, ListFunction, TextFunction, TimeFunction, text};
 
 impl Display for Expr {
@@ -92,12 +92,12 @@ fn infix(function: Function) -> Option<&'static str> {
 
 fn literal(value: &Value, ty: Type, f: &mut Formatter<'_>) -> fmt::Result {
     let text = text::to_string(value.as_ref(), ty);
-    match Family::of(ty) {
+    match TypeFamily::of(ty) {
         _ if *value == Value::Null => f.write_str("NULL"),
-        Family::Bool => (*value == Value::Word(1)).fmt(f),
-        Family::Integer | Family::Float | Family::Numeric => f.write_str(&text),
-        Family::Text => write!(f, "'{}'", text.replace('\'', "''").replace('\0', "")),
-        Family::Date | Family::Timestamp | Family::Interval | Family::Json | Family::Array => {
+        TypeFamily::Bool => (*value == Value::Word(1)).fmt(f),
+        TypeFamily::Integer | TypeFamily::Float | TypeFamily::Numeric => f.write_str(&text),
+        TypeFamily::Text => write!(f, "'{}'", text.replace('\'', "''").replace('\0', "")),
+        TypeFamily::Date | TypeFamily::Timestamp | TypeFamily::Interval | TypeFamily::Json | TypeFamily::Array => {
             write!(f, "{} '{text}'", type_name(ty))
         }
     }

@@ -7,7 +7,7 @@ use deltaflow_model::{Layout, Type, Value};
 
 use crate::calendar::{self, Unit};
 use crate::numeric::{Numeric, scale_of, whole_digits_of};
-use crate::types::{Family, is_subtype, range};
+use crate::types::{TypeFamily, is_subtype, range};
 use crate::zones::Zone;
 use crate::{
     ArrayFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction, TimeFunction,
@@ -54,29 +54,35 @@ fn is_total_cast(argument: &Expr, to: Type) -> bool {
     // Rounding away decimals may carry into one more digit.
     let whole_digits =
         whole_digits_of(from).map(|digits| digits + i32::from(scale_of(from) > scale_of(to).or(Some(0))));
-    match (Family::of(from), Family::of(to)) {
+    match (TypeFamily::of(from), TypeFamily::of(to)) {
         _ if is_subtype(from, to) => true,
-        (Family::Text, to) => to == Family::Text,
-        (Family::Json, to) => to == Family::Text,
-        (Family::Bool | Family::Date | Family::Timestamp, _) | (_, Family::Bool | Family::Text) => true,
-        (Family::Float, _) => false,
-        (Family::Integer, Family::Integer) => Bounds::of(argument).fit(to),
-        (_, Family::Float) => matches!(from, Type::Numeric(Some((..=37, _)))) || Family::of(from) == Family::Integer,
-        (_, Family::Integer) => whole_digits.is_some_and(|digits| Some(digits) < whole_digits_of(to)),
+        (TypeFamily::Text, to) => to == TypeFamily::Text,
+        (TypeFamily::Json, to) => to == TypeFamily::Text,
+        (TypeFamily::Bool | TypeFamily::Date | TypeFamily::Timestamp, _) | (_, TypeFamily::Bool | TypeFamily::Text) => {
+            true
+        }
+        (TypeFamily::Float, _) => false,
+        (TypeFamily::Integer, TypeFamily::Integer) => Bounds::of(argument).fit(to),
+        (_, TypeFamily::Float) => {
+            matches!(from, Type::Numeric(Some((..=37, _)))) || TypeFamily::of(from) == TypeFamily::Integer
+        }
+        (_, TypeFamily::Integer) => whole_digits.is_some_and(|digits| Some(digits) < whole_digits_of(to)),
         _ => to == Type::Numeric(None) || whole_digits.is_some_and(|digits| Some(digits) <= whole_digits_of(to)),
     }
 }
 
 fn is_total_arithmetic(function: Function, arguments: &[Expr], ty: Type) -> bool {
     let last = &arguments[arguments.len() - 1];
-    match (Family::of(arguments[0].ty()), function) {
-        (Family::Integer, _) => Bounds::of_call(function, arguments).is_some_and(|bounds| bounds.fit(ty)),
-        (Family::Numeric, Function::Multiply) => arguments.iter().any(|factor| whole_digits_of(factor.ty()).is_some()),
-        (Family::Numeric, Function::Divide | Function::Modulo) => is_never_zero(last),
-        (Family::Numeric, _) | (Family::Float, Function::Negate) => true,
-        (Family::Date | Family::Timestamp, _) => match Family::of(last.ty()) {
-            Family::Interval => last.as_interval().is_some_and(calendar::is_ordinary),
-            Family::Integer => last.as_word().is_some_and(calendar::are_ordinary_days),
+    match (TypeFamily::of(arguments[0].ty()), function) {
+        (TypeFamily::Integer, _) => Bounds::of_call(function, arguments).is_some_and(|bounds| bounds.fit(ty)),
+        (TypeFamily::Numeric, Function::Multiply) => {
+            arguments.iter().any(|factor| whole_digits_of(factor.ty()).is_some())
+        }
+        (TypeFamily::Numeric, Function::Divide | Function::Modulo) => is_never_zero(last),
+        (TypeFamily::Numeric, _) | (TypeFamily::Float, Function::Negate) => true,
+        (TypeFamily::Date | TypeFamily::Timestamp, _) => match TypeFamily::of(last.ty()) {
+            TypeFamily::Interval => last.as_interval().is_some_and(calendar::is_ordinary),
+            TypeFamily::Integer => last.as_word().is_some_and(calendar::are_ordinary_days),
             _ => true,
         },
         _ => false,
@@ -86,7 +92,7 @@ fn is_total_arithmetic(function: Function, arguments: &[Expr], ty: Type) -> bool
 fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
     use MathFunction::*;
     match function {
-        Abs => Family::of(ty) != Family::Integer || Bounds::of(&arguments[0]).negated().fit(ty),
+        Abs => TypeFamily::of(ty) != TypeFamily::Integer || Bounds::of(&arguments[0]).negated().fit(ty),
         Div => is_never_zero(&arguments[1]),
         Sign | Round | Trunc | Ceil | Floor | Scale | TrimScale | Cbrt | Atan | Atan2 | Sinh | Cosh | Tanh => true,
         BitAnd | BitOr | BitXor | BitNot | ShiftLeft | ShiftRight => true,
@@ -102,7 +108,7 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
         Strpos | StartsWith | Btrim | Ltrim | Rtrim | Translate | Md5 | ToHex => true,
         Append => grows_little(arguments.iter()),
         ConcatWs => {
-            most_bytes(&arguments[0]).is_some()
+            max_bytes(&arguments[0]).is_some()
                 && grows_little(arguments[1..].iter().flat_map(|part| [&arguments[0], part]))
         }
         Substring => arguments.get(2).is_none_or(|length| Bounds::of(length).least >= 0),
@@ -121,18 +127,18 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
 
 /// Whether all but at most one of the parts of a string are sure to be short.
 fn grows_little<'a>(parts: impl Iterator<Item = &'a Expr>) -> bool {
-    let lengths: Vec<Option<usize>> = parts.map(most_bytes).collect();
+    let lengths: Vec<Option<usize>> = parts.map(max_bytes).collect();
     lengths.iter().filter(|length| length.is_none()).count() <= 1
         && lengths.iter().flatten().sum::<usize>() <= eval::MAX_GROWTH_BYTES
 }
 
-fn most_bytes(expr: &Expr) -> Option<usize> {
+fn max_bytes(expr: &Expr) -> Option<usize> {
     /// No number, date or timestamp prints longer.
     const WORD_BYTES: usize = 40;
     match (expr, expr.ty()) {
         (Expr::Literal(Value::Bytes(text), _), _) => Some(text.len()),
         (Expr::Call(Function::Cast, from, _), Type::Text) => {
-            most_bytes(&from[0]).filter(|_| from[0].ty().layout() == Layout::Word)
+            max_bytes(&from[0]).filter(|_| from[0].ty().layout() == Layout::Word)
         }
         (_, Type::Varchar(Some(characters))) => Some(characters as usize * char::MAX_LEN_UTF8),
         (_, ty) => (ty.layout() == Layout::Word).then_some(WORD_BYTES),
@@ -148,7 +154,7 @@ fn is_never_zero(divisor: &Expr) -> bool {
     };
     match divisor {
         Expr::Call(Function::NullIf, arguments, _) => is_zero(&arguments[1]) == Some(true),
-        Expr::Call(Function::Cast, arguments, ty) if Family::of(arguments[0].ty()) == Family::Integer => {
+        Expr::Call(Function::Cast, arguments, ty) if TypeFamily::of(arguments[0].ty()) == TypeFamily::Integer => {
             scale_of(*ty).is_some() && is_never_zero(&arguments[0])
         }
         _ => is_zero(divisor) == Some(false),
@@ -181,15 +187,15 @@ impl Bounds {
     fn of_call(function: Function, arguments: &[Expr]) -> Option<Self> {
         let argument = |index: usize| Self::of(&arguments[index]);
         let divisor = || Some(argument(1)).filter(|divisor| !divisor.include_zero());
-        match (function, Family::of(arguments[0].ty())) {
-            (Function::Cast, Family::Integer | Family::Bool) => Some(argument(0)),
-            (Function::Negate, Family::Integer) => Some(argument(0).negated()),
-            (Function::Add, Family::Integer) => Some(argument(0).combine(argument(1), |a, b| a + b)),
-            (Function::Subtract, Family::Integer) => Some(argument(0).combine(argument(1), |a, b| a - b)),
-            (Function::Multiply, Family::Integer) => Some(argument(0).combine(argument(1), |a, b| a * b)),
-            (Function::Divide, Family::Integer) => Some(argument(0).combine(divisor()?, |a, b| a / b)),
-            (Function::Modulo, Family::Integer) => divisor().map(|divisor| divisor.union(divisor.negated())),
-            (Function::Time(TimeFunction::Extract(unit)), Family::Date | Family::Timestamp) => {
+        match (function, TypeFamily::of(arguments[0].ty())) {
+            (Function::Cast, TypeFamily::Integer | TypeFamily::Bool) => Some(argument(0)),
+            (Function::Negate, TypeFamily::Integer) => Some(argument(0).negated()),
+            (Function::Add, TypeFamily::Integer) => Some(argument(0).combine(argument(1), |a, b| a + b)),
+            (Function::Subtract, TypeFamily::Integer) => Some(argument(0).combine(argument(1), |a, b| a - b)),
+            (Function::Multiply, TypeFamily::Integer) => Some(argument(0).combine(argument(1), |a, b| a * b)),
+            (Function::Divide, TypeFamily::Integer) => Some(argument(0).combine(divisor()?, |a, b| a / b)),
+            (Function::Modulo, TypeFamily::Integer) => divisor().map(|divisor| divisor.union(divisor.negated())),
+            (Function::Time(TimeFunction::Extract(unit)), TypeFamily::Date | TypeFamily::Timestamp) => {
                 (!matches!(unit, Unit::Epoch | Unit::Microsecond)).then(|| Self::between(-300_000, 300_000))
             }
             _ => None,

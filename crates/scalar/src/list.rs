@@ -8,14 +8,14 @@ use deltaflow_model::{Diff, Type, Value, ValueRef};
 use crate::{Expr, Function, ListFunction};
 
 /// A change to a group sends its whole list again.
-pub(crate) const MOST_BYTES: usize = 16 << 20;
+pub(crate) const MAX_BYTES: usize = 16 << 20;
 
 /// The list of some sorted entries, each with its number of copies. It is null if they all are, and empty if too long.
 pub fn list<'a>(entries: impl Iterator<Item = (ValueRef<'a>, Diff)>) -> Value {
     let mut list = Vec::new();
     for (entry, copies) in entries {
         let ValueRef::Bytes(entry) = entry else { continue };
-        if (entry.len() + 1).saturating_mul(copies as usize) > MOST_BYTES - list.len() {
+        if (entry.len() + 1).saturating_mul(copies as usize) > MAX_BYTES - list.len() {
             return Value::Bytes(Vec::new());
         }
         (0..copies).for_each(|_| list.extend(entry.iter().chain(&[0])));

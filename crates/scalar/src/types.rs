@@ -9,7 +9,7 @@ use crate::errors;
 
 /// Types of one family share a representation and a unit, so their values compare with no cast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Family {
+pub(crate) enum TypeFamily {
     Bool,
     Integer,
     Float,
@@ -22,7 +22,7 @@ pub(crate) enum Family {
     Array,
 }
 
-impl Family {
+impl TypeFamily {
     pub(crate) fn of(ty: Type) -> Self {
         match ty {
             Type::Bool => Self::Bool,

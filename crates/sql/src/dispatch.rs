@@ -8,12 +8,12 @@ use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;
 
-use crate::bind::{Binder, Parameters, Query, Writing};
+use crate::bind::{Binder, Query, QueryParameters, Writing};
 use crate::errors::{refuse_any, unsupported};
 use crate::parse::{AccessSyntax, Subject, Syntax};
 use crate::{
-    Control, CopyIn, Description, Issue, Parsed, Settings, Source, Spelling, Statement, Write, budget, define, names,
-    show,
+    Control, CopyIn, Description, Issue, Parsed, SelectSource, Settings, Spelling, Statement, WriteStatement, budget,
+    define, names, show,
 };
 
 impl Parsed {
@@ -40,9 +40,9 @@ impl Parsed {
         self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
             let statement = syntax.bind(settings, catalog, parameters, now)?;
             match &statement {
-                Statement::Select { source: Source::Query { relation, .. }, .. }
-                | Statement::CopyOut { source: Source::Query { relation, .. }, .. }
-                | Statement::Write(Write { source: Source::Query { relation, .. }, .. }) => {
+                Statement::Select { source: SelectSource::Query { relation, .. }, .. }
+                | Statement::CopyOut { source: SelectSource::Query { relation, .. }, .. }
+                | Statement::Write(WriteStatement { source: SelectSource::Query { relation, .. }, .. }) => {
                     check_cost(catalog, relation, Some(now))?;
                 }
                 Statement::Explain { relation, .. } => {
@@ -57,7 +57,8 @@ impl Parsed {
 
 impl Syntax {
     fn describe(&self, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
-        let (mut binder, settings) = (Binder::new(catalog, Parameters::Open(declared.to_vec())), Settings::default());
+        let (mut binder, settings) =
+            (Binder::new(catalog, QueryParameters::Open(declared.to_vec())), Settings::default());
         binder.settings = Some(&settings);
         let one_line = |name: &str| Some(vec![Field { name: name.into(), ty: Type::Text, nullable: false }]);
         let fields = match self {
@@ -77,7 +78,7 @@ impl Syntax {
             Syntax::Access(access) => matches!(access, AccessSyntax::CreateTokens { .. }).then(Issue::fields),
             Syntax::Session(_) | Syntax::Copy(_) | Syntax::Subscribe { .. } | Syntax::FinalView(_) => None,
         };
-        let Parameters::Open(types) = binder.parameters else { unreachable!("they were open to begin with") };
+        let QueryParameters::Open(types) = binder.parameters else { unreachable!("they were open to begin with") };
         Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields })
     }
 
@@ -88,18 +89,18 @@ impl Syntax {
         parameters: &[(Value, Type)],
         now: CommitTime,
     ) -> Result<Statement> {
-        let mut binder = Binder::new(catalog, Parameters::Given(parameters));
+        let mut binder = Binder::new(catalog, QueryParameters::Given(parameters));
         binder.settings = Some(settings);
         let now = Expr::Literal(now.as_event_time().0.into(), Type::TimestampTz);
         let select = |query: Query, locks| {
-            Ok(Statement::Select { source: Source::of(&query, catalog, &now)?, fields: query.fields, locks })
+            Ok(Statement::Select { source: SelectSource::of(&query, catalog, &now)?, fields: query.fields, locks })
         };
         match self {
             Syntax::Standard(statement) => {
                 binder.now = now.clone();
                 if let Some(Writing { table, verb, relation, returning }) = binder.writing(statement)? {
-                    let source = Source::unordered(&relation, &now)?;
-                    return Ok(Statement::Write(Write { table, verb, source, returning }));
+                    let source = SelectSource::unordered(&relation, &now)?;
+                    return Ok(Statement::Write(WriteStatement { table, verb, source, returning }));
                 }
                 binder.now = Expr::Now;
                 match &**statement {
@@ -115,7 +116,7 @@ impl Syntax {
                     let query = binder.query(query)?;
                     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in COPY")])?;
                     Ok(Statement::CopyOut {
-                        source: Source::of(&query, catalog, &now)?,
+                        source: SelectSource::of(&query, catalog, &now)?,
                         fields: query.fields,
                         spelling,
                     })

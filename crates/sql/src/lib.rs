@@ -25,5 +25,5 @@ mod write;
 pub use copy::{CopyIn, Quotes, Spelling};
 pub use parse::{Parsed, parse};
 pub use settings::Settings;
-pub use statement::{Control, Description, Issue, Source, Statement};
-pub use write::{Effect, Verb, Write};
+pub use statement::{Control, Description, Issue, SelectSource, Statement};
+pub use write::{Verb, WriteEffect, WriteStatement};

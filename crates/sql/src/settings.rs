@@ -10,9 +10,9 @@ use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Expr, Interval};
 
 /// Enough for any driver, and a bound on what one connection can make us keep.
-const MOST_SETTINGS: usize = 256;
+const MAX_SETTINGS: usize = 256;
 /// Of all their names and values, which are copied for each statement and each savepoint.
-const MOST_BYTES: usize = 32 << 10;
+const MAX_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
@@ -86,8 +86,8 @@ impl Settings {
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let others = self.changed.iter().filter(|(other, _)| *other != name);
         let bytes: usize = others.map(|(name, value)| name.len() + value.len()).sum();
-        if value.is_some_and(|value| bytes + name.len() + value.len() > MOST_BYTES) {
-            return Err(Error::new(Code::TooLarge, format!("settings may take at most {} KiB", MOST_BYTES >> 10)));
+        if value.is_some_and(|value| bytes + name.len() + value.len() > MAX_BYTES) {
+            return Err(Error::new(Code::TooLarge, format!("settings may take at most {} KiB", MAX_BYTES >> 10)));
         }
         match (find(name), value) {
             (None, None) if name == "all" => self.changed.clear(),
@@ -115,7 +115,7 @@ impl Settings {
                 let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
                 return Err(Error::new(Code::InvalidArgument, message).with_hint("Give milliseconds, or such as '5s'."));
             }
-            _ if self.changed.len() >= MOST_SETTINGS => return Err(Error::new(Code::TooLarge, "too many settings")),
+            _ if self.changed.len() >= MAX_SETTINGS => return Err(Error::new(Code::TooLarge, "too many settings")),
             (_, Some(value)) => _ = self.changed.insert(name.into(), value.into()),
         }
         Ok(())

@@ -5,10 +5,10 @@ use deltaflow_plan::{Catalog, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 use itertools::Itertools;
 
-use crate::Source;
+use crate::SelectSource;
 use crate::bind::Query;
 
-impl Source {
+impl SelectSource {
     pub(crate) fn of(query: &Query, catalog: &Catalog, now: &Expr) -> Result<Self> {
         if let Operator::View { id, .. } = query.relation.operator()
             && catalog

@@ -3,7 +3,7 @@
 use deltaflow_model::{Chunk, CommitTime, Field, SortKey, Type, ViewId};
 use deltaflow_plan::{ConnectorKind, Edit, Relation};
 
-use crate::{CopyIn, Spelling, Write};
+use crate::{CopyIn, Spelling, WriteStatement};
 
 #[derive(Debug)]
 pub enum Statement {
@@ -15,16 +15,16 @@ pub enum Statement {
     /// `SELECT`, `VALUES`, `TABLE`, or `SHOW TABLES` and its kin.
     Select {
         fields: Vec<Field>,
-        source: Source,
+        source: SelectSource,
         /// It says `FOR UPDATE` or `FOR SHARE`.
         locks: bool,
     },
     /// `INSERT`, `UPDATE` or `DELETE`.
-    Write(Write),
+    Write(WriteStatement),
     CopyIn(CopyIn),
     CopyOut {
         fields: Vec<Field>,
-        source: Source,
+        source: SelectSource,
         spelling: Spelling,
     },
     /// With `copy`, it was wrapped in `COPY (...) TO STDOUT`.
@@ -67,7 +67,7 @@ impl Statement {
 
 /// Where the rows of an answer come from.
 #[derive(Debug)]
-pub enum Source {
+pub enum SelectSource {
     /// They depend on nothing but the statement and the catalog, and are in order.
     Rows(Chunk),
     /// They are a materialized view's whole content, in its own order.

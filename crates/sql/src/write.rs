@@ -5,15 +5,15 @@ use std::sync::Arc;
 use deltaflow_model::{Chunk, Code, Diff, Error, Field, Result, Table};
 use itertools::Itertools;
 
-use crate::Source;
+use crate::SelectSource;
 
 #[derive(Debug)]
-pub struct Write {
+pub struct WriteStatement {
     pub table: Arc<Table>,
     pub verb: Verb,
     /// For each row that it adds, or for a `DELETE` removes: the table's columns, those of `returning`, and then what
     /// the verb calls for.
-    pub source: Source,
+    pub source: SelectSource,
     pub returning: Option<Vec<Field>>,
 }
 
@@ -32,8 +32,8 @@ pub enum Verb {
     Delete,
 }
 
-/// What a [`Write`] does. Nothing has checked its rows for nulls or lateness yet.
-pub struct Effect {
+/// What a [`WriteStatement`] does. Nothing has checked its rows for nulls or lateness yet.
+pub struct WriteEffect {
     /// In order. A negative diff deletes, and a positive one upserts.
     pub changes: Chunk,
     /// A row for each that was affected, with the columns of `RETURNING`.
@@ -51,9 +51,9 @@ impl Verb {
     }
 }
 
-impl Write {
+impl WriteStatement {
     /// Given the rows of its source.
-    pub fn effect(&self, answer: &Chunk) -> Result<Effect> {
+    pub fn effect(&self, answer: &Chunk) -> Result<WriteEffect> {
         let width = self.table.fields.len();
         let rest = width + self.returning.as_ref().map_or(0, Vec::len);
         let (rows, old) = (answer.project(0..width), || answer.project(rest..rest + width));
@@ -72,7 +72,7 @@ impl Write {
                 Chunk::concat(&[old().negate(), rows])
             }
         };
-        Ok(Effect { changes, returned: answer.project(width..rest) })
+        Ok(WriteEffect { changes, returned: answer.project(width..rest) })
     }
 
     /// A row may take a key that another gives up in the same statement, but an update never makes one row of two.

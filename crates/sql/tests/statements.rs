@@ -2,7 +2,7 @@
 
 use deltaflow_model::{CommitTime, Result, Type, Value};
 use deltaflow_plan::Catalog;
-use deltaflow_sql::{Control, Source, Statement, Write, parse};
+use deltaflow_sql::{Control, SelectSource, Statement, WriteStatement, parse};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id int PRIMARY KEY, name varchar(9), price numeric(6, 2), seen timestamptz);
@@ -21,9 +21,9 @@ fn bind(sql: &str, parameters: &[(Value, Type)]) -> Result<Statement> {
     parse(sql)?[0].bind(&catalog(), parameters, CommitTime(1_000))
 }
 
-fn source(sql: &str) -> Source {
+fn source(sql: &str) -> SelectSource {
     match bind(sql, &[]).unwrap() {
-        Statement::Select { source, .. } | Statement::Write(Write { source, .. }) => source,
+        Statement::Select { source, .. } | Statement::Write(WriteStatement { source, .. }) => source,
         other => panic!("{other:?}"),
     }
 }
@@ -52,17 +52,19 @@ fn a_parameter_takes_the_type_that_its_place_calls_for() {
 #[test]
 fn an_insert_computes_its_rows_at_once() {
     let statement = bind("INSERT INTO t (seen, id) VALUES (now(), $1 + 1)", &[(6.into(), Type::Int8)]);
-    let Ok(Statement::Write(Write { source: Source::Rows(rows), .. })) = statement else { panic!("{statement:?}") };
+    let Ok(Statement::Write(WriteStatement { source: SelectSource::Rows(rows), .. })) = statement else {
+        panic!("{statement:?}")
+    };
     let row: Vec<Value> = rows.row(0).map(|value| value.to_value()).collect();
     assert_eq!(row, [7.into(), Value::Null, Value::Null, 1_000_000.into()]);
 }
 
 #[test]
 fn a_dataflow_is_the_last_resort() {
-    assert!(matches!(source("SELECT version(), now() WHERE true"), Source::Rows(_)));
-    assert!(matches!(source("select * from public.V"), Source::View(_)));
-    assert!(matches!(source("SELECT * FROM v ORDER BY id"), Source::Query { .. }));
-    assert!(matches!(source("SELECT * FROM t"), Source::Query { .. }));
+    assert!(matches!(source("SELECT version(), now() WHERE true"), SelectSource::Rows(_)));
+    assert!(matches!(source("select * from public.V"), SelectSource::View(_)));
+    assert!(matches!(source("SELECT * FROM v ORDER BY id"), SelectSource::Query { .. }));
+    assert!(matches!(source("SELECT * FROM t"), SelectSource::Query { .. }));
 }
 
 #[test]

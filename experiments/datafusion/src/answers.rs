@@ -4,7 +4,7 @@
 use datafusion::arrow::util::display::array_value_to_string;
 use deltaflow_plan::Catalog;
 use deltaflow_scalar::text;
-use deltaflow_sql::{Source, Statement};
+use deltaflow_sql::{SelectSource, Statement};
 use postgres::SimpleQueryMessage;
 
 const ERROR: &str = "error";
@@ -46,7 +46,7 @@ async fn from_datafusion(sql: &str) -> Option<String> {
 
 fn from_us(sql: &str) -> Option<String> {
     match crate::bind(sql, &Catalog::default()).ok()? {
-        Statement::Select { fields, source: Source::Rows(rows) } => {
+        Statement::Select { fields, source: SelectSource::Rows(rows) } => {
             Some(text::to_string(rows.column(0).get(0), fields[0].ty))
         }
         other => panic!("{sql} is constant, but became {other:?}"),

@@ -12,7 +12,7 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use deltaflow_model::{Chunk, Column, Strings};
 use deltaflow_plan::{Catalog, Operator};
 use deltaflow_scalar::{Expr, Map};
-use deltaflow_sql::{Source, Statement};
+use deltaflow_sql::{SelectSource, Statement};
 use rustix::time::{ClockId, clock_gettime};
 
 const TABLE: &str = "CREATE TABLE scans (parcel_id bigint, hub_id int, kind text, scanned_at timestamptz)";
@@ -76,7 +76,7 @@ fn ours(filter: &str, selected: &[&str]) -> Map {
     let Ok(Statement::Define { edits, .. }) = crate::bind(TABLE, &catalog) else { panic!("it is a definition") };
     catalog.edit(&edits[0]).unwrap();
     let bind = |sql: &str| match crate::bind(&format!("SELECT {sql}, 1 FROM scans"), &catalog).unwrap() {
-        Statement::Select { source: Source::Query { relation, .. }, .. } => match relation.operator() {
+        Statement::Select { source: SelectSource::Query { relation, .. }, .. } => match relation.operator() {
             Operator::Project { exprs, .. } => exprs[0].clone().fold(),
             other => panic!("{sql} became {other:?}"),
         },

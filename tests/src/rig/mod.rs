@@ -17,7 +17,7 @@ use deltaflow_plan::{
     Catalog, CatalogChange, Item, Migration, Node, Place, Planner, Sharding, choose_plans, choose_plans_for_crowds_of,
 };
 use deltaflow_scalar::text;
-use deltaflow_sql::{Source, Statement};
+use deltaflow_sql::{SelectSource, Statement};
 use itertools::Itertools;
 
 use self::post::Post;
@@ -134,7 +134,7 @@ impl Rig {
     /// Waits for the answer to a one-off query, and gives its types too. Gives nothing if it needs no dataflow.
     pub fn query(&mut self, id: ViewId, sql: &str) -> Result<Option<(Vec<Type>, Changes)>> {
         let statement = deltaflow_sql::parse(sql)?.remove(0).bind(self.catalog(), &[], self.time())?;
-        let Statement::Select { source: Source::Query { relation, .. }, fields, .. } = statement else {
+        let Statement::Select { source: SelectSource::Query { relation, .. }, fields, .. } = statement else {
             return Ok(None);
         };
         let (graph, plan) = self.position.planner.query(&relation, self.is_whole().then_some(self.time()))?;

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
 use deltaflow_model::{Chunk, CommitTime, Layout, Op, Result, Value};
 use deltaflow_plan::{CatalogChange, Relation};
-use deltaflow_sql::{Source, Statement};
+use deltaflow_sql::{SelectSource, Statement};
 use tempfile::TempDir;
 
 use crate::{Host, Replicas, Subscription, ViewFeed, WorkerStats};
@@ -96,7 +96,7 @@ impl World {
     fn bind(&self, query: &str) -> Relation {
         let position = self.writer.latest();
         match deltaflow_sql::parse(query).unwrap()[0].bind(&position.catalog, &[], position.time).unwrap() {
-            Statement::Select { source: Source::Query { relation, .. }, .. } => relation,
+            Statement::Select { source: SelectSource::Query { relation, .. }, .. } => relation,
             other => panic!("{other:?} needs no dataflow"),
         }
     }

@@ -5,7 +5,7 @@
 
 use deltaflow_model::{Code, Error, Result, ViewId};
 use deltaflow_plan::{Catalog, Operator, Privilege, Relation};
-use deltaflow_sql::{Source, Statement, Verb, Write};
+use deltaflow_sql::{SelectSource, Statement, Verb, WriteStatement};
 
 use super::Rights;
 
@@ -21,7 +21,7 @@ impl Rights {
             Statement::Select { source, .. } | Statement::CopyOut { source, .. } => self.check_source(source, catalog),
             Statement::Subscribe { views, .. } => views.iter().try_for_each(|&view| self.check_view(view, catalog)),
             Statement::CopyIn(copy) => self.check(Privilege::Insert, &copy.table.name),
-            Statement::Write(Write { table, verb, source, .. }) => {
+            Statement::Write(WriteStatement { table, verb, source, .. }) => {
                 privileges(*verb).iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
                 self.check_source(source, catalog)
             }
@@ -42,11 +42,11 @@ impl Rights {
         })
     }
 
-    fn check_source(&self, source: &Source, catalog: &Catalog) -> Result<()> {
+    fn check_source(&self, source: &SelectSource, catalog: &Catalog) -> Result<()> {
         match source {
-            Source::Rows(_) => Ok(()),
-            Source::View(view) => self.check_view(*view, catalog),
-            Source::Query { relation, .. } => {
+            SelectSource::Rows(_) => Ok(()),
+            SelectSource::View(view) => self.check_view(*view, catalog),
+            SelectSource::Query { relation, .. } => {
                 self.check_query(relation, catalog).and_then(|()| self.check_bulk(relation))
             }
         }

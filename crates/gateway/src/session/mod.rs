@@ -23,7 +23,7 @@ use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, ViewId};
 use deltaflow_plan::{Edit, Privilege, View, explain};
 pub(crate) use deltaflow_sql::Settings;
-use deltaflow_sql::{Control, CopyIn, Description, Parsed, Source, Spelling, Statement, Write};
+use deltaflow_sql::{Control, CopyIn, Description, Parsed, SelectSource, Spelling, Statement, WriteStatement};
 use tokio::sync::watch;
 
 pub(crate) use self::call::{Call, MOST_SCRIPT_BYTES};
@@ -259,7 +259,7 @@ impl Session {
                 }
                 _ if self.block == Block::Failed => return Err(aborted()),
                 held @ Ok(Statement::Session(_) | Statement::Define { .. }) => return held,
-                held @ Ok(Statement::Write(Write { source: Source::Rows(_), .. })) => return held,
+                held @ Ok(Statement::Write(WriteStatement { source: SelectSource::Rows(_), .. })) => return held,
                 Ok(Statement::Select { locks: false, .. } | Statement::Subscribe { .. } | Statement::Verify(_)) => {
                     self.finish().await?
                 }

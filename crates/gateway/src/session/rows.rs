@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use deltaflow_cluster::Content;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result};
 use deltaflow_plan::{Operator, Relation, check_heights, check_union_branches};
-use deltaflow_sql::{Effect, Source, Statement, Write};
+use deltaflow_sql::{SelectSource, Statement, WriteEffect, WriteStatement};
 
 use super::transaction::Step;
 use super::{Call, Outcome, Session, overlay};
@@ -46,14 +46,14 @@ impl Session {
 
     /// Says whether the read is one to make again if the transaction is run again. A plain `SELECT` is only if it may
     /// see rows that the transaction has worked out, since the client would otherwise act on ones that never stand.
-    fn note_read(&mut self, source: &Source, locks: bool, writes: bool) -> bool {
+    fn note_read(&mut self, source: &SelectSource, locks: bool, writes: bool) -> bool {
         let (catalog, locks) = (self.transaction.catalog(), locks || self.settings.is_serializable());
         let is_plain = !(locks || writes);
         let tables: BTreeSet<String> = match source {
-            Source::Rows(_) => return false,
+            SelectSource::Rows(_) => return false,
             _ if is_plain && self.transaction.is_empty() => BTreeSet::new(),
-            Source::View(id) => catalog.tables_under(&self.view(*id).relation),
-            Source::Query { relation, .. } => catalog.tables_under(relation),
+            SelectSource::View(id) => catalog.tables_under(&self.view(*id).relation),
+            SelectSource::Query { relation, .. } => catalog.tables_under(relation),
         };
         let (head, transaction) = (self.transaction.head().clone(), &mut self.transaction);
         transaction.has_read = true;
@@ -65,17 +65,17 @@ impl Session {
         true
     }
 
-    async fn write(&mut self, write: Write, has_read: bool) -> Result<Outcome> {
+    async fn write(&mut self, write: WriteStatement, has_read: bool) -> Result<Outcome> {
         let (time, rows) = match &write.source {
-            Source::Rows(rows) => (self.time(), rows.clone()),
-            Source::Query { relation, .. } => {
+            SelectSource::Rows(rows) => (self.time(), rows.clone()),
+            SelectSource::Query { relation, .. } => {
                 // In an order that doesn't depend on the workers.
                 let Content { time, rows, .. } = self.query(relation).await?;
                 (time, offload_if(rows.len() > QUICK_ROWS, move || rows.sort(&[])).await)
             }
-            Source::View(_) => unreachable!("a write has its own columns"),
+            SelectSource::View(_) => unreachable!("a write has its own columns"),
         };
-        let Effect { changes, returned } = write.effect(&rows)?;
+        let WriteEffect { changes, returned } = write.effect(&rows)?;
         match has_read {
             true => {
                 self.transaction.relies_on(privileges(write.verb), &write.table);
@@ -90,12 +90,12 @@ impl Session {
         })
     }
 
-    async fn read(&self, fields: Vec<Field>, source: Source) -> Result<Answer> {
+    async fn read(&self, fields: Vec<Field>, source: SelectSource) -> Result<Answer> {
         let head = self.transaction.head();
         let (relation, order) = match source {
-            Source::Rows(rows) => return Ok(Answer { time: head.time, fields, rows }),
-            Source::Query { relation, order } => (relation, order),
-            Source::View(id) => {
+            SelectSource::Rows(rows) => return Ok(Answer { time: head.time, fields, rows }),
+            SelectSource::Query { relation, order } => (relation, order),
+            SelectSource::View(id) => {
                 let view = self.view(id);
                 if self.transaction.is_empty() {
                     let answer = self.interruptible(self.gateway.read_view(head, &view, None)).await?;

@@ -6,52 +6,52 @@ use super::Evaluated;
 use super::call::Call;
 use crate::calendar::{self, DAY};
 use crate::numeric::{Numeric, whole_digits_of};
-use crate::types::{Family, range};
+use crate::types::{TypeFamily, range};
 use crate::{Interval, check_range, errors};
 
 /// `a + sign * b`.
 pub(super) fn add(sign: i64, call: &Call<'_>) -> Evaluated {
     match (call.family_of(0), call.family_of(1)) {
-        (Family::Integer, _) if sign > 0 => integers(call, |a, b| Ok(a.checked_add(b))),
-        (Family::Integer, _) => integers(call, |a, b| Ok(a.checked_sub(b))),
-        (Family::Float, _) => call.map2(|a: f64, b: f64| {
+        (TypeFamily::Integer, _) if sign > 0 => integers(call, |a, b| Ok(a.checked_add(b))),
+        (TypeFamily::Integer, _) => integers(call, |a, b| Ok(a.checked_sub(b))),
+        (TypeFamily::Float, _) => call.map2(|a: f64, b: f64| {
             checked_float(a + sign as f64 * b, call.ty, a.is_infinite() || b.is_infinite(), true)
         }),
-        (Family::Numeric, _) => call.map2(if sign > 0 { Numeric::plus } else { Numeric::minus }),
-        (Family::Interval, _) => call.map2(|a: Interval, b| a.plus(sign, b)),
-        (Family::Date, Family::Date) => call.map2(|a: i64, b: i64| a - b),
-        (Family::Date, _) => call.map2(|date: i64, days: i64| match date + sign * days {
+        (TypeFamily::Numeric, _) => call.map2(if sign > 0 { Numeric::plus } else { Numeric::minus }),
+        (TypeFamily::Interval, _) => call.map2(|a: Interval, b| a.plus(sign, b)),
+        (TypeFamily::Date, TypeFamily::Date) => call.map2(|a: i64, b: i64| a - b),
+        (TypeFamily::Date, _) => call.map2(|date: i64, days: i64| match date + sign * days {
             moved if calendar::are_ordinary_days(days) => Ok(moved),
             moved => check_range(moved, Type::Date),
         }),
-        (_, Family::Timestamp) => call.map2(|a: i64, b: i64| Interval::of_span(a.saturating_sub(b).into())),
+        (_, TypeFamily::Timestamp) => call.map2(|a: i64, b: i64| Interval::of_span(a.saturating_sub(b).into())),
         _ => shift(sign, call),
     }
 }
 
 pub(super) fn multiply(call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
-        Family::Integer => integers(call, |a, b| Ok(a.checked_mul(b))),
-        Family::Float => call.map2(|a: f64, b: f64| {
+        TypeFamily::Integer => integers(call, |a, b| Ok(a.checked_mul(b))),
+        TypeFamily::Float => call.map2(|a: f64, b: f64| {
             checked_float(a * b, call.ty, a.is_infinite() || b.is_infinite(), a == 0.0 || b == 0.0)
         }),
         // A factor of bounded size adds only so many digits, however often a query repeats it.
-        Family::Numeric if (0..2).any(|side| whole_digits_of(call.type_of(side)).is_some()) => {
+        TypeFamily::Numeric if (0..2).any(|side| whole_digits_of(call.type_of(side)).is_some()) => {
             call.map2(Numeric::times)
         }
-        Family::Numeric => call.map2(|a: Numeric, b| a.times(b).bounded()),
+        TypeFamily::Numeric => call.map2(|a: Numeric, b| a.times(b).bounded()),
         _ => call.map2(|interval: Interval, factor: f64| interval.scaled(|part| part * factor)),
     }
 }
 
 pub(super) fn divide(call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
-        Family::Integer => integers(call, |a, b| Ok(a.checked_div(nonzero(b)?))),
-        Family::Float => call.map2(|a: f64, b: f64| match a {
+        TypeFamily::Integer => integers(call, |a, b| Ok(a.checked_div(nonzero(b)?))),
+        TypeFamily::Float => call.map2(|a: f64, b: f64| match a {
             _ if a.is_nan() => Ok(a),
             _ => checked_float(a / nonzero(b)?, call.ty, a.is_infinite(), a == 0.0 || b.is_infinite()),
         }),
-        Family::Numeric => call.map2(Numeric::over),
+        TypeFamily::Numeric => call.map2(Numeric::over),
         _ => call.map2(|interval: Interval, divisor: f64| {
             nonzero(divisor).and_then(|_| interval.scaled(|part| part / divisor))
         }),
@@ -60,16 +60,16 @@ pub(super) fn divide(call: &Call<'_>) -> Evaluated {
 
 pub(super) fn modulo(call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
-        Family::Integer => call.map2(|a: i64, b| nonzero(b).map(|b| a.wrapping_rem(b))),
+        TypeFamily::Integer => call.map2(|a: i64, b| nonzero(b).map(|b| a.wrapping_rem(b))),
         _ => call.map2(Numeric::remainder),
     }
 }
 
 pub(super) fn negate(call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
-        Family::Integer => call.map(|a: i64| checked_integer(a.checked_neg(), call.ty)),
-        Family::Float => call.map(|a: f64| -a),
-        Family::Numeric => call.map(Numeric::negate),
+        TypeFamily::Integer => call.map(|a: i64| checked_integer(a.checked_neg(), call.ty)),
+        TypeFamily::Float => call.map(|a: f64| -a),
+        TypeFamily::Numeric => call.map(Numeric::negate),
         _ => call.map(|interval| Interval::default().plus(-1, interval)),
     }
 }

@@ -8,7 +8,7 @@ use deltaflow_model::{Column, Layout, Result, Strings, Type, ValueRef, float_to_
 
 use super::{Evaluated, Failures};
 use crate::numeric::Numeric;
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::{Expr, Interval};
 
 /// A call whose arguments have been evaluated.
@@ -25,8 +25,8 @@ impl<'a> Call<'a> {
         self.arguments[argument].ty()
     }
 
-    pub(super) fn family_of(&self, argument: usize) -> Family {
-        Family::of(self.type_of(argument))
+    pub(super) fn family_of(&self, argument: usize) -> TypeFamily {
+        TypeFamily::of(self.type_of(argument))
     }
 
     pub(super) fn reader(&self, argument: usize) -> Reader<'a> {

@@ -7,48 +7,52 @@ use super::arithmetic::{checked_float, checked_integer};
 use super::call::{Call, written};
 use crate::calendar::DAY;
 use crate::numeric::{self, Numeric};
-use crate::types::{Family, is_subtype};
+use crate::types::{TypeFamily, is_subtype};
 use crate::{check_range, errors, json, text};
 
 pub(super) fn cast(call: &Call<'_>) -> Evaluated {
     let (from, to) = (call.type_of(0), call.ty);
-    match (Family::of(from), Family::of(to)) {
+    match (TypeFamily::of(from), TypeFamily::of(to)) {
         _ if is_subtype(from, to) => call.unchanged(),
-        (Family::Text, Family::Text) => match to {
+        (TypeFamily::Text, TypeFamily::Text) => match to {
             Type::Varchar(Some(length)) => call.map(|text| text::first_chars(text, length as usize)),
             _ => call.unchanged(),
         },
-        (Family::Bool, Family::Text) => call.map(|boolean: i64| if boolean == 0 { "false" } else { "true" }),
-        (_, Family::Text) => call.map(|value| written(move |out| text::print(value, from, out))),
-        (Family::Text, _) => call.map(|text| text::parse(text, to, &mut Vec::new()).map(ValueRef::to_value)),
+        (TypeFamily::Bool, TypeFamily::Text) => call.map(|boolean: i64| if boolean == 0 { "false" } else { "true" }),
+        (_, TypeFamily::Text) => call.map(|value| written(move |out| text::print(value, from, out))),
+        (TypeFamily::Text, _) => call.map(|text| text::parse(text, to, &mut Vec::new()).map(ValueRef::to_value)),
 
-        (Family::Json, _) => call.map(|json| from_json(json, to)),
+        (TypeFamily::Json, _) => call.map(|json| from_json(json, to)),
 
-        (Family::Bool, _) => call.unchanged(),
-        (_, Family::Bool) => call.map(|integer: i64| integer != 0),
-        (Family::Date, _) => call.map(|days: i64| days.saturating_mul(DAY)),
-        (_, Family::Date) => call.map(|timestamp: i64| timestamp.div_euclid(DAY)),
+        (TypeFamily::Bool, _) => call.unchanged(),
+        (_, TypeFamily::Bool) => call.map(|integer: i64| integer != 0),
+        (TypeFamily::Date, _) => call.map(|days: i64| days.saturating_mul(DAY)),
+        (_, TypeFamily::Date) => call.map(|timestamp: i64| timestamp.div_euclid(DAY)),
 
-        (Family::Integer, Family::Integer) => call.map(move |integer| check_range(integer, to)),
-        (Family::Integer, Family::Float) if to == Type::Float4 => call.map(|integer: i64| f64::from(integer as f32)),
-        (Family::Integer, Family::Float) => call.map(|integer: i64| integer as f64),
-        (Family::Integer, _) => call.map(|integer: i64| Numeric::from(integer).fit(to)),
-        (Family::Float, Family::Integer) => call.map(|float| float_to_integer(float, to)),
-        (Family::Float, Family::Float) => {
+        (TypeFamily::Integer, TypeFamily::Integer) => call.map(move |integer| check_range(integer, to)),
+        (TypeFamily::Integer, TypeFamily::Float) if to == Type::Float4 => {
+            call.map(|integer: i64| f64::from(integer as f32))
+        }
+        (TypeFamily::Integer, TypeFamily::Float) => call.map(|integer: i64| integer as f64),
+        (TypeFamily::Integer, _) => call.map(|integer: i64| Numeric::from(integer).fit(to)),
+        (TypeFamily::Float, TypeFamily::Integer) => call.map(|float| float_to_integer(float, to)),
+        (TypeFamily::Float, TypeFamily::Float) => {
             call.map(|float: f64| checked_float(float, to, float.is_infinite(), float == 0.0))
         }
-        (Family::Float, _) => call.map(|float| float_to_numeric(float, from)?.fit(to)),
-        (_, Family::Integer) => call.map(|number: Numeric| checked_integer(number.to_integer(), to)),
-        (_, Family::Float) => call.map(|number| numeric_to_float(&number, to)),
+        (TypeFamily::Float, _) => call.map(|float| float_to_numeric(float, from)?.fit(to)),
+        (_, TypeFamily::Integer) => call.map(|number: Numeric| checked_integer(number.to_integer(), to)),
+        (_, TypeFamily::Float) => call.map(|number| numeric_to_float(&number, to)),
         _ => call.map(|number: Numeric| number.fit(to)),
     }
 }
 
 fn from_json(json: &str, to: Type) -> Result<Value> {
-    match (json::kind(json), Family::of(to)) {
-        ("boolean", Family::Bool) => Ok(i64::from(json == "true").into()),
-        ("number", Family::Integer) => checked_integer(Numeric::parse(json)?.to_integer(), to).map(Value::Word),
-        ("number", Family::Float | Family::Numeric) => text::parse(json, to, &mut Vec::new()).map(ValueRef::to_value),
+    match (json::kind(json), TypeFamily::of(to)) {
+        ("boolean", TypeFamily::Bool) => Ok(i64::from(json == "true").into()),
+        ("number", TypeFamily::Integer) => checked_integer(Numeric::parse(json)?.to_integer(), to).map(Value::Word),
+        ("number", TypeFamily::Float | TypeFamily::Numeric) => {
+            text::parse(json, to, &mut Vec::new()).map(ValueRef::to_value)
+        }
         (kind, _) => Err(errors::invalid_argument(format!("cannot cast jsonb {kind} to type {to}"))),
     }
 }

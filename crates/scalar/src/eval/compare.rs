@@ -7,7 +7,7 @@ use deltaflow_model::{Column, Type, ValueRef};
 use super::Evaluated;
 use super::call::{Call, Reader};
 use crate::numeric::{self, Numeric};
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::{Comparison, Expr, interval, json};
 
 pub(super) fn compare(comparison: Comparison, call: &Call<'_>) -> Evaluated {
@@ -31,7 +31,7 @@ fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Ca
         (ValueRef::Word(word), Eq | Ne) => call.tested(column.words().iter().map(|&each| (each == word) != negated)),
         (ValueRef::Word(word), Lt | Ge) => call.tested(column.words().iter().map(|&each| (each < word) != negated)),
         (ValueRef::Word(word), Le | Gt) => call.tested(column.words().iter().map(|&each| (each <= word) != negated)),
-        (ValueRef::Bytes(_), Eq | Ne) if call.family_of(0) == Family::Text => {
+        (ValueRef::Bytes(_), Eq | Ne) if call.family_of(0) == TypeFamily::Text => {
             let (strings, short) = (column.strings(), constant.strings().inline(0)?);
             call.tested((0..strings.len()).map(|row| (strings.inline(row) == Some(short)) != negated))
         }
@@ -41,12 +41,12 @@ fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Ca
 
 fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
-    match Family::of(ty) {
-        Family::Text | Family::Array => {
+    match TypeFamily::of(ty) {
+        TypeFamily::Text | TypeFamily::Array => {
             let (these, those) = (left.column.strings(), right.column.strings());
             call.strictly(move |row| comparison.holds(these.compare(left.index(row), those, right.index(row))))
         }
-        Family::Numeric | Family::Interval => call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty)))),
+        TypeFamily::Numeric | TypeFamily::Interval => call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty)))),
         _ => call.map2(move |a: i64, b: i64| comparison.holds(a.cmp(&b))),
     }
 }
@@ -100,8 +100,8 @@ pub(super) fn is_among(call: &Call<'_>) -> Evaluated {
 
 pub(super) fn canonical(call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
-        Family::Interval => call.map(interval::comparable),
-        Family::Json => call.map(json::sort_key),
+        TypeFamily::Interval => call.map(interval::comparable),
+        TypeFamily::Json => call.map(json::sort_key),
         _ => call.map(Numeric::trim),
     }
 }

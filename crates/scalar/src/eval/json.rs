@@ -6,12 +6,12 @@ use itertools::Itertools;
 use super::call::Call;
 use super::{Evaluated, check_growth};
 use crate::json::{self, Json, quote};
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::{JsonFunction, errors, text, work};
 
 pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
     use JsonFunction::*;
-    let by_index = call.arguments.len() == 2 && call.family_of(1) == Family::Integer;
+    let by_index = call.arguments.len() == 2 && call.family_of(1) == TypeFamily::Integer;
     let argument = |index, row| to_json(call.reader(index).read(row), call.type_of(index));
     match function {
         // To PostgreSQL a lone scalar is an array of one.
@@ -94,16 +94,16 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
 
 pub(super) fn to_json(value: ValueRef<'_>, ty: Type) -> String {
     let text = text::to_string(value, ty);
-    match Family::of(ty) {
+    match TypeFamily::of(ty) {
         _ if value == ValueRef::Null => "null".into(),
-        Family::Bool => (text == "t").to_string(),
-        Family::Json | Family::Integer | Family::Numeric => text,
-        Family::Float if text.ends_with(|last: char| last.is_ascii_digit()) => text,
-        Family::Array if let ValueRef::Bytes(array) = value => {
+        TypeFamily::Bool => (text == "t").to_string(),
+        TypeFamily::Json | TypeFamily::Integer | TypeFamily::Numeric => text,
+        TypeFamily::Float if text.ends_with(|last: char| last.is_ascii_digit()) => text,
+        TypeFamily::Array if let ValueRef::Bytes(array) = value => {
             let item = |element| to_json(element, crate::array::element_type(ty));
             format!("[{}]", crate::array::elements(array, ty).map(item).join(","))
         }
-        Family::Timestamp => quote(&text.replacen(' ', "T", 1).replace("+00", "+00:00")),
+        TypeFamily::Timestamp => quote(&text.replacen(' ', "T", 1).replace("+00", "+00:00")),
         _ => quote(&text),
     }
 }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::Evaluated;
 use super::call::{Call, written};
 use crate::ListFunction;
-use crate::list::MOST_BYTES;
+use crate::list::MAX_BYTES;
 
 pub(super) fn apply(function: ListFunction, call: &Call<'_>) -> Evaluated {
     match function {
@@ -23,10 +23,10 @@ pub(super) fn apply(function: ListFunction, call: &Call<'_>) -> Evaluated {
         }),
         ListFunction::Join => call.map2(|list: &str, separator: &str| {
             let mut texts = list.split_terminator('\0').map(|entry| entry.split_once(' ').map_or("", |(_, text)| text));
-            if list.is_empty() || texts.clone().count() * separator.len() > MOST_BYTES {
+            if list.is_empty() || texts.clone().count() * separator.len() > MAX_BYTES {
                 return Err(Error::new(
                     Code::TooLarge,
-                    format!("a group's list may take at most {} MiB", MOST_BYTES >> 20),
+                    format!("a group's list may take at most {} MiB", MAX_BYTES >> 20),
                 ));
             }
             Ok(texts.join(separator))

@@ -6,14 +6,14 @@ use super::Evaluated;
 use super::arithmetic::{checked_float, checked_integer};
 use super::call::Call;
 use crate::numeric::{Numeric, Rounding};
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::{MathFunction, errors};
 
 pub(super) fn apply(function: MathFunction, call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
         _ if function == MathFunction::WidthBucket => width_bucket(call),
-        Family::Integer => of_integers(function, call),
-        Family::Float => of_floats(function, call),
+        TypeFamily::Integer => of_integers(function, call),
+        TypeFamily::Float => of_floats(function, call),
         _ => of_numerics(function, call),
     }
 }
@@ -52,7 +52,7 @@ fn width_bucket(call: &Call<'_>) -> Evaluated {
         || errors::invalid_argument("width_bucket needs a number, two different finite bounds and a positive count");
     call.strictly(|row| {
         let (readers, count) = ([0, 1, 2].map(|argument| call.reader(argument)), call.reader(3).read::<i64>(row));
-        let passed = if call.family_of(0) == Family::Float {
+        let passed = if call.family_of(0) == TypeFamily::Float {
             let [value, low, high]: [f64; 3] = readers.map(|reader| reader.read(row));
             let passed =
                 if value == high { count as f64 } else { (count as f64 * (value - low) / (high - low)).floor() };

@@ -119,30 +119,30 @@ pub(crate) fn is_valid_pattern(function: TextFunction, arguments: &[Expr]) -> bo
 }
 
 #[derive(Clone, Copy)]
-enum Token {
+enum LikeToken {
     Byte(u8),
     AnyChar,
     AnyRun,
 }
 
-fn literal_like(arguments: &[Expr]) -> Option<Vec<Token>> {
+fn literal_like(arguments: &[Expr]) -> Option<Vec<LikeToken>> {
     let escape = if let Some(escape) = arguments.get(2) { Some(escape.as_text()?) } else { None };
     tokenize(arguments[1].as_text()?, escape).ok()
 }
 
-fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<Token>> {
+fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<LikeToken>> {
     let mut escapes = escape.unwrap_or("\\").chars();
     let (escape, None) = (escapes.next(), escapes.next()) else {
         return Err(errors::invalid_argument("invalid escape string").with_hint("It must be empty or one character."));
     };
     let dangling = || errors::invalid_argument("LIKE pattern must not end with escape character");
-    let bytes = |c: char| c.encode_utf8(&mut [0; 4]).bytes().map(Token::Byte).collect::<Vec<_>>();
+    let bytes = |c: char| c.encode_utf8(&mut [0; 4]).bytes().map(LikeToken::Byte).collect::<Vec<_>>();
     let (mut tokens, mut chars) = (Vec::new(), pattern.chars());
     while let Some(c) = chars.next() {
         match c {
             _ if Some(c) == escape => tokens.extend(bytes(chars.next().ok_or_else(dangling)?)),
-            '_' => tokens.push(Token::AnyChar),
-            '%' => tokens.push(Token::AnyRun),
+            '_' => tokens.push(LikeToken::AnyChar),
+            '%' => tokens.push(LikeToken::AnyRun),
             _ => tokens.extend(bytes(c)),
         }
     }
@@ -150,15 +150,15 @@ fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<Token>> {
 }
 
 /// On a mismatch, lets the latest `%` take one more character. Earlier ones never need to.
-fn is_like<'a>(mut text: &'a [u8], mut tokens: &[Token], any_case: bool) -> bool {
+fn is_like<'a>(mut text: &'a [u8], mut tokens: &[LikeToken], any_case: bool) -> bool {
     let past_char = |text: &'a [u8]| &text[1 + text[1..].iter().take_while(|&&byte| !starts_char(byte)).count()..];
-    let mut retry: Option<(&[u8], &[Token])> = None;
+    let mut retry: Option<(&[u8], &[LikeToken])> = None;
     loop {
         (text, tokens) = match (tokens, text) {
-            ([], []) | ([Token::AnyRun], _) => return true,
-            ([Token::AnyRun, rest @ ..], _) => *retry.insert((text, rest)),
-            ([Token::AnyChar, rest @ ..], [_, ..]) => (past_char(text), rest),
-            ([Token::Byte(wanted), rest @ ..], [byte, after @ ..])
+            ([], []) | ([LikeToken::AnyRun], _) => return true,
+            ([LikeToken::AnyRun, rest @ ..], _) => *retry.insert((text, rest)),
+            ([LikeToken::AnyChar, rest @ ..], [_, ..]) => (past_char(text), rest),
+            ([LikeToken::Byte(wanted), rest @ ..], [byte, after @ ..])
                 if byte == wanted || (any_case && byte.eq_ignore_ascii_case(wanted)) =>
             {
                 (after, rest)

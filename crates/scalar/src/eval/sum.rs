@@ -3,7 +3,7 @@
 use super::Evaluated;
 use super::call::Call;
 use crate::numeric::{Numeric, Rounding};
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::{Interval, SumFunction};
 
 const LIMB_BITS: u32 = 32;
@@ -19,8 +19,8 @@ pub(super) fn apply(function: SumFunction, call: &Call<'_>) -> Evaluated {
         ExactNumeric => call.map(Numeric::exactly),
         WithScale => call.map2(|number: Numeric, scale: i64| number.round(scale as i32, Rounding::Nearest)),
         Mean => match call.family_of(0) {
-            Family::Numeric => call.map2(|sum: Numeric, count: i64| sum.over(count.into()).ok()),
-            Family::Float => call.map2(|sum: f64, count: i64| (count != 0).then(|| sum / count as f64)),
+            TypeFamily::Numeric => call.map2(|sum: Numeric, count: i64| sum.over(count.into()).ok()),
+            TypeFamily::Float => call.map2(|sum: f64, count: i64| (count != 0).then(|| sum / count as f64)),
             _ => call.map2(|sum: Interval, count: i64| sum.scaled(|part| part / count as f64).ok()),
         },
         Months => call.map(|interval: Interval| i64::from(interval.months)),

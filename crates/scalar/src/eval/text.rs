@@ -7,7 +7,7 @@ use md5::Digest;
 use super::call::{Call, written};
 use super::{Evaluated, pattern};
 use crate::text::{self, first_chars};
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::{TextFunction, array, check_range, errors, meter, work};
 
 /// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
@@ -136,7 +136,7 @@ fn concat(call: &Call<'_>, row: usize, out: &mut Vec<u8>) {
 
 fn concat_growth(call: &Call<'_>, row: usize) -> usize {
     let length = |argument| {
-        if call.family_of(argument) == Family::Text { call.reader(argument).read::<&[u8]>(row).len() } else { 0 }
+        if call.family_of(argument) == TypeFamily::Text { call.reader(argument).read::<&[u8]>(row).len() } else { 0 }
     };
     let parts = (1..call.columns.len()).map(length);
     parts.len() * length(0) + parts.clone().sum::<usize>() - parts.max().unwrap_or(0)

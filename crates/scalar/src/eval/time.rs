@@ -7,18 +7,18 @@ use super::Evaluated;
 use super::call::{Call, written};
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND, Unit};
 use crate::numeric::Numeric;
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::zones::Zone;
 use crate::{Interval, TimeFunction, check_range, errors, text};
 
 pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
     use TimeFunction::*;
     match (function, call.family_of(0)) {
-        (DateTrunc(unit), Family::Interval) => call.map(|interval| truncate_interval(interval, unit)),
+        (DateTrunc(unit), TypeFamily::Interval) => call.map(|interval| truncate_interval(interval, unit)),
         (DateTrunc(unit), _) => truncate(unit, call),
-        (Extract(unit), Family::Interval) => extract_from_interval(unit, call),
-        (Extract(Unit::Epoch), Family::Date) => call.map(|days: i64| days * (DAY / SECOND)),
-        (Extract(unit), Family::Date) => call.map(|days| i64::from(calendar::field(calendar::date(days), unit))),
+        (Extract(unit), TypeFamily::Interval) => extract_from_interval(unit, call),
+        (Extract(Unit::Epoch), TypeFamily::Date) => call.map(|days: i64| days * (DAY / SECOND)),
+        (Extract(unit), TypeFamily::Date) => call.map(|days| i64::from(calendar::field(calendar::date(days), unit))),
         (Extract(unit), _) => extract(unit, call),
         (DateBin, _) => match call.arguments[0].as_interval().map(stride) {
             Some(Ok(stride)) => {

@@ -95,7 +95,7 @@ fn parse_name(text: &str, ty: Type) -> Result<i64> {
 
 /// The fields of a timestamp, not yet checked.
 #[derive(Default)]
-struct Written {
+struct WrittenDateTime {
     /// Counted with a year zero.
     year: Option<i64>,
     month: i64,
@@ -105,7 +105,7 @@ struct Written {
     offset: i64,
 }
 
-impl Written {
+impl WrittenDateTime {
     /// The day, and the time on it. `24:00:00` and a leap second run over into what follows.
     fn validate(&self) -> Option<(i64, i64)> {
         let date = NaiveDate::from_ymd_opt(self.year?.try_into().ok()?, self.month as u32, self.day as u32)?;
@@ -119,7 +119,7 @@ impl Written {
 struct Cursor<'a>(&'a [u8]);
 
 impl Cursor<'_> {
-    fn timestamp(mut self) -> Option<Written> {
+    fn timestamp(mut self) -> Option<WrittenDateTime> {
         let mut written = self.date()?;
         if (self.eat("T") || self.skip_spaces()) && self.0.first().is_some_and(u8::is_ascii_digit) {
             self.time(&mut written)?;
@@ -135,7 +135,7 @@ impl Cursor<'_> {
         self.0.is_empty().then_some(written)
     }
 
-    fn date(&mut self) -> Option<Written> {
+    fn date(&mut self) -> Option<WrittenDateTime> {
         let sign = self.sign();
         let (year, month, day) = match self.number(8)? {
             (packed, 8) => (packed / 10_000, packed / 100 % 100, packed % 100),
@@ -143,14 +143,14 @@ impl Cursor<'_> {
             _ => return None,
         };
         let year = sign.map(|sign| sign * year).or((year != 0).then_some(year));
-        Some(Written { year, month, day, ..Written::default() })
+        Some(WrittenDateTime { year, month, day, ..WrittenDateTime::default() })
     }
 
     fn after_separator(&mut self) -> Option<i64> {
         if self.eat("-") || self.eat("/") { Some(self.number(2)?.0) } else { None }
     }
 
-    fn time(&mut self, written: &mut Written) -> Option<()> {
+    fn time(&mut self, written: &mut WrittenDateTime) -> Option<()> {
         written.clock[0] = self.number(2)?.0;
         self.eat(":").then_some(())?;
         written.clock[1] = self.number(2)?.0;

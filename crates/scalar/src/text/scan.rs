@@ -4,7 +4,7 @@ use chrono::NaiveDate;
 use deltaflow_model::{Code, Error, Result, Type};
 use itertools::Itertools;
 
-use super::template::{Field, MONTHS, Pattern, Token, tokens};
+use super::template::{MONTHS, Pattern, TemplateField, Token, tokens};
 use crate::calendar::{self, HOUR, MINUTE, SECOND};
 use crate::errors;
 
@@ -29,15 +29,15 @@ fn part_of(pattern: Pattern<'_>) -> Option<Part> {
         return None;
     }
     Some(match pattern.field {
-        Field::Year(4) => Part::Year,
-        Field::Month | Field::MonthName { .. } => Part::Month,
-        Field::DayOfMonth => Part::Day,
-        Field::Hour24 => Part::Hour24,
-        Field::Hour12 => Part::Hour12,
-        Field::Minute => Part::Minute,
-        Field::Second => Part::Second,
-        Field::Fraction(3 | 6) => Part::Microsecond,
-        Field::Meridiem { .. } => Part::Meridiem,
+        TemplateField::Year(4) => Part::Year,
+        TemplateField::Month | TemplateField::MonthName { .. } => Part::Month,
+        TemplateField::DayOfMonth => Part::Day,
+        TemplateField::Hour24 => Part::Hour24,
+        TemplateField::Hour12 => Part::Hour12,
+        TemplateField::Minute => Part::Minute,
+        TemplateField::Second => Part::Second,
+        TemplateField::Fraction(3 | 6) => Part::Microsecond,
+        TemplateField::Meridiem { .. } => Part::Meridiem,
         _ => return None,
     })
 }
@@ -77,7 +77,7 @@ pub(crate) fn scan_timestamp(text: &str, template: &str) -> Result<i64> {
                 parts[part as usize] = Some(take(&mut rest, pattern.field).ok_or_else(invalid)?);
                 // Before a literal, PostgreSQL would go on to read every digit as part of this number.
                 let is_delimited = matches!(tokens.peek(), Some(Token::Literal(_)));
-                let is_name = matches!(pattern.field, Field::MonthName { .. } | Field::Meridiem { .. });
+                let is_name = matches!(pattern.field, TemplateField::MonthName { .. } | TemplateField::Meridiem { .. });
                 if is_delimited && rest.starts_with(|next: char| next.is_ascii_digit()) && !is_name {
                     return Err(invalid());
                 }
@@ -108,20 +108,21 @@ pub(crate) fn scan_timestamp(text: &str, template: &str) -> Result<i64> {
 }
 
 /// Takes the value of `field` from the start of `rest`, which is in upper case.
-fn take(rest: &mut &str, field: Field) -> Option<i64> {
+fn take(rest: &mut &str, field: TemplateField) -> Option<i64> {
     let (value, length) = match field {
-        Field::MonthName { short } => MONTHS.iter().zip(1..).find_map(|(name, number)| {
+        TemplateField::MonthName { short } => MONTHS.iter().zip(1..).find_map(|(name, number)| {
             let name = name[..if short { 3 } else { name.len() }].to_ascii_uppercase();
             rest.starts_with(&name).then_some((number, name.len()))
         })?,
-        Field::Meridiem { dotted } => {
+        TemplateField::Meridiem { dotted } => {
             let names = if dotted { ["A.M.", "P.M."] } else { ["AM", "PM"] };
             (names.iter().position(|name| rest.starts_with(name))? as i64, names[0].len())
         }
         _ => {
-            let most_digits = if let Field::Year(digits) | Field::Fraction(digits) = field { digits } else { 2 };
-            let length = rest.bytes().take(most_digits as usize).take_while(u8::is_ascii_digit).count();
-            let scale = if let Field::Fraction(_) = field { 10_i64.pow(6 - length as u32) } else { 1 };
+            let max_digits =
+                if let TemplateField::Year(digits) | TemplateField::Fraction(digits) = field { digits } else { 2 };
+            let length = rest.bytes().take(max_digits as usize).take_while(u8::is_ascii_digit).count();
+            let scale = if let TemplateField::Fraction(_) = field { 10_i64.pow(6 - length as u32) } else { 1 };
             (rest[..length].parse::<i64>().ok()? * scale, length)
         }
     };

@@ -31,7 +31,7 @@ const JULIAN_EPOCH: i64 = 2_440_588;
 
 /// What a pattern stands for.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Field {
+pub(super) enum TemplateField {
     Century,
     /// With so many digits. Four stands for all of them.
     Year(u32),
@@ -78,61 +78,61 @@ pub(super) enum Field {
 }
 
 /// Each pattern comes before those that it begins with.
-const PATTERNS: [(&str, Field); 54] = [
-    ("YYYY", Field::Year(4)),
-    ("MM", Field::Month),
-    ("DDD", Field::DayOfYear),
-    ("DD", Field::DayOfMonth),
-    ("HH24", Field::Hour24),
-    ("HH12", Field::Hour12),
-    ("HH", Field::Hour12),
-    ("MI", Field::Minute),
-    ("SSSSS", Field::SecondOfDay),
-    ("SSSS", Field::SecondOfDay),
-    ("SS", Field::Second),
-    ("MS", Field::Fraction(3)),
-    ("US", Field::Fraction(6)),
-    ("FF1", Field::Fraction(1)),
-    ("FF2", Field::Fraction(2)),
-    ("FF3", Field::Fraction(3)),
-    ("FF4", Field::Fraction(4)),
-    ("FF5", Field::Fraction(5)),
-    ("FF6", Field::Fraction(6)),
-    ("AM", Field::Meridiem { dotted: false }),
-    ("PM", Field::Meridiem { dotted: false }),
-    ("A.M.", Field::Meridiem { dotted: true }),
-    ("P.M.", Field::Meridiem { dotted: true }),
-    ("Y,YYY", Field::YearWithComma),
-    ("YYY", Field::Year(3)),
-    ("YY", Field::Year(2)),
-    ("Y", Field::Year(1)),
-    ("CC", Field::Century),
-    ("BC", Field::Era { dotted: false }),
-    ("AD", Field::Era { dotted: false }),
-    ("B.C.", Field::Era { dotted: true }),
-    ("A.D.", Field::Era { dotted: true }),
-    ("IYYY", Field::IsoYear(4)),
-    ("IYY", Field::IsoYear(3)),
-    ("IY", Field::IsoYear(2)),
-    ("IW", Field::IsoWeek),
-    ("IDDD", Field::IsoDayOfYear),
-    ("ID", Field::IsoDayOfWeek),
-    ("I", Field::IsoYear(1)),
-    ("Q", Field::Quarter),
-    ("MONTH", Field::MonthName { short: false }),
-    ("MON", Field::MonthName { short: true }),
-    ("RM", Field::RomanMonth),
-    ("WW", Field::WeekOfYear),
-    ("W", Field::WeekOfMonth),
-    ("DAY", Field::DayName { short: false }),
-    ("DY", Field::DayName { short: true }),
-    ("D", Field::DayOfWeek),
-    ("J", Field::JulianDay),
-    ("TZH", Field::ZoneHours),
-    ("TZM", Field::ZoneMinutes),
-    ("TZ", Field::ZoneName),
-    ("OF", Field::ZoneOffset),
-    ("FX", Field::FixedFormat),
+const PATTERNS: [(&str, TemplateField); 54] = [
+    ("YYYY", TemplateField::Year(4)),
+    ("MM", TemplateField::Month),
+    ("DDD", TemplateField::DayOfYear),
+    ("DD", TemplateField::DayOfMonth),
+    ("HH24", TemplateField::Hour24),
+    ("HH12", TemplateField::Hour12),
+    ("HH", TemplateField::Hour12),
+    ("MI", TemplateField::Minute),
+    ("SSSSS", TemplateField::SecondOfDay),
+    ("SSSS", TemplateField::SecondOfDay),
+    ("SS", TemplateField::Second),
+    ("MS", TemplateField::Fraction(3)),
+    ("US", TemplateField::Fraction(6)),
+    ("FF1", TemplateField::Fraction(1)),
+    ("FF2", TemplateField::Fraction(2)),
+    ("FF3", TemplateField::Fraction(3)),
+    ("FF4", TemplateField::Fraction(4)),
+    ("FF5", TemplateField::Fraction(5)),
+    ("FF6", TemplateField::Fraction(6)),
+    ("AM", TemplateField::Meridiem { dotted: false }),
+    ("PM", TemplateField::Meridiem { dotted: false }),
+    ("A.M.", TemplateField::Meridiem { dotted: true }),
+    ("P.M.", TemplateField::Meridiem { dotted: true }),
+    ("Y,YYY", TemplateField::YearWithComma),
+    ("YYY", TemplateField::Year(3)),
+    ("YY", TemplateField::Year(2)),
+    ("Y", TemplateField::Year(1)),
+    ("CC", TemplateField::Century),
+    ("BC", TemplateField::Era { dotted: false }),
+    ("AD", TemplateField::Era { dotted: false }),
+    ("B.C.", TemplateField::Era { dotted: true }),
+    ("A.D.", TemplateField::Era { dotted: true }),
+    ("IYYY", TemplateField::IsoYear(4)),
+    ("IYY", TemplateField::IsoYear(3)),
+    ("IY", TemplateField::IsoYear(2)),
+    ("IW", TemplateField::IsoWeek),
+    ("IDDD", TemplateField::IsoDayOfYear),
+    ("ID", TemplateField::IsoDayOfWeek),
+    ("I", TemplateField::IsoYear(1)),
+    ("Q", TemplateField::Quarter),
+    ("MONTH", TemplateField::MonthName { short: false }),
+    ("MON", TemplateField::MonthName { short: true }),
+    ("RM", TemplateField::RomanMonth),
+    ("WW", TemplateField::WeekOfYear),
+    ("W", TemplateField::WeekOfMonth),
+    ("DAY", TemplateField::DayName { short: false }),
+    ("DY", TemplateField::DayName { short: true }),
+    ("D", TemplateField::DayOfWeek),
+    ("J", TemplateField::JulianDay),
+    ("TZH", TemplateField::ZoneHours),
+    ("TZM", TemplateField::ZoneMinutes),
+    ("TZ", TemplateField::ZoneName),
+    ("OF", TemplateField::ZoneOffset),
+    ("FX", TemplateField::FixedFormat),
 ];
 
 /// One part of a template.
@@ -146,7 +146,7 @@ pub(super) enum Token<'a> {
 /// A field with its modifiers, such as `FMDDth`.
 #[derive(Clone, Copy)]
 pub(super) struct Pattern<'a> {
-    pub field: Field,
+    pub field: TemplateField,
     /// The field as it was written, which decides the case of a name.
     written: &'a str,
     /// `FM` or `TM` in either case, or empty.
@@ -192,13 +192,14 @@ fn take_any<'a>(text: &mut &'a str, choices: &[&str]) -> &'a str {
 }
 
 /// A field is written in upper or in lower case. The name of a month or a day may also be capitalised.
-fn take_field<'a>(text: &mut &'a str) -> Option<(&'a str, Field)> {
+fn take_field<'a>(text: &mut &'a str) -> Option<(&'a str, TemplateField)> {
     // This tries each spelling of each field in turn, at every position in a template.
     work::spend(400);
     let first = text.bytes().next().filter(u8::is_ascii_alphabetic)?.to_ascii_uppercase();
     for &(pattern, field) in PATTERNS.iter().filter(|(pattern, _)| pattern.as_bytes()[0] == first) {
         let Some((written, rest)) = text.split_at_checked(pattern.len()) else { continue };
-        let may_be_capital = usize::from(matches!(field, Field::MonthName { .. } | Field::DayName { .. }));
+        let may_be_capital =
+            usize::from(matches!(field, TemplateField::MonthName { .. } | TemplateField::DayName { .. }));
         let is_lower_case = !written.bytes().skip(may_be_capital).any(|byte| byte.is_ascii_uppercase());
         if written == pattern || (is_lower_case && written.eq_ignore_ascii_case(pattern)) {
             *text = rest;
@@ -213,10 +214,10 @@ pub fn template_resolution(template: &str) -> i64 {
     let resolution = |token| match token {
         Token::Literal(_) => DAY,
         Token::Pattern(Pattern { field, .. }) => match field {
-            Field::Fraction(digits) => SECOND / 10_i64.pow(digits),
-            Field::Second | Field::SecondOfDay => SECOND,
-            Field::Minute => MINUTE,
-            Field::Hour24 | Field::Hour12 | Field::Meridiem { .. } => HOUR,
+            TemplateField::Fraction(digits) => SECOND / 10_i64.pow(digits),
+            TemplateField::Second | TemplateField::SecondOfDay => SECOND,
+            TemplateField::Minute => MINUTE,
+            TemplateField::Hour24 | TemplateField::Hour12 | TemplateField::Meridiem { .. } => HOUR,
             _ => DAY,
         },
     };
@@ -245,53 +246,53 @@ impl Pattern<'_> {
 
         // A name is printed here. A number is left, with its least width, for the step below.
         let (number, width): (i64, usize) = match self.field {
-            Field::MonthName { short } => return self.print_name(MONTHS[date.month0() as usize], short, out),
-            Field::DayName { short } => return self.print_name(DAYS[iso_day as usize - 1], short, out),
-            Field::RomanMonth => return self.print_text(ROMAN_MONTHS[date.month0() as usize], padded(4), out),
-            Field::Era { dotted } => {
+            TemplateField::MonthName { short } => return self.print_name(MONTHS[date.month0() as usize], short, out),
+            TemplateField::DayName { short } => return self.print_name(DAYS[iso_day as usize - 1], short, out),
+            TemplateField::RomanMonth => return self.print_text(ROMAN_MONTHS[date.month0() as usize], padded(4), out),
+            TemplateField::Era { dotted } => {
                 let names = if dotted { ["B.C.", "A.D."] } else { ["BC", "AD"] };
                 return self.print_text(names[usize::from(is_common_era)], 0, out);
             }
-            Field::Meridiem { dotted } => {
+            TemplateField::Meridiem { dotted } => {
                 let names = if dotted { ["A.M.", "P.M."] } else { ["AM", "PM"] };
                 return self.print_text(names[usize::from(time >= 12 * HOUR)], 0, out);
             }
-            Field::ZoneName if ty == Type::TimestampTz => return self.print_text("UTC", 0, out),
-            Field::ZoneName | Field::FixedFormat => return,
-            Field::ZoneOffset if !is_padded => return out.extend_from_slice(b"+0"),
-            Field::ZoneOffset | Field::ZoneHours => return out.extend_from_slice(b"+00"),
-            Field::ZoneMinutes => return out.extend_from_slice(b"00"),
-            Field::YearWithComma => {
+            TemplateField::ZoneName if ty == Type::TimestampTz => return self.print_text("UTC", 0, out),
+            TemplateField::ZoneName | TemplateField::FixedFormat => return,
+            TemplateField::ZoneOffset if !is_padded => return out.extend_from_slice(b"+0"),
+            TemplateField::ZoneOffset | TemplateField::ZoneHours => return out.extend_from_slice(b"+00"),
+            TemplateField::ZoneMinutes => return out.extend_from_slice(b"00"),
+            TemplateField::YearWithComma => {
                 print_integer(year / 1000, 1, out);
                 out.push(b',');
                 ((year % 1000).into(), 3)
             }
-            Field::Century => {
+            TemplateField::Century => {
                 out.extend((!is_common_era).then_some(b'-'));
                 (year.div_ceil(100).into(), padded(2))
             }
-            Field::Year(digits) => (last_digits(year, digits).into(), padded(digits as usize)),
-            Field::IsoYear(digits) => {
+            TemplateField::Year(digits) => (last_digits(year, digits).into(), padded(digits as usize)),
+            TemplateField::IsoYear(digits) => {
                 let year = calendar::without_year_zero(date.iso_week().year()).unsigned_abs();
                 (last_digits(year, digits).into(), padded(digits as usize))
             }
-            Field::Quarter => (date.quarter().into(), 1),
-            Field::Month => (date.month().into(), padded(2)),
-            Field::WeekOfYear => ((date.ordinal0() / 7 + 1).into(), padded(2)),
-            Field::WeekOfMonth => ((date.day0() / 7 + 1).into(), 1),
-            Field::IsoWeek => (date.iso_week().week().into(), padded(2)),
-            Field::JulianDay => (i64::from(date.to_epoch_days()) + JULIAN_EPOCH, 1),
-            Field::DayOfYear => (date.ordinal().into(), padded(3)),
-            Field::IsoDayOfYear => ((date.iso_week().week0() * 7 + iso_day).into(), padded(3)),
-            Field::DayOfMonth => (date.day().into(), padded(2)),
-            Field::DayOfWeek => (date.weekday().number_from_sunday().into(), 1),
-            Field::IsoDayOfWeek => (iso_day.into(), 1),
-            Field::Hour24 => (time / HOUR, padded(2)),
-            Field::Hour12 => ((time / HOUR + 11) % 12 + 1, padded(2)),
-            Field::Minute => (time / MINUTE % 60, padded(2)),
-            Field::Second => (time / SECOND % 60, padded(2)),
-            Field::SecondOfDay => (time / SECOND, 1),
-            Field::Fraction(digits) => (time % SECOND / 10_i64.pow(6 - digits), digits as usize),
+            TemplateField::Quarter => (date.quarter().into(), 1),
+            TemplateField::Month => (date.month().into(), padded(2)),
+            TemplateField::WeekOfYear => ((date.ordinal0() / 7 + 1).into(), padded(2)),
+            TemplateField::WeekOfMonth => ((date.day0() / 7 + 1).into(), 1),
+            TemplateField::IsoWeek => (date.iso_week().week().into(), padded(2)),
+            TemplateField::JulianDay => (i64::from(date.to_epoch_days()) + JULIAN_EPOCH, 1),
+            TemplateField::DayOfYear => (date.ordinal().into(), padded(3)),
+            TemplateField::IsoDayOfYear => ((date.iso_week().week0() * 7 + iso_day).into(), padded(3)),
+            TemplateField::DayOfMonth => (date.day().into(), padded(2)),
+            TemplateField::DayOfWeek => (date.weekday().number_from_sunday().into(), 1),
+            TemplateField::IsoDayOfWeek => (iso_day.into(), 1),
+            TemplateField::Hour24 => (time / HOUR, padded(2)),
+            TemplateField::Hour12 => ((time / HOUR + 11) % 12 + 1, padded(2)),
+            TemplateField::Minute => (time / MINUTE % 60, padded(2)),
+            TemplateField::Second => (time / SECOND % 60, padded(2)),
+            TemplateField::SecondOfDay => (time / SECOND, 1),
+            TemplateField::Fraction(digits) => (time % SECOND / 10_i64.pow(6 - digits), digits as usize),
         };
         print_integer(number, width, out);
         self.print_ordinal_suffix(number, out);
@@ -299,8 +300,8 @@ impl Pattern<'_> {
 
     /// The name of a month or a day. `TM` asks for it in the session's language, which is English, and unpadded.
     fn print_name(self, name: &str, short: bool, out: &mut Vec<u8>) {
-        const LONGEST: usize = "September".len();
-        let width = if short || !self.prefix.is_empty() { 0 } else { LONGEST };
+        const MAX_NAME_LENGTH: usize = "September".len();
+        let width = if short || !self.prefix.is_empty() { 0 } else { MAX_NAME_LENGTH };
         self.print_text(if short { &name[..3] } else { name }, width, out);
     }
 

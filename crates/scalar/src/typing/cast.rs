@@ -4,7 +4,7 @@ use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
 
 use crate::numeric::{Numeric, numeric_type, scale_of, whole_digits_of};
 pub(super) use crate::postgres::unconstrained as base;
-use crate::types::{Family, is_subtype, range};
+use crate::types::{TypeFamily, is_subtype, range};
 use crate::{Expr, Function, text};
 
 /// How freely a value may change type.
@@ -32,14 +32,14 @@ pub(super) enum Category {
 
 impl Category {
     pub(super) fn of(ty: Type) -> Self {
-        match Family::of(ty) {
-            Family::Bool => Self::Boolean,
-            Family::Integer | Family::Float | Family::Numeric => Self::Number,
-            Family::Text => Self::String,
-            Family::Date | Family::Timestamp => Self::Instant,
-            Family::Interval => Self::Span,
-            Family::Json => Self::Json,
-            Family::Array => Self::Array,
+        match TypeFamily::of(ty) {
+            TypeFamily::Bool => Self::Boolean,
+            TypeFamily::Integer | TypeFamily::Float | TypeFamily::Numeric => Self::Number,
+            TypeFamily::Text => Self::String,
+            TypeFamily::Date | TypeFamily::Timestamp => Self::Instant,
+            TypeFamily::Interval => Self::Span,
+            TypeFamily::Json => Self::Json,
+            TypeFamily::Array => Self::Array,
         }
     }
 }
@@ -97,7 +97,7 @@ impl Expr {
     pub(super) fn unwrap_integer(self) -> Self {
         match self {
             Self::Call(Function::Cast, mut cast, to @ Type::Numeric(_))
-                if Family::of(cast[0].ty()) == Family::Integer
+                if TypeFamily::of(cast[0].ty()) == TypeFamily::Integer
                     && (to == Type::Numeric(None)
                         || (scale_of(to) == Some(0) && whole_digits_of(to) >= whole_digits_of(cast[0].ty()))) =>
             {

@@ -5,7 +5,7 @@ use deltaflow_model::{Code, Error, Result, Type};
 use crate::{Expr, Function, JsonFunction, errors};
 
 /// A path makes an expression as deep as it is long.
-const LONGEST_PATH: usize = 100;
+const MAX_PATH_STEPS: usize = 100;
 
 impl Expr {
     /// The keys of a `jsonb` object, as an array. It fails for anything else.
@@ -39,8 +39,8 @@ pub(super) fn build_object(pairs: Vec<Expr>) -> Result<Expr> {
 
 /// A value, and then the steps into it.
 pub(super) fn follow(path: Vec<Expr>) -> Result<Expr> {
-    if path.len() > LONGEST_PATH {
-        return Err(Error::new(Code::TooComplex, format!("a path may have at most {LONGEST_PATH} steps")));
+    if path.len() > MAX_PATH_STEPS {
+        return Err(Error::new(Code::TooComplex, format!("a path may have at most {MAX_PATH_STEPS} steps")));
     }
     Ok(path.into_iter().reduce(|json, step| call(JsonFunction::Step, vec![json, step])).expect("there is a value"))
 }

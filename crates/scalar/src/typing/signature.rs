@@ -7,7 +7,7 @@ use super::cast::{Category, base, common_type};
 use super::constants::check_constants;
 use super::forms::{self, Builder, Form, Meaning};
 use super::{array, format, json, numeric, overload};
-use crate::types::Family;
+use crate::types::TypeFamily;
 use crate::{Comparison, Expr, Function, JsonFunction, TextFunction};
 
 /// The form of a function that suits some arguments.
@@ -132,9 +132,9 @@ impl Expr {
 
 /// Casts an argument only as far as its parameter needs, so that what its type says of its values isn't lost.
 fn adapt(argument: Expr, parameter: Type) -> Expr {
-    match Family::of(parameter) {
-        Family::Numeric => argument.into_numeric(),
-        Family::Text => argument,
+    match TypeFamily::of(parameter) {
+        TypeFamily::Numeric => argument.into_numeric(),
+        TypeFamily::Text => argument,
         _ => argument.convert(parameter),
     }
 }
@@ -160,9 +160,9 @@ fn equality(function: Function, sides: Vec<Expr>) -> Expr {
 /// Integers that meet as numerics, as in `extract(hour FROM at) < 9`, can be compared as they were. `jsonb` can't be
 /// compared as it is.
 fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
-    match Family::of(sides[0].ty()) {
-        Family::Numeric => {}
-        Family::Json => return sides.into_iter().map(Expr::canonical).collect(),
+    match TypeFamily::of(sides[0].ty()) {
+        TypeFamily::Numeric => {}
+        TypeFamily::Json => return sides.into_iter().map(Expr::canonical).collect(),
         _ => return sides,
     }
     let as_word = |side: &Expr| match side {
@@ -170,7 +170,7 @@ fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
         _ => side.clone().unwrap_integer(),
     };
     let words = sides.iter().map(as_word).collect_vec();
-    if words.iter().all(|word| Family::of(word.ty()) == Family::Integer) { words } else { sides }
+    if words.iter().all(|word| TypeFamily::of(word.ty()) == TypeFamily::Integer) { words } else { sides }
 }
 
 /// Only untyped arguments take the list's common type here. [`is_among`] casts the others.
@@ -186,11 +186,11 @@ fn in_parameters(value: Option<Type>, items: &[Option<Type>]) -> Result<Vec<Type
 /// Two or more constants are one list, of one type with the value. Any other item is compared on its own, with a copy
 /// of the value. A large value is not copied, since nested lists would then double it at every level.
 fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
-    const MOST_PARTS_COPIED: usize = 32;
+    const MAX_PARTS_COPIED: usize = 32;
     let (value, mut parts) = (arguments.remove(0), 0);
     value.visit(&mut |_| parts += 1);
     let (mut listed, mut others): (Vec<Expr>, Vec<Expr>) =
-        arguments.into_iter().map(Expr::fold).partition(|item| item.is_literal() || parts > MOST_PARTS_COPIED);
+        arguments.into_iter().map(Expr::fold).partition(|item| item.is_literal() || parts > MAX_PARTS_COPIED);
     let mut terms = Vec::new();
     if listed.len() > 1 {
         listed.insert(0, value.clone());
@@ -200,7 +200,7 @@ fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
             listed[1..].iter_mut().for_each(|item| *item = adapt(item.clone(), ty));
             ty = Type::Float8;
         }
-        let adapt = |argument| if Family::of(ty) == Family::Integer { argument } else { adapt(argument, ty) };
+        let adapt = |argument| if TypeFamily::of(ty) == TypeFamily::Integer { argument } else { adapt(argument, ty) };
         terms.push(equality(Function::In, listed.into_iter().map(adapt).collect()));
     } else {
         others.append(&mut listed);

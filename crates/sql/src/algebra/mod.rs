@@ -1,7 +1,7 @@
 //! Builds relations out of named columns. Nothing here knows SQL's syntax.
 //!
 //! A `Relation` numbers its columns by position, which shifts with every operator. While binding we name them by
-//! [`Variable`] instead, and [`Rows`] turns names into positions as each operator is added. A variable that the
+//! [`Variable`] instead, and [`LogicalRows`] turns names into positions as each operator is added. A variable that the
 //! operator's input lacks is left as it is, *free*: that is all a correlated subquery is, and [`decorrelate`] removes
 //! it when the subquery meets the rows that have it.
 //!
@@ -16,5 +16,7 @@ pub(crate) mod time_windows;
 pub(crate) mod window;
 
 pub(crate) use cardinality::{at_most_one_row, exactly_one_row};
-pub(crate) use rows::{Rows, Variable, can_fail, free_variables, parts_reading_clock, position_or_push, project};
+pub(crate) use rows::{
+    LogicalRows, Variable, can_fail, free_variables, parts_reading_clock, position_or_push, project,
+};
 pub(crate) use size::{check_dimensions, check_size, size};

@@ -11,7 +11,7 @@ use deltaflow_scalar::{Expr, Function};
 pub(crate) struct Variable(usize);
 
 #[derive(Clone)]
-pub(crate) struct Rows {
+pub(crate) struct LogicalRows {
     pub relation: Relation,
     /// One for each column.
     pub variables: Vec<Variable>,
@@ -47,7 +47,7 @@ impl Variable {
     }
 }
 
-impl Rows {
+impl LogicalRows {
     /// One row of no columns, which is what a `SELECT` without `FROM` reads.
     pub(crate) fn unit() -> Self {
         Self {
@@ -108,7 +108,7 @@ pub(crate) fn project(relation: Relation, exprs: Vec<Expr>) -> Relation {
 
 /// A join, unless it is an inner one with the one row of no columns.
 pub(super) fn joined(left: Relation, right: Relation, kind: JoinType, on: Expr) -> Relation {
-    let unit = Rows::unit().relation;
+    let unit = LogicalRows::unit().relation;
     match kind {
         JoinType::Inner if left == unit => right.filter(on),
         JoinType::Inner if right == unit => left.filter(on),

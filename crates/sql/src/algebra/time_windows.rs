@@ -4,11 +4,17 @@ use deltaflow_model::{Result, SortKey, Type, Value};
 use deltaflow_plan::{Aggregate, AggregateFunction, Edge, Operator};
 use deltaflow_scalar::{Comparison, Expr};
 
-use super::window::{Bound, Call, Over};
-use super::{Rows, Variable};
+use super::window::{AnalyticCall, FrameBound, Over};
+use super::{LogicalRows, Variable};
 
 /// Windows of one `size` that start at each multiple of `slide`, both in microseconds.
-pub(crate) fn fixed(rows: Rows, time: &Expr, slide: i64, size: i64, bounds: [Variable; 2]) -> Result<Rows> {
+pub(crate) fn fixed(
+    rows: LogicalRows,
+    time: &Expr,
+    slide: i64,
+    size: i64,
+    bounds: [Variable; 2],
+) -> Result<LogicalRows> {
     let rows = rows.filter(!time.clone().test_null());
     let latest = Expr::call("date_bin", vec![span(slide)?, time.clone(), Expr::Literal(Value::Word(0), time.ty())])?;
     let mut inputs = Vec::new();
@@ -19,27 +25,28 @@ pub(crate) fn fixed(rows: Rows, time: &Expr, slide: i64, size: i64, bounds: [Var
         inputs.push(rows.project(rows.relation.columns().into_iter().chain([start, end])));
     }
     let relation = if inputs.len() == 1 { inputs.remove(0) } else { Operator::Union { inputs }.into() };
-    Ok(Rows { relation, variables: [&rows.variables[..], &bounds].concat() })
+    Ok(LogicalRows { relation, variables: [&rows.variables[..], &bounds].concat() })
 }
 
 /// Runs of rows that agree on `keys`, which end once there has been none for `gap` microseconds.
 pub(crate) fn sessions(
-    rows: Rows,
+    rows: LogicalRows,
     time: &Expr,
     gap: i64,
     keys: Vec<Expr>,
     [start, end]: [Variable; 2],
-) -> Result<Rows> {
+) -> Result<LogicalRows> {
     let (rows, ty) = (rows.filter(!time.clone().test_null()), time.ty());
     let (width, greatest) = (rows.variables.len(), |value| Aggregate::new(AggregateFunction::Max, value));
     let mut over = Over { partition: keys, order: vec![(time.clone(), SortKey::ascending(0))] };
 
     // Until it is known, `end` names the time of the row before.
-    let rows = over.add(rows, &[(end, Call::Pick(time.clone(), Some(0), [Edge::Rows(-1); 2].map(Bound::Fixed)))]);
+    let rows =
+        over.add(rows, &[(end, AnalyticCall::Pick(time.clone(), Some(0), [Edge::Rows(-1); 2].map(FrameBound::Fixed)))]);
     let continues = time.clone().compare(Comparison::Lt, later(&end.read(ty), gap)?);
     let opening = Expr::Case(vec![(continues, Expr::null(ty))], Box::new(time.clone()));
-    let so_far = [Edge::Unbounded, Edge::Ties(0)].map(Bound::Fixed);
-    let mut rows = over.add(rows, &[(start, Call::Aggregate(greatest(opening), so_far))]);
+    let so_far = [Edge::Unbounded, Edge::Ties(0)].map(FrameBound::Fixed);
+    let mut rows = over.add(rows, &[(start, AnalyticCall::Aggregate(greatest(opening), so_far))]);
     rows.variables.remove(width);
     rows.relation = rows.relation.select((0..width).chain([width + 1]));
 

@@ -5,7 +5,7 @@ use deltaflow_plan::{Aggregate, Edge, Fold, Framed, Framing, JoinType, Operator,
 use deltaflow_scalar::Expr;
 
 use super::equality::identical;
-use super::{Rows, Variable, position_or_push, project};
+use super::{LogicalRows, Variable, position_or_push, project};
 
 /// The rows that agree on `partition`, in an order. A sort key's own column counts for nothing.
 #[derive(Clone, PartialEq)]
@@ -15,20 +15,20 @@ pub(crate) struct Over {
 }
 
 #[derive(Clone, PartialEq)]
-pub(crate) enum Call {
+pub(crate) enum AnalyticCall {
     Rank(Ranking),
     /// Of the whole partition.
     Total(Aggregate),
-    Aggregate(Aggregate, Frame),
+    Aggregate(Aggregate, FrameBounds),
     /// The value in the frame's row at an index, or else in its last.
-    Pick(Expr, Option<u32>, Frame),
+    Pick(Expr, Option<u32>, FrameBounds),
 }
 
 /// Its start and its end.
-pub(crate) type Frame = [Bound; 2];
+pub(crate) type FrameBounds = [FrameBound; 2];
 
 #[derive(Clone, PartialEq)]
-pub(crate) enum Bound {
+pub(crate) enum FrameBound {
     Fixed(Edge),
     /// As [`Edge::Value`].
     Value {
@@ -38,8 +38,8 @@ pub(crate) enum Bound {
 }
 
 /// An operator's input columns and calls, as they are collected.
-struct Builder<'a> {
-    rows: &'a Rows,
+struct WindowBuilder<'a> {
+    rows: &'a LogicalRows,
     columns: Vec<Expr>,
     calls: Vec<Framed>,
 }
@@ -49,9 +49,9 @@ impl Over {
         self.partition.iter_mut().chain(self.order.iter_mut().map(|(expr, _)| expr))
     }
 
-    /// Adds the value of each of `calls`, which break ties alike. None is a [`Call::Total`].
-    pub(crate) fn add(&self, rows: Rows, calls: &[(Variable, Call)]) -> Rows {
-        let mut builder = Builder { rows: &rows, columns: rows.relation.columns(), calls: Vec::new() };
+    /// Adds the value of each of `calls`, which break ties alike. None is a [`AnalyticCall::Total`].
+    pub(crate) fn add(&self, rows: LogicalRows, calls: &[(Variable, AnalyticCall)]) -> LogicalRows {
+        let mut builder = WindowBuilder { rows: &rows, columns: rows.relation.columns(), calls: Vec::new() };
         let group = self.partition.iter().map(|key| builder.column(key.clone().canonical())).collect();
         let order =
             self.order.iter().map(|(expr, key)| SortKey { column: builder.column(expr.clone().canonical()), ..*key });
@@ -63,15 +63,22 @@ impl Over {
         let columns = rows.relation.columns().into_iter().chain(values).collect();
         let extended = match calls {
             // The planner knows how to keep just the first few places of these.
-            &[(_, Call::Rank(ranking))] => Operator::Number { input, window: Window { group, order, ranking } }.into(),
+            &[(_, AnalyticCall::Rank(ranking))] => {
+                Operator::Number { input, window: Window { group, order, ranking } }.into()
+            }
             _ => input.framed(Framing { group, order, calls: builder.calls }),
         };
         let variables = rows.variables.iter().copied().chain(calls.iter().map(|(variable, _)| *variable)).collect();
-        Rows { relation: project(extended, columns), variables }
+        LogicalRows { relation: project(extended, columns), variables }
     }
 
     /// Joins `rows` to the `totals` of `source`, which has as many rows and perhaps fewer columns.
-    pub(crate) fn add_totals(&self, rows: Rows, source: &Rows, totals: Vec<(Variable, Aggregate)>) -> Rows {
+    pub(crate) fn add_totals(
+        &self,
+        rows: LogicalRows,
+        source: &LogicalRows,
+        totals: Vec<(Variable, Aggregate)>,
+    ) -> LogicalRows {
         let keys = || self.partition.iter().cloned().map(Expr::canonical);
         let (variables, calls): (Vec<Variable>, Vec<Aggregate>) = totals.into_iter().unzip();
         let (input, group) = source.with(keys());
@@ -80,11 +87,11 @@ impl Over {
         let on = keys().zip(width..).map(|(key, at)| identical(rows.place(key.clone()), Expr::Column(at, key.ty())));
         let joined = rows.relation.clone().join(totals, JoinType::Inner, Expr::and(on));
         let kept = (0..width).chain(width + self.partition.len()..joined.width());
-        Rows { relation: Relation::select(joined, kept), variables: [rows.variables, variables].concat() }
+        LogicalRows { relation: Relation::select(joined, kept), variables: [rows.variables, variables].concat() }
     }
 }
 
-impl Call {
+impl AnalyticCall {
     pub(crate) fn ty(&self) -> Type {
         match self {
             Self::Rank(_) => Type::Int8,
@@ -94,14 +101,14 @@ impl Call {
     }
 
     pub(crate) fn exprs_mut(&mut self) -> Vec<&mut Expr> {
-        let (mut exprs, frame): (Vec<&mut Expr>, &mut [Bound]) = match self {
+        let (mut exprs, frame): (Vec<&mut Expr>, &mut [FrameBound]) = match self {
             Self::Rank(_) => (Vec::new(), &mut []),
             Self::Total(call) => (call.exprs_mut().collect(), &mut []),
             Self::Aggregate(call, frame) => (call.exprs_mut().collect(), frame),
             Self::Pick(value, _, frame) => (vec![value], frame),
         };
         for bound in frame {
-            if let Bound::Value { of, bound } = bound {
+            if let FrameBound::Value { of, bound } = bound {
                 exprs.extend([of, bound]);
             }
         }
@@ -109,26 +116,26 @@ impl Call {
     }
 }
 
-impl Builder<'_> {
+impl WindowBuilder<'_> {
     /// It reads the operator's calls as if they were its first columns.
-    fn value(&mut self, call: &Call) -> Expr {
+    fn value(&mut self, call: &AnalyticCall) -> Expr {
         match call {
-            Call::Rank(ranking) => self.call(Framed::ranking(*ranking)),
-            Call::Total(_) => unreachable!("totals are joined"),
-            Call::Aggregate(call, frame) => call.from_folds(|fold, of| self.fold(fold, of, frame)),
-            Call::Pick(value, None, frame) => {
+            AnalyticCall::Rank(ranking) => self.call(Framed::ranking(*ranking)),
+            AnalyticCall::Total(_) => unreachable!("totals are joined"),
+            AnalyticCall::Aggregate(call, frame) => call.from_folds(|fold, of| self.fold(fold, of, frame)),
+            AnalyticCall::Pick(value, None, frame) => {
                 self.fold(|column| Fold::Last { column, marker: None }, value.clone(), frame)
             }
-            &Call::Pick(ref value, Some(index), ref frame) => {
+            &AnalyticCall::Pick(ref value, Some(index), ref frame) => {
                 self.fold(|column| Fold::Nth { column, index }, value.clone(), frame)
             }
         }
     }
 
-    fn fold(&mut self, fold: impl Fn(usize) -> Fold, of: Expr, frame: &Frame) -> Expr {
+    fn fold(&mut self, fold: impl Fn(usize) -> Fold, of: Expr, frame: &FrameBounds) -> Expr {
         let [start, end] = frame.clone().map(|bound| match bound {
-            Bound::Fixed(edge) => edge,
-            Bound::Value { of, bound } => Edge::Value { of: self.column(of), bound: self.column(bound) },
+            FrameBound::Fixed(edge) => edge,
+            FrameBound::Value { of, bound } => Edge::Value { of: self.column(of), bound: self.column(bound) },
         });
         let fold = fold(self.column(of));
         self.call(Framed { fold, start, end })

@@ -6,9 +6,9 @@ use deltaflow_scalar::{Coercion, Comparison, Expr, array};
 use itertools::Itertools;
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
-use super::operand::Operand;
+use super::operand::BoundOperand;
 use super::series::gives_records;
-use super::subquery::Kind;
+use super::subquery::SubqueryKind;
 use super::{Binder, Query};
 use crate::errors::{refuse_any, unsupported};
 use crate::names;
@@ -17,7 +17,7 @@ impl Binder<'_> {
     /// `ARRAY[...]`. If it is being cast, that says what its `element` is.
     pub(super) fn array(&mut self, items: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
         let items = self.operands(items)?;
-        let is_nested = items.iter().filter_map(Operand::ty).any(|ty| ty.element().is_some());
+        let is_nested = items.iter().filter_map(BoundOperand::ty).any(|ty| ty.element().is_some());
         refuse_any(&[(is_nested, "an array of more than one dimension")])?;
         let items: Vec<Expr> = match element {
             Some(ty) => items.into_iter().map(|item| self.coerce(item, ty, Coercion::Explicit)).try_collect()?,
@@ -33,7 +33,8 @@ impl Binder<'_> {
         let key = |key: &SortKey| relation.column(key.column).list_key(key.descending, key.nulls_first);
         let keys = order.iter().map(key).chain([relation.column(0).list_key(false, false)]).collect();
         let list = Aggregate::new(AggregateFunction::List, written(relation.column(0))?.list_entry(keys));
-        let list = self.note_subquery(Kind::Value, relation.aggregate(Vec::new(), vec![list])).value.read(Type::Text);
+        let list =
+            self.note_subquery(SubqueryKind::Value, relation.aggregate(Vec::new(), vec![list])).value.read(Type::Text);
         let joined = list.list_join(Expr::parse(",", Type::Text)?);
         read(Expr::Coalesce(vec![joined, Expr::parse("", Type::Text)?]), fields[0].ty)
     }
@@ -44,7 +45,7 @@ impl Binder<'_> {
         let ty = list.ty().map_or_else(|| array::type_of(value.ty().unwrap_or(Type::Text)), Ok)?;
         let not_one = || Error::new(Code::WrongObjectType, "op ANY/ALL (array) requires array on right side");
         let element = ty.element().ok_or_else(not_one)?;
-        let constants: Vec<Operand> = match self.coerce(list, ty, Coercion::Implicit)?.fold() {
+        let constants: Vec<BoundOperand> = match self.coerce(list, ty, Coercion::Implicit)?.fold() {
             Expr::Literal(Value::Bytes(list), _) => {
                 array::elements(&list, ty).map(|item| Expr::Literal(item.to_value(), element).into()).collect()
             }

@@ -10,21 +10,25 @@ use deltaflow_plan::JoinType;
 use deltaflow_scalar::{Expr, Function};
 
 use super::Binder;
-use super::subquery::{Kind, Subquery};
+use super::subquery::{Subquery, SubqueryKind};
 use crate::algebra::decorrelate::{join, join_on_demand};
-use crate::algebra::{Rows, Variable, can_fail, check_size, project};
+use crate::algebra::{LogicalRows, Variable, can_fail, check_size, project};
 
 /// The subqueries that some expressions read, each with the branches that a row must take to need it.
 type Demands = BTreeMap<Variable, Vec<Expr>>;
 
 impl Binder<'_> {
     /// Adds a column for each subquery in `exprs`.
-    pub(super) fn with_subqueries<'e>(&self, rows: Rows, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Rows> {
+    pub(super) fn with_subqueries<'e>(
+        &self,
+        rows: LogicalRows,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<LogicalRows> {
         self.attach(rows.clone(), &rows, exprs)
     }
 
     /// The rows for which `predicate` is true. Its plain terms go first, so that subqueries see fewer rows.
-    pub(super) fn filter(&self, rows: Rows, predicate: Expr) -> Result<Rows> {
+    pub(super) fn filter(&self, rows: LogicalRows, predicate: Expr) -> Result<LogicalRows> {
         let width = rows.variables.len();
         let terms = self.when_true(predicate, false).conjuncts();
         let (nested, plain): (Vec<Expr>, Vec<Expr>) = terms.into_iter().partition(|term| self.has_subquery(term));
@@ -36,14 +40,19 @@ impl Binder<'_> {
                 continue;
             };
             rows = self.define(rows, &source, subquery.free.iter().copied().collect(), &Demands::new())?;
-            let inner = Rows { relation: project(subquery.relation.clone(), Vec::new()), variables: Vec::new() };
+            let inner = LogicalRows { relation: project(subquery.relation.clone(), Vec::new()), variables: Vec::new() };
             rows = join(&rows, &source, &inner, kind, Expr::boolean(true));
             check_size(&rows.relation)?;
         }
         Ok(self.attach(rows, &source, &remaining)?.filter(Expr::and(remaining)).truncate(width))
     }
 
-    fn attach<'e>(&self, rows: Rows, source: &Rows, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Rows> {
+    fn attach<'e>(
+        &self,
+        rows: LogicalRows,
+        source: &LogicalRows,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<LogicalRows> {
         let mut demands = Demands::new();
         for expr in exprs.into_iter().filter(|expr| self.has_subquery(expr)) {
             self.note_demands(expr, &mut Vec::new(), &mut demands);
@@ -94,7 +103,13 @@ impl Binder<'_> {
     }
 
     /// Adds the subqueries among `wanted` that the rows lack, each after any that it reads.
-    fn define(&self, mut rows: Rows, source: &Rows, wanted: Vec<Variable>, demands: &Demands) -> Result<Rows> {
+    fn define(
+        &self,
+        mut rows: LogicalRows,
+        source: &LogicalRows,
+        wanted: Vec<Variable>,
+        demands: &Demands,
+    ) -> Result<LogicalRows> {
         for variable in wanted {
             let Some(subquery) = self.subqueries.get(&variable).filter(|_| !rows.has(variable)) else { continue };
             let path = demands.get(&variable).map_or(&[][..], Vec::as_slice);
@@ -113,7 +128,7 @@ impl Binder<'_> {
             _ => (term, JoinType::Semi),
         };
         let subquery = self.subqueries.get(&Variable::of(test)?)?;
-        (subquery.kind == Kind::Exists).then_some((subquery, kind))
+        (subquery.kind == SubqueryKind::Exists).then_some((subquery, kind))
     }
 
     /// A condition that is true exactly when `predicate` is (or is false, if `negated`). Null and false are alike to
@@ -138,22 +153,22 @@ impl Binder<'_> {
 
 impl Subquery {
     /// Each row followed by the subquery's value, which need only be right for the rows that take `path`.
-    fn join_to(&self, rows: &Rows, source: &Rows, path: &[Expr]) -> Rows {
+    fn join_to(&self, rows: &LogicalRows, source: &LogicalRows, path: &[Expr]) -> LogicalRows {
         let relation = match self.kind {
-            Kind::Value => self.relation.clone(),
-            Kind::Exists => self.relation.clone().project(vec![Expr::boolean(true)]).distinct(),
+            SubqueryKind::Value => self.relation.clone(),
+            SubqueryKind::Exists => self.relation.clone().project(vec![Expr::boolean(true)]).distinct(),
         };
-        let inner = Rows { relation, variables: vec![self.value] };
+        let inner = LogicalRows { relation, variables: vec![self.value] };
         let joined = if self.count.is_none() && (path.is_empty() || !can_fail(&inner.relation)) {
             join(rows, source, &inner, JoinType::Left, Expr::boolean(true))
         } else {
             join_on_demand(rows, &rows.clone().filter(in_turn(path)), &inner, self.count)
         };
-        if self.kind == Kind::Value {
+        if self.kind == SubqueryKind::Value {
             return joined;
         }
         let found = joined.relation.column(rows.variables.len()).test_true();
-        Rows { relation: joined.relation.project([rows.relation.columns(), vec![found]].concat()), ..joined }
+        LogicalRows { relation: joined.relation.project([rows.relation.columns(), vec![found]].concat()), ..joined }
     }
 }
 

@@ -8,7 +8,7 @@ use sqlparser::ast::{
 
 use super::Binder;
 use super::aggregate::aggregate_named;
-use super::operand::Operand;
+use super::operand::BoundOperand;
 use super::series::gives_values;
 use super::spread::Spread;
 use super::window::WINDOW_FUNCTIONS;
@@ -104,7 +104,7 @@ impl Binder<'_> {
         }
         self.apply(
             "make_interval",
-            counts.into_iter().map(|count| count.unwrap_or(Operand::Quoted("0".into()))).collect(),
+            counts.into_iter().map(|count| count.unwrap_or(BoundOperand::Quoted("0".into()))).collect(),
         )
     }
 

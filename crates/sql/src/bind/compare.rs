@@ -6,7 +6,7 @@ use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
 use super::call::arguments;
-use super::operand::Operand;
+use super::operand::BoundOperand;
 use crate::errors::{syntax, too_deep, unsupported};
 use crate::names;
 
@@ -45,7 +45,7 @@ impl Binder<'_> {
     }
 
     /// A single value is a row of one.
-    pub(super) fn row(&mut self, row: &ast::Expr) -> Result<Vec<Operand>> {
+    pub(super) fn row(&mut self, row: &ast::Expr) -> Result<Vec<BoundOperand>> {
         self.operands(columns_of(row)?)
     }
 
@@ -53,14 +53,19 @@ impl Binder<'_> {
         let left = self.row(left)?;
         let right = match right {
             ast::Expr::Subquery(query) => {
-                self.row_subquery(query, left.len())?.into_iter().map(Operand::Typed).collect()
+                self.row_subquery(query, left.len())?.into_iter().map(BoundOperand::Typed).collect()
             }
             _ => self.row(right)?,
         };
         self.compare_rows(left, how, right)
     }
 
-    pub(super) fn compare_rows(&mut self, left: Vec<Operand>, how: Comparison, right: Vec<Operand>) -> Result<Expr> {
+    pub(super) fn compare_rows(
+        &mut self,
+        left: Vec<BoundOperand>,
+        how: Comparison,
+        right: Vec<BoundOperand>,
+    ) -> Result<Expr> {
         let mut pairs = pairs(left, right)?;
         let strictly = match how {
             Comparison::Eq => return self.apply_to_each("=", pairs).map(Expr::and),
@@ -79,11 +84,11 @@ impl Binder<'_> {
         Ok(test)
     }
 
-    pub(super) fn copy_row(&mut self, row: &[Operand]) -> Result<Vec<Operand>> {
+    pub(super) fn copy_row(&mut self, row: &[BoundOperand]) -> Result<Vec<BoundOperand>> {
         row.iter().map(|value| self.copy(value)).collect()
     }
 
-    fn apply_to_each(&mut self, operator: &str, pairs: Vec<Vec<Operand>>) -> Result<Vec<Expr>> {
+    fn apply_to_each(&mut self, operator: &str, pairs: Vec<Vec<BoundOperand>>) -> Result<Vec<Expr>> {
         pairs.into_iter().map(|pair| self.apply(operator, pair)).collect()
     }
 
@@ -155,7 +160,7 @@ fn quantified(operator: &BinaryOperator) -> Result<Comparison> {
     comparison(operator).ok_or_else(|| unsupported(format_args!("{operator} with ANY or ALL")))
 }
 
-fn pairs(left: Vec<Operand>, right: Vec<Operand>) -> Result<Vec<Vec<Operand>>> {
+fn pairs(left: Vec<BoundOperand>, right: Vec<BoundOperand>) -> Result<Vec<Vec<BoundOperand>>> {
     if left.len() != right.len() || left.is_empty() {
         return Err(syntax("unequal number of entries in row expressions"));
     }

@@ -6,7 +6,7 @@ use sqlparser::ast::{self, BinaryOperator, CeilFloorKind, DateTimeField, TrimWhe
 
 use super::Binder;
 use super::compare::comparison;
-use super::operand::Operand;
+use super::operand::BoundOperand;
 use super::system::Registry;
 use crate::errors::unsupported;
 use crate::{names, types};
@@ -17,7 +17,7 @@ impl Binder<'_> {
         self.settle(operand)
     }
 
-    pub(super) fn operand(&mut self, syntax: &ast::Expr) -> Result<Operand> {
+    pub(super) fn operand(&mut self, syntax: &ast::Expr) -> Result<BoundOperand> {
         self.deeper(|binder| match syntax {
             ast::Expr::Value(value) => binder.literal(&value.value),
             ast::Expr::Nested(inner) => binder.operand(inner),
@@ -34,11 +34,11 @@ impl Binder<'_> {
             ast::Expr::Function(call) if let Some(registry) = Registry::searched_by(&call.name) => {
                 binder.search(registry, call)
             }
-            _ => binder.typed(syntax).map(Operand::Typed),
+            _ => binder.typed(syntax).map(BoundOperand::Typed),
         })
     }
 
-    pub(super) fn operands<'s>(&mut self, list: impl IntoIterator<Item = &'s ast::Expr>) -> Result<Vec<Operand>> {
+    pub(super) fn operands<'s>(&mut self, list: impl IntoIterator<Item = &'s ast::Expr>) -> Result<Vec<BoundOperand>> {
         list.into_iter().map(|syntax| self.operand(syntax)).collect()
     }
 
@@ -85,7 +85,7 @@ impl Binder<'_> {
         }
     }
 
-    fn cast(&mut self, value: &ast::Expr, to: &ast::DataType) -> Result<Operand> {
+    fn cast(&mut self, value: &ast::Expr, to: &ast::DataType) -> Result<BoundOperand> {
         if let Some(registry) = Registry::named(to) {
             let value = self.operand(value)?;
             return self.object(registry, value);
@@ -105,7 +105,7 @@ impl Binder<'_> {
     }
 
     /// An `oid` is an unsigned 32-bit number, which we hold as a `bigint`. A negative `integer` wraps around.
-    fn cast_to_oid(&mut self, value: Operand) -> Result<Expr> {
+    fn cast_to_oid(&mut self, value: BoundOperand) -> Result<Expr> {
         let least = if value.ty() == Some(Type::Int8) { 0 } else { i32::MIN.into() };
         let most = Expr::bigint(u32::MAX.into());
         let number = self.coerce(value, Type::Int8, Coercion::Explicit)?.into();
@@ -117,7 +117,7 @@ impl Binder<'_> {
     }
 
     /// A `"char"` is the first byte of a text. We hold it as a text, so that byte must be a whole character.
-    fn cast_to_single_byte(&mut self, value: Operand) -> Result<Expr> {
+    fn cast_to_single_byte(&mut self, value: BoundOperand) -> Result<Expr> {
         if let Some(ty) = value.ty().filter(|ty| !matches!(ty, Type::Text | Type::Varchar(_))) {
             return Err(unsupported(format_args!("a cast from {ty} to \"char\"")));
         }
@@ -135,7 +135,7 @@ impl Binder<'_> {
         const PLAIN: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
         match syntax {
             Extract { field, expr, .. } => {
-                let field = Operand::Quoted(field.to_string().trim_matches(['\'', '"']).to_lowercase());
+                let field = BoundOperand::Quoted(field.to_string().trim_matches(['\'', '"']).to_lowercase());
                 let source = self.operand(expr)?;
                 self.apply("extract", vec![field, source])
             }
@@ -224,7 +224,7 @@ impl Binder<'_> {
     }
 
     fn case(&mut self, subject: Option<&ast::Expr>, arms: &[ast::CaseWhen], last: Option<&ast::Expr>) -> Result<Expr> {
-        let subject = subject.map(|subject| self.expr(subject)).transpose()?.map(Operand::Typed);
+        let subject = subject.map(|subject| self.expr(subject)).transpose()?.map(BoundOperand::Typed);
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for arm in arms {
             conditions.push(match &subject {
@@ -237,7 +237,7 @@ impl Binder<'_> {
             results.push(self.operand(&arm.result)?);
         }
         // PostgreSQL weighs the type of `ELSE` first.
-        results.insert(0, last.map_or(Ok(Operand::Null), |last| self.operand(last))?);
+        results.insert(0, last.map_or(Ok(BoundOperand::Null), |last| self.operand(last))?);
         let mut results = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
         Ok(Expr::Case(conditions.into_iter().zip(results).collect(), Box::new(otherwise)))
@@ -246,15 +246,15 @@ impl Binder<'_> {
     fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
         let text = match (self.operand(&interval.value)?, &interval.leading_field, &interval.last_field) {
             (text, None, None) => text,
-            (Operand::Quoted(text), Some(DateTimeField::Second), None)
+            (BoundOperand::Quoted(text), Some(DateTimeField::Second), None)
                 if interval.fractional_seconds_precision.is_none() =>
             {
                 return rounded_interval(&text, interval.leading_precision.unwrap_or(6));
             }
-            (Operand::Quoted(count), Some(unit), None)
+            (BoundOperand::Quoted(count), Some(unit), None)
                 if interval.leading_precision.is_none() && count.trim().parse::<i64>().is_ok() =>
             {
-                Operand::Quoted(format!("{count} {unit}"))
+                BoundOperand::Quoted(format!("{count} {unit}"))
             }
             _ => return Err(unsupported(interval).with_hint("Put the units inside the quotes: INTERVAL '1.5 hours'.")),
         };

@@ -8,13 +8,13 @@ use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, 
 
 use super::order::Ordering;
 use super::{Binder, Clause};
-use crate::algebra::window::{Bound, Frame, Over};
+use crate::algebra::window::{FrameBound, FrameBounds, Over};
 use crate::errors::{syntax, unsupported};
 use crate::names;
 use deltaflow_scalar::postgres::unconstrained;
 
 impl Binder<'_> {
-    pub(super) fn over(&mut self, window: &WindowType) -> Result<(Over, Frame)> {
+    pub(super) fn over(&mut self, window: &WindowType) -> Result<(Over, FrameBounds)> {
         let WindowSpec { partition_by, order_by, window_frame, .. } = match window {
             WindowType::NamedWindow(name) => self.named_window(name)?,
             WindowType::WindowSpec(window) => self.spelled_out(window)?,
@@ -36,7 +36,7 @@ impl Binder<'_> {
         Ok((over, frame))
     }
 
-    fn bound(&mut self, bound: &WindowFrameBound, units: WindowFrameUnits, over: &Over) -> Result<Bound> {
+    fn bound(&mut self, bound: &WindowFrameBound, units: WindowFrameUnits, over: &Over) -> Result<FrameBound> {
         let distance = match bound {
             WindowFrameBound::CurrentRow if units == WindowFrameUnits::Range && over.order.is_empty() => None,
             WindowFrameBound::CurrentRow => Some(0),
@@ -49,11 +49,11 @@ impl Binder<'_> {
             }
         };
         let edge = if units == WindowFrameUnits::Rows { Edge::Rows } else { Edge::Ties };
-        Ok(Bound::Fixed(distance.map_or(Edge::Unbounded, edge)))
+        Ok(FrameBound::Fixed(distance.map_or(Edge::Unbounded, edge)))
     }
 
     /// `offset` further along the order, or back if `side` is negative.
-    fn range_bound(&mut self, offset: &ast::Expr, side: i64, over: &Over) -> Result<Bound> {
+    fn range_bound(&mut self, offset: &ast::Expr, side: i64, over: &Over) -> Result<FrameBound> {
         let [(value, key)] = &over.order[..] else {
             return Err(windowing("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column".into()));
         };
@@ -86,7 +86,7 @@ impl Binder<'_> {
             Some(offset) => of.clone().shift_count(offset),
             None => Expr::call("+", vec![of.clone(), offset])?.cast(ty, Coercion::Implicit)?,
         };
-        Ok(Bound::Value { of: of.canonical(), bound: bound.canonical() })
+        Ok(FrameBound::Value { of: of.canonical(), bound: bound.canonical() })
     }
 
     /// The `WINDOW` clause.

@@ -10,16 +10,16 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::call::plain_arguments;
 use super::input_order::InputOrder;
-use super::operand::Operand;
-use super::scope::{Column, Scope, find};
+use super::operand::BoundOperand;
+use super::scope::{Scope, ScopeColumn, find};
 use super::{Binder, Clause, Query};
 use crate::algebra::decorrelate::join;
-use crate::algebra::{Rows, Variable, check_size, free_variables};
+use crate::algebra::{LogicalRows, Variable, check_size, free_variables};
 use crate::errors::{syntax, unsupported};
 use crate::{names, system};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+enum FromJoinKind {
     Inner,
     Left,
     Right,
@@ -27,14 +27,14 @@ enum Kind {
 }
 
 impl Binder<'_> {
-    pub(super) fn from(&mut self, items: &[ast::TableWithJoins]) -> Result<(Rows, Scope)> {
-        let Some((first, rest)) = items.split_first() else { return Ok((Rows::unit(), Scope::default())) };
+    pub(super) fn from(&mut self, items: &[ast::TableWithJoins]) -> Result<(LogicalRows, Scope)> {
+        let Some((first, rest)) = items.split_first() else { return Ok((LogicalRows::unit(), Scope::default())) };
         let (mut rows, mut scope) = self.joined(first, &[])?;
         for item in rest {
             let (next, mut names) = self.joined(item, &[&scope])?;
             scope.order = take(&mut scope.order).joined(&rows, &next, take(&mut names.order));
             scope.append(names)?;
-            rows = self.join(rows, next, Kind::Inner, Expr::boolean(true))?;
+            rows = self.join(rows, next, FromJoinKind::Inner, Expr::boolean(true))?;
         }
         Ok((rows, scope))
     }
@@ -45,20 +45,20 @@ impl Binder<'_> {
         query: &Query,
         name: Option<String>,
         alias: Option<&ast::TableAlias>,
-    ) -> Result<(Rows, Scope)> {
+    ) -> Result<(LogicalRows, Scope)> {
         let name = alias.map(|alias| names::folded(&alias.name)).or(name);
         let (mut variables, mut columns) = (Vec::new(), Vec::new());
         let titles = renamed(query.fields.iter().map(|field| field.name.clone()).collect(), alias)?;
         for (field, title) in query.fields.iter().zip(titles) {
             let variable = self.new_variable(name.iter().chain([&title]).join("."), field.nullable);
             variables.push(variable);
-            columns.push(Column { name: title, expr: variable.read(field.ty) });
+            columns.push(ScopeColumn { name: title, expr: variable.read(field.ty) });
         }
-        Ok((Rows { relation: query.visible(), variables }, Scope::of(name, columns, Vec::new())))
+        Ok((LogicalRows { relation: query.visible(), variables }, Scope::of(name, columns, Vec::new())))
     }
 
     /// `before` is what a `LATERAL` subquery in it may refer to.
-    fn joined(&mut self, item: &ast::TableWithJoins, before: &[&Scope]) -> Result<(Rows, Scope)> {
+    fn joined(&mut self, item: &ast::TableWithJoins, before: &[&Scope]) -> Result<(LogicalRows, Scope)> {
         let (mut rows, mut scope) = self.factor(&item.relation, before)?;
         for step in &item.joins {
             let (kind, constraint) = kind_of(&step.join_operator)?;
@@ -73,15 +73,17 @@ impl Binder<'_> {
             self.note_window_join(&on);
             scope.order = match (kind, &step.join_operator) {
                 (_, JoinOperator::AsOf { .. }) => take(&mut scope.order),
-                (Kind::Inner | Kind::Left, _) => take(&mut scope.order).joined(&rows, &right, right_order),
-                (Kind::Right | Kind::Full, _) => InputOrder::default(),
+                (FromJoinKind::Inner | FromJoinKind::Left, _) => {
+                    take(&mut scope.order).joined(&rows, &right, right_order)
+                }
+                (FromJoinKind::Right | FromJoinKind::Full, _) => InputOrder::default(),
             };
             rows = self.join(rows, right, kind, on)?;
         }
         Ok((rows, scope))
     }
 
-    fn factor(&mut self, factor: &TableFactor, before: &[&Scope]) -> Result<(Rows, Scope)> {
+    fn factor(&mut self, factor: &TableFactor, before: &[&Scope]) -> Result<(LogicalRows, Scope)> {
         match factor {
             TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } => {
                 let (query, key) = self.named(name)?;
@@ -122,7 +124,7 @@ impl Binder<'_> {
                 let Some(alias) = alias else { return Ok((rows, scope)) };
                 let (titles, exprs): (_, Vec<_>) = scope.columns.into_iter().map(|c| (c.name, c.expr)).unzip();
                 let columns =
-                    renamed(titles, Some(alias))?.into_iter().zip(exprs).map(|(name, expr)| Column { name, expr });
+                    renamed(titles, Some(alias))?.into_iter().zip(exprs).map(|(name, expr)| ScopeColumn { name, expr });
                 let renamed = Scope::of(Some(names::folded(&alias.name)), columns.collect(), Vec::new());
                 Ok((rows, Scope { order: scope.order, ..renamed }))
             }
@@ -131,7 +133,13 @@ impl Binder<'_> {
     }
 
     /// The join's condition. Leaves in `scope` what the join offers.
-    fn constraint(&mut self, scope: &mut Scope, right: Scope, kind: Kind, constraint: &JoinConstraint) -> Result<Expr> {
+    fn constraint(
+        &mut self,
+        scope: &mut Scope,
+        right: Scope,
+        kind: FromJoinKind,
+        constraint: &JoinConstraint,
+    ) -> Result<Expr> {
         let shared: Vec<String> = match constraint {
             JoinConstraint::On(on) => {
                 scope.append(right)?;
@@ -153,11 +161,11 @@ impl Binder<'_> {
             let mut values = self.unify("JOIN/USING", copies)?;
             equalities.push(self.apply("=", sides)?);
             let expr = match kind {
-                Kind::Inner | Kind::Left => values.remove(0),
-                Kind::Right => values.remove(1),
-                Kind::Full => Expr::Coalesce(values),
+                FromJoinKind::Inner | FromJoinKind::Left => values.remove(0),
+                FromJoinKind::Right => values.remove(1),
+                FromJoinKind::Full => Expr::Coalesce(values),
             };
-            merged.push(Column { name: name.clone(), expr });
+            merged.push(ScopeColumn { name: name.clone(), expr });
         }
         scope.append(right)?;
         scope.columns.retain(|column| !shared.contains(&column.name));
@@ -165,22 +173,22 @@ impl Binder<'_> {
         Ok(Expr::and(equalities))
     }
 
-    fn join(&mut self, left: Rows, right: Rows, kind: Kind, on: Expr) -> Result<Rows> {
+    fn join(&mut self, left: LogicalRows, right: LogicalRows, kind: FromJoinKind, on: Expr) -> Result<LogicalRows> {
         let lateral = || free_variables(&right.relation).into_iter().any(|variable| left.has(variable));
-        if matches!(kind, Kind::Right | Kind::Full) && lateral() {
+        if matches!(kind, FromJoinKind::Right | FromJoinKind::Full) && lateral() {
             return Err(syntax("a LATERAL subquery cannot refer to the other side of a RIGHT or FULL join"));
         }
         let rows = match kind {
-            Kind::Inner if self.has_subquery(&on) => {
+            FromJoinKind::Inner if self.has_subquery(&on) => {
                 self.filter(join(&left, &left, &right, JoinType::Inner, Expr::boolean(true)), on)?
             }
-            Kind::Inner => join(&left, &left, &right, JoinType::Inner, on),
-            Kind::Left => self.matching(&left, &right, JoinType::Left, on)?,
-            Kind::Right => self.matching(&right, &left, JoinType::Left, on)?,
-            Kind::Full => self.full_join(&left, &right, on)?,
+            FromJoinKind::Inner => join(&left, &left, &right, JoinType::Inner, on),
+            FromJoinKind::Left => self.matching(&left, &right, JoinType::Left, on)?,
+            FromJoinKind::Right => self.matching(&right, &left, JoinType::Left, on)?,
+            FromJoinKind::Full => self.full_join(&left, &right, on)?,
         };
-        let padded = [(&left, Kind::Right), (&right, Kind::Left)];
-        for (side, _) in padded.into_iter().filter(|(_, by)| kind == *by || kind == Kind::Full) {
+        let padded = [(&left, FromJoinKind::Right), (&right, FromJoinKind::Left)];
+        for (side, _) in padded.into_iter().filter(|(_, by)| kind == *by || kind == FromJoinKind::Full) {
             side.variables.iter().for_each(|&variable| self.facts(variable).nullable = true);
         }
         check_size(&rows.relation)?;
@@ -188,7 +196,7 @@ impl Binder<'_> {
     }
 
     /// For `ASOF`: of the rows that pass `on` and `condition`, the one that comes nearest to failing that.
-    fn nearest(&self, right: Rows, on: Expr, condition: Expr) -> Result<Rows> {
+    fn nearest(&self, right: LogicalRows, on: Expr, condition: Expr) -> Result<LogicalRows> {
         let is_right = |side: &Expr| Variable::of(side).is_some_and(|variable| right.has(variable));
         let (time, how) = match &condition {
             Expr::Call(Function::Compare(how), sides, _) if is_right(&sides[0]) => (&sides[0], *how),
@@ -201,13 +209,13 @@ impl Binder<'_> {
         };
         let order =
             vec![SortKey { column, descending: matches!(how, Comparison::Lt | Comparison::Le), nulls_first: false }];
-        let Rows { relation: input, variables } = self.filter(right, Expr::and([on, condition]))?;
+        let LogicalRows { relation: input, variables } = self.filter(right, Expr::and([on, condition]))?;
         let window = Window { group: Vec::new(), order, ranking: Ranking::RowNumber };
-        Ok(Rows { relation: Operator::Top { input, window, offset: 0, limit: Some(1) }.into(), variables })
+        Ok(LogicalRows { relation: Operator::Top { input, window, offset: 0, limit: Some(1) }.into(), variables })
     }
 
     /// A condition with subqueries becomes a filter of the right side, correlated with the left.
-    fn matching(&self, left: &Rows, right: &Rows, kind: JoinType, on: Expr) -> Result<Rows> {
+    fn matching(&self, left: &LogicalRows, right: &LogicalRows, kind: JoinType, on: Expr) -> Result<LogicalRows> {
         Ok(if self.has_subquery(&on) {
             join(left, left, &self.filter(right.clone(), on)?, kind, Expr::boolean(true))
         } else {
@@ -215,7 +223,7 @@ impl Binder<'_> {
         })
     }
 
-    fn full_join(&self, left: &Rows, right: &Rows, on: Expr) -> Result<Rows> {
+    fn full_join(&self, left: &LogicalRows, right: &LogicalRows, on: Expr) -> Result<LogicalRows> {
         if !self.has_subquery(&on) {
             return Ok(join(left, left, right, JoinType::Full, on));
         }
@@ -223,7 +231,7 @@ impl Binder<'_> {
         let unmatched = self.matching(right, left, JoinType::Anti, on)?.relation;
         let padded = left.relation.types().iter().map(|&ty| Expr::null(ty)).chain(unmatched.columns()).collect();
         let inputs = vec![matched.relation, unmatched.project(padded)];
-        Ok(Rows { relation: Operator::Union { inputs }.into(), variables: matched.variables })
+        Ok(LogicalRows { relation: Operator::Union { inputs }.into(), variables: matched.variables })
     }
 }
 
@@ -240,14 +248,14 @@ pub(super) fn renamed(mut names: Vec<String>, alias: Option<&ast::TableAlias>) -
     Ok(names)
 }
 
-fn kind_of(operator: &JoinOperator) -> Result<(Kind, &JoinConstraint)> {
+fn kind_of(operator: &JoinOperator) -> Result<(FromJoinKind, &JoinConstraint)> {
     let (kind, constraint) = match operator {
-        JoinOperator::CrossJoin(none @ JoinConstraint::None) => return Ok((Kind::Inner, none)),
-        JoinOperator::AsOf { constraint, .. } => return Ok((Kind::Left, constraint)),
-        JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (Kind::Inner, constraint),
-        JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (Kind::Left, constraint),
-        JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (Kind::Right, constraint),
-        JoinOperator::FullOuter(constraint) => (Kind::Full, constraint),
+        JoinOperator::CrossJoin(none @ JoinConstraint::None) => return Ok((FromJoinKind::Inner, none)),
+        JoinOperator::AsOf { constraint, .. } => return Ok((FromJoinKind::Left, constraint)),
+        JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (FromJoinKind::Inner, constraint),
+        JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (FromJoinKind::Left, constraint),
+        JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (FromJoinKind::Right, constraint),
+        JoinOperator::FullOuter(constraint) => (FromJoinKind::Full, constraint),
         _ => return Err(unsupported("this kind of join")),
     };
     match constraint {
@@ -256,7 +264,7 @@ fn kind_of(operator: &JoinOperator) -> Result<(Kind, &JoinConstraint)> {
     }
 }
 
-fn shared_column(scope: &Scope, name: &str, side: &str) -> Result<Operand> {
+fn shared_column(scope: &Scope, name: &str, side: &str) -> Result<BoundOperand> {
     find(&scope.columns, name)?.map(|column| column.expr.clone().into()).ok_or_else(|| {
         let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
         Error::new(Code::UndefinedColumn, message)

@@ -10,10 +10,10 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::outputs::output_by_position;
-use super::scope::{Column, find};
+use super::scope::{ScopeColumn, find};
 use super::{Binder, Clause};
 use crate::algebra::equality::is_canonical;
-use crate::algebra::{Rows, Variable};
+use crate::algebra::{LogicalRows, Variable};
 use crate::errors::unsupported;
 use crate::names;
 
@@ -22,7 +22,11 @@ type Keys = Vec<(Expr, Variable)>;
 
 impl Binder<'_> {
     /// `None` without a `GROUP BY`.
-    pub(super) fn group_keys(&mut self, clause: &ast::GroupByExpr, outputs: &[Column]) -> Result<Option<Vec<Expr>>> {
+    pub(super) fn group_keys(
+        &mut self,
+        clause: &ast::GroupByExpr,
+        outputs: &[ScopeColumn],
+    ) -> Result<Option<Vec<Expr>>> {
         let items = match clause {
             ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
             other => return Err(unsupported(other)),
@@ -36,7 +40,7 @@ impl Binder<'_> {
     }
 
     /// Aggregates `input`, and makes the `later` expressions read the result.
-    pub(super) fn group(&mut self, input: Rows, keys: Vec<Expr>, later: Vec<&mut Expr>) -> Result<Rows> {
+    pub(super) fn group(&mut self, input: LogicalRows, keys: Vec<Expr>, later: Vec<&mut Expr>) -> Result<LogicalRows> {
         let mut name = |key: Expr| match Variable::of(&key).filter(|&variable| input.has(variable)) {
             Some(variable) => (key, variable),
             None => {
@@ -62,7 +66,7 @@ impl Binder<'_> {
         self.aggregation(input, keys, aggregates)
     }
 
-    fn group_key(&mut self, item: &ast::Expr, outputs: &[Column]) -> Result<Expr> {
+    fn group_key(&mut self, item: &ast::Expr, outputs: &[ScopeColumn]) -> Result<Expr> {
         // Unlike in `ORDER BY`, a column of the input hides an output of the same name.
         let output = match item {
             ast::Expr::Nested(inner) => return self.group_key(inner, outputs),
@@ -71,7 +75,7 @@ impl Binder<'_> {
             }
             _ => output_by_position(item, outputs, "GROUP BY")?,
         };
-        let Some(Column { expr, .. }) = output else {
+        let Some(ScopeColumn { expr, .. }) = output else {
             return self.in_clause(Clause::GroupBy, |binder| binder.expr(item));
         };
         let read = self.variables_behind(expr);
@@ -87,7 +91,7 @@ impl Binder<'_> {
 
     /// A column whose table's primary key is among the `keys` can be added to them without splitting any group.
     fn determined_by(&mut self, keys: &Keys, variable: Variable) -> Result<Expr> {
-        let is_key = |column: &Column| keys.iter().any(|(key, _)| *key == column.expr);
+        let is_key = |column: &ScopeColumn| keys.iter().any(|(key, _)| *key == column.expr);
         let ranges = self.level().scope.ranges.iter();
         let pinned =
             ranges.filter(|range| !range.key.is_empty() && range.key.iter().all(|&i| is_key(&range.columns[i])));
@@ -100,7 +104,12 @@ impl Binder<'_> {
         })
     }
 
-    fn aggregation(&mut self, input: Rows, keys: Keys, mut aggregates: Vec<(Variable, Aggregate)>) -> Result<Rows> {
+    fn aggregation(
+        &mut self,
+        input: LogicalRows,
+        keys: Keys,
+        mut aggregates: Vec<(Variable, Aggregate)>,
+    ) -> Result<LogicalRows> {
         let arguments = aggregates.iter().map(|(_, call)| call.filtered_argument()).collect_vec();
         let input = self.with_subqueries(input, keys.iter().map(|(key, _)| key).chain(&arguments))?;
         let (relation, positions) = input.with(keys.iter().map(|(key, _)| key.clone().canonical()));
@@ -116,7 +125,7 @@ impl Binder<'_> {
         }
         variables.extend(aggregates.iter().map(|(variable, _)| variable));
         let placed = aggregates.into_iter().map(|(_, call)| input.place_aggregate(call));
-        Ok(Rows { relation: relation.aggregate(positions, placed.collect()), variables })
+        Ok(LogicalRows { relation: relation.aggregate(positions, placed.collect()), variables })
     }
 
     /// Replaces the largest parts of `expr` that are keys.

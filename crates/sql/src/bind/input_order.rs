@@ -23,15 +23,15 @@ use super::order::Ordering;
 use super::scope::Scope;
 use super::window::WindowCall;
 use super::{Binder, Query};
-use crate::algebra::window::{Bound, Call};
-use crate::algebra::{Rows, Variable, at_most_one_row, free_variables};
+use crate::algebra::window::{AnalyticCall, FrameBound};
+use crate::algebra::{LogicalRows, Variable, at_most_one_row, free_variables};
 
 /// The order of some rows, most significant term first. It is empty if they have none.
 #[derive(Clone, Default)]
-pub(super) struct InputOrder(Vec<Term>);
+pub(super) struct InputOrder(Vec<InputOrderTerm>);
 
 #[derive(Clone)]
-enum Term {
+enum InputOrderTerm {
     /// Its expression is already canonical, or is compared by representation.
     Key(Ordering),
     /// Rows that were made from one source row, which has these variables, belong together. SQL gives the source rows
@@ -42,13 +42,13 @@ enum Term {
 impl InputOrder {
     /// The order of the rows that a set-returning function in the select list makes of one row.
     pub(super) fn of_series(position: Variable) -> Self {
-        Self(vec![Term::Key(Ordering::ascending(position.read(Type::Int8)))])
+        Self(vec![InputOrderTerm::Key(Ordering::ascending(position.read(Type::Int8)))])
     }
 
     /// The order after each of the `source` rows has been expanded into several, which are in the order `within`.
-    pub(super) fn expanded(mut self, source: &Rows, within: Self) -> Self {
+    pub(super) fn expanded(mut self, source: &LogicalRows, within: Self) -> Self {
         if !within.0.is_empty() {
-            self.0.push(Term::SameSource(source.variables.clone()));
+            self.0.push(InputOrderTerm::SameSource(source.variables.clone()));
             self.0.extend(within.0);
         }
         self
@@ -56,7 +56,7 @@ impl InputOrder {
 
     /// The order of an inner or left join. It has one only where PostgreSQL's does not depend on the plan: if the right
     /// side is computed for each left row, or if either side has at most one row.
-    pub(super) fn joined(self, left: &Rows, right: &Rows, right_order: Self) -> Self {
+    pub(super) fn joined(self, left: &LogicalRows, right: &LogicalRows, right_order: Self) -> Self {
         if self.0.is_empty() && right_order.0.is_empty() {
             return self;
         }
@@ -75,8 +75,8 @@ impl InputOrder {
         let mut keys = Vec::new();
         for term in &self.0 {
             match term {
-                Term::Key(key) => keys.push(key.clone()),
-                Term::SameSource(source) => {
+                InputOrderTerm::Key(key) => keys.push(key.clone()),
+                InputOrderTerm::SameSource(source) => {
                     let is_of_source = |value: &&Expr| {
                         let mut read = Variable::all_in(value).peekable();
                         read.peek().is_some() && read.all(|variable| source.contains(&variable))
@@ -102,12 +102,12 @@ impl InputOrder {
 }
 
 /// With no `ORDER BY` all rows are peers, and they must stay so for the calls that count peers, such as `rank`.
-fn depends_on_position(call: &Call) -> bool {
+fn depends_on_position(call: &AnalyticCall) -> bool {
     match call {
-        Call::Rank(ranking) => *ranking == Ranking::RowNumber,
-        Call::Total(_) => false,
-        Call::Aggregate(_, frame) | Call::Pick(_, _, frame) => {
-            !frame.iter().any(|bound| matches!(bound, Bound::Fixed(Edge::Ties(_))))
+        AnalyticCall::Rank(ranking) => *ranking == Ranking::RowNumber,
+        AnalyticCall::Total(_) => false,
+        AnalyticCall::Aggregate(_, frame) | AnalyticCall::Pick(_, _, frame) => {
+            !frame.iter().any(|bound| matches!(bound, FrameBound::Fixed(Edge::Ties(_))))
         }
     }
 }
@@ -119,7 +119,7 @@ impl Binder<'_> {
         query: &Query,
         name: Option<String>,
         alias: Option<&ast::TableAlias>,
-    ) -> Result<(Rows, Scope)> {
+    ) -> Result<(LogicalRows, Scope)> {
         let (mut rows, mut scope) = self.name_columns(query, name, alias)?;
         if query.order.is_empty() || at_most_one_row(&query.relation) {
             return Ok((rows, scope));
@@ -130,7 +130,7 @@ impl Binder<'_> {
         }
         for key in &query.order {
             let value = rows.variables[key.column].read(rows.relation.types()[key.column]);
-            scope.order.0.push(Term::Key(Ordering::like(value, *key)));
+            scope.order.0.push(InputOrderTerm::Key(Ordering::like(value, *key)));
         }
         Ok((rows, scope))
     }

@@ -55,7 +55,7 @@ const MAX_DEPTH: usize = 200;
 /// Binds one statement, and is of no use after an error.
 pub(crate) struct Binder<'a> {
     pub catalog: &'a Catalog,
-    pub parameters: Parameters<'a>,
+    pub parameters: QueryParameters<'a>,
     /// What `now()` means.
     pub now: Expr,
     /// The tables and views that have been mentioned.
@@ -72,7 +72,7 @@ pub(crate) struct Binder<'a> {
     levels: Vec<Level>,
     /// The `WITH` queries in scope, outermost first. Under `RECURSIVE` a name comes before its query.
     named_queries: Vec<(String, Option<Query>)>,
-    variables: Vec<Facts>,
+    variables: Vec<VariableFacts>,
     subqueries: BTreeMap<Variable, Subquery>,
     /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
     emits_final: bool,
@@ -81,7 +81,7 @@ pub(crate) struct Binder<'a> {
     parts_copied: usize,
 }
 
-pub(crate) enum Parameters<'a> {
+pub(crate) enum QueryParameters<'a> {
     /// Their types are being inferred, and they have no values yet.
     Open(Vec<Option<Type>>),
     Given(&'a [(Value, Type)]),
@@ -123,7 +123,7 @@ enum Clause {
 }
 
 /// What is known about a variable.
-struct Facts {
+struct VariableFacts {
     nullable: bool,
     /// The position in `levels` of the query that defines it.
     level: usize,
@@ -132,7 +132,7 @@ struct Facts {
 }
 
 impl<'a> Binder<'a> {
-    pub(crate) fn new(catalog: &'a Catalog, parameters: Parameters<'a>) -> Self {
+    pub(crate) fn new(catalog: &'a Catalog, parameters: QueryParameters<'a>) -> Self {
         Self {
             catalog,
             parameters,
@@ -189,11 +189,11 @@ impl<'a> Binder<'a> {
     }
 
     fn new_variable(&mut self, label: impl Into<String>, nullable: bool) -> Variable {
-        self.variables.push(Facts { nullable, level: self.levels.len() - 1, label: label.into() });
+        self.variables.push(VariableFacts { nullable, level: self.levels.len() - 1, label: label.into() });
         Variable::nth(self.variables.len() - 1)
     }
 
-    fn facts(&mut self, variable: Variable) -> &mut Facts {
+    fn facts(&mut self, variable: Variable) -> &mut VariableFacts {
         &mut self.variables[variable.index()]
     }
 

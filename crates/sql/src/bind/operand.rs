@@ -5,7 +5,7 @@ use deltaflow_scalar::{Coercion, Expr, Signature, common_type, meter};
 use sqlparser::ast;
 
 use super::system::Registry;
-use super::{Binder, Parameters};
+use super::{Binder, QueryParameters};
 use crate::algebra::size;
 use crate::errors::{syntax, too_deep, unsupported};
 use deltaflow_scalar::postgres::unconstrained;
@@ -16,7 +16,7 @@ const MAX_PARAMETERS: usize = 65_535;
 const MAX_PARTS_COPIED: usize = 1_000_000;
 
 #[derive(Clone)]
-pub(super) enum Operand {
+pub(super) enum BoundOperand {
     Typed(Expr),
     Quoted(String),
     Null,
@@ -26,45 +26,47 @@ pub(super) enum Operand {
     Object(Registry, Expr),
 }
 
-impl Operand {
+impl BoundOperand {
     pub(super) fn ty(&self) -> Option<Type> {
         if let Self::Typed(expr) = self { Some(expr.ty()) } else { None }
     }
 }
 
-impl From<Expr> for Operand {
+impl From<Expr> for BoundOperand {
     fn from(expr: Expr) -> Self {
         Self::Typed(expr)
     }
 }
 
 impl Binder<'_> {
-    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Operand> {
+    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<BoundOperand> {
         use ast::Value::*;
         match value {
-            Number(digits, _) => Expr::number(digits).map(Operand::Typed),
+            Number(digits, _) => Expr::number(digits).map(BoundOperand::Typed),
             Boolean(value) => Ok(Expr::boolean(*value).into()),
-            Null => Ok(Operand::Null),
+            Null => Ok(BoundOperand::Null),
             SingleQuotedString(text) | EscapedStringLiteral(text) | UnicodeStringLiteral(text) => {
-                Ok(Operand::Quoted(text.clone()))
+                Ok(BoundOperand::Quoted(text.clone()))
             }
-            DollarQuotedString(quoted) => Ok(Operand::Quoted(quoted.value.clone())),
+            DollarQuotedString(quoted) => Ok(BoundOperand::Quoted(quoted.value.clone())),
             Placeholder(name) => self.parameter(name),
             other => Err(unsupported(format_args!("the literal {other}"))),
         }
     }
 
-    pub(super) fn coerce(&mut self, operand: Operand, ty: Type, coercion: Coercion) -> Result<Expr> {
+    pub(super) fn coerce(&mut self, operand: BoundOperand, ty: Type, coercion: Coercion) -> Result<Expr> {
         let typed = match operand {
-            Operand::Typed(expr) => expr,
-            Operand::Quoted(text) => Expr::parse(&text, unconstrained(ty))?,
-            Operand::Null => Expr::null(ty),
-            Operand::Object(registry, oid) if matches!(ty, Type::Text | Type::Varchar(_)) => {
+            BoundOperand::Typed(expr) => expr,
+            BoundOperand::Quoted(text) => Expr::parse(&text, unconstrained(ty))?,
+            BoundOperand::Null => Expr::null(ty),
+            BoundOperand::Object(registry, oid) if matches!(ty, Type::Text | Type::Varchar(_)) => {
                 self.name_of(registry, oid)?
             }
-            Operand::Object(_, oid) => oid,
-            Operand::Parameter(index) => {
-                let Parameters::Open(types) = &mut self.parameters else { unreachable!("given values have types") };
+            BoundOperand::Object(_, oid) => oid,
+            BoundOperand::Parameter(index) => {
+                let QueryParameters::Open(types) = &mut self.parameters else {
+                    unreachable!("given values have types")
+                };
                 Expr::null(*types[index].get_or_insert(unconstrained(ty)))
             }
         };
@@ -72,31 +74,31 @@ impl Binder<'_> {
     }
 
     /// Text, unless it has a type already.
-    pub(super) fn settle(&mut self, operand: Operand) -> Result<Expr> {
+    pub(super) fn settle(&mut self, operand: BoundOperand) -> Result<Expr> {
         match operand {
-            Operand::Typed(expr) => Ok(expr),
+            BoundOperand::Typed(expr) => Ok(expr),
             untyped => self.coerce(untyped, Type::Text, Coercion::Implicit),
         }
     }
 
     /// Brings the branches of `construct`, such as `CASE`, to one type.
-    pub(super) fn unify(&mut self, construct: &str, branches: Vec<Operand>) -> Result<Vec<Expr>> {
-        let ty = common_type(construct, &branches.iter().map(Operand::ty).collect::<Vec<_>>())?;
+    pub(super) fn unify(&mut self, construct: &str, branches: Vec<BoundOperand>) -> Result<Vec<Expr>> {
+        let ty = common_type(construct, &branches.iter().map(BoundOperand::ty).collect::<Vec<_>>())?;
         branches.into_iter().map(|branch| self.coerce(branch, ty, Coercion::Implicit)).collect()
     }
 
     /// Calls the form of a function or operator that suits the arguments.
-    pub(super) fn apply(&mut self, name: &str, arguments: Vec<Operand>) -> Result<Expr> {
-        let signature = Signature::resolve(name, &arguments.iter().map(Operand::ty).collect::<Vec<_>>())?;
+    pub(super) fn apply(&mut self, name: &str, arguments: Vec<BoundOperand>) -> Result<Expr> {
+        let signature = Signature::resolve(name, &arguments.iter().map(BoundOperand::ty).collect::<Vec<_>>())?;
         let arguments = arguments.into_iter().zip(&signature.parameters).map(|(argument, &ty)| match argument {
-            Operand::Typed(expr) => Ok(expr),
+            BoundOperand::Typed(expr) => Ok(expr),
             untyped => self.coerce(untyped, unconstrained(ty), Coercion::Implicit),
         });
         signature.call(arguments.collect::<Result<_>>()?)
     }
 
-    pub(super) fn copy(&mut self, operand: &Operand) -> Result<Operand> {
-        if let Operand::Typed(expr) | Operand::Object(_, expr) = operand {
+    pub(super) fn copy(&mut self, operand: &BoundOperand) -> Result<BoundOperand> {
+        if let BoundOperand::Typed(expr) | BoundOperand::Object(_, expr) = operand {
             self.parts_copied += size(expr);
             if !meter::spend(expr.literal_bytes()) {
                 return Err(too_deep());
@@ -105,24 +107,24 @@ impl Binder<'_> {
         if self.parts_copied > MAX_PARTS_COPIED { Err(too_deep()) } else { Ok(operand.clone()) }
     }
 
-    fn parameter(&mut self, name: &str) -> Result<Operand> {
+    fn parameter(&mut self, name: &str) -> Result<BoundOperand> {
         let number = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
         let number = number.ok_or_else(|| syntax(format!("syntax error at or near \"{name}\"")))?;
         let missing = || Error::new(Code::UndefinedParameter, format!("there is no parameter {name}"));
         let index = number.checked_sub(1).filter(|&index| index < MAX_PARAMETERS).ok_or_else(missing)?;
         match &mut self.parameters {
-            Parameters::Given(values) => {
+            QueryParameters::Given(values) => {
                 let (value, ty) = values.get(index).ok_or_else(missing)?;
                 let literal = Expr::Literal(value.clone(), *ty);
                 if meter::spend(literal.literal_bytes()) { Ok(literal.into()) } else { Err(too_deep()) }
             }
-            Parameters::Arguments(arguments) => {
+            QueryParameters::Arguments(arguments) => {
                 let argument = arguments.get(index).ok_or_else(missing)?.clone();
                 self.copy(&argument.into())
             }
-            Parameters::Open(types) => {
+            QueryParameters::Open(types) => {
                 types.resize(types.len().max(number), None);
-                Ok(types[index].map_or(Operand::Parameter(index), |ty| Expr::null(ty).into()))
+                Ok(types[index].map_or(BoundOperand::Parameter(index), |ty| Expr::null(ty).into()))
             }
         }
     }

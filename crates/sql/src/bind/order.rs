@@ -7,7 +7,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, LimitClause, OrderBySort};
 
 use super::outputs::output_by_position;
-use super::scope::Column;
+use super::scope::ScopeColumn;
 use super::{Binder, Clause, Query};
 use crate::errors::{refuse_any, syntax, unsupported};
 use crate::names;
@@ -61,7 +61,7 @@ impl Ordering {
 }
 
 impl Binder<'_> {
-    pub(super) fn order_by(&mut self, clause: Option<&ast::OrderBy>, outputs: &[Column]) -> Result<Vec<Ordering>> {
+    pub(super) fn order_by(&mut self, clause: Option<&ast::OrderBy>, outputs: &[ScopeColumn]) -> Result<Vec<Ordering>> {
         let items = match clause.map(|clause| &clause.kind) {
             None => return Ok(Vec::new()),
             Some(ast::OrderByKind::Expressions(items)) => items,
@@ -71,7 +71,7 @@ impl Binder<'_> {
     }
 
     /// An output's name or position, or else an expression over the input.
-    pub(super) fn sort_key(&mut self, item: &ast::Expr, outputs: &[Column], clause: &str) -> Result<Expr> {
+    pub(super) fn sort_key(&mut self, item: &ast::Expr, outputs: &[ScopeColumn], clause: &str) -> Result<Expr> {
         let output = match item {
             ast::Expr::Nested(inner) => return self.sort_key(inner, outputs, clause),
             ast::Expr::Identifier(name) => {

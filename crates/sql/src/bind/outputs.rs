@@ -5,7 +5,7 @@ use deltaflow_scalar::postgres;
 use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::Binder;
-use super::scope::Column;
+use super::scope::ScopeColumn;
 use super::series::gives_records;
 use crate::errors::{syntax, too_complex, unsupported};
 use crate::{names, types};
@@ -14,24 +14,25 @@ use crate::{names, types};
 const MAX_OUTPUTS: usize = 1_664;
 
 impl Binder<'_> {
-    pub(super) fn outputs(&mut self, items: &[SelectItem]) -> Result<Vec<Column>> {
+    pub(super) fn outputs(&mut self, items: &[SelectItem]) -> Result<Vec<ScopeColumn>> {
         let mut outputs = Vec::new();
         for item in items {
             match item {
                 SelectItem::UnnamedExpr(value) => {
                     let expr = self.expr(value)?;
-                    outputs.push(Column { name: title(value).unwrap_or_else(|| weak_title(value)), expr });
+                    outputs.push(ScopeColumn { name: title(value).unwrap_or_else(|| weak_title(value)), expr });
                 }
                 SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
                     return Err(syntax(format!("syntax error at or near {alias}")));
                 }
                 // There is no type for a record, so each of its fields is a column.
                 SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), alias } if gives_records(&call.name) => {
-                    let column = |(field, expr)| Column { name: format!("{}.{field}", names::folded(alias)), expr };
+                    let column =
+                        |(field, expr)| ScopeColumn { name: format!("{}.{field}", names::folded(alias)), expr };
                     outputs.extend(self.each_row_of(call)?.into_iter().map(column));
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    outputs.push(Column { name: names::folded(alias), expr: self.expr(expr)? });
+                    outputs.push(ScopeColumn { name: names::folded(alias), expr: self.expr(expr)? });
                 }
                 SelectItem::Wildcard(_)
                     if self.level().scope.columns.is_empty() && self.level().scope.ranges.is_empty() =>
@@ -55,9 +56,9 @@ impl Binder<'_> {
 /// The output that `item` picks if it is a literal, as in `ORDER BY 2`.
 pub(super) fn output_by_position<'a>(
     item: &ast::Expr,
-    outputs: &'a [Column],
+    outputs: &'a [ScopeColumn],
     clause: &str,
-) -> Result<Option<&'a Column>> {
+) -> Result<Option<&'a ScopeColumn>> {
     let ast::Expr::Value(literal) = item else { return Ok(None) };
     let position = match &literal.value {
         ast::Value::Placeholder(_) | ast::Value::Boolean(_) => return Ok(None),

@@ -7,7 +7,7 @@ use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use super::sets::{operand, with_copies};
 use super::{Binder, Clause, Query};
 use crate::algebra::decorrelate::recursion;
-use crate::algebra::{Rows, equality, free_variables};
+use crate::algebra::{LogicalRows, equality, free_variables};
 use crate::errors::syntax;
 use deltaflow_scalar::postgres::unconstrained;
 
@@ -33,14 +33,14 @@ impl Binder<'_> {
             let row: Vec<Expr> =
                 variables.iter().zip(&fields).map(|(variable, field)| variable.read(field.ty)).collect();
             binder.named_queries[slot].1 =
-                Some(Query::unordered(Rows::unit().project(row), fields.clone()).renamed(alias)?);
+                Some(Query::unordered(LogicalRows::unit().project(row), fields.clone()).renamed(alias)?);
 
             let step = binder.deeper(|binder| binder.body(right, None))?;
             if variables.first().is_none_or(|variable| !free_variables(&step.relation).contains(variable)) {
                 return binder.set_operation(&first, SetOperator::Union, all, &step);
             }
             check_types(&alias.name, &fields, &step)?;
-            let seed = Rows { relation: binder.conformed(&first, &fields)?, variables };
+            let seed = LogicalRows { relation: binder.conformed(&first, &fields)?, variables };
             let step = binder.conformed(&step, &fields)?;
             let reached = recursion(&seed, &if all { step } else { with_copies(step) }, all)?;
             let reached = if all || equality::is_plain(&reached) { reached } else { equality::distinct(reached) };

@@ -12,9 +12,9 @@ use crate::{names, system};
 #[derive(Clone, Default)]
 pub(super) struct Scope {
     /// Those that need no qualifying, in the order of `*`. A pair merged by `USING` is one column here.
-    pub columns: Vec<Column>,
+    pub columns: Vec<ScopeColumn>,
     /// Other names for some of those, which `*` leaves out.
-    pub synonyms: Vec<Column>,
+    pub synonyms: Vec<ScopeColumn>,
     pub ranges: Vec<Range>,
     /// The order of its rows.
     pub order: InputOrder,
@@ -24,17 +24,17 @@ pub(super) struct Scope {
 #[derive(Clone)]
 pub(super) struct Range {
     pub name: String,
-    pub columns: Vec<Column>,
+    pub columns: Vec<ScopeColumn>,
     /// The positions of its primary key, if it is a table that has one.
     pub key: Vec<usize>,
 }
 
-pub(super) struct Column {
+pub(super) struct ScopeColumn {
     pub name: String,
     pub expr: Expr,
 }
 
-impl Clone for Column {
+impl Clone for ScopeColumn {
     fn clone(&self) -> Self {
         work::spend(size_of::<String>() + self.name.len());
         Self { name: self.name.clone(), expr: self.expr.clone() }
@@ -43,7 +43,7 @@ impl Clone for Column {
 
 impl Scope {
     /// A subquery that has no alias has no `name`.
-    pub(super) fn of(name: Option<String>, columns: Vec<Column>, key: Vec<usize>) -> Self {
+    pub(super) fn of(name: Option<String>, columns: Vec<ScopeColumn>, key: Vec<usize>) -> Self {
         Self {
             ranges: name.map(|name| Range { name, columns: columns.clone(), key }).into_iter().collect(),
             columns,
@@ -76,7 +76,7 @@ impl Scope {
 }
 
 /// The one column with this name, if there is any.
-pub(super) fn find<'a>(columns: &'a [Column], name: &str) -> Result<Option<&'a Column>> {
+pub(super) fn find<'a>(columns: &'a [ScopeColumn], name: &str) -> Result<Option<&'a ScopeColumn>> {
     work::spend(columns.len() * (1 + name.len() / 32));
     columns.iter().filter(|column| column.name == name).at_most_one().map_err(|_| {
         Error::new(Code::AmbiguousColumn, format!("column reference \"{name}\" is ambiguous"))

@@ -12,22 +12,22 @@ use sqlparser::ast;
 
 use super::input_order::InputOrder;
 use super::order::Ordering;
-use super::scope::Column;
+use super::scope::ScopeColumn;
 use super::{Binder, Clause, Query};
-use crate::algebra::{Rows, Variable, equality, position_or_push, project};
+use crate::algebra::{LogicalRows, Variable, equality, position_or_push, project};
 use crate::errors::refuse_any;
 
 /// The clauses that say what becomes of the rows at the very end.
 struct Finish {
-    outputs: Vec<Column>,
+    outputs: Vec<ScopeColumn>,
     /// The `ORDER BY` clause.
     order: Vec<Ordering>,
     /// The order that the rows already have. It is applied after `order`, and so breaks its ties.
     carried: InputOrder,
-    distinct: Distinct,
+    distinct: DistinctClause,
 }
 
-enum Distinct {
+enum DistinctClause {
     No,
     Rows,
     On(Vec<Expr>),
@@ -58,11 +58,16 @@ impl Binder<'_> {
             let outputs = scope.columns.clone();
             binder.level().scope = scope;
             let order = binder.order_by(order_by, &outputs)?;
-            binder.finish(rows, Finish { outputs, order, carried: InputOrder::default(), distinct: Distinct::No })
+            binder.finish(rows, Finish { outputs, order, carried: InputOrder::default(), distinct: DistinctClause::No })
         })
     }
 
-    fn after_where(&mut self, mut rows: Rows, select: &ast::Select, order_by: Option<&ast::OrderBy>) -> Result<Query> {
+    fn after_where(
+        &mut self,
+        mut rows: LogicalRows,
+        select: &ast::Select,
+        order_by: Option<&ast::OrderBy>,
+    ) -> Result<Query> {
         let outputs = self.outputs(&select.projection)?;
         let keys = self.group_keys(&select.group_by, &outputs)?;
         let mut having = self.optional_condition(select.having.as_ref(), Clause::Having)?;
@@ -91,7 +96,7 @@ impl Binder<'_> {
         rows = self.with_windows(rows, windows)?;
 
         // `DISTINCT ON` picks by the input's order where its own leaves a choice. Otherwise an `ORDER BY` replaces it.
-        if finish.order.is_empty() || matches!(finish.distinct, Distinct::On(_)) {
+        if finish.order.is_empty() || matches!(finish.distinct, DistinctClause::On(_)) {
             finish.carried = input_order;
         }
         if let Some(series) = series {
@@ -103,8 +108,8 @@ impl Binder<'_> {
 
     /// PostgreSQL runs the select list's set-returning functions after `ORDER BY` and `DISTINCT ON`, unless those read
     /// their results. So each row's series stays whole and in order. `position` numbers the rows of a series.
-    fn before_series(&mut self, mut rows: Rows, finish: &mut Finish, position: Variable) -> Result<Rows> {
-        let distinct_keys = if let Distinct::On(keys) = &finish.distinct { keys.clone() } else { Vec::new() };
+    fn before_series(&mut self, mut rows: LogicalRows, finish: &mut Finish, position: Variable) -> Result<LogicalRows> {
+        let distinct_keys = if let DistinctClause::On(keys) = &finish.distinct { keys.clone() } else { Vec::new() };
         let sorted_by = finish.order.iter().map(|term| &term.expr).chain(&distinct_keys).cloned().collect_vec();
         let reads_series = sorted_by.iter().any(|key| self.variables_behind(key).contains(&position));
         if !finish.order.is_empty() && !distinct_keys.is_empty() && !reads_series {
@@ -118,7 +123,7 @@ impl Binder<'_> {
             rows.relation = first_of_each(input, group.into_iter().unique().collect(), order).select(0..width);
             finish.order.retain(|term| distinct_keys.contains(&term.expr));
             finish.carried = InputOrder::default();
-            finish.distinct = Distinct::No;
+            finish.distinct = DistinctClause::No;
         }
         finish.carried = std::mem::take(&mut finish.carried).expanded(&rows, InputOrder::of_series(position));
         Ok(rows)
@@ -128,28 +133,28 @@ impl Binder<'_> {
         self.in_clause(clause, |binder| condition.map(|syntax| binder.condition(syntax, clause.name())).transpose())
     }
 
-    fn distinct(&mut self, clause: Option<&ast::Distinct>, outputs: &[Column]) -> Result<Distinct> {
+    fn distinct(&mut self, clause: Option<&ast::Distinct>, outputs: &[ScopeColumn]) -> Result<DistinctClause> {
         Ok(match clause {
-            None | Some(ast::Distinct::All) => Distinct::No,
-            Some(ast::Distinct::Distinct) => Distinct::Rows,
+            None | Some(ast::Distinct::All) => DistinctClause::No,
+            Some(ast::Distinct::Distinct) => DistinctClause::Rows,
             Some(ast::Distinct::On(keys)) => {
-                Distinct::On(keys.iter().map(|key| self.sort_key(key, outputs, "DISTINCT ON")).try_collect()?)
+                DistinctClause::On(keys.iter().map(|key| self.sort_key(key, outputs, "DISTINCT ON")).try_collect()?)
             }
         })
     }
 
-    fn finish(&mut self, rows: Rows, mut finish: Finish) -> Result<Query> {
+    fn finish(&mut self, rows: LogicalRows, mut finish: Finish) -> Result<Query> {
         let rows = self.with_subqueries(rows, finish.exprs_mut().map(|expr| &*expr))?;
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
-        for Column { name, expr } in finish.outputs {
+        for ScopeColumn { name, expr } in finish.outputs {
             fields.push(Field { name, ty: expr.ty(), nullable: self.nullable(&expr) });
             columns.push(expr);
         }
         let carried =
-            if matches!(finish.distinct, Distinct::Rows) { Vec::new() } else { finish.carried.keys(&columns) };
+            if matches!(finish.distinct, DistinctClause::Rows) { Vec::new() } else { finish.carried.keys(&columns) };
         let mut declared_keys = finish.order.iter().map(|term| term.canonical().expr).unique().count();
         let mut declared = finish.order;
-        if let Distinct::On(keys) = &finish.distinct
+        if let DistinctClause::On(keys) = &finish.distinct
             && !carried.is_empty()
         {
             // PostgreSQL sorts by the keys to find the groups, so they order the result, and not the input's order.
@@ -162,9 +167,9 @@ impl Binder<'_> {
         let mut order = order.unique_by(|key| key.column).collect_vec();
 
         let relation = match finish.distinct {
-            Distinct::No => rows.project(columns),
-            Distinct::Rows => equality::distinct(rows.project(columns)),
-            Distinct::On(keys) => {
+            DistinctClause::No => rows.project(columns),
+            DistinctClause::Rows => equality::distinct(rows.project(columns)),
+            DistinctClause::On(keys) => {
                 let column_for = |key: Expr| position_or_push(&mut columns, key.canonical());
                 let group = keys.into_iter().map(column_for).unique().collect_vec();
                 let firsts = first_of_each(rows.project(columns), group.clone(), order.clone());
@@ -182,7 +187,7 @@ impl Binder<'_> {
 
 impl Finish {
     fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        let keys = if let Distinct::On(keys) = &mut self.distinct { &mut keys[..] } else { &mut [] };
+        let keys = if let DistinctClause::On(keys) = &mut self.distinct { &mut keys[..] } else { &mut [] };
         let outputs = self.outputs.iter_mut().map(|output| &mut output.expr);
         outputs.chain(self.order.iter_mut().map(|ordering| &mut ordering.expr)).chain(keys)
     }
@@ -191,10 +196,10 @@ impl Finish {
     fn check_order(&self) -> Result<()> {
         let mut sorted_by = self.order.iter().map(|ordering| &ordering.expr).unique();
         let complaint = match &self.distinct {
-            Distinct::Rows if !sorted_by.all(|key| self.outputs.iter().any(|output| output.expr == *key)) => {
+            DistinctClause::Rows if !sorted_by.all(|key| self.outputs.iter().any(|output| output.expr == *key)) => {
                 "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
             }
-            Distinct::On(keys) if !sorted_by.take(keys.iter().unique().count()).all(|key| keys.contains(key)) => {
+            DistinctClause::On(keys) if !sorted_by.take(keys.iter().unique().count()).all(|key| keys.contains(key)) => {
                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
             }
             _ => return Ok(()),

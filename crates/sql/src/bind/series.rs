@@ -6,15 +6,15 @@ use deltaflow_scalar::{Coercion, Expr, array};
 use sqlparser::ast;
 
 use super::call::arguments;
-use super::operand::Operand;
-use super::scope::{Column, Scope};
+use super::operand::BoundOperand;
+use super::scope::{Scope, ScopeColumn};
 use super::{Binder, Clause, Query};
-use crate::algebra::{Rows, Variable};
+use crate::algebra::{LogicalRows, Variable};
 use crate::errors::{refuse_any, unsupported};
 use crate::names;
 
 /// How many rows a function gives, and its named columns, which read as column 0 how many rows came before.
-struct Series {
+struct SeriesFunction {
     count: Expr,
     columns: Vec<(Option<&'static str>, Expr)>,
 }
@@ -44,16 +44,16 @@ impl Binder<'_> {
     pub(super) fn table_function(
         &mut self,
         name: &str,
-        arguments: Vec<Operand>,
+        arguments: Vec<BoundOperand>,
         ordinality: bool,
         alias: Option<&ast::TableAlias>,
-    ) -> Result<(Rows, Scope)> {
-        let Series { count, mut columns } = self.series(name, arguments)?;
+    ) -> Result<(LogicalRows, Scope)> {
+        let SeriesFunction { count, mut columns } = self.series(name, arguments)?;
         // The ordinality is the order of the rows, so it is there even if it has no field.
         let visible = columns.len() + usize::from(ordinality);
         columns.push((Some("ordinality"), BEFORE.shift_count(1)));
         let exprs = || columns.iter().map(|(_, expr)| expr);
-        let source = self.with_subqueries(Rows::unit(), exprs().chain([&count]))?;
+        let source = self.with_subqueries(LogicalRows::unit(), exprs().chain([&count]))?;
         let (input, count) = source.with([count.clone()]);
         let before = Expr::Column(input.width(), Type::Int8).shift_count(-1);
         let place = |expr: &Expr| source.place(with_before(expr.clone(), &before));
@@ -72,7 +72,7 @@ impl Binder<'_> {
         if let [only] = &scope.columns[..]
             && only.name != own
         {
-            scope.synonyms.push(Column { name: own, expr: only.expr.clone() });
+            scope.synonyms.push(ScopeColumn { name: own, expr: only.expr.clone() });
         }
         Ok((rows, scope))
     }
@@ -86,7 +86,7 @@ impl Binder<'_> {
         let is_modified = arguments.distinct || call.filter.is_some() || call.over.is_some();
         refuse_any(&[(is_modified, "DISTINCT, FILTER or OVER on a set-returning function")])?;
         let arguments = self.operands(arguments.values)?;
-        let Series { count, columns } = self.series(&names::builtin(&call.name), arguments)?;
+        let SeriesFunction { count, columns } = self.series(&names::builtin(&call.name), arguments)?;
         let (before, mut counts) =
             self.level().series.take().unwrap_or_else(|| (self.new_variable("?column?", false), Vec::new()));
         let count = count.cast(Type::Int8, Coercion::Implicit)?;
@@ -117,15 +117,19 @@ impl Binder<'_> {
     }
 
     /// Each row as many times as the longest of the series.
-    pub(super) fn with_series(&self, rows: Rows, (before, counts): (Variable, Vec<Expr>)) -> Result<Rows> {
+    pub(super) fn with_series(
+        &self,
+        rows: LogicalRows,
+        (before, counts): (Variable, Vec<Expr>),
+    ) -> Result<LogicalRows> {
         let source = self.with_subqueries(rows.clone(), &counts)?;
         let (input, longest) = source.with([Expr::call("greatest", counts)?]);
         let columns = [rows.relation.columns(), vec![Expr::Column(input.width(), Type::Int8).shift_count(-1)]].concat();
         let relation = Relation::from(Operator::Series { input, count: longest[0] }).project(columns);
-        Ok(Rows { relation, variables: [rows.variables, vec![before]].concat() })
+        Ok(LogicalRows { relation, variables: [rows.variables, vec![before]].concat() })
     }
 
-    fn series(&mut self, name: &str, mut arguments: Vec<Operand>) -> Result<Series> {
+    fn series(&mut self, name: &str, mut arguments: Vec<BoundOperand>) -> Result<SeriesFunction> {
         match (name, arguments.len()) {
             ("generate_series", 2 | 3) => self.generate_series(arguments),
             ("unnest" | "information_schema._pg_expandarray", 1) | ("generate_subscripts", 2) => {
@@ -141,10 +145,10 @@ impl Binder<'_> {
         }
     }
 
-    fn generate_series(&mut self, mut arguments: Vec<Operand>) -> Result<Series> {
+    fn generate_series(&mut self, mut arguments: Vec<BoundOperand>) -> Result<SeriesFunction> {
         let call = |name, left: &Expr, right: &Expr| Expr::call(name, vec![left.clone(), right.clone()]);
         let is_timed =
-            |argument: &Operand| matches!(argument.ty(), Some(Type::Date | Type::Timestamp | Type::TimestampTz));
+            |argument: &BoundOperand| matches!(argument.ty(), Some(Type::Date | Type::Timestamp | Type::TimestampTz));
         if !arguments.iter().any(is_timed) {
             arguments.resize(3, Expr::number("1")?.into());
             let [first, last, step]: [Expr; 3] =
@@ -162,7 +166,7 @@ impl Binder<'_> {
             };
             let value = call("+", &wide, &call("*", &BEFORE, &step)?)?;
             let value = if first.ty() == Type::Int4 { value.cast(Type::Int4, Coercion::Explicit)? } else { value };
-            return Ok(Series { count: steps(call("-", &last, &wide)?, step)?, columns: vec![(None, value)] });
+            return Ok(SeriesFunction { count: steps(call("-", &last, &wide)?, step)?, columns: vec![(None, value)] });
         }
         let step = arguments
             .drain(2..)
@@ -180,7 +184,7 @@ impl Binder<'_> {
         let (first, seconds) = (first?, |span| Expr::call("extract", vec![Expr::parse("epoch", Type::Text)?, span]));
         let count = steps(seconds(call("-", &last?, &first)?)?, seconds(step.clone())?)?;
         let micros = Expr::bigint(step.as_interval().and_then(|step| step.span().try_into().ok()).unwrap_or(0));
-        Ok(Series {
+        Ok(SeriesFunction {
             count,
             columns: vec![(None, first.shift(call("*", &BEFORE, &micros)?).cast(ty, Coercion::Explicit)?)],
         })
@@ -191,7 +195,7 @@ fn with_before(column: Expr, before: &Expr) -> Expr {
     column.substitute(|at, ty| if at == 0 { before.clone() } else { Expr::Column(at, ty) })
 }
 
-fn parts_of_array(function: &str, array: Expr, count: Expr) -> Result<Series> {
+fn parts_of_array(function: &str, array: Expr, count: Expr) -> Result<SeriesFunction> {
     let counted_from = |first| BEFORE.shift_count(first).cast(Type::Int4, Coercion::Explicit);
     let subscript = counted_from(array::first_subscript(array.ty()))?;
     let element = Expr::call("subscript", vec![array, subscript.clone()])?;
@@ -200,10 +204,10 @@ fn parts_of_array(function: &str, array: Expr, count: Expr) -> Result<Series> {
         "generate_subscripts" => vec![(None, subscript)],
         _ => vec![(Some("x"), element), (Some("n"), counted_from(1)?)],
     };
-    Ok(Series { count, columns })
+    Ok(SeriesFunction { count, columns })
 }
 
-fn parts_of_json(function: &str, json: Expr) -> Result<Series> {
+fn parts_of_json(function: &str, json: Expr) -> Result<SeriesFunction> {
     let index = BEFORE.cast(Type::Int4, Coercion::Explicit)?;
     let part = |of: &Expr, at: &Expr| {
         Expr::call(if function.ends_with("_text") { "->>" } else { "->" }, vec![of.clone(), at.clone()])
@@ -216,7 +220,7 @@ fn parts_of_json(function: &str, json: Expr) -> Result<Series> {
         let pair = vec![(Some("key"), key.clone()), (Some("value"), part(&json, &key)?)];
         (keys, if function == "jsonb_object_keys" { vec![(None, key)] } else { pair })
     };
-    Ok(Series { count: Expr::call("jsonb_array_length", vec![list])?, columns })
+    Ok(SeriesFunction { count: Expr::call("jsonb_array_length", vec![list])?, columns })
 }
 
 /// How many multiples of `step`, from zero, don't pass `distance`.

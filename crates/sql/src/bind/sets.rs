@@ -6,7 +6,7 @@ use deltaflow_scalar::{Coercion, Expr, common_type};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 
-use super::operand::Operand;
+use super::operand::BoundOperand;
 use super::{Binder, Query};
 use crate::algebra::{check_dimensions, equality, project};
 use crate::errors::{syntax, unsupported};
@@ -67,11 +67,11 @@ impl Binder<'_> {
 }
 
 /// One column of a query. A quoted literal or `NULL` in its select list is still open to any type.
-pub(super) fn operand(query: &Query, index: usize) -> Operand {
+pub(super) fn operand(query: &Query, index: usize) -> BoundOperand {
     let Operator::Project { exprs, .. } = query.relation.operator() else { return query.relation.column(index).into() };
     match &exprs[index] {
-        Expr::Literal(Value::Bytes(text), Type::Text) => Operand::Quoted(String::from_utf8_lossy(text).into()),
-        Expr::Literal(Value::Null, Type::Text) => Operand::Null,
+        Expr::Literal(Value::Bytes(text), Type::Text) => BoundOperand::Quoted(String::from_utf8_lossy(text).into()),
+        Expr::Literal(Value::Null, Type::Text) => BoundOperand::Null,
         _ => query.relation.column(index).into(),
     }
 }

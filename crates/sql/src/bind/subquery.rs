@@ -10,14 +10,14 @@ use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use sqlparser::ast;
 
-use super::operand::Operand;
+use super::operand::BoundOperand;
 use super::{Binder, Query};
 use crate::algebra::{Variable, at_most_one_row, free_variables, project};
 use crate::errors::syntax;
 
 #[derive(Clone)]
 pub(super) struct Subquery {
-    pub kind: Kind,
+    pub kind: SubqueryKind,
     pub relation: Relation,
     pub free: BTreeSet<Variable>,
     pub value: Variable,
@@ -26,7 +26,7 @@ pub(super) struct Subquery {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Kind {
+pub(super) enum SubqueryKind {
     Value,
     Exists,
 }
@@ -37,7 +37,7 @@ impl Binder<'_> {
         let query = self.query_of_width(query, width)?;
         let value = |(column, field): (usize, &Field)| {
             let relation = project(query.relation.clone(), vec![query.relation.column(column)]);
-            let Subquery { value, count, .. } = self.note_subquery(Kind::Value, relation);
+            let Subquery { value, count, .. } = self.note_subquery(SubqueryKind::Value, relation);
             let value = value.read(field.ty);
             if let Some(count) = count { value.unless_several(count.read(Type::Int8)) } else { value }
         };
@@ -50,12 +50,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn any_exist(&mut self, relation: Relation) -> Expr {
-        self.note_subquery(Kind::Exists, relation).value.read(Type::Bool)
+        self.note_subquery(SubqueryKind::Exists, relation).value.read(Type::Bool)
     }
 
     /// The rows and the test, if `expr` asks whether any of some rows pass a test.
     pub(super) fn as_search(&self, expr: &Expr) -> Option<(Relation, Expr)> {
-        let subquery = self.subqueries.get(&Variable::of(expr)?).filter(|subquery| subquery.kind == Kind::Exists)?;
+        let subquery =
+            self.subqueries.get(&Variable::of(expr)?).filter(|subquery| subquery.kind == SubqueryKind::Exists)?;
         let Operator::Filter { input, predicate } = subquery.relation.operator() else { return None };
         Some((input.clone(), predicate.clone()))
     }
@@ -67,9 +68,9 @@ impl Binder<'_> {
         self.any_of(value, how, &query)
     }
 
-    pub(super) fn any_of(&mut self, value: Vec<Operand>, how: Comparison, query: &Query) -> Result<Expr> {
+    pub(super) fn any_of(&mut self, value: Vec<BoundOperand>, how: Comparison, query: &Query) -> Result<Expr> {
         let (candidates, scope) = self.name_columns(query, None, None)?;
-        let row = scope.columns.into_iter().map(|column| Operand::Typed(column.expr)).collect();
+        let row = scope.columns.into_iter().map(|column| BoundOperand::Typed(column.expr)).collect();
         let test = self.compare_rows(value, how, row)?;
         // Testing the two sides apart spares us a join of every row with every other.
         let sides = if let Expr::Call(Function::Compare(_), sides, _) = &test { sides } else { &vec![test.clone()] };
@@ -105,12 +106,12 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn note_subquery(&mut self, kind: Kind, relation: Relation) -> &Subquery {
+    pub(super) fn note_subquery(&mut self, kind: SubqueryKind, relation: Relation) -> &Subquery {
         let known = self.subqueries.values().find(|known| known.kind == kind && known.relation == relation);
         let value = known.map(|known| known.value).unwrap_or_else(|| {
-            let count =
-                (kind == Kind::Value && !at_most_one_row(&relation)).then(|| self.new_variable("?column?", true));
-            let value = self.new_variable("?column?", kind == Kind::Value);
+            let count = (kind == SubqueryKind::Value && !at_most_one_row(&relation))
+                .then(|| self.new_variable("?column?", true));
+            let value = self.new_variable("?column?", kind == SubqueryKind::Value);
             let subquery = Subquery { kind, free: free_variables(&relation), relation, value, count };
             self.subqueries.extend(count.into_iter().chain([value]).map(|variable| (variable, subquery.clone())));
             value

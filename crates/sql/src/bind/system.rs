@@ -6,10 +6,10 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::call::arguments;
-use super::operand::Operand;
-use super::{Binder, Parameters, Query};
+use super::operand::BoundOperand;
+use super::{Binder, Query, QueryParameters};
 use crate::errors::unsupported;
-use crate::system::{self, Definition, Function, Relation};
+use crate::system::{self, Definition, SystemFunction, SystemRelation};
 use crate::{Settings, names};
 
 /// A kind of object that has both a name and an OID.
@@ -45,13 +45,13 @@ impl Registry {
         REGISTRIES.into_iter().find(|registry| registry.name == name)
     }
 
-    fn function(self, direction: &str) -> &'static Function {
+    fn function(self, direction: &str) -> &'static SystemFunction {
         system::function(&format!("{}_{direction}", self.name), 1).expect("each registry has both")
     }
 }
 
 impl<'a> Binder<'a> {
-    pub(super) fn system_relation(&mut self, relation: &'static Relation) -> Result<Query> {
+    pub(super) fn system_relation(&mut self, relation: &'static SystemRelation) -> Result<Query> {
         let settings = self.session()?;
         if let Some(query) = self.system.get(&*relation.name) {
             return Ok(query.clone());
@@ -61,7 +61,7 @@ impl<'a> Binder<'a> {
             Definition::View(query) => {
                 let system = std::mem::take(&mut self.system);
                 let mut inner =
-                    Self { settings: self.settings, system, ..Self::new(self.catalog, Parameters::Given(&[])) };
+                    Self { settings: self.settings, system, ..Self::new(self.catalog, QueryParameters::Given(&[])) };
                 let query = inner.query(query)?;
                 self.system = inner.system;
                 query
@@ -72,10 +72,10 @@ impl<'a> Binder<'a> {
     }
 
     /// Its body, with the arguments in place of its parameters.
-    pub(super) fn system_function(&mut self, function: &Function, arguments: Vec<Operand>) -> Result<Expr> {
+    pub(super) fn system_function(&mut self, function: &SystemFunction, arguments: Vec<BoundOperand>) -> Result<Expr> {
         let arguments = arguments.into_iter().zip(&function.parameters);
         let arguments = arguments.map(|(argument, &ty)| self.coerce(argument, ty, Coercion::Implicit)).try_collect()?;
-        let parameters = std::mem::replace(&mut self.parameters, Parameters::Arguments(arguments));
+        let parameters = std::mem::replace(&mut self.parameters, QueryParameters::Arguments(arguments));
         let named_queries = std::mem::take(&mut self.named_queries);
         let body = self.expr(&function.body);
         (self.parameters, self.named_queries) = (parameters, named_queries);
@@ -94,7 +94,7 @@ impl<'a> Binder<'a> {
                 return Err(Error::new(Code::UndefinedFunction, "current_setting takes a name, and perhaps a boolean"));
             }
         };
-        let is_only_described = matches!(self.parameters, Parameters::Open(_));
+        let is_only_described = matches!(self.parameters, QueryParameters::Open(_));
         let value = match (name.as_text(), is_only_described || name == Expr::null(Type::Text)) {
             (_, true) => Value::Null,
             (Some(name), _) => match self.session()?.get(&name.to_lowercase()) {
@@ -107,22 +107,22 @@ impl<'a> Binder<'a> {
     }
 
     /// A cast, such as to `regclass`, of an object's OID or of its name.
-    pub(super) fn object(&mut self, registry: Registry, value: Operand) -> Result<Operand> {
+    pub(super) fn object(&mut self, registry: Registry, value: BoundOperand) -> Result<BoundOperand> {
         let oid = match value {
-            Operand::Object(_, oid) => oid,
-            Operand::Typed(oid) if matches!(oid.ty(), Type::Int2 | Type::Int4 | Type::Int8) => oid,
+            BoundOperand::Object(_, oid) => oid,
+            BoundOperand::Typed(oid) if matches!(oid.ty(), Type::Int2 | Type::Int4 | Type::Int8) => oid,
             name => self.oid_of(registry, name, true)?,
         };
-        Ok(Operand::Object(registry, oid.cast(Type::Int8, Coercion::Implicit)?))
+        Ok(BoundOperand::Object(registry, oid.cast(Type::Int8, Coercion::Implicit)?))
     }
 
     /// Such as `to_regclass(name)`, which is null if there is no such object.
-    pub(super) fn search(&mut self, registry: Registry, call: &ast::Function) -> Result<Operand> {
+    pub(super) fn search(&mut self, registry: Registry, call: &ast::Function) -> Result<BoundOperand> {
         let [name] = arguments(call)?.values[..] else {
             return Err(Error::new(Code::UndefinedFunction, format!("{} takes one argument", call.name)));
         };
         let name = self.operand(name)?;
-        Ok(Operand::Object(registry, self.oid_of(registry, name, false)?))
+        Ok(BoundOperand::Object(registry, self.oid_of(registry, name, false)?))
     }
 
     pub(super) fn name_of(&mut self, registry: Registry, oid: Expr) -> Result<Expr> {
@@ -130,7 +130,7 @@ impl<'a> Binder<'a> {
     }
 
     /// A constant is read as SQL would read it. Any other name must be spelled as the catalog prints it.
-    fn oid_of(&mut self, registry: Registry, name: Operand, must_exist: bool) -> Result<Expr> {
+    fn oid_of(&mut self, registry: Registry, name: BoundOperand, must_exist: bool) -> Result<Expr> {
         self.session()?;
         let name = self.coerce(name, Type::Text, Coercion::Implicit)?.fold();
         let Some(text) = name.as_text() else {

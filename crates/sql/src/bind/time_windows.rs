@@ -12,18 +12,18 @@ use deltaflow_scalar::{Coercion, Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast;
 
-use super::scope::{Column, Scope};
+use super::scope::{Scope, ScopeColumn};
 use super::{Binder, Query};
 use crate::algebra::time_windows::{fixed, later, sessions};
-use crate::algebra::{Rows, Variable, parts_reading_clock};
+use crate::algebra::{LogicalRows, Variable, parts_reading_clock};
 use crate::errors::{syntax, too_complex, unsupported};
 use crate::names;
 
 pub(super) const NAMES: [&str; 3] = ["tumble", "hop", "session"];
 /// Each row is copied for each window that it is in.
-const MOST_OVERLAPS: i64 = 1_000;
+const MAX_OVERLAPS: i64 = 1_000;
 /// In microseconds: some thousands of years, so that a few can be added.
-const LONGEST: i64 = 1 << 57;
+const MAX_WINDOW_MICROS: i64 = 1 << 57;
 
 pub(super) struct TimeWindows {
     bounds: [Expr; 2],
@@ -43,7 +43,7 @@ impl Binder<'_> {
         name: &str,
         arguments: &[&ast::Expr],
         alias: Option<&ast::TableAlias>,
-    ) -> Result<(Rows, Scope)> {
+    ) -> Result<(LogicalRows, Scope)> {
         let (source, time, lengths, keys) = match (name, arguments) {
             ("tumble", [source, time, size]) => (source, time, [size; 2], &[][..]),
             ("hop", [source, time, slide, size]) => (source, time, [slide, size], &[][..]),
@@ -73,8 +73,8 @@ impl Binder<'_> {
             _ => None,
         };
         let (slide, size) = (self.length(lengths[0])?, self.length(lengths[1])?);
-        if size / slide > MOST_OVERLAPS {
-            return Err(too_complex(format!("It puts each row in more than {MOST_OVERLAPS} windows.")));
+        if size / slide > MAX_OVERLAPS {
+            return Err(too_complex(format!("It puts each row in more than {MAX_OVERLAPS} windows.")));
         }
 
         let names = ["window_start", "window_end"];
@@ -84,7 +84,7 @@ impl Binder<'_> {
             _ => (fixed(rows, &time, slide, size, variables)?, 0),
         };
         let bounds = variables.map(|variable| variable.read(time.ty()));
-        let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| Column { name: name.into(), expr });
+        let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| ScopeColumn { name: name.into(), expr });
         self.level().time_windows.push(TimeWindows { bounds, table, size, gap, is_tied: false });
         let name = scope.ranges[0].name.clone();
         Ok((rows, Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new())))
@@ -119,7 +119,7 @@ impl Binder<'_> {
     }
 
     /// The rows whose window is sealed, and has yet to lose any row to the table's retention.
-    pub(super) fn only_final(&mut self, rows: Rows, has_window_functions: bool) -> Result<Rows> {
+    pub(super) fn only_final(&mut self, rows: LogicalRows, has_window_functions: bool) -> Result<LogicalRows> {
         let sources = std::mem::take(&mut self.level().time_windows);
         let Some((TimeWindows { bounds, .. }, joined)) = sources.split_first() else { return Err(not_by_event_time()) };
         // Joined windows are the same window, which is final once it is so in every table.
@@ -141,7 +141,7 @@ impl Binder<'_> {
         let interval = self.coerce(operand, Type::Interval, Coercion::Implicit)?.fold().as_interval();
         let micros =
             interval.filter(|interval| interval.months == 0).and_then(|interval| interval.span().try_into().ok());
-        micros.filter(|micros| (1..LONGEST).contains(micros)).ok_or_else(|| {
+        micros.filter(|micros| (1..MAX_WINDOW_MICROS).contains(micros)).ok_or_else(|| {
             unsupported("a window whose length is not a positive constant")
                 .with_hint("For months, group by date_trunc.")
         })
@@ -155,7 +155,7 @@ impl TimeWindows {
         if table.lateness.is_none() || !table.only_grows() {
             return Err(could_change("Its table must be append_only, with a lateness and no primary key."));
         }
-        let micros = |span: Duration| span.as_micros().min(LONGEST as u128) as i64;
+        let micros = |span: Duration| span.as_micros().min(MAX_WINDOW_MICROS as u128) as i64;
         let wait = micros(longest_lateness + ADMISSION_WINDOW);
         let mut terms = vec![Expr::Now.compare(Comparison::Ge, later(end, wait)?)];
         if let Some(retention) = table.retention.map(micros) {

@@ -6,20 +6,21 @@ use deltaflow_scalar::{Coercion, Expr, common_type};
 use itertools::Itertools;
 use sqlparser::ast;
 
-use super::operand::Operand;
+use super::operand::BoundOperand;
 use super::{Binder, Clause, Query, sets};
-use crate::algebra::{Rows, check_size, project};
+use crate::algebra::{LogicalRows, check_size, project};
 use crate::errors::syntax;
 
 impl Binder<'_> {
     pub(super) fn values(&mut self, values: &ast::Values) -> Result<Query> {
         self.in_new_level(Clause::Values, |binder| {
-            let rows: Vec<Vec<Operand>> = values.rows.iter().map(|row| binder.operands(&row.content)).try_collect()?;
+            let rows: Vec<Vec<BoundOperand>> =
+                values.rows.iter().map(|row| binder.operands(&row.content)).try_collect()?;
             let width = rows.iter().map(Vec::len).all_equal_value().ok().filter(|&width| width > 0);
             let width = width.ok_or_else(|| syntax("VALUES lists must all be the same length"))?;
             let type_of = |column: usize| common_type("VALUES", &rows.iter().map(|row| row[column].ty()).collect_vec());
             let mut types: Vec<Type> = (0..width).map(type_of).try_collect()?;
-            let coerce = |row: Vec<Operand>| -> Result<Vec<Expr>> {
+            let coerce = |row: Vec<BoundOperand>| -> Result<Vec<Expr>> {
                 row.into_iter().zip(&types).map(|(value, &ty)| binder.coerce(value, ty, Coercion::Implicit)).collect()
             };
             let mut rows: Vec<Vec<Expr>> = rows.into_iter().map(coerce).try_collect()?;
@@ -65,16 +66,16 @@ impl Binder<'_> {
     }
 
     /// Every column's default is null.
-    pub(super) fn value_or_default(&mut self, value: &ast::Expr) -> Result<Operand> {
+    pub(super) fn value_or_default(&mut self, value: &ast::Expr) -> Result<BoundOperand> {
         match value {
             ast::Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") => {
-                Ok(Operand::Null)
+                Ok(BoundOperand::Null)
             }
             _ => self.operand(value),
         }
     }
 
-    fn assigned(&mut self, table: &Table, targets: Option<&[usize]>, values: Vec<Operand>) -> Result<Vec<Expr>> {
+    fn assigned(&mut self, table: &Table, targets: Option<&[usize]>, values: Vec<BoundOperand>) -> Result<Vec<Expr>> {
         if values.len() > targets.map_or(table.fields.len(), <[usize]>::len) {
             return Err(syntax("INSERT has more expressions than target columns"));
         } else if targets.is_some_and(|targets| targets.len() > values.len()) {
@@ -88,7 +89,7 @@ impl Binder<'_> {
         Ok(row)
     }
 
-    pub(super) fn assign(&mut self, value: Operand, Field { name, ty, .. }: &Field) -> Result<Expr> {
+    pub(super) fn assign(&mut self, value: BoundOperand, Field { name, ty, .. }: &Field) -> Result<Expr> {
         let given = value.ty();
         self.coerce(value, *ty, Coercion::Assignment).map_err(|error| match given {
             Some(given) if error.code == Code::TypeMismatch => {
@@ -110,7 +111,7 @@ impl Binder<'_> {
             inputs.push(Operator::Constant { types, rows }.into());
         }
         for row in varying {
-            inputs.push(self.with_subqueries(Rows::unit(), &row)?.project(row));
+            inputs.push(self.with_subqueries(LogicalRows::unit(), &row)?.project(row));
         }
         let relation = if inputs.len() == 1 { inputs.remove(0) } else { Operator::Union { inputs }.into() };
         check_size(&relation)?;

@@ -10,8 +10,8 @@ use super::aggregate::aggregate_named;
 use super::call::Arguments;
 use super::frame::windowing;
 use super::{Binder, Clause};
-use crate::algebra::window::{Bound, Call, Frame, Over};
-use crate::algebra::{Rows, Variable};
+use crate::algebra::window::{AnalyticCall, FrameBound, FrameBounds, Over};
+use crate::algebra::{LogicalRows, Variable};
 use crate::errors::{refuse_any, unsupported};
 
 pub(super) const WINDOW_FUNCTIONS: [&str; 11] = [
@@ -28,9 +28,9 @@ pub(super) const WINDOW_FUNCTIONS: [&str; 11] = [
     "nth_value",
 ];
 
-const WHOLE: Frame = [Bound::Fixed(Edge::Unbounded), Bound::Fixed(Edge::Unbounded)];
+const WHOLE: FrameBounds = [FrameBound::Fixed(Edge::Unbounded), FrameBound::Fixed(Edge::Unbounded)];
 
-pub(super) type WindowCall = (Variable, Over, Call);
+pub(super) type WindowCall = (Variable, Over, AnalyticCall);
 
 impl Binder<'_> {
     pub(super) fn window_function(
@@ -54,7 +54,7 @@ impl Binder<'_> {
     pub(super) fn in_window(
         &mut self,
         window: &WindowType,
-        bind: impl FnOnce(&mut Self, Over, Frame) -> Result<Expr>,
+        bind: impl FnOnce(&mut Self, Over, FrameBounds) -> Result<Expr>,
     ) -> Result<Expr> {
         let clause = self.level().clause;
         if clause != Clause::Output {
@@ -68,7 +68,7 @@ impl Binder<'_> {
     }
 
     /// Adds a column for each call.
-    pub(super) fn with_windows(&mut self, rows: Rows, mut calls: Vec<WindowCall>) -> Result<Rows> {
+    pub(super) fn with_windows(&mut self, rows: LogicalRows, mut calls: Vec<WindowCall>) -> Result<LogicalRows> {
         let exprs = calls.iter_mut().flat_map(|(_, over, call)| over.exprs_mut().chain(call.exprs_mut()));
         let source = self.with_subqueries(rows.clone(), exprs.map(|expr| &*expr))?;
         // A lone ranking goes last, and then totals, so that a filter on the place can get at it.
@@ -76,11 +76,13 @@ impl Binder<'_> {
         let (mut framed, mut totals) = (Vec::new(), Vec::new());
         for (variable, over, call) in calls {
             match call {
-                Call::Total(call) => list_for(&mut totals, Over { order: Vec::new(), ..over }).push((variable, call)),
+                AnalyticCall::Total(call) => {
+                    list_for(&mut totals, Over { order: Vec::new(), ..over }).push((variable, call))
+                }
                 call => list_for(&mut framed, over).push((variable, call)),
             }
         }
-        framed.sort_by_key(|(_, calls)| matches!(calls[..], [(_, Call::Rank(_))]));
+        framed.sort_by_key(|(_, calls)| matches!(calls[..], [(_, AnalyticCall::Rank(_))]));
         for (over, calls) in framed {
             extended = over.add(extended, &calls);
         }
@@ -90,36 +92,36 @@ impl Binder<'_> {
         let kept = (0..rows.variables.len()).chain(source.variables.len()..extended.variables.len());
         let variables = kept.clone().map(|column| extended.variables[column]).collect_vec();
         let columns = kept.map(|column| extended.relation.column(column));
-        Ok(Rows { relation: extended.project(columns), variables })
+        Ok(LogicalRows { relation: extended.project(columns), variables })
     }
 
     /// The functions that go by a row's position.
-    fn positional(&mut self, name: &str, arguments: &[&ast::Expr], over: &Over, frame: Frame) -> Result<Expr> {
+    fn positional(&mut self, name: &str, arguments: &[&ast::Expr], over: &Over, frame: FrameBounds) -> Result<Expr> {
         let (float, one) = (|count: Expr| count.cast(Type::Float8, Coercion::Explicit), || Expr::bigint(1));
         let call = |name, left, right| Expr::call(name, vec![left, right]);
         let size = |binder: &mut Self, frame| binder.over_frame(over, Aggregate::count_rows(), frame);
         let call_of = match (name, arguments) {
-            ("row_number", []) => Call::Rank(Ranking::RowNumber),
-            ("rank", []) => Call::Rank(Ranking::Rank),
-            ("dense_rank", []) => Call::Rank(Ranking::DenseRank),
-            ("first_value", [value]) => Call::Pick(self.expr(value)?, Some(0), frame),
-            ("last_value", [value]) => Call::Pick(self.expr(value)?, None, frame),
+            ("row_number", []) => AnalyticCall::Rank(Ranking::RowNumber),
+            ("rank", []) => AnalyticCall::Rank(Ranking::Rank),
+            ("dense_rank", []) => AnalyticCall::Rank(Ranking::DenseRank),
+            ("first_value", [value]) => AnalyticCall::Pick(self.expr(value)?, Some(0), frame),
+            ("last_value", [value]) => AnalyticCall::Pick(self.expr(value)?, None, frame),
             ("nth_value", [value, nth]) => {
-                Call::Pick(self.expr(value)?, Some(self.positive(nth, name)? as u32 - 1), frame)
+                AnalyticCall::Pick(self.expr(value)?, Some(self.positive(nth, name)? as u32 - 1), frame)
             }
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => return self.neighbour(name, value, rest, over),
             ("percent_rank", []) => {
-                let before = call("-", self.note_window(over, Call::Rank(Ranking::Rank)), one())?;
+                let before = call("-", self.note_window(over, AnalyticCall::Rank(Ranking::Rank)), one())?;
                 let others = call("greatest", call("-", size(self, WHOLE), one())?, one())?;
                 return call("/", float(before)?, float(others)?);
             }
             ("cume_dist", []) => {
-                let so_far = size(self, [Edge::Unbounded, Edge::Ties(0)].map(Bound::Fixed));
+                let so_far = size(self, [Edge::Unbounded, Edge::Ties(0)].map(FrameBound::Fixed));
                 return call("/", float(so_far)?, float(size(self, WHOLE))?);
             }
             ("ntile", [tiles]) => {
                 let tiles = Expr::bigint(self.positive(tiles, name)?);
-                let before = call("-", self.note_window(over, Call::Rank(Ranking::RowNumber)), one())?;
+                let before = call("-", self.note_window(over, AnalyticCall::Rank(Ranking::RowNumber)), one())?;
                 let [each, spare] = ["/", "%"].map(|name| call(name, size(self, WHOLE), tiles.clone()));
                 // The first tiles have one row more.
                 let (each, spare) = (each?, spare?);
@@ -145,23 +147,26 @@ impl Binder<'_> {
         let operands = self.operands([value].into_iter().chain(rest.get(1).copied()))?;
         let mut values = self.unify(name, operands)?;
         let Some(distance) = distance else { return Ok(Expr::null(values[0].ty())) };
-        let frame = [Edge::Rows(if name == "lag" { -distance } else { distance }); 2].map(Bound::Fixed);
-        let value = self.note_window(over, Call::Pick(values.remove(0), Some(0), frame.clone()));
+        let frame = [Edge::Rows(if name == "lag" { -distance } else { distance }); 2].map(FrameBound::Fixed);
+        let value = self.note_window(over, AnalyticCall::Pick(values.remove(0), Some(0), frame.clone()));
         let Some(default) = values.pop() else { return Ok(value) };
         let is_missing = self.over_frame(over, Aggregate::count_rows(), frame).compare(Comparison::Eq, Expr::bigint(0));
         Ok(Expr::Case(vec![(is_missing, default)], Box::new(value)))
     }
 
-    pub(super) fn over_frame(&mut self, over: &Over, call: Aggregate, frame: Frame) -> Expr {
-        self.note_window(over, if frame == WHOLE { Call::Total(call) } else { Call::Aggregate(call, frame) })
+    pub(super) fn over_frame(&mut self, over: &Over, call: Aggregate, frame: FrameBounds) -> Expr {
+        self.note_window(
+            over,
+            if frame == WHOLE { AnalyticCall::Total(call) } else { AnalyticCall::Aggregate(call, frame) },
+        )
     }
 
-    fn note_window(&mut self, over: &Over, call: Call) -> Expr {
+    fn note_window(&mut self, over: &Over, call: AnalyticCall) -> Expr {
         let ty = call.ty();
         let known =
             self.level().windows.iter().find(|known| (&known.1, &known.2) == (over, &call)).map(|known| known.0);
         let variable = known.unwrap_or_else(|| {
-            let variable = self.new_variable("?column?", !matches!(call, Call::Rank(_)));
+            let variable = self.new_variable("?column?", !matches!(call, AnalyticCall::Rank(_)));
             self.level().windows.push((variable, over.clone(), call));
             variable
         });

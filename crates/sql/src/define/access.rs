@@ -5,13 +5,13 @@ use deltaflow_plan::{Access, AccessEdit, Catalog, Edit, Item, Limits, Privilege,
 use itertools::Itertools;
 
 use super::invalid;
-use crate::parse::{AccessSyntax, Grant, Limit, Targets};
+use crate::parse::{AccessSyntax, GrantSyntax, Limit, Targets};
 use crate::{Issue, Statement, names};
 
 /// As in PostgreSQL, where a token's name is the user.
-const LONGEST_NAME: usize = 63;
+const MAX_NAME_BYTES: usize = 63;
 /// Each takes up to a millisecond to make.
-const MOST_TOKENS_AT_ONCE: usize = 10_000;
+const MAX_TOKENS_AT_ONCE: usize = 10_000;
 
 pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax) -> Result<Statement> {
     let access = catalog.access();
@@ -59,15 +59,15 @@ fn issue(access: &Access, names: &[String], role: &str, or_replace: bool) -> Res
     if !access.has_role(role) {
         return Err(no_role(role));
     }
-    if names.len() > MOST_TOKENS_AT_ONCE {
-        let message = format!("one statement may create at most {MOST_TOKENS_AT_ONCE} tokens");
+    if names.len() > MAX_TOKENS_AT_ONCE {
+        let message = format!("one statement may create at most {MAX_TOKENS_AT_ONCE} tokens");
         return Err(Error::new(Code::TooLarge, message));
     }
     let is_plain = |sign: char| sign.is_ascii_alphanumeric() || "_-.".contains(sign);
-    let is_fit = |name: &String| (1..=LONGEST_NAME).contains(&name.len()) && name.chars().all(is_plain);
+    let is_fit = |name: &String| (1..=MAX_NAME_BYTES).contains(&name.len()) && name.chars().all(is_plain);
     if !names.iter().all(|name| is_fit(name) && name != names::DATABASE) {
         return Err(invalid(format!(
-            "a token's name has 1 to {LONGEST_NAME} letters, digits, dots, dashes or underscores"
+            "a token's name has 1 to {MAX_NAME_BYTES} letters, digits, dots, dashes or underscores"
         ))
         .with_detail(format!("\"{}\" is taken by the server's own token.", names::DATABASE)));
     }
@@ -90,7 +90,11 @@ fn drop_role(access: &Access, name: &str, cascade: bool) -> Result<AccessEdit> {
     }
 }
 
-fn regrant(catalog: &Catalog, Grant { privileges, on, roles }: &Grant, is_given: bool) -> Result<Vec<AccessEdit>> {
+fn regrant(
+    catalog: &Catalog,
+    GrantSyntax { privileges, on, roles }: &GrantSyntax,
+    is_given: bool,
+) -> Result<Vec<AccessEdit>> {
     let items: Vec<&Item> = match on {
         Targets::Named(listed) => {
             listed.iter().map(|it| names::look_up(catalog, &names::relation(it)?)).try_collect()?

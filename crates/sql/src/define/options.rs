@@ -15,7 +15,7 @@ const OPTIONS: [&str; 8] =
     ["append_only", "earliness", "event_time", "lateness", "max_row_size", "partition_by", "replicated", "retention"];
 
 /// Longer than anyone means, and short enough to add to any time without overflow.
-const LONGEST_SPAN: Duration = Duration::from_secs(1_000 * 365 * 24 * 60 * 60);
+const MAX_SPAN: Duration = Duration::from_secs(1_000 * 365 * 24 * 60 * 60);
 
 pub(super) fn apply(table: &mut Table, options: &CreateTableOptions) -> Result<()> {
     let options: Vec<(String, String)> = match options {
@@ -121,7 +121,7 @@ fn set_event_time(table: &mut Table, text: &str) -> Result<()> {
 
 fn span(name: &str, text: &str) -> Result<Duration> {
     let micros = text.parse::<Interval>().ok().and_then(|interval| u64::try_from(interval.span()).ok());
-    micros.map(Duration::from_micros).filter(|span| *span <= LONGEST_SPAN).ok_or_else(|| {
+    micros.map(Duration::from_micros).filter(|span| *span <= MAX_SPAN).ok_or_else(|| {
         invalid(format!("option \"{name}\" must be an interval from zero to 1000 years, not \"{text}\""))
             .with_hint(format!("For example: {name} = '6 hours'."))
     })

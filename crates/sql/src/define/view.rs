@@ -9,7 +9,7 @@ use sqlparser::ast;
 
 use super::create;
 use super::replace::replace;
-use crate::bind::{Binder, Parameters, Query};
+use crate::bind::{Binder, Query, QueryParameters};
 use crate::errors::{refuse_any, syntax};
 use crate::{Statement, names};
 
@@ -44,7 +44,7 @@ pub(super) fn bind_query(
     statement: &ast::CreateView,
     is_final: bool,
 ) -> Result<(Query, BTreeSet<String>)> {
-    let mut binder = Binder::new(catalog, Parameters::Given(&[]));
+    let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
     let query = if is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
     Ok((query, binder.dependencies))

@@ -12,14 +12,14 @@ pub(crate) enum AccessSyntax {
     CreateRole { name: String, if_not_exists: bool, limits: Vec<Limit> },
     AlterRole { name: String, limits: Vec<Limit> },
     DropRole { name: String, if_exists: bool, cascade: bool },
-    Grant(Grant),
-    Revoke(Grant),
+    Grant(GrantSyntax),
+    Revoke(GrantSyntax),
     CreateTokens { names: Vec<String>, role: String, or_replace: bool },
     DropTokens { names: Vec<String>, if_exists: bool },
 }
 
 #[derive(Debug)]
-pub(crate) struct Grant {
+pub(crate) struct GrantSyntax {
     /// None means `ALL`.
     pub privileges: Option<Vec<Privilege>>,
     pub on: Targets,
@@ -96,7 +96,7 @@ fn limits(parser: &mut Parser<'_>) -> Result<Vec<Limit>, ParserError> {
     }
 }
 
-fn grant(parser: &mut Parser<'_>, preposition: &str) -> Result<Grant, ParserError> {
+fn grant(parser: &mut Parser<'_>, preposition: &str) -> Result<GrantSyntax, ParserError> {
     let privilege = |parser: &mut Parser<'_>| {
         one_of(parser, Privilege::ALL.map(|it| (it.name(), it)), "SELECT, INSERT, UPDATE, DELETE or ALL")
     };
@@ -113,7 +113,7 @@ fn grant(parser: &mut Parser<'_>, preposition: &str) -> Result<Grant, ParserErro
     };
     take_words(parser, &["in", "schema", names::SCHEMA]);
     expect(parser, preposition)?;
-    Ok(Grant { privileges, on, roles: parser.parse_comma_separated(name)? })
+    Ok(GrantSyntax { privileges, on, roles: parser.parse_comma_separated(name)? })
 }
 
 fn create_tokens(parser: &mut Parser<'_>, or_replace: bool) -> Result<AccessSyntax, ParserError> {

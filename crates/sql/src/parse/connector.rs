@@ -26,9 +26,9 @@ pub(crate) enum Action {
     Create {
         if_not_exists: bool,
         relation: ObjectName,
-        options: Vec<(String, Setting)>,
+        options: Vec<(String, ConnectorOptionValue)>,
     },
-    Set(Vec<(String, Setting)>),
+    Set(Vec<(String, ConnectorOptionValue)>),
     Pause(bool),
     Drop {
         if_exists: bool,
@@ -36,7 +36,7 @@ pub(crate) enum Action {
 }
 
 #[derive(Debug)]
-pub(crate) enum Setting {
+pub(crate) enum ConnectorOptionValue {
     Text(String),
     Secret(String),
     Default,
@@ -79,7 +79,7 @@ fn alteration(parser: &mut Parser<'_>) -> Result<Action, ParserError> {
     }
 }
 
-fn options(parser: &mut Parser<'_>) -> Result<Vec<(String, Setting)>, ParserError> {
+fn options(parser: &mut Parser<'_>) -> Result<Vec<(String, ConnectorOptionValue)>, ParserError> {
     expect_words(parser, &["("])?;
     let mut options = Vec::new();
     while options.is_empty() || take_words(parser, &[","]) {
@@ -90,16 +90,16 @@ fn options(parser: &mut Parser<'_>) -> Result<Vec<(String, Setting)>, ParserErro
     expect_words(parser, &[")"]).map(|()| options)
 }
 
-fn setting(parser: &mut Parser<'_>) -> Result<Setting, ParserError> {
+fn setting(parser: &mut Parser<'_>) -> Result<ConnectorOptionValue, ParserError> {
     if take_words(parser, &["secret"]) {
-        word(parser).map(Setting::Secret)
+        word(parser).map(ConnectorOptionValue::Secret)
     } else if take_words(parser, &["default"]) {
-        Ok(Setting::Default)
+        Ok(ConnectorOptionValue::Default)
     } else if let Token::SingleQuotedString(text) = parser.peek_token().token {
         parser.advance_token();
-        Ok(Setting::Text(text))
+        Ok(ConnectorOptionValue::Text(text))
     } else {
-        word(parser).map(Setting::Text)
+        word(parser).map(ConnectorOptionValue::Text)
     }
 }
 

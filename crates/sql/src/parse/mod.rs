@@ -20,8 +20,8 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
-pub(crate) use self::access::{AccessSyntax, Grant, Limit, Targets};
-pub(crate) use self::connector::{Action, ConnectorStatement, Setting};
+pub(crate) use self::access::{AccessSyntax, GrantSyntax, Limit, Targets};
+pub(crate) use self::connector::{Action, ConnectorOptionValue, ConnectorStatement};
 pub(crate) use self::copy::{CopySyntax, Subject};
 use self::dialect::{MeteredDialect, TOKEN_UNITS, text_bytes};
 use self::stack::StackSize;
@@ -284,8 +284,8 @@ fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
 
 /// What `read` makes of `text`, if that is the whole of it.
 pub(crate) fn phrase<T>(text: &str, read: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>) -> Option<T> {
-    const LONGEST: usize = 256;
-    let text = Some(text).filter(|text| text.len() <= LONGEST)?;
+    const MAX_PHRASE_BYTES: usize = 256;
+    let text = Some(text).filter(|text| text.len() <= MAX_PHRASE_BYTES)?;
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?;
     // This happens during binding, whose budget it is charged to.
     StackSize::of(&tokens).ok()?.run(|| {

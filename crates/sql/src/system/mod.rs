@@ -36,11 +36,11 @@ static SYSTEM: LazyLock<System> = LazyLock::new(System::read);
 
 #[derive(Default)]
 struct System {
-    relations: Vec<Relation>,
-    functions: Vec<Function>,
+    relations: Vec<SystemRelation>,
+    functions: Vec<SystemFunction>,
 }
 
-pub(crate) struct Relation {
+pub(crate) struct SystemRelation {
     schema: &'static str,
     pub name: String,
     pub definition: Definition,
@@ -51,7 +51,7 @@ pub(crate) enum Definition {
     View(Box<ast::Query>),
 }
 
-pub(crate) struct Function {
+pub(crate) struct SystemFunction {
     name: String,
     pub parameters: Vec<Type>,
     pub body: ast::Expr,
@@ -60,7 +60,7 @@ pub(crate) struct Function {
 /// The OID of the object that some text names.
 pub(crate) type Find = fn(&Catalog, &str) -> Option<i64>;
 
-pub(crate) fn relation(path: &[String]) -> Option<&'static Relation> {
+pub(crate) fn relation(path: &[String]) -> Option<&'static SystemRelation> {
     let (schema, name) = match path {
         [name] if name.starts_with("pg_") => (SCHEMAS[0], name),
         [schema, name] => (&**schema, name),
@@ -70,7 +70,7 @@ pub(crate) fn relation(path: &[String]) -> Option<&'static Relation> {
     SYSTEM.relations.iter().find(|relation| relation.schema == schema && relation.name == *name)
 }
 
-pub(crate) fn function(name: &str, arguments: usize) -> Option<&'static Function> {
+pub(crate) fn function(name: &str, arguments: usize) -> Option<&'static SystemFunction> {
     SYSTEM.functions.iter().find(|function| function.name == name && function.parameters.len() == arguments)
 }
 
@@ -115,7 +115,7 @@ impl System {
                     ..
                 }) => {
                     let parameters = args.iter().flatten().map(|argument| type_of(&argument.data_type)).collect_vec();
-                    system.functions.push(Function { name: names::builtin(&name), parameters, body });
+                    system.functions.push(SystemFunction { name: names::builtin(&name), parameters, body });
                 }
                 _ => unreachable!("{OURS}"),
             }
@@ -126,7 +126,7 @@ impl System {
     fn add(&mut self, name: &ast::ObjectName, definition: Definition) {
         let mut path = names::parts(name);
         let schema = SCHEMAS.into_iter().find(|schema| path[0] == *schema).unwrap_or(SCHEMAS[0]);
-        self.relations.push(Relation { schema, name: path.pop().expect("a name has a part"), definition });
+        self.relations.push(SystemRelation { schema, name: path.pop().expect("a name has a part"), definition });
     }
 }
 
@@ -138,7 +138,7 @@ mod tests {
 
     #[test]
     fn every_relation_and_function_binds() {
-        let nulls = |function: &Function| vec!["NULL"; function.parameters.len()].join(", ");
+        let nulls = |function: &SystemFunction| vec!["NULL"; function.parameters.len()].join(", ");
         let reads = SYSTEM.relations.iter().map(|relation| format!("TABLE {}.{}", relation.schema, relation.name));
         let calls = SYSTEM.functions.iter().map(|function| format!("SELECT {}({})", function.name, nulls(function)));
         for query in reads.chain(calls) {

@@ -8,15 +8,15 @@ use deltaflow_plan::{Edge, Fold, Framed, Framing, JoinType, Operator, Ranking, R
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 
-use super::{Correlation, Lifted};
+use super::{Correlation, LiftedRows};
 use crate::algebra::equality::is_canonical;
-use crate::algebra::{Rows, Variable};
+use crate::algebra::{LogicalRows, Variable};
 
 impl Correlation<'_> {
     /// An inner or a left join to `... WHERE key = outer.key AND at <= outer.at ORDER BY at DESC LIMIT 1`.
-    pub(super) fn join_as_of(&self, outer: &Rows, names: &[Variable], kind: JoinType) -> Option<Rows> {
+    pub(super) fn join_as_of(&self, outer: &LogicalRows, names: &[Variable], kind: JoinType) -> Option<LogicalRows> {
         let (input, order, picked) = first_row(self.inner)?;
-        let Lifted { relation, condition, outputs } = self.lift_part(input)?;
+        let LiftedRows { relation, condition, outputs } = self.lift_part(input)?;
         let sides: Vec<_> = condition.into_iter().map(|term| self.compared(term)).collect::<Option<_>>()?;
         let (keys, others): (Vec<_>, Vec<_>) = sides.into_iter().partition(|(_, how, _)| *how == Comparison::Eq);
         let (time, how, outer_time) = others.into_iter().exactly_one().ok()?;
@@ -64,7 +64,10 @@ impl Correlation<'_> {
         let has_match = (kind == JoinType::Inner).then(|| !framed.column(found).test_null());
         let wanted = Expr::and([framed.column(mark).test_null()].into_iter().chain(has_match));
         let columns = (mark + 1..inner(0)).chain(found + 1..framed.width());
-        Some(Rows { relation: framed.filter(wanted).select(columns), variables: [&outer.variables, names].concat() })
+        Some(LogicalRows {
+            relation: framed.filter(wanted).select(columns),
+            variables: [&outer.variables, names].concat(),
+        })
     }
 }
 

@@ -9,31 +9,31 @@ use std::collections::HashMap;
 use deltaflow_plan::{Aggregate, JoinType, Operator, Relation};
 use deltaflow_scalar::Expr;
 
-use super::{Correlation, Lifted, for_each_key, or_empty};
+use super::{Correlation, LiftedRows, for_each_key, or_empty};
 use crate::algebra::equality::identical;
 use crate::algebra::rows::joined;
-use crate::algebra::{Rows, Variable, project};
+use crate::algebra::{LogicalRows, Variable, project};
 
-struct Domain<'a> {
-    rows: Rows,
+struct CorrelationDomain<'a> {
+    rows: LogicalRows,
     /// The correlated parts that have been rebuilt so far.
     rebuilt: HashMap<&'a Relation, Relation>,
 }
 
 impl Correlation<'_> {
-    pub(super) fn over_domain(&self, outer: &Rows, source: &Rows) -> Lifted {
+    pub(super) fn over_domain(&self, outer: &LogicalRows, source: &LogicalRows) -> LiftedRows {
         let source = if self.variables.iter().all(|&variable| source.has(variable)) { source } else { outer };
         let variables: Vec<Variable> = self.variables.iter().copied().collect();
         let relation = source.relation.clone().select(variables.iter().filter_map(|&name| source.position(name)));
-        let domain = Rows { relation: relation.distinct(), variables };
+        let domain = LogicalRows { relation: relation.distinct(), variables };
         let pairs = domain.variables.iter().zip(domain.relation.columns());
         let condition = pairs.map(|(variable, column)| identical(variable.read(column.ty()), column)).collect();
-        Lifted::after_keys(self.over(domain), self.variables.len(), condition)
+        LiftedRows::after_keys(self.over(domain), self.variables.len(), condition)
     }
 
     /// Each of `rows` followed by what the inner relation holds for it. If that groups or joins, they must be distinct.
-    pub(super) fn over(&self, rows: Rows) -> Relation {
-        let mut domain = Domain { rows, rebuilt: HashMap::new() };
+    pub(super) fn over(&self, rows: LogicalRows) -> Relation {
+        let mut domain = CorrelationDomain { rows, rebuilt: HashMap::new() };
         for part in &self.parts {
             domain.rebuilt.insert(part, domain.rebuild(part));
         }
@@ -41,7 +41,7 @@ impl Correlation<'_> {
     }
 }
 
-impl Domain<'_> {
+impl CorrelationDomain<'_> {
     fn width(&self) -> usize {
         self.rows.variables.len()
     }

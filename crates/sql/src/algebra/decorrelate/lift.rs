@@ -9,7 +9,7 @@ use deltaflow_plan::{JoinType, Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use itertools::Itertools;
 
-use super::{Correlation, Lifted, for_each_key, or_empty, shifted};
+use super::{Correlation, LiftedRows, for_each_key, or_empty, shifted};
 use crate::algebra::cardinality::reads_row;
 use crate::algebra::rows::{expressions, joined};
 use crate::algebra::{project, size};
@@ -18,13 +18,13 @@ use crate::algebra::{project, size};
 const MAX_OUTPUT_SIZE: usize = 200;
 
 impl Correlation<'_> {
-    pub(super) fn lift(&self) -> Option<Lifted> {
+    pub(super) fn lift(&self) -> Option<LiftedRows> {
         self.lift_part(self.inner)
     }
 
     /// Lifts an aggregation without `GROUP BY`, which has a row even where no row meets the condition. So the result
     /// must be left-joined, and its outputs are also right for an outer row that finds no match.
-    pub(super) fn lift_total(&self) -> Option<Lifted> {
+    pub(super) fn lift_total(&self) -> Option<LiftedRows> {
         let (total, exprs) = match self.inner.operator() {
             Operator::Project { input, exprs } => (input, exprs.clone()),
             _ => (self.inner, self.inner.columns()),
@@ -35,12 +35,12 @@ impl Correlation<'_> {
         }
         let mut lifted = self.lift_grouping(total, self.lift_part(input)?)?;
         lifted.outputs = aggregates.iter().zip(lifted.outputs).map(|(call, value)| or_empty(call, value)).collect();
-        Some(Lifted { outputs: exprs.into_iter().map(|expr| lifted.read(expr)).collect(), ..lifted })
+        Some(LiftedRows { outputs: exprs.into_iter().map(|expr| lifted.read(expr)).collect(), ..lifted })
     }
 
-    pub(super) fn lift_part(&self, root: &Relation) -> Option<Lifted> {
-        let mut done: HashMap<&Relation, Lifted> = HashMap::new();
-        let whole = |relation: &Relation| Lifted::after_keys(relation.clone(), 0, Vec::new());
+    pub(super) fn lift_part(&self, root: &Relation) -> Option<LiftedRows> {
+        let mut done: HashMap<&Relation, LiftedRows> = HashMap::new();
+        let whole = |relation: &Relation| LiftedRows::after_keys(relation.clone(), 0, Vec::new());
         for part in self.parts.iter().take_while_inclusive(|part| **part != root) {
             let lifted = self.lift_operator(part, |input| done.get(input).cloned().unwrap_or_else(|| whole(input)))?;
             if lifted.outputs.iter().any(|output| size(output) > MAX_OUTPUT_SIZE) {
@@ -51,7 +51,7 @@ impl Correlation<'_> {
         Some(done.remove(root).unwrap_or_else(|| whole(root)))
     }
 
-    fn lift_operator(&self, part: &Relation, lifted: impl Fn(&Relation) -> Lifted) -> Option<Lifted> {
+    fn lift_operator(&self, part: &Relation, lifted: impl Fn(&Relation) -> LiftedRows) -> Option<LiftedRows> {
         match part.operator() {
             Operator::Filter { input, predicate } => {
                 let mut input = lifted(input);
@@ -64,7 +64,7 @@ impl Correlation<'_> {
             }
             Operator::Project { input, exprs } => {
                 let input = lifted(input);
-                Some(Lifted { outputs: exprs.iter().map(|expr| input.read(expr.clone())).collect(), ..input })
+                Some(LiftedRows { outputs: exprs.iter().map(|expr| input.read(expr.clone())).collect(), ..input })
             }
             Operator::Join { right, kind, .. } if *kind != JoinType::Inner && self.parts.contains(&right) => None,
             Operator::Join { kind: JoinType::Full, .. } => None,
@@ -77,7 +77,7 @@ impl Correlation<'_> {
         }
     }
 
-    fn lift_join(&self, left: Lifted, right: Lifted, kind: JoinType, on: &Expr) -> Option<Lifted> {
+    fn lift_join(&self, left: LiftedRows, right: LiftedRows, kind: JoinType, on: &Expr) -> Option<LiftedRows> {
         let (left_outputs, shift) = (left.outputs.len(), left.relation.width());
         let mut both = left;
         both.outputs.extend(right.outputs.into_iter().map(|output| shifted(output, shift)));
@@ -90,10 +90,10 @@ impl Correlation<'_> {
             both.outputs.truncate(left_outputs);
         }
         both.condition.extend(correlated);
-        Some(Lifted { relation: joined(both.relation, right.relation, kind, Expr::and(local)), ..both })
+        Some(LiftedRows { relation: joined(both.relation, right.relation, kind, Expr::and(local)), ..both })
     }
 
-    fn lift_grouping(&self, part: &Relation, input: Lifted) -> Option<Lifted> {
+    fn lift_grouping(&self, part: &Relation, input: LiftedRows) -> Option<LiftedRows> {
         if expressions(part).into_iter().chain(&input.outputs).any(|expr| self.touches(expr)) {
             return None;
         }
@@ -109,7 +109,7 @@ impl Correlation<'_> {
         }
         let count = keys.len();
         let keyed = project(input.relation, [keys, input.outputs].concat());
-        Some(Lifted::after_keys(for_each_key(part, keyed, count, |expr| shifted(expr, count)), count, condition))
+        Some(LiftedRows::after_keys(for_each_key(part, keyed, count, |expr| shifted(expr, count)), count, condition))
     }
 
     /// A comparison that keeps its inner and its outer side apart, with the inner first.

@@ -24,7 +24,7 @@ use deltaflow_scalar::Expr;
 
 pub(crate) use self::recursion::recursion;
 use super::rows::{expressions, may_find_several};
-use super::{Rows, Variable, exactly_one_row, project};
+use super::{LogicalRows, Variable, exactly_one_row, project};
 
 /// How a relation depends on the rows that it is to be joined to.
 struct Correlation<'a> {
@@ -37,7 +37,7 @@ struct Correlation<'a> {
 /// A correlated relation, restated as `SELECT outputs FROM relation WHERE condition`. Only the expressions are
 /// correlated, so they can move into a join.
 #[derive(Clone)]
-struct Lifted {
+struct LiftedRows {
     relation: Relation,
     condition: Vec<Expr>,
     outputs: Vec<Expr>,
@@ -47,15 +47,21 @@ struct Lifted {
 ///
 /// `source` has at least the outer values that `outer` has. Several subqueries that name one source are computed side
 /// by side, where otherwise each would wait for the joins of all before it.
-pub(crate) fn join(outer: &Rows, source: &Rows, inner: &Rows, kind: JoinType, on: Expr) -> Rows {
+pub(crate) fn join(
+    outer: &LogicalRows,
+    source: &LogicalRows,
+    inner: &LogicalRows,
+    kind: JoinType,
+    on: Expr,
+) -> LogicalRows {
     let always_matches = kind == JoinType::Left && on == Expr::boolean(true) && exactly_one_row(&inner.relation);
     let kind = if always_matches { JoinType::Inner } else { kind };
     let correlation = Correlation::new(outer, &inner.relation);
-    // Lifted, it would be computed for all values, and could fail for one that no outer row has.
+    // LiftedRows, it would be computed for all values, and could fail for one that no outer row has.
     let may_lift = correlation.parts.is_empty() || !may_find_several(&inner.relation);
     if kind == JoinType::Inner && correlation.is_row_by_row() {
         let variables = [&outer.variables[..], &inner.variables].concat();
-        return Rows { relation: correlation.over(outer.clone()), variables }.filter(on);
+        return LogicalRows { relation: correlation.over(outer.clone()), variables }.filter(on);
     }
     if (kind == JoinType::Inner || kind == JoinType::Left && on == Expr::boolean(true))
         && may_lift
@@ -82,20 +88,25 @@ pub(crate) fn join(outer: &Rows, source: &Rows, inner: &Rows, kind: JoinType, on
 /// names one more column, which says how many.
 ///
 /// It is computed only for the values that the `asking` rows have, so that no others can make it fail.
-pub(crate) fn join_on_demand(outer: &Rows, asking: &Rows, inner: &Rows, count: Option<Variable>) -> Rows {
+pub(crate) fn join_on_demand(
+    outer: &LogicalRows,
+    asking: &LogicalRows,
+    inner: &LogicalRows,
+    count: Option<Variable>,
+) -> LogicalRows {
     let correlation = Correlation::new(outer, &inner.relation);
     let mut lifted = correlation.over_domain(outer, asking);
     if count.is_some() {
         let (keys, value) = (correlation.variables.len(), lifted.outputs.remove(0));
         let any = if value.ty() == Type::Bool { AggregateFunction::BoolOr } else { AggregateFunction::Min };
         let calls = vec![Aggregate::new(any, value), Aggregate::count_rows()];
-        lifted = Lifted::after_keys(lifted.relation.aggregate((0..keys).collect(), calls), keys, lifted.condition);
+        lifted = LiftedRows::after_keys(lifted.relation.aggregate((0..keys).collect(), calls), keys, lifted.condition);
     }
     lifted.join_to(outer, &inner.variables.iter().copied().chain(count).collect::<Vec<_>>(), JoinType::Left)
 }
 
 impl<'a> Correlation<'a> {
-    fn new(outer: &Rows, inner: &'a Relation) -> Self {
+    fn new(outer: &LogicalRows, inner: &'a Relation) -> Self {
         let (mut variables, mut parts, mut correlated) = (BTreeSet::new(), Vec::new(), HashSet::new());
         for part in inner.parts() {
             let free = expressions(part).into_iter().flat_map(Variable::all_in);
@@ -113,7 +124,7 @@ impl<'a> Correlation<'a> {
     fn is_row_by_row(&self) -> bool {
         let is_simple = |part: &Relation| match part.operator() {
             Operator::Filter { .. } | Operator::Project { .. } | Operator::Series { .. } => true,
-            _ => *part == Rows::unit().relation,
+            _ => *part == LogicalRows::unit().relation,
         };
         !self.parts.is_empty() && self.inner.parts().into_iter().all(is_simple)
     }
@@ -123,7 +134,7 @@ impl<'a> Correlation<'a> {
     }
 }
 
-impl Lifted {
+impl LiftedRows {
     /// All but the first `keys` columns of `relation`.
     fn after_keys(relation: Relation, keys: usize, condition: Vec<Expr>) -> Self {
         Self { outputs: relation.columns().split_off(keys), relation, condition }
@@ -149,15 +160,15 @@ impl Lifted {
         Self { outputs: self.outputs.into_iter().map(guard).collect(), relation, condition: self.condition }
     }
 
-    fn join_to(self, outer: &Rows, names: &[Variable], kind: JoinType) -> Rows {
+    fn join_to(self, outer: &LogicalRows, names: &[Variable], kind: JoinType) -> LogicalRows {
         let place = |expr: Expr| outer.place(shifted(expr, outer.variables.len()));
         let on = self.condition.into_iter().filter(|term| *term != Expr::boolean(true)).map(place);
         let joined = outer.relation.clone().join(self.relation, kind, Expr::and(on));
         if matches!(kind, JoinType::Semi | JoinType::Anti) {
-            return Rows { relation: joined, variables: outer.variables.clone() };
+            return LogicalRows { relation: joined, variables: outer.variables.clone() };
         }
         let columns = outer.relation.columns().into_iter().chain(self.outputs.into_iter().map(place));
-        Rows { relation: project(joined, columns.collect()), variables: [&outer.variables, names].concat() }
+        LogicalRows { relation: project(joined, columns.collect()), variables: [&outer.variables, names].concat() }
     }
 }
 

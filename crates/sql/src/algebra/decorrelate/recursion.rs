@@ -7,11 +7,11 @@ use deltaflow_model::{Code, Error, Result};
 use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::Expr;
 
-use super::{Correlation, Lifted, shifted};
-use crate::algebra::Rows;
+use super::{Correlation, LiftedRows, shifted};
+use crate::algebra::LogicalRows;
 
 /// `step` reads the variables of `seed` as the columns of any one row so far.
-pub(crate) fn recursion(seed: &Rows, step: &Relation, all: bool) -> Result<Relation> {
+pub(crate) fn recursion(seed: &LogicalRows, step: &Relation, all: bool) -> Result<Relation> {
     let correlation = Correlation::new(seed, step);
     let goes_row_by_row = |part: &&Relation| match part.operator() {
         Operator::Join { left, right, .. } => {
@@ -20,7 +20,7 @@ pub(crate) fn recursion(seed: &Rows, step: &Relation, all: bool) -> Result<Relat
         operator => matches!(operator, Operator::Filter { .. } | Operator::Project { .. }),
     };
     let lifted = correlation.parts.iter().all(goes_row_by_row).then(|| correlation.lift()).flatten();
-    let Some(Lifted { relation: edges, condition, outputs }) = lifted else {
+    let Some(LiftedRows { relation: edges, condition, outputs }) = lifted else {
         return Err(refusal(
             "Its recursive half does more with the rows so far than to filter them and join them, once.",
         )

@@ -1,4 +1,4 @@
-//! `INSERT`, `UPDATE` and `DELETE`, each as a query for the rows that it affects. [`Write`](crate::Write) says what
+//! `INSERT`, `UPDATE` and `DELETE`, each as a query for the rows that it affects. [`Write`](crate::WriteStatement) says what
 //! the columns of that are.
 
 mod insert;
@@ -12,9 +12,9 @@ use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr};
 
-use super::scope::{Column, Scope};
+use super::scope::{Scope, ScopeColumn};
 use super::{Binder, Clause, Query};
-use crate::algebra::{Rows, Variable, check_size};
+use crate::algebra::{LogicalRows, Variable, check_size};
 use crate::errors::{syntax, unsupported};
 use crate::{Verb, names};
 
@@ -74,7 +74,7 @@ impl Binder<'_> {
     }
 
     /// Rows that have the target's columns, under this `name`.
-    fn rows_named(&mut self, target: &Target, name: &str, relation: Relation) -> Result<(Rows, Scope)> {
+    fn rows_named(&mut self, target: &Target, name: &str, relation: Relation) -> Result<(LogicalRows, Scope)> {
         // Rows on their way in have yet to be checked for nulls.
         let is_stored = matches!(relation.operator(), Operator::Table(_));
         let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
@@ -110,13 +110,14 @@ impl Binder<'_> {
     fn returning(
         &mut self,
         (Target { table, .. }, verb): (Target, Verb),
-        rows: Rows,
+        rows: LogicalRows,
         [row, rest]: [Vec<Expr>; 2],
         items: Option<&[ast::SelectItem]>,
     ) -> Result<Writing> {
         let outputs =
             items.map(|items| self.in_clause(Clause::Returning, |binder| binder.outputs(items))).transpose()?;
-        let field = |Column { name, expr }: &Column| Field { name: name.clone(), ty: expr.ty(), nullable: true };
+        let field =
+            |ScopeColumn { name, expr }: &ScopeColumn| Field { name: name.clone(), ty: expr.ty(), nullable: true };
         let returning = outputs.as_ref().map(|outputs| outputs.iter().map(field).collect());
         let returned = exprs_of(&outputs.unwrap_or_default());
         let relation = self.with_subqueries(rows, &returned)?.project([row, returned, rest].concat());
@@ -124,7 +125,7 @@ impl Binder<'_> {
     }
 }
 
-fn exprs_of(columns: &[Column]) -> Vec<Expr> {
+fn exprs_of(columns: &[ScopeColumn]) -> Vec<Expr> {
     columns.iter().map(|column| column.expr.clone()).collect()
 }
 

@@ -7,7 +7,7 @@ use sqlparser::ast::{self, FromTable, TableFactor, UpdateTableFromKind};
 
 use super::{Target, Writing, append_only, exprs_of, one_of_each, same_key};
 use crate::Verb;
-use crate::algebra::Rows;
+use crate::algebra::LogicalRows;
 use crate::algebra::decorrelate::join;
 use crate::bind::scope::Scope;
 use crate::bind::{Binder, Clause};
@@ -15,7 +15,7 @@ use crate::errors::{refuse_any, unsupported};
 
 /// The rows that a statement affects, each once, beside those of other tables that it was matched with.
 struct Chosen {
-    rows: Rows,
+    rows: LogicalRows,
     old: Vec<Expr>,
     others: Scope,
 }
@@ -57,7 +57,7 @@ impl Binder<'_> {
         let rows = self.with_subqueries(rows, &assigned)?;
         let (named, mut scope) = self.rows_named(&target, &target.name, rows.project(assigned.clone()))?;
         let relation = rows.relation.clone().extend(assigned.into_iter().map(|expr| rows.place(expr)));
-        let mut rows = Rows { relation, variables: [rows.variables, named.variables].concat() };
+        let mut rows = LogicalRows { relation, variables: [rows.variables, named.variables].concat() };
         let (new, mut rest) = (exprs_of(&scope.columns), old);
         scope.append(others)?;
         self.level().scope = scope;

@@ -13,7 +13,7 @@ use deltaflow_plan::{
 use sqlparser::ast::Ident;
 
 use super::invalid;
-use crate::parse::{Action, ConnectorStatement, Setting};
+use crate::parse::{Action, ConnectorOptionValue, ConnectorStatement};
 use crate::{Statement, names};
 
 /// The gateway writes these, in this order.
@@ -55,7 +55,7 @@ fn create(
     kind: ConnectorKind,
     name: String,
     relation: String,
-    options: &[(String, Setting)],
+    options: &[(String, ConnectorOptionValue)],
 ) -> Result<Vec<Edit>> {
     let flow = match kind {
         ConnectorKind::Source => Flow::Source(Inflow {

@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::super::invalid;
 use super::super::options::listed_names;
-use crate::parse::Setting;
+use crate::parse::ConnectorOptionValue;
 
 /// These may be altered, since they don't change what the offsets or the topic's records mean.
 const OF_BROKERS: [&str; 8] =
@@ -18,9 +18,9 @@ const MECHANISMS: [&str; 3] = ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"];
 const EPOCH_UNITS: [(&str, u32); 4] =
     [("seconds", 1), ("milliseconds", 1_000), ("microseconds", 1_000_000), ("nanoseconds", 1_000_000_000)];
 /// Kafka's limit.
-const LONGEST_TOPIC: usize = 249;
+const MAX_TOPIC_BYTES: usize = 249;
 
-pub(super) fn alter(connector: &mut Connector, options: &[(String, Setting)]) -> Result<()> {
+pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOptionValue)]) -> Result<()> {
     match options.iter().find(|(name, _)| !OF_BROKERS.contains(&&**name) && name != "epoch_unit") {
         Some((name, _)) => Err(invalid(format!("option \"{name}\" cannot be altered"))
             .with_hint(format!("Those that can are {}, and a source's epoch_unit.", OF_BROKERS.join(", ")))),
@@ -28,7 +28,7 @@ pub(super) fn alter(connector: &mut Connector, options: &[(String, Setting)]) ->
     }
 }
 
-pub(super) fn apply(connector: &mut Connector, options: &[(String, Setting)]) -> Result<()> {
+pub(super) fn apply(connector: &mut Connector, options: &[(String, ConnectorOptionValue)]) -> Result<()> {
     if let Some(name) = options.iter().map(|(name, _)| name).duplicates().next() {
         return Err(invalid(format!("option \"{name}\" specified more than once")));
     }
@@ -38,7 +38,7 @@ pub(super) fn apply(connector: &mut Connector, options: &[(String, Setting)]) ->
 
 struct Given<'a> {
     name: &'a str,
-    setting: &'a Setting,
+    setting: &'a ConnectorOptionValue,
 }
 
 impl Given<'_> {
@@ -78,9 +78,9 @@ impl Given<'_> {
 
     fn text(&self) -> Result<Option<String>> {
         match self.setting {
-            Setting::Text(text) => Ok(Some(text.clone())),
-            Setting::Default => Ok(None),
-            Setting::Secret(_) => Err(self.must_be("text, not a secret")),
+            ConnectorOptionValue::Text(text) => Ok(Some(text.clone())),
+            ConnectorOptionValue::Default => Ok(None),
+            ConnectorOptionValue::Secret(_) => Err(self.must_be("text, not a secret")),
         }
     }
 
@@ -95,10 +95,12 @@ impl Given<'_> {
 
     fn secret(&self) -> Result<Option<Secret>> {
         match self.setting {
-            Setting::Secret(name) if name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') => {
+            ConnectorOptionValue::Secret(name)
+                if name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') =>
+            {
                 Ok(Some(Secret(name.clone())))
             }
-            Setting::Default => Ok(None),
+            ConnectorOptionValue::Default => Ok(None),
             _ => Err(self.must_be("the name of a secret").with_detail("The catalog holds no credentials.").with_hint(
                 format!("Write {} = SECRET kafka, and start the gateways with DELTAFLOW_SECRET_KAFKA set.", self.name),
             )),
@@ -124,7 +126,7 @@ fn check(Connector { topic, brokers, .. }: &Connector) -> Result<()> {
     };
     let rules = [
         (is_made_of(addresses, "._-:[], "), "option \"brokers\" must be a list such as 'kafka-1:9092, kafka-2:9092'"),
-        (is_made_of(topic, "._-") && topic.len() <= LONGEST_TOPIC, "option \"topic\" must be the name of a topic"),
+        (is_made_of(topic, "._-") && topic.len() <= MAX_TOPIC_BYTES, "option \"topic\" must be the name of a topic"),
         (
             [sasl_mechanism.is_some(), username.is_some(), password.is_some()].iter().all_equal(),
             "options \"sasl_mechanism\", \"username\" and \"password\" go together",
