@@ -18,6 +18,6 @@ settled while binding, so each of these would have had to be undone afterwards.
 **Wrong guesses.** We took the parser's recursion limit for a guard against deep input. It isn't one: `1 + 1 + ...` and
 chains of `UNION` are built in a loop, to any height, and dropping the tree recurses. Inside `CASE` it also reports the
 limit as a syntax error. So height is bounded from the tokens, before there is a tree, and
-`crates/sql/tests/hostile.rs` grows each kind of statement until it is refused, planning every size on the way.
+`testing/crates/sql/hostile.rs` grows each kind of statement until it is refused, planning every size on the way.
 
 **Choice.** Our own binder. The parser accepts many dialects at once, so each clause that we don't bind is refused by name.

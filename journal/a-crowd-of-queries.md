@@ -1,6 +1,6 @@
 # With hundreds of unlike queries, divide the queries and not the rows
 
-**Problem.** `workloads/unlike_views.py` has 600 views that share no template, at 100,000 rows a second. It took 11 cores, and rows
+**Problem.** `bench/workloads/unlike_views.py` has 600 views that share no template, at 100,000 rows a second. It took 11 cores, and rows
 were up to 2.6 s old (`2e0a1c9`), though Marrow's 600 take five cores at four times the rate.
 
 **How we knew.** `cargo bench --bench operators -- --workers 7 --warmup 15 --seconds 15 --recording FILE`, on an 8-core VM at `8ef9ce2`.

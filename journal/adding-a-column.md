@@ -22,8 +22,8 @@ segment, from Parquet or from changes that were set aside.
 - A table with no key is placed by all its columns, so one more would have moved every row. The change now sets `partition_by` to those that it had.
 - A writer took a table that it knew to have the columns that it knew. The simulation sent it wider rows within 200 schedules.
 
-**How we know.** `tests/tests/writes/columns.rs` plays the same batches to a table that gains columns, in cut cells that crash and change size, and to one
+**How we know.** `testing/engine/tests/writes/columns.rs` plays the same batches to a table that gains columns, in cut cells that crash and change size, and to one
 that always had them. 300 seeds give the same changes at every time. Copying 5 million rows on 4 workers held up a read for 114 and
-129 ms (`experiments/changing_rows.py`, `ca0dded`).
+129 ms (`bench/scripts/changing_rows.py`, `ca0dded`).
 
 **Look again** if tables are altered often. Most readers of an old shape need only its changes, and so could do without its copy.

@@ -4,7 +4,7 @@
 every way in, and attacked real processes with a stranger's, a scanner's, a dashboard's, a monitor's and an analyst's (`LOGIN`) rights.
 
 Nobody got in without a token, and nobody read a row without a grant. What gave way was the *time* at which rights are checked, and
-what one token may take from all the others. Tests are in `crates/deltaflow/tests/api/intruders.rs`, `budget.rs` and `offload.rs`.
+what one token may take from all the others. Tests are in `testing/program/api/intruders.rs`, `budget.rs` and `offload.rs`.
 
 ## What gave way
 

@@ -4,7 +4,7 @@
 Six short texts overflowed a stack, which aborts the process. Forty nested calls of `position(` never finished parsing. We want every
 text under 64 kB accepted or refused within a second and 100 MB, before a worker or the log sees it.
 
-**How we knew what else there was.** `fuzz/tests/repeats.rs` repeats about 180 fragments from 12 times to as often as 64 KiB holds.
+**How we knew what else there was.** `testing/fuzz/tests/repeats.rs` repeats about 180 fragments from 12 times to as often as 64 KiB holds.
 The figures below are CPU time in the test profile, on a busy machine. With the first budget in place, the sweep still found:
 
 | text | cost | what was not counted |
@@ -46,7 +46,7 @@ check took the column name `case` for a bracket. A larger stack for every thread
 Instead a statement carries the size of stack that it needs, and switches to such a stack to be parsed, bound or dropped. The sweep
 overflows with 2 KiB for each token of depth (nested joins), and not with 4 KiB. We allow 32 KiB, which is at most 251 MiB of address space.
 
-Plans leave the gateway, so they are bounded instead: 600 levels in an expression, and 300 operators. `crates/sql/tests/hostile.rs`
+Plans leave the gateway, so they are bounded instead: 600 levels in an expression, and 300 operators. `testing/crates/sql/hostile.rs`
 plans, serialises and evaluates the tallest on half of a thread's stack.
 
 ## What this does not bound

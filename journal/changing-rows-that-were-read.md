@@ -21,7 +21,7 @@ A check by table would fail every `BEGIN; UPDATE; COMMIT` on a busy table, and t
 transaction only what it was told. So the gateway keeps the statements and a digest of each answer, runs them again in the turn, and refuses only
 if an answer differs. That is as precise as a predicate lock, and needs no notion of one.
 
-**What it costs.** `experiments/changing_rows.py` on `ca0dded`, `serve` with 4 workers on a busy machine, two runs. Four producers each keep a batch of
+**What it costs.** `bench/scripts/changing_rows.py` on `ca0dded`, `serve` with 4 workers on a busy machine, two runs. Four producers each keep a batch of
 500 rows in flight to the table, while some clients add one to the same row. None was refused.
 
 | rows in the table | clients | updates a second | an update, median ms | a batch, worst ms |

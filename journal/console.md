@@ -25,6 +25,6 @@ over workers first, so that a thousand nodes don't send a browser a thousand cop
   to be ready. But Tokio lets a task find only 128 things ready before it says "pending" to make it yield.
 - We meant to test a stale board by taking the browser offline. That leaves open streams alone, so the test stops the gateways' processes.
 
-**Under load.** `console/tests/soak.js`: the demo at 400,000 scans a second for 10 minutes, in headless Chromium on a busy 32-core machine (commit `ea8eea5`).
+**Under load.** `testing/console/soak.js`: the demo at 400,000 scans a second for 10 minutes, in headless Chromium on a busy 32-core machine (commit `ea8eea5`).
 It drew 59 to 60 frames a second, the worst took 67 ms, and 0 were stale. The heap stayed between 3.6 and 4.4 MB, and
 the page at 1,198 nodes. The board reads views made for it: Marrow's own hourly views change 180,000 times a second, which no browser should be sent.

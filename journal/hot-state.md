@@ -5,7 +5,7 @@ sorted, packed into a run, merged several times and searched for in a dozen runs
 millions, and absurd for a counter.
 
 **How we knew.** `cargo bench --bench operators -- --recording FILE --workers 12`, on a busy 32-core Xeon. Marrow's 46 sums held 0.2% of
-its state and took 17% of its time. Of 600 unlike views (`workloads/unlike_views.py`), the sums took a quarter, at 19 µs for each
+its state and took 17% of its time. Of 600 unlike views (`bench/workloads/unlike_views.py`), the sums took a quarter, at 19 µs for each
 tick on each worker, most of them with a handful of rows.
 
 **Options.**

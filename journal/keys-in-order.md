@@ -45,7 +45,7 @@ That had a price which we hadn't foreseen: the largest batch merged less often, 
 that takes most pages over unread is cheap, though, so dead rows are now weighed against the rows that would really be rewritten
 (`waste.rs`). With our own generator at the same size, it holds 14.0 M. Where every page overlaps another, up to half may still be dead.
 
-**Long text.** `workloads/text_keys.py` keeps about ten copies of addresses of up to 100 bytes, and took 700 bytes a row. A string
+**Long text.** `bench/workloads/text_keys.py` keeps about ten copies of addresses of up to 100 bytes, and took 700 bytes a row. A string
 in a page now borrows the beginning of an earlier one, and chunks that are picked from others share their heap. At 4.8 M rows, state fell from
 3,339 MB to 823. The workers' CPU time did not change (7.43 and 7.46 cores): what copying saved, finding lenders spent. Our first way to find
 one looked at eight bytes in the middle, and a test showed two hosts' addresses evicting each other for ever. Now it hashes the first half.

@@ -24,7 +24,7 @@ input is always a subscription to an outlet, where before it was a stream within
 
 ## And then it was the exchanges
 
-**Problem.** Idle still cost twice the goal, and `workloads/unlike_views.py` has 1,561 exchanges where Marrow has 83. Each was a pair of timely
+**Problem.** Idle still cost twice the goal, and `bench/workloads/unlike_views.py` has 1,561 exchanges where Marrow has 83. Each was a pair of timely
 operators, whose every message and capability was accounted for on every worker, and each sent a chunk of its own to each worker.
 
 **Options.** `cargo bench --bench operators -- --workers 12`, in cores, on a busy 32-core Xeon, one run each and with equal checksums.

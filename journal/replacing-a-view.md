@@ -14,7 +14,7 @@ subscription ends.
 the change, and asking for an earlier time gets 410 with no new rule. The cells know nothing of any of this. A gateway carries its subscribers across by
 sending the difference between the two contents.
 
-Over 5 million rows, the longest read took 470 and 462 ms across `DROP` and `CREATE`, and 22 and 18 ms across a replacement (`experiments/changing_rows.py`,
+Over 5 million rows, the longest read took 470 and 462 ms across `DROP` and `CREATE`, and 22 and 18 ms across a replacement (`bench/scripts/changing_rows.py`,
 `ca0dded`).
 
 **What it showed.** A cell sent the tick that drops a view to its workers before it ended the view's feed. So the old view could declare the very time

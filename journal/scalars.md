@@ -17,7 +17,7 @@ collect its errors, and can't be moved below a join. These choices follow from t
 | Whose `sin` and `exp`? | `libm`, in Rust. | The system's may differ between twins in the last bit. |
 | Which time zones? | UTC. | Their rules change, and a row would then retract a value that it never gave. |
 
-**How we know that it is PostgreSQL's meaning.** `tests/tests/expressions` calls each function with every combination of types, over awkward
+**How we know that it is PostgreSQL's meaning.** `testing/engine/tests/expressions` calls each function with every combination of types, over awkward
 values, and 1,500 random nested expressions for each seed. It compares types, texts and SQLSTATEs with a real PostgreSQL, and holds every result
 to what `can_fail`, `nullable` and its type claim. It allows these differences: we have no negative zero, infinite time or numeric NaN; results
 are bounded in size; dates must be written in ISO order; a malformed `LIKE` pattern fails whatever the text;

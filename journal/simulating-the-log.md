@@ -31,7 +31,7 @@ waiting for the head at once. One task now waits on behalf of all, which is also
 ## Proof that both tests can fail
 
 The simulation has since grown to run the stores, the witnesses, repair and placement too. The planted bugs are now patches in
-[`tests/mutants`](../tests/mutants), each with the commands that must catch it, and `cargo xtask mutants` runs them. These are the five that matter most.
+[`testing/mutants`](../testing/mutants), each with the commands that must catch it, and `cargo xtask mutants` runs them. These are the five that matter most.
 
 | kind | patch | the simulation | the fault suite |
 | --- | --- | --- | --- |

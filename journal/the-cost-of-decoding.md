@@ -4,7 +4,7 @@
 held 60 MiB of spaces, which was parsed again for each of 100,000 rows on an async thread, and the gateway answered nobody. Lines of
 `9e131071`, one huge `jsonb` and one object of 13 million members did the like. Rows of 60 MiB were accepted, and made a crash loop.
 
-**How we knew.** We sent four of those inputs, now in `fuzz/corpus`, to `serve --workers 2` on a very busy machine, one run each.
+**How we knew.** We sent four of those inputs, now in `testing/fuzz/corpus`, to `serve --workers 2` on a very busy machine, one run each.
 The old program was a release build, and the new one a development build.
 
 | input | bytes | before | after |

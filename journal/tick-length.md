@@ -49,4 +49,4 @@ a quarter is passing frontiers along through memory that has gone cold, and a te
 | **a tick every 95 ms, after two seconds without input** | a standby takes 45 ms longer to step in for an idle leader |
 | **a schedule remembers when its next change is due** | one more search when something is |
 
-A row that comes to an idle log waits for no longer than before, and often not at all. With both, `workloads/goal idle` gave 0.23 cores, and 0.21 a minute later. A later run, of `79182f6`, gave 0.25 and 0.22, so there is no slack.
+A row that comes to an idle log waits for no longer than before, and often not at all. With both, `bench/workloads/goal idle` gave 0.23 cores, and 0.21 a minute later. A later run, of `79182f6`, gave 0.25 and 0.22, so there is no slack.

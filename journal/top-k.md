@@ -22,14 +22,14 @@ with a retention), only winners are kept. Each worker ranks its own share first,
 The top 25 over the hot hub's parcels: 0.074 cores for 154,000 updates a second.
 
 **Many small groups.** A search costs about 7 µs, which is nothing for one group and ruinous for a sliding `min` by instrument, where
-every other expiry is some group's winner (`workloads/moving_key.py`: 18.7 of 25.3 cores' worth of time in its ten `Top`s). So when
+every other expiry is some group's winner (`bench/workloads/moving_key.py`: 18.7 of 25.3 cores' worth of time in its ten `Top`s). So when
 several groups are short at once, those of up to 64 rows are read whole, in one lookup. With runs in key order, which came at the same time, that
 workload fell from 9.8 cores to 4.4.
 
 ## Losers that will never win
 
 **Problem.** Under a retention or a sliding window, every row was kept as a loser, and then retracted, and both were merged several times. In
-`workloads/hot_group.py` that was a third of the time and half of the state. Yet a row can never win if enough rows ahead of it last as long.
+`bench/workloads/hot_group.py` that was a third of the time and half of the state. Yet a row can never win if enough rows ahead of it last as long.
 
 | option | why, or why not |
 | --- | --- |

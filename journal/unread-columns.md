@@ -16,7 +16,7 @@ was joined again with every parcel on the route, and with each of their scans. W
 | group first for every query, by route as well | free | meets only groups | not built: about 0.8 cores, by the groups that it would add |
 
 A join keeps no state, so what it leaves out can change from one tick to the next, as views come and go, with no plan changing. A row that is replaced by one
-that differs only in unread columns is then not looked up at all. `tests/tests/work.rs` counts the updates for both rules.
+that differs only in unread columns is then not looked up at all. `testing/engine/tests/work.rs` counts the updates for both rules.
 
 **Wrong guess.** We expected that not unpacking unread columns would also speed up every join. Marrow's dataflow and the 600 unlike views took the same
 time to within the noise: what a lookup costs is finding the row, and its columns then lie in the same line of cache.

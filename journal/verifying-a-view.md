@@ -15,5 +15,5 @@ changes, restarts and resizes. They should be able to check it, while it serves.
 **Choice.** The last (`crates/cluster/src/recompute.rs`). It takes nothing from any cell, and computes once from whole tables what the cells came to
 change by change. So it checks what only time can break. What it misses, [the oracle](oracle.md) looks for.
 
-**What it costs.** Some two million rows a second (`experiments/changing_rows.py`, `ca0dded`). **Look again** if people want it for tables of billions,
+**What it costs.** Some two million rows a second (`bench/scripts/changing_rows.py`, `ca0dded`). **Look again** if people want it for tables of billions,
 which would need a range of keys to be checked alone.

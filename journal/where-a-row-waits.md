@@ -3,7 +3,7 @@
 **Problem.** With rows expiring, the p99 rose from 181 ms on `13ed5d4` to 230 to 254 on `38dea95`, while the cores fell. The goal is 250.
 
 **How we knew.** We had each stage note the time at which it was done with each tick, and each worker note every operator's turn of over 4 ms. Joined
-with the referee's times, that gives the story of each tick's *oldest* row, which waits some 20 ms longer than its average one. These are `workloads/goal steady --seconds 45`
+with the referee's times, that gives the story of each tick's *oldest* row, which waits some 20 ms longer than its average one. These are `bench/workloads/goal steady --seconds 45`
 on a quiet machine of 32 cores, one run each. The notes were a patch of twenty lines, and were not kept.
 
 | stage, ms | before: p50 | p90 | p99 | after: p50 | p90 | p99 |

@@ -15,6 +15,7 @@ pub(crate) fn finds_nothing(target: &str, options: &[String]) -> bool {
     // What it learns, and any input that fails, goes here. The corpus in the repository is only read.
     let found = format!("target/fuzz/found/{target}");
     fs::create_dir_all(&found).expect("the target folder can be written to");
-    let mut cargo = crate::cargo(&format!("{RUN} {found} fuzz/corpus/{target} -artifact_prefix={found}- {LIMITS}"));
+    let mut cargo =
+        crate::cargo(&format!("{RUN} {found} testing/fuzz/corpus/{target} -artifact_prefix={found}- {LIMITS}"));
     cargo.args(options).env("RUSTFLAGS", COVERAGE).env("FUZZ_TARGET", target).status().expect("cargo runs").success()
 }

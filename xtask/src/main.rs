@@ -14,7 +14,7 @@ usage: cargo xtask CHORE
   lint             formatting, clippy and the links in doc comments
   bless [FILTER]   records the story scripts' output anew; read the diff before you commit it
   fuzz TARGET      searches for five minutes for an input that breaks a parser; libFuzzer's options may follow
-  mutants [FILTER] plants each bug of tests/mutants in a copy of the last commit, and expects it to be caught";
+  mutants [FILTER] plants each bug of testing/mutants in a copy of the last commit, and expects it to be caught";
 
 /// A call of cargo, and a variable to set for it.
 type Step<'a> = (&'a str, Option<(&'a str, &'a str)>);

@@ -1,6 +1,6 @@
 //! Shows that the checks can fail, by planting bugs and expecting each to be caught.
 //!
-//! A bug is a patch in `tests/mutants`. The text before its diff says what it breaks, and which commands must then
+//! A bug is a patch in `testing/mutants`. The text before its diff says what it breaks, and which commands must then
 //! fail: calls of `cargo`, or of the fault suite as `faults`.
 
 use std::fs;
@@ -63,7 +63,7 @@ fn report(mutant: &str, output: &Output) -> bool {
 }
 
 fn patches() -> Vec<PathBuf> {
-    let folder = fs::read_dir(root().join("tests/mutants")).expect("there are mutants");
+    let folder = fs::read_dir(root().join("testing/mutants")).expect("there are mutants");
     let mut patches: Vec<_> = folder.flatten().map(|entry| entry.path()).collect();
     patches.sort();
     patches

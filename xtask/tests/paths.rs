@@ -7,7 +7,7 @@ use walkdir::WalkDir;
 
 const PROSE: [&str; 3] = ["README.md", "ARCHITECTURE.md", "docs"];
 const FOLDERS: [&str; 10] =
-    ["console/", "crates/", "docs/", "fuzz/", "journal/", "scripts/", "simulation/", "src/", "tests/", "xtask/"];
+    ["bench/", "console/", "crates/", "docs/", "journal/", "scripts/", "src/", "testing/", "tests/", "xtask/"];
 
 #[test]
 fn the_documents_name_only_paths_that_exist() {

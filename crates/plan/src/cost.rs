@@ -19,7 +19,7 @@ use crate::{Catalog, Graph, JoinType, Node, NodeId, Operator, Planner, Relation}
 /// rows on separately, at about 1.2 kB a branch. A query that shares nothing reaches the limit on operators first.
 const MAX_UNION_BRANCHES: usize = 10_000;
 /// The tallest expression that a plan may hold. Workers evaluate, copy and serialise expressions recursively on
-/// ordinary threads, whose stacks have 2 MiB. The tests in `crates/sql/tests/hostile.rs` do all of that on 1 MiB.
+/// ordinary threads, whose stacks have 2 MiB. The tests in `testing/crates/sql/hostile.rs` do all of that on 1 MiB.
 const MAX_EXPRESSION_HEIGHT: usize = 600;
 /// The most operators that a relation may stack. The binder allows 200, and a transaction that reads its own changes
 /// puts more under those.

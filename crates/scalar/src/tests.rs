@@ -1,4 +1,4 @@
-//! What PostgreSQL can't vouch for. The rest is compared with it, in `tests/tests/expressions`.
+//! What PostgreSQL can't vouch for. The rest is compared with it, in `testing/engine/tests/expressions`.
 
 use deltaflow_model::{Chunk, Code, Column, Layout, Type, Value, ValueRef, float_to_word};
 

@@ -3,7 +3,7 @@
 //! `cargo run --release`. The findings are in `journal/no-datafusion.md`.
 
 mod answers;
-#[path = "../../../tests/src/postgres.rs"]
+#[path = "../../../testing/engine/src/postgres.rs"]
 mod postgres;
 mod speed;
 

@@ -1,4 +1,4 @@
-//! What becomes of each kind of record. Tests with a broker are in `crates/deltaflow/tests/cluster/kafka`.
+//! What becomes of each kind of record. Tests with a broker are in `testing/program/cluster/kafka`.
 
 use deltaflow_model::CommitTime;
 use deltaflow_plan::Flow;

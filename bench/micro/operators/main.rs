@@ -1,0 +1,159 @@
+//! What each operator of a workload's plan costs: the dataflow alone, fed one tick after another as fast as it goes.
+//!
+//! `cargo bench --bench operators -- --help`. It ends with a checksum of all output, which no speed-up may change.
+
+mod growth;
+mod script;
+mod shards;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::Parser;
+use deltaflow_dataflow::{Memory, WorkerStats};
+use deltaflow_marrow::Schema;
+use deltaflow_model::CommitTime;
+use deltaflow_plan::{Graph, Item, Migration, Node, NodeId, Planner, Route, Sharding};
+use itertools::Itertools;
+
+use self::growth::Sample;
+use self::script::{START, Script, bind, decode};
+use self::shards::Shards;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A whole number of the cycles in which Marrow's rarer events repeat.
+const SAMPLE_EVERY_MS: u64 = 40_000;
+
+#[derive(Parser)]
+struct Options {
+    /// Play this file from bench/workloads/record.py, in place of Marrow's traffic
+    #[arg(long, conflicts_with_all = ["rate", "retention"])]
+    recording: Option<PathBuf>,
+    /// Scans in each second of commit time
+    #[arg(long, default_value_t = 400_000)]
+    rate: u64,
+    /// Seconds of commit time before the measurement
+    #[arg(long, default_value_t = 20)]
+    warmup: u64,
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    #[arg(long, default_value_t = 50)]
+    tick_ms: u64,
+    /// In each shard
+    #[arg(long, default_value_t = 4)]
+    workers: usize,
+    #[arg(long, default_value_t = 1)]
+    leaves: usize,
+    #[arg(long, default_value_t = 0)]
+    mergers: usize,
+    /// Leave out the tables' `partition_by` and `replicated`
+    #[arg(long)]
+    no_hints: bool,
+    /// In seconds
+    #[arg(long, default_value_t = Schema::default().retention_s)]
+    retention: u32,
+    /// State that doesn't fit in this much goes to the temporary folder
+    #[arg(long, default_value_t = ByteSize::pib(1))]
+    memory: ByteSize,
+    /// Plot the cost of a scan against the scans held, in this SVG file
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["recording", "retention"])]
+    plot: Option<PathBuf>,
+    /// How many operators to list
+    #[arg(long, default_value_t = 30)]
+    top: usize,
+    /// Passed by cargo
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+fn main() {
+    let options = Options::parse();
+    let seconds = options.warmup + options.seconds;
+    let Script { sql, batches } = match &options.recording {
+        Some(path) => Script::recorded(path),
+        None => Script::marrow(options.rate, options.retention, seconds),
+    };
+    let catalog = bind(&sql, !options.no_hints);
+    let sharding = Sharding { leaves: options.leaves, mergers: options.mergers };
+    let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
+    let memory = Memory::new(options.memory.0 as usize, std::env::temp_dir());
+    let mut rig = Shards::start(sharding, options.workers, &memory, &graph, &tables, &views);
+
+    let batches = batches.take_while(|batch| batch.due_ms < START.0 + 1000 * seconds);
+    let (mut now, mut before, mut latencies) = (START, None, Vec::new());
+    let scans_table = catalog.get("scans").and_then(Item::as_table).map(|table| table.id);
+    let (mut scans, mut samples) = (0, Vec::new());
+    for (tick, batches) in &batches.chunk_by(|batch| (batch.due_ms - START.0) / options.tick_ms) {
+        now = now.next().max(CommitTime(START.0 + (tick + 1) * options.tick_ms));
+        if before.is_none() && now.since(START).as_secs() >= options.warmup {
+            (before, latencies) = (Some(rig.stats()), Vec::new());
+            rig.begin_measuring();
+        }
+        let batches: Vec<_> = batches.map(|batch| decode(&catalog, batch)).collect();
+        scans += batches.iter().filter(|batch| Some(batch.0) == scans_table).map(|batch| batch.2.len()).sum::<usize>();
+        latencies.push(rig.tick(now, batches));
+        if options.plot.is_some() && (tick * options.tick_ms).is_multiple_of(SAMPLE_EVERY_MS) {
+            samples.push(Sample::new(scans, &rig.stats()));
+        }
+    }
+    if let Some(path) = &options.plot {
+        growth::plot(&samples, path).expect("the plot can be written");
+    }
+
+    rig.print_traffic(latencies.len(), options.seconds);
+    print_costs(&sharding.apply(graph, []), &before.expect("the warm-up ends"), &rig.stats(), &options);
+    latencies.sort();
+    let [median, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+    let mean = latencies.iter().sum::<Duration>() / latencies.len() as u32;
+    println!("the mean of {} ticks is {:.2} ms", latencies.len(), 1e3 * mean.as_secs_f64());
+    println!("a tick takes {median:.1?}, p99 {p99:.1?}, at worst {max:.1?}; checksum {:016x}", rig.checksum);
+}
+
+fn print_costs(graph: &Graph, before: &[WorkerStats], after: &[WorkerStats], options: &Options) {
+    let seconds = options.seconds as f64;
+    let mut costs = HashMap::<NodeId, [f64; 4]>::new();
+    for (workers, sign) in [(before, -1.0), (after, 1.0)] {
+        for node in workers.iter().flat_map(|worker| &worker.nodes) {
+            let [cores, updates, rows, bytes] = costs.entry(node.node).or_default();
+            *cores += sign * node.busy.as_secs_f64() / seconds;
+            *updates += sign * node.updates as f64 / seconds;
+            *rows += f64::max(sign, 0.0) * node.rows as f64;
+            *bytes += f64::max(sign, 0.0) * node.bytes as f64;
+        }
+    }
+    let [all_cores, all_bytes] = [0, 3].map(|figure| costs.values().map(|cost| cost[figure]).sum::<f64>());
+    let share = |cost: &[f64; 4]| cost[0] / all_cores + cost[3] / all_bytes;
+    println!("cores  updates/s       rows     MB  operator");
+    for (&id, [cores, updates, rows, bytes]) in
+        costs.iter().sorted_by(|(_, a), (_, b)| share(b).total_cmp(&share(a))).take(options.top)
+    {
+        let mut name = graph.node(id).to_string();
+        for input in graph.node(id).inputs() {
+            name += &format!(" < {:.60}", graph.node(input).to_string());
+        }
+        println!("{cores:5.3} {updates:10.0} {rows:10.0} {:6.1}  {name:.150}", bytes / 1e6);
+    }
+    let by_kind = costs.iter().into_group_map_by(|&(&id, _)| kind(graph.node(id)));
+    println!("cores  updates/s      nodes  kind");
+    for (kind, nodes) in by_kind.into_iter().sorted_by(|(a, _), (b, _)| a.cmp(b)) {
+        let [cores, updates] = [0, 1].map(|figure| nodes.iter().map(|(_, cost)| cost[figure]).sum::<f64>());
+        println!("{cores:5.3} {updates:10.0} {:10}  {kind}", nodes.len());
+    }
+    let busy = after.iter().zip(before).map(|(after, before)| (after.busy - before.busy).as_secs_f64() / seconds);
+    let (busiest, total) = (busy.clone().fold(0.0, f64::max), busy.sum::<f64>());
+    println!("{} operators take {all_cores:.2} cores and hold {:.0} MB", costs.len(), all_bytes / 1e6);
+    println!(
+        "the workers take {total:.2} cores, the busiest {:.2} times the mean",
+        busiest * after.len() as f64 / total
+    );
+}
+
+fn kind(node: &Node) -> String {
+    let is_exchanged = node.route().is_some_and(|route| *route != Route::Stay);
+    let name: String = format!("{node:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+    name + if is_exchanged { ", after an exchange" } else { "" }
+}

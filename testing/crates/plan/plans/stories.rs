@@ -1,0 +1,80 @@
+//! Recorded plans. A story is paragraphs of SQL, each followed by `---` and what it printed. `BLESS=1` records anew.
+
+use std::fs;
+use std::path::Path;
+
+use deltaflow_plan::Sharding;
+use itertools::Itertools;
+
+use crate::database::Database;
+
+const SCHEMA: &str = include_str!("stories/schema.sql");
+
+#[test]
+fn joins() {
+    tell("joins");
+}
+
+#[test]
+fn aggregates() {
+    tell("aggregates");
+}
+
+#[test]
+fn time() {
+    tell("time");
+}
+
+#[test]
+fn windows() {
+    tell("windows");
+}
+
+#[test]
+fn families() {
+    tell("families");
+}
+
+#[test]
+fn sharing() {
+    tell("sharing");
+}
+
+#[test]
+fn sharding() {
+    tell_of(Database { sharding: Sharding { leaves: 4, mergers: 2 }, ..Database::with(SCHEMA) }, "cut");
+}
+
+#[test]
+fn crowd() {
+    tell_of(Database { is_crowded: true, ..Database::with(SCHEMA) }, "crowd");
+}
+
+fn tell(name: &str) {
+    tell_of(Database::with(SCHEMA), name);
+}
+
+fn tell_of(mut database: Database, name: &str) {
+    let path =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../testing/crates/plan/plans/stories/{name}.txt"));
+    let recorded = fs::read_to_string(&path).unwrap();
+    let told: Vec<String> = recorded.split("\n\n").map(|paragraph| retell(&mut database, paragraph)).collect();
+    if std::env::var_os("BLESS").is_some() {
+        return fs::write(&path, told.join("\n\n") + "\n").unwrap();
+    }
+    for (told, recorded) in told.iter().zip(recorded.split("\n\n")) {
+        assert!(told == recorded.trim_end(), "{name}.txt has\n\n{recorded}\n\nbut now it would have\n\n{told}\n");
+    }
+}
+
+fn retell(database: &mut Database, paragraph: &str) -> String {
+    let script = paragraph.split("\n---").next().unwrap().trim_end();
+    let before = database.nodes();
+    let printed = if script.lines().any(|line| line.starts_with("EXPLAIN")) {
+        database.explain(script)
+    } else {
+        database.define(script).map(|_| format!("{:+} nodes", database.nodes() as isize - before as isize))
+    };
+    let printed = printed.unwrap_or_else(|error| [Some(error.message), error.detail].into_iter().flatten().join("\n"));
+    format!("{script}\n---\n{}", printed.trim_end())
+}

@@ -1,0 +1,8 @@
+//! What the tests that span crates have in common. The tests themselves are in `testing/engine/tests`.
+
+pub mod dice;
+pub mod postgres;
+pub mod rig;
+pub mod server;
+pub mod suites;
+pub mod tools;

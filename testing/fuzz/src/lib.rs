@@ -1,0 +1,43 @@
+//! Feeds arbitrary bytes to every parser that faces a client, a peer or a disk.
+//!
+//! Invariant: no input makes a target panic, or costs more than [`cost`] allows. `cargo xtask fuzz TARGET` searches
+//! for one that does. `testing/fuzz/corpus/TARGET` holds a few inputs to start from and each one that ever did, which
+//! `cargo test` replays.
+//!
+//! A fuzzer can't forge a checksum, so the targets for our own formats begin behind it.
+
+pub mod cost;
+mod server;
+mod sql;
+mod stored;
+mod values;
+
+use deltaflow_gateway::fuzz as gateway;
+
+pub type Target = fn(&[u8]);
+
+pub const TARGETS: [(&str, Target); 16] = [
+    ("ndjson", |body| sql::each_table(|table, op| gateway::ndjson(body, table, op))),
+    ("csv", |body| sql::each_table(|table, op| gateway::csv(body, table, op))),
+    ("arrow", |body| sql::each_table(|table, op| gateway::arrow(body, table, op))),
+    ("sql", sql::script),
+    ("sql-repeats", sql::repeats),
+    ("text-values", values::text),
+    ("binary-values", values::binary),
+    ("http", server::http),
+    ("postgres", server::postgres),
+    ("frames", deltaflow_wire::fuzz::frames),
+    ("packed", stored::packed),
+    ("tick-file", stored::tick_file),
+    ("ledger-file", deltaflow_quorum::fuzz::ledger_file),
+    ("log-formats", |bytes| one_of(deltaflow_log::fuzz::DECODERS, bytes)),
+    ("quorum-formats", |bytes| one_of(deltaflow_quorum::fuzz::DECODERS, bytes)),
+    ("cluster-formats", |bytes| one_of(deltaflow_cluster::fuzz::DECODERS, bytes)),
+];
+
+/// The first byte chooses.
+fn one_of(targets: &[Target], bytes: &[u8]) {
+    if let Some((&choice, rest)) = bytes.split_first() {
+        targets[usize::from(choice) % targets.len()](rest);
+    }
+}

@@ -1,0 +1,109 @@
+//! The short run of the fault suite in `testing/faults/`, which `docs/internals/faults.md` describes.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use deltaflow_faults::{Options, Promise, Shape, run};
+
+#[test]
+fn one_process_keeps_its_promises() {
+    keeps_its_promises(Options { drives: can_mount(), ..options(Shape::Serve, 1) });
+}
+
+#[test]
+fn a_cluster_keeps_its_promises() {
+    keeps_its_promises(Options { isolate: can_isolate(), drives: can_mount(), ..options(Shape::Cluster, 2) });
+}
+
+#[test]
+fn a_cluster_with_replicas_of_several_processes_keeps_its_promises() {
+    keeps_its_promises(Options { secure: true, ..options(Shape::WideCluster, 3) });
+}
+
+#[test]
+fn a_worker_whose_disk_fills_while_state_is_spilled_costs_no_view() {
+    if !can_mount() {
+        return eprintln!("skipped: filling a disk needs root and loop devices");
+    }
+    let faults = vec!["full-worker".to_owned()];
+    let memory = "16MiB".to_owned();
+    keeps_its_promises(Options { faults, memory, drives: true, seconds: 0, ..options(Shape::Cluster, 5) });
+}
+
+#[test]
+fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
+    keeps_its_promises(Options { faults: vec!["clock-jump".to_owned()], seconds: 0, ..options(Shape::Serve, 9) });
+}
+
+#[test]
+fn hostile_tokens_end_no_process_and_stop_no_other_client() {
+    let faults = vec!["hostile-tokens".to_owned()];
+    keeps_its_promises(Options { faults, secure: true, seconds: 0, ..options(Shape::Cluster, 13) });
+}
+
+#[test]
+fn the_suite_notices_when_acknowledged_batches_are_lost() {
+    let out = tempfile::tempdir().unwrap();
+    let faults = vec!["lose-every-disk".to_owned()];
+    let verdict = run(&Options { faults, seconds: 0, out: out.path().into(), ..options(Shape::Serve, 4) }).unwrap();
+    assert!(verdict.violations.iter().any(|violation| violation.promise == Promise::RightAnswer), "{verdict}");
+}
+
+#[test]
+fn the_suite_notices_when_batches_are_acknowledged_unsynced() {
+    if !can_mount() {
+        return eprintln!("skipped: cutting a disk's power needs root and loop devices");
+    }
+    let out = tempfile::tempdir().unwrap();
+    let faults = vec!["lying-disks".to_owned()];
+    let options = Options { faults, drives: true, seconds: 0, out: out.path().into(), ..options(Shape::Serve, 0) };
+    assert!(!run(&options).unwrap().violations.is_empty());
+}
+
+fn keeps_its_promises(options: Options) {
+    let verdict = run(&options).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}");
+}
+
+fn options(shape: Shape, seed: u16) -> Options {
+    Options {
+        bin: Some(env!("CARGO_BIN_EXE_deltaflow").into()),
+        http: Vec::new(),
+        token: None,
+        authority: None,
+        secure: false,
+        shape,
+        isolate: false,
+        drives: false,
+        bucket: None,
+        kafka: None,
+        faults: Vec::new(),
+        seed: seed.into(),
+        seconds: 90,
+        rate: 5_000,
+        memory: "1GiB".to_owned(),
+        base_port: free_ports(seed),
+        out: env!("CARGO_TARGET_TMPDIR").into(),
+    }
+}
+
+/// A run's 150 in a row, below those that the kernel hands out. Each test looks in places of its own.
+fn free_ports(test: u16) -> u16 {
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    (30_500 + 150 * test..32_600).step_by(750).find(|&base| (base..base + 150).all(is_free)).unwrap()
+}
+
+fn can_isolate() -> bool {
+    is_allowed("nft add table inet trial && tc qdisc add dev lo root tbf rate 1mbit burst 16k latency 1s")
+}
+
+fn can_mount() -> bool {
+    is_allowed("truncate --size 8M image && mkfs.ext4 -q image && mount -o loop image .")
+}
+
+/// Being root is not enough in a container, so we try, where it can leave no trace.
+fn is_allowed(script: &str) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    let trial = Command::new("unshare").args(["--net", "--mount", "sh", "-c", script]).current_dir(&folder).output();
+    trial.is_ok_and(|trial| trial.status.success())
+}

@@ -1,8 +1,0 @@
-//! What the tests that span crates have in common. The tests themselves are in `tests/`, beside this folder.
-
-pub mod dice;
-pub mod postgres;
-pub mod rig;
-pub mod server;
-pub mod suites;
-pub mod tools;
