@@ -17,7 +17,7 @@ One run each. With both changes, at 300,000 scans a second on 6 workers, the wor
 
 **Wrong guesses.** We blamed the pacer first. A new view begins as far behind as its catching up took, which looks like a view
 that is swamped, so input was held back for it; at full rate, 3 s of arrears would have stopped ticks too. That was real, and
-`crates/cluster/src/replica/newcomers.rs` now excuses such a view for as long as it isn't losing ground. But the stall stayed. We next
+`crates/log/src/flow_control/backfill.rs` now excuses such a view for as long as it isn't losing ground. But the stall stayed. We next
 suspected one large merge that the spine had to finish at once. Timing every step showed no merge over 60 ms, and yet one turn
 of 2 s on each worker.
 

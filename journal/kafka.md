@@ -12,7 +12,7 @@ of changes that a view keeps. Nothing may be added to the path of an ordinary ba
 | A table of offsets, written with the rows | Finding one's place, and every standby's look at the lease, would be a query on the workers. A user could change it. |
 | **A register in the log, swapped with the rows** | It costs one byte in a batch's header and one in a tick when there is none. |
 
-The register is a *bookmark* (`crates/log/src/bookmark.rs`). It is repeated in the tick, so every gateway has it in its `Position` without
+The register is a *bookmark* (`crates/log/src/connector_record.rs`). It is repeated in the tick, so every gateway has it in its `Position` without
 fetching anything, and it is saved with the fold's position like the catalog.
 
 **Late rows.** Lateness is judged as a segment is packed, and again if that segment expires. We first meant to judge in the source, commit

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_dataflow::{Memory, WorkerStats};
-use deltaflow_log::{Link, Log};
+use deltaflow_log::{Log, SequencerLink};
 use deltaflow_plan::Place;
 
 use crate::checkpoint::Folder;
@@ -21,7 +21,7 @@ const LEAST_GRACE_BYTES: usize = 256 << 20;
 pub struct Host {
     pub(crate) place: Place,
     pub(crate) log: Log,
-    pub(crate) link: Link,
+    pub(crate) link: SequencerLink,
     pub(crate) folder: Arc<Folder>,
     pub(crate) checkpoint_every: Duration,
     pub(crate) memory: Arc<Memory>,
@@ -30,7 +30,7 @@ pub struct Host {
 
 impl Host {
     /// Checkpoints go in `data`, and so does whatever state doesn't fit in `memory_bytes`. Nothing there is precious.
-    pub fn new(log: Log, link: Link, data: &Path, memory_bytes: usize) -> Self {
+    pub fn new(log: Log, link: SequencerLink, data: &Path, memory_bytes: usize) -> Self {
         let spill_folder = data.join("spill");
         if let Err(error) = std::fs::create_dir_all(&spill_folder) {
             tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());

@@ -10,27 +10,27 @@ use deltaflow_plan::CatalogChange;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::FoldLease;
+use crate::compaction_lease::CompactionLease;
 use crate::segment::Header;
-use crate::{BlobName, Bookmark, TickIndex};
+use crate::{BlobName, ConnectorRecord, TickIndex};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub(crate) struct TickEntry {
     pub index: TickIndex,
     pub time: CommitTime,
     /// Which sequencer made it.
     pub author: u64,
     pub admitted: Vec<Admission>,
     /// Those that came with the batches that are applied. They are repeated here for whoever reads only ticks.
-    pub bookmarks: Vec<Arc<Bookmark>>,
+    pub connector_records: Vec<Arc<ConnectorRecord>>,
     /// A segment that changes the catalog, after the rows have been applied. If it has rows too, the next tick admits them.
     pub change: Option<BlobName>,
     /// Whether rows are being held back because the replicas lag.
     pub throttled: bool,
     /// Repeated in every tick, so that the last one alone tells where to start reading.
-    pub archive: Archive,
+    pub compaction: CompactionState,
     /// Who may publish the next fold.
-    pub fold_lease: FoldLease,
+    pub compaction_lease: CompactionLease,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ pub(crate) struct Stamp {
 
 /// How much of the log has been folded, and how much forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Archive {
+pub(crate) struct CompactionState {
     /// How many folds there have been.
     pub generation: u64,
     /// What the last one left.
@@ -75,22 +75,22 @@ pub(crate) struct Archive {
     pub oldest: TickIndex,
 }
 
-impl Entry {
+impl TickEntry {
     pub(crate) const FORMAT: Format = Format::new("tick", 3);
 
     /// The tick that begins a restored log, and does nothing but publish what that starts with.
-    pub(crate) fn first(time: CommitTime, archive: Archive) -> Self {
-        let (admitted, bookmarks, change) = Default::default();
+    pub(crate) fn first(time: CommitTime, compaction: CompactionState) -> Self {
+        let (admitted, connector_records, change) = Default::default();
         Self {
             index: 0,
             time,
             author: 0,
             admitted,
-            bookmarks,
+            connector_records,
             change,
             throttled: false,
-            archive,
-            fold_lease: FoldLease::default(),
+            compaction,
+            compaction_lease: CompactionLease::default(),
         }
     }
 

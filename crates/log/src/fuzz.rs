@@ -2,18 +2,18 @@
 
 use deltaflow_wire::fuzz::{messages, payload};
 
-use crate::archive::Manifest;
-use crate::entry::Entry;
+use crate::compaction::Manifest;
+use crate::entry::TickEntry;
+use crate::ledger::DedupState;
 use crate::link::Notices;
 use crate::segment::Segment;
-use crate::sequencer::ledger::Memory;
 use crate::share::Share;
 
 pub const DECODERS: &[fn(&[u8])] = &[
     payload::<Segment>,
     payload::<Share>,
-    payload::<Entry>,
+    payload::<TickEntry>,
     payload::<Manifest>,
-    payload::<Memory>,
+    payload::<DedupState>,
     messages::<Notices>,
 ];

@@ -13,14 +13,17 @@
 //! A batch is acknowledged once a tick names its segment, and not before. Old segments are folded into Parquet, from
 //! which a [`Base`] is read in their stead.
 
-mod archive;
 mod blob_store;
-mod bookmark;
 mod clock;
+mod compaction;
+mod compaction_lease;
+mod connector_record;
 mod entry;
+pub mod flow_control;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod lateness;
+mod ledger;
 mod link;
 pub mod local;
 mod log;
@@ -29,6 +32,7 @@ mod position;
 mod progress;
 mod reader;
 mod replay;
+mod request;
 mod segment;
 mod sequencer;
 mod share;
@@ -36,23 +40,23 @@ mod tasks;
 mod tick_store;
 mod writer;
 
-pub use archive::{Base, Inventory, NeededBlobs};
 pub use blob_store::{BlobName, BlobStore};
-pub use bookmark::{Bookmark, BookmarkId, Bookmarks};
 pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock};
+pub use compaction::{Base, Inventory, NeededBlobs};
+pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use lateness::sealed;
-pub use link::Link;
+pub use link::SequencerLink;
 pub use log::Log;
 pub use plain::PlainTables;
 pub use position::Position;
 pub use progress::Progress;
-pub use reader::{Reader, Tick};
+pub use reader::{LogReader, Tick};
 pub use replay::Replay;
 pub use segment::{Origin, Shares, Write};
 pub use sequencer::{Sequencer, TICK};
 pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
-pub use writer::{Batch, Divert, Reading, Receipt, Refusal, Turn, Writer};
+pub use writer::{Batch, Divert, Reading, Receipt, Refusal, TableLease, Writer};
 
 #[cfg(test)]
 mod tests;

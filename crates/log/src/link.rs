@@ -18,7 +18,7 @@ const CALLS_IN_FLIGHT: usize = 64;
 
 /// The way to every sequencer. Cheap to clone.
 #[derive(Clone)]
-pub struct Link(Arc<[mpsc::Sender<Message>]>);
+pub struct SequencerLink(Arc<[mpsc::Sender<Message>]>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -34,7 +34,7 @@ impl Protocol for Notices {
     type Response = ();
 }
 
-impl Link {
+impl SequencerLink {
     /// A link to the sequencers that [`serve`](Self::serve) at these addresses.
     pub fn connect(addresses: impl IntoIterator<Item = String>, cluster: ClusterId) -> Self {
         let dial = |address| {

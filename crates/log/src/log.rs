@@ -14,7 +14,7 @@ use deltaflow_wire::FormatError;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::entry::{Archive, Entry};
+use crate::entry::{CompactionState, TickEntry};
 use crate::segment::Header;
 use crate::{BlobName, BlobStore, Position, TickIndex, TickStore};
 
@@ -37,16 +37,16 @@ impl Log {
             return Ok(false);
         }
         // Ticks are deleted a file at a time, so they may outlast their segments.
-        if position.next < self.archive().await?.oldest {
+        if position.next < self.compaction().await?.oldest {
             return Err(self.missing(tick(position.next), position.next).await);
         }
         Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.time))
     }
 
     /// Every tick from this one on, as it comes.
-    pub(crate) fn entries(&self, from: TickIndex) -> BoxStream<'static, Result<Entry>> {
+    pub(crate) fn entries(&self, from: TickIndex) -> BoxStream<'static, Result<TickEntry>> {
         let pages = stream::try_unfold((self.clone(), from), |(log, from)| async move {
-            let page = match patiently(|| log.ticks.read(from)).await {
+            let page = match retry_while_unavailable(|| log.ticks.read(from)).await {
                 Err(error) if error.code == Code::HistoryGone => return Err(log.missing(tick(from), from).await),
                 page => page?,
             };
@@ -58,16 +58,16 @@ impl Log {
     }
 
     pub(crate) async fn head(&self) -> Result<TickIndex> {
-        patiently(|| self.ticks.head()).await
+        retry_while_unavailable(|| self.ticks.head()).await
     }
 
     /// The state of the archive, as of a moment after this call began.
-    pub(crate) async fn archive(&self) -> Result<Archive> {
+    pub(crate) async fn compaction(&self) -> Result<CompactionState> {
         loop {
-            let Some(last) = self.head().await?.checked_sub(1) else { return Ok(Archive::default()) };
-            match patiently(|| self.ticks.read(last)).await {
+            let Some(last) = self.head().await?.checked_sub(1) else { return Ok(CompactionState::default()) };
+            match retry_while_unavailable(|| self.ticks.read(last)).await {
                 Err(error) if error.code == Code::HistoryGone => tokio::time::sleep(RETRY_AFTER).await,
-                page => return Ok(decode_entry(last, &page?[0])?.archive),
+                page => return Ok(decode_entry(last, &page?[0])?.compaction),
             }
         }
     }
@@ -78,14 +78,14 @@ impl Log {
 
     /// A blob that must exist for as long as tick `needed_by` may be read.
     pub(crate) async fn fetch(&self, blob: &BlobName, needed_by: TickIndex) -> Result<Bytes> {
-        match patiently(|| self.blobs.get(blob)).await? {
+        match retry_while_unavailable(|| self.blobs.get(blob)).await? {
             Some(bytes) => Ok(bytes),
             None => Err(self.missing(blob, needed_by).await),
         }
     }
 
     pub(crate) async fn shares(&self, segment: &BlobName, place: Place, admitted_at: TickIndex) -> Result<Vec<Bytes>> {
-        match patiently(|| self.blobs.get_shares(segment, place)).await? {
+        match retry_while_unavailable(|| self.blobs.get_shares(segment, place)).await? {
             Some(shares) => Ok(shares),
             None => Err(self.missing(segment, admitted_at).await),
         }
@@ -96,10 +96,10 @@ impl Log {
     }
 
     async fn missing(&self, what: impl Display, needed_by: TickIndex) -> Error {
-        match self.archive().await {
-            Ok(archive) if needed_by < archive.oldest => Error::new(
+        match self.compaction().await {
+            Ok(compaction) if needed_by < compaction.oldest => Error::new(
                 Code::HistoryGone,
-                format!("the log now starts at tick {}, after {needed_by}", archive.oldest),
+                format!("the log now starts at tick {}, after {needed_by}", compaction.oldest),
             ),
             Ok(_) => damaged(format!("{what} is missing")),
             Err(error) => error,
@@ -124,8 +124,8 @@ pub(crate) fn unreadable(what: impl Display) -> impl FnOnce(FormatError) -> Erro
     }
 }
 
-fn decode_entry(index: TickIndex, bytes: &[u8]) -> Result<Entry> {
-    let entry: Entry = Entry::FORMAT.decode(bytes).map_err(unreadable(tick(index)))?;
+fn decode_entry(index: TickIndex, bytes: &[u8]) -> Result<TickEntry> {
+    let entry: TickEntry = TickEntry::FORMAT.decode(bytes).map_err(unreadable(tick(index)))?;
     if entry.index == index { Ok(entry) } else { Err(damaged(format!("tick {} stands at {index}", entry.index))) }
 }
 
@@ -133,7 +133,7 @@ fn tick(index: TickIndex) -> impl Display {
     std::fmt::from_fn(move |f| write!(f, "tick {index}"))
 }
 
-pub(crate) async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+pub(crate) async fn retry_while_unavailable<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
     loop {
         match attempt().await {
             Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {

@@ -7,12 +7,12 @@ use deltaflow_model::CommitTime;
 use deltaflow_plan::{Catalog, CatalogChange};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Entry;
+use crate::entry::TickEntry;
 use crate::segment::Write;
-use crate::{Bookmarks, TickIndex};
+use crate::{ConnectorRecords, TickIndex};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
-const LONGEST_GAP: Duration = Duration::from_millis(250);
+const MAX_GAP: Duration = Duration::from_millis(250);
 
 /// A point between two ticks. The default is the start of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Position {
     /// For how long the log has been ticking, outages left out.
     pub running: Duration,
     pub catalog: Arc<Catalog>,
-    pub bookmarks: Bookmarks,
+    pub connector_records: ConnectorRecords,
 }
 
 impl Position {
@@ -34,20 +34,20 @@ impl Position {
     }
 
     /// Steps over a tick, whose change to the catalog has been fetched.
-    pub(crate) fn advance(&mut self, entry: &Entry, change: Option<&CatalogChange>) {
+    pub(crate) fn advance(&mut self, entry: &TickEntry, change: Option<&CatalogChange>) {
         assert_eq!(entry.index, self.next, "ticks are read in order");
         assert!(entry.time > self.time, "tick {} at {} reopens completed time {}", entry.index, entry.time, self.time);
         assert!(
-            entry.index > 0 || entry.archive.manifest.is_none() || self.time > CommitTime::default(),
+            entry.index > 0 || entry.compaction.manifest.is_none() || self.time > CommitTime::default(),
             "the log was restored from a backup after this node had found it empty: start the node again"
         );
         self.next += 1;
-        self.running += entry.time.since(self.time).min(LONGEST_GAP);
+        self.running += entry.time.since(self.time).min(MAX_GAP);
         self.time = entry.time;
-        entry.bookmarks.iter().for_each(|bookmark| self.bookmarks.place(bookmark, self.running));
+        entry.connector_records.iter().for_each(|record| self.connector_records.put_record(record, self.running));
         if let Some(change) = change {
             Arc::make_mut(&mut self.catalog).apply(change).expect("a change is tried before it is admitted");
-            self.bookmarks.forget_orphans(&self.catalog);
+            self.connector_records.forget_orphans(&self.catalog);
         }
     }
 }

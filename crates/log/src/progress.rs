@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::link::Message;
 use crate::tasks::{Task, spawn, unique_id};
-use crate::{Link, TickIndex};
+use crate::{SequencerLink, TickIndex};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(200);
 
@@ -29,7 +29,7 @@ pub(crate) struct Report {
 
 impl Progress {
     /// Replicas of one `shard` do the same work, and those of different shards share it.
-    pub fn start(link: Link, shard: usize) -> Self {
+    pub fn start(link: SequencerLink, shard: usize) -> Self {
         let (report, mut latest) =
             watch::channel(Report { replica: unique_id(), shard, applied: None, keep_from: None });
         let reporter = spawn(async move {

@@ -13,7 +13,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
 use crate::BlobName;
-use crate::entry::Entry;
+use crate::entry::TickEntry;
 use crate::log::unreadable;
 use crate::segment::{Header, Segment, Write};
 use crate::share::Share;
@@ -23,7 +23,7 @@ use crate::{Log, Position, TickIndex};
 /// How many ticks are being fetched at once, and how many more may lie ready.
 const PREFETCH_TICKS: usize = 8;
 /// So few are unpacked in about the time that it takes to wake another thread.
-const SLIGHT_BYTES: usize = 32 << 10;
+const INLINE_DECODE_BYTES: usize = 32 << 10;
 
 /// One tick. Its batches apply in order, to the tables of the catalog before it; then the catalog changes.
 pub struct Tick {
@@ -34,27 +34,27 @@ pub struct Tick {
     pub change: Option<Arc<CatalogChange>>,
 }
 
-pub struct Reader {
+pub struct LogReader {
     ticks: mpsc::Receiver<Result<Tick>>,
     _fetcher: Task,
 }
 
 /// A tick with its segments.
 pub(crate) struct Fetched {
-    pub entry: Entry,
-    /// One for each of [`Entry::segments`].
+    pub entry: TickEntry,
+    /// One for each of [`TickEntry::segments`].
     pub headers: Vec<Arc<Header>>,
     pub batches: Vec<Write>,
 }
 
 impl Log {
     /// Reads the ticks that follow `position`, with all their rows.
-    pub fn read_after(&self, position: Position) -> Reader {
+    pub fn read_after(&self, position: Position) -> LogReader {
         self.read_share_after(position, Place::default())
     }
 
     /// The same, with all the rows that a replica needs, and as few others as may be.
-    pub fn read_share_after(&self, mut position: Position, place: Place) -> Reader {
+    pub fn read_share_after(&self, mut position: Position, place: Place) -> LogReader {
         let (sender, ticks) = mpsc::channel(PREFETCH_TICKS);
         let mut fetched = self.prefetch(position.next, move |log, entry| log.fetch_share(entry, place)).boxed();
         let fetcher = spawn(async move {
@@ -69,7 +69,7 @@ impl Log {
             };
             while sender.send(Err(failure.clone())).await.is_ok() {}
         });
-        Reader { ticks, _fetcher: fetcher }
+        LogReader { ticks, _fetcher: fetcher }
     }
 
     pub(crate) fn fetched(&self, from: TickIndex) -> impl Stream<Item = Result<Fetched>> + use<> {
@@ -78,7 +78,7 @@ impl Log {
 
     fn prefetch<T, Fetch, F>(&self, from: TickIndex, fetch: Fetch) -> impl Stream<Item = Result<T>> + use<T, Fetch, F>
     where
-        Fetch: Fn(Self, Entry) -> F,
+        Fetch: Fn(Self, TickEntry) -> F,
         F: Future<Output = Result<T>>,
     {
         let log = self.clone();
@@ -88,7 +88,7 @@ impl Log {
             .buffered(PREFETCH_TICKS)
     }
 
-    async fn fetch_whole(self, entry: Entry) -> Result<Fetched> {
+    async fn fetch_whole(self, entry: TickEntry) -> Result<Fetched> {
         let segments = try_join_all(entry.segments().map(|segment| self.fetch(segment, entry.index))).await?;
         let bytes = segments.iter().map(Bytes::len).sum();
         let decode = move || {
@@ -97,10 +97,14 @@ impl Log {
             let (headers, shares): (_, Vec<_>) = segments.into_iter().map(|it| (it.header, it.shares.0)).unzip();
             Ok(Fetched { batches: unpack(&entry, &shares)?, entry, headers })
         };
-        offload_unless_slight(bytes, decode).await
+        offload_unless_small(bytes, decode).await
     }
 
-    async fn fetch_share(self, entry: Entry, place: Place) -> Result<(Entry, Vec<Write>, Option<Arc<CatalogChange>>)> {
+    async fn fetch_share(
+        self,
+        entry: TickEntry,
+        place: Place,
+    ) -> Result<(TickEntry, Vec<Write>, Option<Arc<CatalogChange>>)> {
         let shares = entry.admitted.iter().map(|admission| self.shares(&admission.segment, place, entry.index));
         let shares = try_join_all(shares).await?;
         let change = match &entry.change {
@@ -108,11 +112,11 @@ impl Log {
             None => None,
         };
         let bytes = shares.iter().flatten().map(Bytes::len).sum();
-        offload_unless_slight(bytes, move || unpack(&entry, &shares).map(|batches| (entry, batches, change))).await
+        offload_unless_small(bytes, move || unpack(&entry, &shares).map(|batches| (entry, batches, change))).await
     }
 }
 
-impl Reader {
+impl LogReader {
     /// Waits for the next tick, through any outage. Cancel safe.
     ///
     /// Errors are final: `HistoryGone` if the tick has been trimmed, or else `Damaged` or `UnknownVersion`.
@@ -130,7 +134,7 @@ impl Reader {
 }
 
 /// `shares` has some for each segment that the tick admits.
-fn unpack(entry: &Entry, shares: &[Vec<Bytes>]) -> Result<Vec<Write>> {
+fn unpack(entry: &TickEntry, shares: &[Vec<Bytes>]) -> Result<Vec<Write>> {
     let mut batches = Vec::new();
     for (admission, shares) in entry.admitted.iter().zip(shares) {
         for share in shares {
@@ -140,6 +144,6 @@ fn unpack(entry: &Entry, shares: &[Vec<Bytes>]) -> Result<Vec<Write>> {
     Ok(batches)
 }
 
-async fn offload_unless_slight<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if bytes <= SLIGHT_BYTES { work() } else { offload(work).await }
+async fn offload_unless_small<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes <= INLINE_DECODE_BYTES { work() } else { offload(work).await }
 }

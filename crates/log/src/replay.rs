@@ -6,7 +6,7 @@ use deltaflow_model::{CommitTime, Result, TableId};
 use deltaflow_plan::Catalog;
 
 use crate::tasks::offload;
-use crate::{Base, Link, Log, Progress, Reader, Write};
+use crate::{Base, Log, LogReader, Progress, SequencerLink, Write};
 
 /// Keeps what it needs of the log for as long as it lasts.
 pub struct Replay {
@@ -14,7 +14,7 @@ pub struct Replay {
     tables: Vec<TableId>,
     base: Base,
     /// Once the base has been read.
-    ticks: Option<Reader>,
+    ticks: Option<LogReader>,
     time: CommitTime,
     /// As of `time`.
     catalog: Arc<Catalog>,
@@ -22,7 +22,7 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub(crate) async fn open(log: Log, link: Link, tables: Vec<TableId>) -> Result<Self> {
+    pub(crate) async fn open(log: Log, link: SequencerLink, tables: Vec<TableId>) -> Result<Self> {
         let (base, pin) = (log.latest_base(&tables).await?, Progress::start(link, 0));
         pin.keep_from(base.position.next);
         let catalog = base.position.catalog.clone();

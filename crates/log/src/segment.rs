@@ -4,6 +4,7 @@
 //! [`Notice`]. Its rows are in [`Share`]s.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_model::{Chunk, CommitTime, Op, TableId};
@@ -14,9 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::entry::Admission;
 use crate::lateness::ADMISSION_WINDOW;
 use crate::log::unreadable;
-use crate::sequencer::traffic::{Claim, Guard};
 use crate::share::{Accepted, Share};
-use crate::{BlobName, Bookmark};
+use crate::{BlobName, ConnectorRecord};
 
 const FORMAT: Format = Format::new("segment", 7);
 pub(crate) const FOLDER: &str = "segments";
@@ -39,11 +39,11 @@ pub struct Shares(pub(crate) Vec<Bytes>);
 pub(crate) struct Header {
     /// The time that its rows' lateness was judged by.
     pub judged_at: CommitTime,
-    pub cargo: Cargo,
+    pub payload: SegmentPayload,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Cargo {
+pub(crate) enum SegmentPayload {
     Batches {
         tables: Vec<TableId>,
         batches: Vec<BatchHeader>,
@@ -72,7 +72,24 @@ pub(crate) struct BatchHeader {
     /// whether it is a duplicate.
     pub weight: usize,
     pub origin: Option<Origin>,
-    pub bookmark: Option<Arc<Bookmark>>,
+    pub record: Option<Arc<ConnectorRecord>>,
+}
+
+/// Its rows apply only if these tables have had no others with a stamp later than `since`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Guard {
+    pub tables: Vec<TableId>,
+    pub since: CommitTime,
+    /// The claim that ends with it, whether or not its rows apply.
+    pub ends: Option<u64>,
+}
+
+/// Keeps others' rows out of these tables, for at most `length` from the tick that admits it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub id: u64,
+    pub tables: Vec<TableId>,
+    pub length: Duration,
 }
 
 /// What makes a batch safe to resend.
@@ -93,7 +110,7 @@ pub(crate) struct Notice {
 
 impl Segment {
     pub(crate) fn new(header: Header, writes: &[Accepted], sharding: Sharding) -> Self {
-        Self { header: Arc::new(header), shares: Shares(Share::deal(writes, sharding)) }
+        Self { header: Arc::new(header), shares: Shares(Share::partition(writes, sharding)) }
     }
 
     /// Its name starts with the time to admit it by. `unique` tells it from any other with the same content.
@@ -137,44 +154,56 @@ impl Header {
 
     /// Whether a tick at `time` may admit it. Once false of a time after `judged_at`, this is false for good.
     pub(crate) fn is_admissible(&self, time: CommitTime, catalog: &Catalog) -> bool {
-        let fits = match &self.cargo {
-            Cargo::Change(change) | Cargo::Mixed { change, .. } => change.version == catalog.version(),
+        let fits = match &self.payload {
+            SegmentPayload::Change(change) | SegmentPayload::Mixed { change, .. } => {
+                change.version == catalog.version()
+            }
             _ => self.tables().iter().all(|&table| catalog.table(table).is_some()),
         };
         fits && self.judged_at < time && time <= self.admit_by()
     }
 
     pub(crate) fn batches(&self) -> &[BatchHeader] {
-        match &self.cargo {
-            Cargo::Batches { batches, .. } => batches,
-            Cargo::Guarded { batch, .. } | Cargo::Mixed { batch, .. } => std::slice::from_ref(batch),
-            Cargo::Change(_) | Cargo::Claim(_) => &[],
+        match &self.payload {
+            SegmentPayload::Batches { batches, .. } => batches,
+            SegmentPayload::Guarded { batch, .. } | SegmentPayload::Mixed { batch, .. } => std::slice::from_ref(batch),
+            SegmentPayload::Change(_) | SegmentPayload::Claim(_) => &[],
         }
     }
 
     /// Those that it has rows for.
     pub(crate) fn tables(&self) -> &[TableId] {
-        match &self.cargo {
-            Cargo::Batches { tables, .. } | Cargo::Guarded { tables, .. } | Cargo::Mixed { tables, .. } => tables,
-            Cargo::Change(_) | Cargo::Claim(_) => &[],
+        match &self.payload {
+            SegmentPayload::Batches { tables, .. }
+            | SegmentPayload::Guarded { tables, .. }
+            | SegmentPayload::Mixed { tables, .. } => tables,
+            SegmentPayload::Change(_) | SegmentPayload::Claim(_) => &[],
         }
     }
 
     pub(crate) fn guard(&self) -> Option<&Guard> {
-        if let Cargo::Guarded { guard, .. } | Cargo::Mixed { guard, .. } = &self.cargo { Some(guard) } else { None }
+        if let SegmentPayload::Guarded { guard, .. } | SegmentPayload::Mixed { guard, .. } = &self.payload {
+            Some(guard)
+        } else {
+            None
+        }
     }
 
     pub(crate) fn change(&self) -> Option<&Arc<CatalogChange>> {
-        if let Cargo::Change(change) | Cargo::Mixed { change, .. } = &self.cargo { Some(change) } else { None }
+        if let SegmentPayload::Change(change) | SegmentPayload::Mixed { change, .. } = &self.payload {
+            Some(change)
+        } else {
+            None
+        }
     }
 
     /// Whether it has both a change to the catalog and rows.
     pub(crate) fn is_mixed(&self) -> bool {
-        matches!(self.cargo, Cargo::Mixed { .. })
+        matches!(self.payload, SegmentPayload::Mixed { .. })
     }
 
     pub(crate) fn is_backlog(&self) -> bool {
-        matches!(self.cargo, Cargo::Batches { backlog: true, .. })
+        matches!(self.payload, SegmentPayload::Batches { backlog: true, .. })
     }
 
     /// The weight of the batches that were not passed over.

@@ -36,7 +36,7 @@ pub(crate) struct Accepted<'a> {
 
 impl Share {
     /// What every shard needs, and then what each leaf needs besides. With one leaf there is only the first.
-    pub(crate) fn deal(writes: &[Accepted], sharding: Sharding) -> Vec<Bytes> {
+    pub(crate) fn partition(writes: &[Accepted], sharding: Sharding) -> Vec<Bytes> {
         let leaves = if sharding.shards() == 1 { 0 } else { sharding.leaves };
         let mut shares = Vec::from_iter((0..=leaves).map(|_| Self::default()));
         for run in writes.chunk_by(|left, right| (left.table.id, left.op) == (right.table.id, right.op)) {
@@ -50,13 +50,13 @@ impl Share {
             // Each row takes its batch's place along, in one more column.
             let places = run.iter().flat_map(|write| std::iter::repeat_n(write.place.into(), write.rows.len()));
             let labelled = rows.with_columns([rows.columns(), &[Column::from(places.collect::<Vec<i64>>())]].concat());
-            let (dealt, hands) = sharding.deal_table(table, &labelled);
-            let (places, columns) = dealt.columns().split_last().expect("one was just added");
-            let rows = dealt.with_columns(columns.to_vec());
-            for (leaf, hand) in hands {
-                let (share, batches) = (&mut shares[1 + leaf], places.words()[hand.clone()].iter().dedup_with_count());
+            let (partitioned, ranges) = sharding.deal_table(table, &labelled);
+            let (places, columns) = partitioned.columns().split_last().expect("one was just added");
+            let rows = partitioned.with_columns(columns.to_vec());
+            for (leaf, range) in ranges {
+                let (share, batches) = (&mut shares[1 + leaf], places.words()[range.clone()].iter().dedup_with_count());
                 share.batches.extend(batches.map(|(count, &place)| (place as u32, count)));
-                share.runs.push((table.id, op, Packed::of_rows(&rows, hand)));
+                share.runs.push((table.id, op, Packed::of_rows(&rows, range)));
             }
         }
         shares.iter().map(|share| FORMAT.encode(share)).collect()

@@ -24,7 +24,7 @@ pub(crate) fn spawn_apart(future: impl Future<Output = ()> + Send + 'static) -> 
     // It is never shut down, since a connection that the task opened may have come to be shared with other tasks.
     static APART: LazyLock<Runtime> = LazyLock::new(|| {
         let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(1).thread_name("fold").thread_keep_alive(SPARE_THREAD_LINGERS).enable_all();
+        builder.worker_threads(1).thread_name("compaction").thread_keep_alive(SPARE_THREAD_LINGERS).enable_all();
         builder.build().expect("the system lets a process start one more thread")
     });
     if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_log::{Batch, Link, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, Writer};
+use deltaflow_log::{Batch, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, SequencerLink, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
 use deltaflow_plan::{CatalogChange, Edit, Item, Place, Sharding};
 use futures::future::join_all;
@@ -197,7 +197,7 @@ impl Clients {
                     return writer.transact(writes(NEVER_READ)).await.map(Some);
                 }
                 let turn =
-                    if one_in(2) { Some(writer.take_turn(vec![ACCOUNTS], millis(1..1_000)).await?) } else { None };
+                    if one_in(2) { Some(writer.lease_tables(vec![ACCOUNTS], millis(1..1_000)).await?) } else { None };
                 let time = writer.head().await?.time;
                 sleep(millis(..any(&[5, 100, 2_000]))).await;
                 writer.transact_if(writes(time), Reading { tables: vec![ACCOUNTS], time }, turn).await
@@ -226,7 +226,7 @@ impl Clients {
         }
     }
 
-    async fn follow(&self, log: Log, link: Link, checkpoint: &mut Option<Position>) -> Result<()> {
+    async fn follow(&self, log: Log, link: SequencerLink, checkpoint: &mut Option<Position>) -> Result<()> {
         let progress = Progress::start(link, 0);
         if checkpoint.is_none() {
             *checkpoint = Some(self.start_from_base(&log, Some(&progress)).await?);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use deltaflow_cluster::{Seating, Seats};
 use deltaflow_log::local::Folder;
-use deltaflow_log::{Link, Log, Sequencer, Writer};
+use deltaflow_log::{Log, Sequencer, SequencerLink, Writer};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_plan::Sharding;
 use deltaflow_quorum::{MedianClock, Store, Stores, Ticks, Witness, Witnesses};
@@ -43,7 +43,7 @@ pub(crate) enum Node {
     Store(Arc<Store>, Option<Arc<Witness>>),
     Sequencer(Arc<Sequencer>),
     Gateway(Writer),
-    Replica(Log, Link),
+    Replica(Log, SequencerLink),
     Worker(Arc<Worker>),
 }
 
@@ -162,7 +162,7 @@ impl Wiring<'_> {
             Role::Gateway => {
                 // So that a leaf meets segments that were dealt for its cut, and others that were not.
                 let sharding = if self.process.machine.number == 0 { LEAF.sharding } else { Sharding::WHOLE };
-                self.offer(Node::Gateway(Writer::dealing_to(sharding, self.log(), self.link())));
+                self.offer(Node::Gateway(Writer::with_sharding(sharding, self.log(), self.link())));
             }
             Role::Replica => self.offer(Node::Replica(self.log(), self.link())),
             Role::Worker => self.run_worker().await,
@@ -228,8 +228,8 @@ impl Wiring<'_> {
         deltaflow_quorum::etcd::Etcd::with_endpoints(self.cluster.etcd.endpoints(self.process), NAME)
     }
 
-    fn link(&self) -> Link {
-        Link::connect(self.addresses(Role::Sequencer, "sequencer"), id())
+    fn link(&self) -> SequencerLink {
+        SequencerLink::connect(self.addresses(Role::Sequencer, "sequencer"), id())
     }
 
     fn listen(&self, service: &str) -> Listener {

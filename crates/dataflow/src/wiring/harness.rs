@@ -104,7 +104,7 @@ impl Harness {
         let has_work = self.emitting.is_some() || !self.waiting.is_empty() || inputs().any(|input| input.has_changes());
         // Most turns only pass a frontier on, which takes less time than it does to read the clock.
         let began = has_work.then(Instant::now);
-        let yielded = began.is_some_and(|began| self.take_turn(began, frontier, now));
+        let yielded = began.is_some_and(|began| self.lease_tables(began, frontier, now));
 
         let unstepped = self.waiting.keys().next().map_or(frontier, |&time| frontier.min(time));
         if unstepped > std::mem::replace(&mut self.unstepped, unstepped) {
@@ -119,7 +119,7 @@ impl Harness {
         yielded
     }
 
-    fn take_turn(&mut self, began: Instant, frontier: CommitTime, now: CommitTime) -> bool {
+    fn lease_tables(&mut self, began: Instant, frontier: CommitTime, now: CommitTime) -> bool {
         self.receive();
         while self.emitting.is_some() || self.begin_step(frontier, now) {
             self.emit(began);

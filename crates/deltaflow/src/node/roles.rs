@@ -12,7 +12,7 @@ use deltaflow_gateway::{Gateway, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress};
 use deltaflow_launcher::{Address, NodeName, Role, Roster, WITNESS_FOLDER};
 use deltaflow_log::local::Folder;
-use deltaflow_log::{BlobStore, Link, Log, Sequencer, SystemClock, TICK, Writer};
+use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
 use tokio::net::{TcpListener, lookup_host};
@@ -125,7 +125,7 @@ impl Node {
         let tls = self.roster.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
         let http = admit(self.address.first(), tls.clone()).await?;
         let postgres = admit(self.address.second(), tls).await?;
-        let writer = Writer::dealing_to(topology::sharding(&self.roster), self.log().await?, self.link());
+        let writer = Writer::with_sharding(topology::sharding(&self.roster), self.log().await?, self.link());
         let neighbours = Box::new(Rostered(self.roster.clone()));
         let gateway =
             Gateway::new(writer, Replicas::remote(self.topology().subscribe()), token.as_deref(), Some(neighbours));
@@ -199,8 +199,8 @@ impl Node {
         Etcd::new(&self.roster.etcd_client_urls(), &self.roster.name)
     }
 
-    fn link(&self) -> Link {
-        Link::connect(self.roster.sequencers.iter().map(Address::first), self.roster.id())
+    fn link(&self) -> SequencerLink {
+        SequencerLink::connect(self.roster.sequencers.iter().map(Address::first), self.roster.id())
     }
 
     fn topology(&self) -> Arc<topology::Source> {

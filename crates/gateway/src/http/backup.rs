@@ -28,7 +28,7 @@ pub(super) struct BlobOptions {
 pub(super) async fn inventory(State(gateway): State<Gateway>) -> Result<Json<Inventory>, Failure> {
     let (head, log) = (gateway.writer.head().await?, gateway.writer.log());
     let behind = |_| Error::new(Code::Unavailable, "the log has not been folded lately").with_hint("Try again.");
-    Ok(Json(tokio::time::timeout(PATIENCE, log.fold_through(head.time)).await.map_err(behind)??))
+    Ok(Json(tokio::time::timeout(PATIENCE, log.snapshot_through(head.time)).await.map_err(behind)??))
 }
 
 pub(super) async fn blob(State(gateway): State<Gateway>, options: Options<BlobOptions>) -> Result<Bytes, Failure> {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use deltaflow_log::{Bookmark, BookmarkId, Position, Writer};
+use deltaflow_log::{ConnectorRecord, ConnectorRecordId, Position, Writer};
 use deltaflow_plan::ConnectorId;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -39,7 +39,7 @@ pub(super) struct Lease {
 
 impl Lease {
     pub(super) fn at(position: &Position, connector: ConnectorId) -> Option<Self> {
-        let (bookmark, placed_at) = position.bookmarks.get(bookmark_of(connector))?;
+        let (bookmark, placed_at) = position.connector_records.get(bookmark_of(connector))?;
         Some(Self { age: position.running - placed_at, ..serde_json::from_slice(&bookmark.note).ok()? })
     }
 
@@ -65,7 +65,7 @@ impl Candidate {
             let lease = Lease::at(&position, connector);
             if lease.as_ref().is_none_or(|lease| lease.is_open_to(self)) {
                 let report = lease.map(|lease| lease.report.handed_over()).unwrap_or_default();
-                if let Ok(Some(_)) = writer.place(self.claim(&position, connector, report.clone(), 0)).await {
+                if let Ok(Some(_)) = writer.put_record(self.claim(&position, connector, report.clone(), 0)).await {
                     return Gauge::new(report);
                 }
             }
@@ -81,7 +81,10 @@ impl Candidate {
                 let Some(Lease { failures, .. }) = lease else { return };
                 let failures = if report.state == State::Failing { failures.saturating_add(1) } else { 0 };
                 // If the log is taking no input, it is taking no rival's claim either.
-                _ = tokio::join!(writer.place(self.claim(&position, connector, report, failures)), sleep(RENEW_EVERY));
+                _ = tokio::join!(
+                    writer.put_record(self.claim(&position, connector, report, failures)),
+                    sleep(RENEW_EVERY)
+                );
             }
         };
         let lose_touch = async {
@@ -96,14 +99,18 @@ impl Candidate {
         }
     }
 
-    fn claim(&self, position: &Position, connector: ConnectorId, report: Report, failures: u32) -> Bookmark {
+    fn claim(&self, position: &Position, connector: ConnectorId, report: Report, failures: u32) -> ConnectorRecord {
         let Self { instance, address } = self.clone();
         let note = serde_json::to_vec(&Lease { instance, address, report, failures, age: Duration::ZERO });
         let id = bookmark_of(connector);
-        Bookmark { id, revision: position.bookmarks.revision(id) + 1, note: note.expect("it is plain data").into() }
+        ConnectorRecord {
+            id,
+            revision: position.connector_records.revision(id) + 1,
+            note: note.expect("it is plain data").into(),
+        }
     }
 }
 
-fn bookmark_of(connector: ConnectorId) -> BookmarkId {
-    BookmarkId(connector, 0)
+fn bookmark_of(connector: ConnectorId) -> ConnectorRecordId {
+    ConnectorRecordId(connector, 0)
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use deltaflow_log::Turn;
+use deltaflow_log::TableLease;
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_sql::Statement;
 
@@ -35,7 +35,7 @@ impl Session {
             return Ok(None);
         }
         for length in TURNS_MS.map(Duration::from_millis) {
-            let turn = self.take_turn(length).await?;
+            let turn = self.lease_tables(length).await?;
             let last = self.run_again().await?;
             if self.transaction.commit(Some(turn)).await? {
                 return Ok(last);
@@ -46,7 +46,7 @@ impl Session {
         Err(conflict().with_detail(detail))
     }
 
-    async fn take_turn(&self, length: Duration) -> Result<Turn> {
+    async fn lease_tables(&self, length: Duration) -> Result<TableLease> {
         let reading = self.transaction.basis.reading(&self.transaction.head().catalog);
         let tables = reading.map(|reading| reading.tables).unwrap_or_default();
         // Or whoever may read a view could hold up the input of all the tables behind it.
@@ -56,7 +56,7 @@ impl Session {
                 conflict().with_detail("Others have written to a table that this role may not make them wait for.")
             );
         }
-        self.interruptible(self.gateway.writer.take_turn(tables, length)).await
+        self.interruptible(self.gateway.writer.lease_tables(tables, length)).await
     }
 
     pub(super) async fn run_again(&mut self) -> Result<Option<Outcome>> {

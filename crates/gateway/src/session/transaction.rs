@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_log::{Position, Reading, Turn, Write};
+use deltaflow_log::{Position, Reading, TableLease, Write};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
 use deltaflow_plan::{Catalog, CatalogChange, Edit, Privilege, choose_plans};
 use deltaflow_sql::Statement;
@@ -176,7 +176,7 @@ impl Transaction {
     }
 
     /// Says whether it could. If not, what it has read is outdated, and nothing has been applied.
-    pub(super) async fn commit(&mut self, mut turn: Option<Turn>) -> Result<bool> {
+    pub(super) async fn commit(&mut self, mut turn: Option<TableLease>) -> Result<bool> {
         for _ in 0..MOST_RACES {
             if !self.definitions.is_empty() {
                 self.refresh().await?;
@@ -240,7 +240,12 @@ impl Transaction {
         Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), dismissal, plans].concat() })
     }
 
-    async fn commit_rows(&mut self, writes: Vec<Write>, reading: Option<Reading>, turn: Option<Turn>) -> Result<bool> {
+    async fn commit_rows(
+        &mut self,
+        writes: Vec<Write>,
+        reading: Option<Reading>,
+        turn: Option<TableLease>,
+    ) -> Result<bool> {
         let stamp = match reading {
             Some(reading) => self.gateway.writer.transact_if(writes, reading, turn).await?,
             None if writes.is_empty() => Some(self.head.time),

@@ -14,8 +14,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_model::Result;
 
-use super::{check_room, check_room_for_fold, create_folder, failed, sync_folder, write_whole};
-use crate::archive::{MANIFEST_EXTENSION, TABLES};
+use super::{check_room, check_room_for_compaction, create_folder, failed, sync_folder, write_whole};
+use crate::compaction::{MANIFEST_EXTENSION, TABLES};
 use crate::tasks::offload;
 use crate::{BlobName, BlobStore};
 
@@ -30,7 +30,7 @@ struct Files {
     root: PathBuf,
     scratch_files: AtomicU64,
     /// The rows that have come since the last fold, for which the next will need as much room again.
-    unfolded_bytes: AtomicU64,
+    uncompacted_bytes: AtomicU64,
     /// The folders known to be durable. One that merely exists may be a moment old, or left by a killed process.
     durable_folders: Mutex<BTreeMap<PathBuf, Arc<Names>>>,
 }
@@ -53,7 +53,7 @@ impl Folder {
         Ok(Self(Arc::new(Files {
             root: root.into(),
             scratch_files: 0.into(),
-            unfolded_bytes: 0.into(),
+            uncompacted_bytes: 0.into(),
             durable_folders: Mutex::default(),
         })))
     }
@@ -98,12 +98,12 @@ impl Files {
 
     fn put(&self, name: &BlobName, bytes: &[u8]) -> io::Result<()> {
         if name.holds_rows() {
-            check_room(&self.root, 2 * bytes.len() as u64 + self.unfolded_bytes.load(Ordering::Relaxed))?;
-            self.unfolded_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            check_room(&self.root, 2 * bytes.len() as u64 + self.uncompacted_bytes.load(Ordering::Relaxed))?;
+            self.uncompacted_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         } else if name.as_str().starts_with(TABLES) {
-            check_room_for_fold(&self.root, bytes.len() as u64)?;
+            check_room_for_compaction(&self.root, bytes.len() as u64)?;
         } else if name.extension() == MANIFEST_EXTENSION {
-            self.unfolded_bytes.store(0, Ordering::Relaxed);
+            self.uncompacted_bytes.store(0, Ordering::Relaxed);
         }
         let path = self.path(name);
         let folder = path.parent().expect("a blob is in a folder");

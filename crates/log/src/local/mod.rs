@@ -33,7 +33,7 @@ impl Log {
         let lock = lock(folder)?;
         let blobs = Folder::open(folder)?;
         let has = |name| folder.join(name).try_exists().map_err(failed("list", folder));
-        let has_history = has(crate::segment::FOLDER)? || has(crate::archive::SNAPSHOTS)?;
+        let has_history = has(crate::segment::FOLDER)? || has(crate::compaction::SNAPSHOTS)?;
         let ticks = TickFiles::open(&folder.join("ticks"), has_history, lock)?;
         Ok(Self { blobs: Arc::new(blobs), ticks: Arc::new(ticks) })
     }
@@ -79,9 +79,9 @@ pub fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
 /// The same for a table's file. A fold may use the reserve, but a large file must leave half of it, since it takes a tick
 /// to begin the attempt that deletes the files of a failed one. A small file leaves less, so that dropping a table
 /// still frees a disk that something else has filled.
-fn check_room_for_fold(folder: &Path, bytes: u64) -> io::Result<()> {
-    const BYTES_LEFT_A_BYTE: u64 = 8;
-    check_room_leaving(folder, bytes, |reserve| (reserve / 2).min(BYTES_LEFT_A_BYTE * bytes))
+fn check_room_for_compaction(folder: &Path, bytes: u64) -> io::Result<()> {
+    const FREE_BYTES_PER_BYTE: u64 = 8;
+    check_room_leaving(folder, bytes, |reserve| (reserve / 2).min(FREE_BYTES_PER_BYTE * bytes))
 }
 
 /// `left` says how many bytes must stay free, given the size of the reserve.

@@ -33,16 +33,16 @@ use crate::{Appended, TickIndex, TickStore};
 /// Its version stands for the layout of all these files.
 const COUNT_FORMAT: Format = Format::new("tick count", 1);
 const FILE_BYTES: usize = 1 << 20;
-const TICKS_A_READ: usize = 1024;
+const TICKS_PER_READ: usize = 1024;
 
 pub(super) struct TickFiles {
     disk: Arc<Mutex<Disk>>,
-    held: watch::Receiver<Held>,
+    held: watch::Receiver<RetainedTicks>,
 }
 
 /// The durable ticks that have not been trimmed. There are few enough to keep in memory.
 #[derive(Default)]
-struct Held {
+struct RetainedTicks {
     first: TickIndex,
     ticks: VecDeque<Bytes>,
 }
@@ -54,7 +54,7 @@ struct Disk {
     /// The last file, and the part of it that is free.
     tail: Option<(File, Range<usize>)>,
     count: File,
-    held: watch::Sender<Held>,
+    held: watch::Sender<RetainedTicks>,
     _lock: Lock,
 }
 
@@ -63,7 +63,7 @@ impl TickFiles {
     pub(super) fn open(folder: &Path, has_history: bool, lock: Lock) -> Result<Self> {
         create_folder(folder).map_err(failed("create", folder))?;
         let files = list(folder).map_err(failed("list", folder))?;
-        let mut held = Held { first: files.front().copied().unwrap_or(0), ticks: VecDeque::new() };
+        let mut held = RetainedTicks { first: files.front().copied().unwrap_or(0), ticks: VecDeque::new() };
         let mut last = None;
         for &first in &files {
             let path = file_path(folder, first);
@@ -108,7 +108,7 @@ impl TickStore for TickFiles {
         let held = held.wait_for(|held| held.head() > from).await.expect("the disk lives as long as we do");
         let gone = || Error::new(Code::HistoryGone, format!("tick {from} has been trimmed"));
         let skipped = from.checked_sub(held.first).ok_or_else(gone)?;
-        Ok(held.ticks.range(skipped as usize..).take(TICKS_A_READ).cloned().collect())
+        Ok(held.ticks.range(skipped as usize..).take(TICKS_PER_READ).cloned().collect())
     }
 
     async fn head(&self) -> Result<TickIndex> {
@@ -120,7 +120,7 @@ impl TickStore for TickFiles {
     }
 }
 
-impl Held {
+impl RetainedTicks {
     fn head(&self) -> TickIndex {
         self.first + self.ticks.len() as u64
     }

@@ -6,11 +6,7 @@
 //!
 //! `journal/every-answer-is-a-tick.md` has the reasons and the figures.
 
-pub(crate) mod ledger;
-mod pace;
-mod proposer;
-mod receipts;
-pub(crate) mod traffic;
+pub(crate) mod proposer;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -22,24 +18,24 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
-pub(crate) use self::ledger::Ledger;
 use self::proposer::Proposer;
 pub use self::proposer::TICK;
-use crate::archive::{Archivist, Offer};
-use crate::entry::Entry;
+use crate::compaction::{Compactor, SnapshotOffer};
+use crate::entry::TickEntry;
+use crate::ledger::Ledger;
 use crate::link::Message;
 use crate::segment::Header;
 use crate::tasks::{Task, spawn, unique_id};
-use crate::{Appended, Clock, Link, Log, TickIndex};
+use crate::{Appended, Clock, Log, SequencerLink, TickIndex};
 
 /// How many ticks' headers are fetched at once while catching up.
 const PREFETCH_TICKS: usize = 16;
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Gives stamps, or stands by to. While it holds the lease for that, it also folds and trims the log. Stops when dropped.
 pub struct Sequencer {
     log: Log,
-    link: Link,
+    link: SequencerLink,
     followed: watch::Receiver<Option<TickIndex>>,
     failure: Arc<SetOnce<Error>>,
     _shell: Task,
@@ -53,10 +49,11 @@ impl Sequencer {
 
     /// All the sequencers of a log should be given the same `tick`, or those with a shorter one keep stepping in.
     pub fn ticking_every(tick: Duration, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
-        let (link, messages) = Link::local();
+        let (link, messages) = SequencerLink::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
-        let (mut shell, report) = (Shell { log: log.clone(), clock, rank, tick, messages, progress }, failure.clone());
+        let (mut shell, report) =
+            (SequencerShell { log: log.clone(), clock, rank, tick, messages, progress }, failure.clone());
         let shell = spawn(async move {
             loop {
                 match shell.run().await {
@@ -70,8 +67,8 @@ impl Sequencer {
         Self { log, link, followed, failure, _shell: shell }
     }
 
-    /// A link to this sequencer alone. [`Link::serve`] opens it to other processes.
-    pub fn link(&self) -> Link {
+    /// A link to this sequencer alone. [`SequencerLink::serve`] opens it to other processes.
+    pub fn link(&self) -> SequencerLink {
         self.link.clone()
     }
 
@@ -79,7 +76,7 @@ impl Sequencer {
     pub async fn catch_up(&self) -> Result<()> {
         let head = self.log.ticks.head().await?;
         let mut followed = self.followed.clone();
-        let outcome = timeout(CATCH_UP_PATIENCE, followed.wait_for(|&followed| followed >= Some(head))).await;
+        let outcome = timeout(CATCH_UP_TIMEOUT, followed.wait_for(|&followed| followed >= Some(head))).await;
         let behind = |_| Error::new(Code::Unavailable, format!("the sequencer has yet to follow tick {head}"));
         outcome.map(drop).map_err(behind)
     }
@@ -91,7 +88,7 @@ impl Sequencer {
 }
 
 /// Does the [`Proposer`]'s reading, writing and waiting.
-struct Shell {
+struct SequencerShell {
     log: Log,
     clock: Arc<dyn Clock>,
     rank: u32,
@@ -101,14 +98,14 @@ struct Shell {
     progress: watch::Sender<Option<TickIndex>>,
 }
 
-impl Shell {
+impl SequencerShell {
     async fn run(&mut self) -> Result<Infallible> {
         let ledger = recover(&self.log).await?;
         self.clock.resume_after(ledger.position.time);
         let mut entries = self.log.entries(ledger.position.next).ready_chunks(PREFETCH_TICKS);
         let mut proposer = Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now());
         let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();
-        let mut archivist = None;
+        let mut compactor = None;
         loop {
             tokio::select! {
                 biased;
@@ -122,20 +119,20 @@ impl Shell {
                         (true, false) => tracing::info!("another sequencer now leads"),
                         _ => {}
                     }
-                    self.appoint(&mut archivist, &proposer);
+                    self.update_compactor(&mut compactor, &proposer);
                 }
                 () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
                     if let Some(entry) = proposer.propose(self.clock.now(), Instant::now()) {
-                        let (ticks, tick) = (self.log.ticks.clone(), Entry::FORMAT.encode(&entry));
+                        let (ticks, tick) = (self.log.ticks.clone(), TickEntry::FORMAT.encode(&entry));
                         appending = async move { ticks.append(entry.index, tick).await }.boxed().fuse();
                     }
                 }
-                Some(message) = self.messages.recv() => proposer.hear(message, Instant::now()),
-                (epoch, offer) = next_offer(&mut archivist) => match offer {
+                Some(message) = self.messages.recv() => proposer.receive(message, Instant::now()),
+                (epoch, offer) = next_offer(&mut compactor) => match offer {
                     Some(offer) => proposer.offer(offer),
                     None => {
                         proposer.release_lease(epoch);
-                        archivist = None;
+                        compactor = None;
                     }
                 },
             }
@@ -143,11 +140,11 @@ impl Shell {
     }
 
     /// Takes several ticks at once, or a standby would never catch up on stores that take a tick to answer.
-    async fn follow(&mut self, proposer: &mut Proposer, entries: &[Entry]) -> Result<()> {
+    async fn follow(&mut self, proposer: &mut Proposer, entries: &[TickEntry]) -> Result<()> {
         // Notices that lie unread may be for these very ticks, and would save fetching their segments.
         for _ in 0..self.messages.len() {
             if let Ok(message) = self.messages.try_recv() {
-                proposer.hear(message, Instant::now());
+                proposer.receive(message, Instant::now());
             }
         }
         let (log, known) = (&self.log, &*proposer);
@@ -164,24 +161,24 @@ impl Shell {
     }
 
     /// Runs an archivist for as long as this sequencer holds one lease, whether or not it leads meanwhile.
-    fn appoint(&self, archivist: &mut Option<Archivist>, proposer: &Proposer) {
+    fn update_compactor(&self, compactor: &mut Option<Compactor>, proposer: &Proposer) {
         let Some(grant) = proposer.grant() else {
-            *archivist = None;
+            *compactor = None;
             return;
         };
-        let outlook = proposer.outlook(Instant::now());
-        match archivist {
-            Some(archivist) if archivist.epoch() == grant.epoch => archivist.update(outlook),
-            _ => *archivist = Some(Archivist::start(self.log.clone(), grant, outlook)),
+        let status = proposer.status(Instant::now());
+        match compactor {
+            Some(compactor) if compactor.epoch() == grant.epoch => compactor.update(status),
+            _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status)),
         }
     }
 }
 
 /// The ledger at the head: the last one saved, and the headers of the segments admitted since.
 async fn recover(log: &Log) -> Result<Ledger> {
-    let (_, mut ledger) = log.last_fold().await?;
+    let (_, mut ledger) = log.last_snapshot().await?;
     let behind = log.head().await?.saturating_sub(ledger.position.next);
-    let with_headers = |entry: Result<Entry>| async move {
+    let with_headers = |entry: Result<TickEntry>| async move {
         let entry = entry?;
         let headers: Vec<Arc<Header>> =
             try_join_all(entry.segments().map(|blob| log.header(blob, entry.index))).await?;
@@ -195,9 +192,9 @@ async fn recover(log: &Log) -> Result<Ledger> {
 }
 
 /// The archivist's epoch with its next fold, or with `None` once it has stopped. Waits for ever if there is no archivist.
-async fn next_offer(archivist: &mut Option<Archivist>) -> (u64, Option<Offer>) {
-    match archivist {
-        Some(archivist) => (archivist.epoch(), archivist.offer().await),
+async fn next_offer(compactor: &mut Option<Compactor>) -> (u64, Option<SnapshotOffer>) {
+    match compactor {
+        Some(compactor) => (compactor.epoch(), compactor.offer().await),
         None => std::future::pending().await,
     }
 }

@@ -84,7 +84,7 @@ async fn a_bulk_load_keeps_the_replica_busy() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_quick_replica_is_given_larger_helpings() {
+async fn a_quick_replica_is_given_a_larger_backlog_window() {
     let server = Server::with(scans()).await;
     let _replica = server.replica(Duration::from_micros(100));
     let waits = join_all((0..30).map(|_| server.stamp(50_000, LATENESS / 2))).await;

@@ -3,7 +3,7 @@
 use deltaflow_model::{Code, Error};
 use tokio::time::sleep;
 
-use super::bookmarks::MARK;
+use super::connector_records::RECORD;
 use super::*;
 use crate::{BlobName, Inventory, PlainTables};
 
@@ -11,7 +11,7 @@ const UNTIL_SWEPT: Duration = Duration::from_secs(200);
 
 impl Server {
     async fn inventory(&self) -> Inventory {
-        self.log.fold_through(self.writer.head().await.unwrap().time).await.unwrap()
+        self.log.snapshot_through(self.writer.head().await.unwrap().time).await.unwrap()
     }
 
     async fn save(&self, inventory: &Inventory, backups: &Memory) -> Result<u64> {
@@ -40,7 +40,7 @@ fn keyed() -> Table {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restored_log_has_the_changes_that_were_set_aside_and_goes_on_folding() {
+async fn a_restored_log_has_the_changes_that_were_set_aside_and_goes_on_compacting() {
     let (server, backups) = (Server::with(keyed()).await, Memory::default());
     server.write(Op::Upsert, 0..120_000).await;
     server.save(&server.inventory().await, &backups).await.unwrap();
@@ -64,7 +64,7 @@ async fn a_restored_log_has_the_changes_that_were_set_aside_and_goes_on_folding(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slow_backup_keeps_its_fold_for_as_long_as_it_asks_and_otherwise_records_nothing() {
+async fn a_slow_backup_keeps_its_snapshot_for_as_long_as_it_asks_and_otherwise_records_nothing() {
     for asks in [true, false] {
         let (server, backups) = (Server::with(keyed()).await, Memory::default());
         server.write(Op::Upsert, 0..10).await;
@@ -86,12 +86,12 @@ async fn a_slow_backup_keeps_its_fold_for_as_long_as_it_asks_and_otherwise_recor
 }
 
 #[tokio::test(start_paused = true)]
-async fn bookmarks_come_back_and_sinks_are_paused() {
+async fn connector_records_come_back_and_sinks_are_paused() {
     let (server, backups) = (Server::with_connector().await, Memory::default());
     assert!(server.mark(1, rows([(1, START)])).await);
     server.save(&server.inventory().await, &backups).await.unwrap();
     let head = Server::restored_from(&backups).await.1.writer.head().await.unwrap();
-    assert_eq!(head.bookmarks.revision(MARK), 1);
+    assert_eq!(head.connector_records.revision(RECORD), 1);
     assert!(head.catalog.connector("c").unwrap().paused);
 }
 

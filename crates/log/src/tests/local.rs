@@ -256,7 +256,7 @@ async fn a_disk_that_rows_have_filled_empties_as_they_expire() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_disk_too_full_to_fold_on_is_cured_by_dropping_a_table() {
+async fn a_disk_too_full_to_compact_on_is_cured_by_dropping_a_table() {
     let Some(disk) = SmallDisk::mount() else { return eprintln!("skipped: cannot mount a small disk") };
     let server = Server::start(Log::open(disk.0.path()).unwrap(), RuntimeClock::from(START));
     server.create(scans()).await;

@@ -19,7 +19,7 @@ pub(super) struct Memory {
     appended: Arc<Notify>,
     sees_everything: bool,
     reads_take: Duration,
-    fold_writes_take: Duration,
+    compaction_writes_take: Duration,
     /// While this is set, ticks cannot be appended through this handle or its clones.
     pub(super) cannot_append: Arc<AtomicBool>,
 }
@@ -48,8 +48,8 @@ impl Memory {
     }
 
     /// The stores as seen from a node of its own, where each blob of a fold takes this long to write.
-    pub(super) fn slow_to_fold(&self, fold_writes_take: Duration) -> Self {
-        Self { fold_writes_take, cannot_append: Arc::default(), ..self.clone() }
+    pub(super) fn slow_to_compact(&self, compaction_writes_take: Duration) -> Self {
+        Self { compaction_writes_take, cannot_append: Arc::default(), ..self.clone() }
     }
 
     /// The size of the largest blob that has ever been in a folder.
@@ -79,8 +79,8 @@ impl Memory {
 impl BlobStore for Memory {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
         name.verify(&bytes)?;
-        if !self.fold_writes_take.is_zero() && !name.as_str().starts_with(crate::segment::FOLDER) {
-            tokio::time::sleep(self.fold_writes_take).await;
+        if !self.compaction_writes_take.is_zero() && !name.as_str().starts_with(crate::segment::FOLDER) {
+            tokio::time::sleep(self.compaction_writes_take).await;
         }
         self.with(|contents| contents.blobs.insert(name.clone(), bytes));
         Ok(())

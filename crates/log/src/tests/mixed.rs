@@ -6,8 +6,8 @@ use deltaflow_model::Code;
 use tokio::time::sleep;
 
 use super::*;
-use crate::entry::Entry;
-use crate::{Appended, Reading, TickIndex, TickStore, Turn};
+use crate::entry::TickEntry;
+use crate::{Appended, Reading, TableLease, TickIndex, TickStore};
 
 const COPIES: TableId = TableId(1);
 
@@ -17,7 +17,7 @@ struct DiesAfterChange(Arc<dyn TickStore>);
 #[async_trait]
 impl TickStore for DiesAfterChange {
     async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
-        let last: Entry = Entry::FORMAT.decode(&self.0.read(index - 1).await?[0]).unwrap();
+        let last: TickEntry = TickEntry::FORMAT.decode(&self.0.read(index - 1).await?[0]).unwrap();
         if last.change.is_some() { std::future::pending().await } else { self.0.append(index, tick).await }
     }
 
@@ -36,14 +36,19 @@ impl TickStore for DiesAfterChange {
 
 impl Server {
     /// Creates the table `copies`, and writes row 7 to it with this event time. Says whether that was applied.
-    async fn create_and_fill(&self, at: CommitTime, reading: Option<Reading>, turn: Option<Turn>) -> Result<bool> {
+    async fn create_and_fill(
+        &self,
+        at: CommitTime,
+        reading: Option<Reading>,
+        lease: Option<TableLease>,
+    ) -> Result<bool> {
         let mut catalog = self.writer.head().await?.catalog;
         let table = Table { id: COPIES, name: "copies".into(), ..scans() };
         let edits = vec![Edit::Create(Item::Table(Arc::new(table)))];
         let change = CatalogChange { version: catalog.version(), edits };
         Arc::make_mut(&mut catalog).apply(&change)?;
         let writes = vec![(COPIES, Op::Upsert, rows([(7, at)]))];
-        Ok(self.writer.transact_with_change(change, &catalog, writes, reading, turn).await?.is_some())
+        Ok(self.writer.transact_with_change(change, &catalog, writes, reading, lease).await?.is_some())
     }
 
     /// Whether the table `copies` exists, and whether its row does.
@@ -73,8 +78,8 @@ async fn a_broken_guard_keeps_the_definitions_out_too() {
     assert_eq!(server.create_and_fill(START, outdated, None).await, Ok(false));
     assert_eq!(server.table_and_row().await, [false, false]);
 
-    let turn = server.writer.take_turn(vec![SCANS], Duration::from_secs(1)).await.unwrap();
-    assert_eq!(server.create_and_fill(START, read().await, Some(turn)).await, Ok(true));
+    let lease = server.writer.lease_tables(vec![SCANS], Duration::from_secs(1)).await.unwrap();
+    assert_eq!(server.create_and_fill(START, read().await, Some(lease)).await, Ok(true));
     assert_eq!(server.table_and_row().await, [true, true]);
 }
 

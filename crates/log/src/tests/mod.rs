@@ -2,16 +2,16 @@
 
 mod admission;
 mod backups;
-mod bookmarks;
-mod fold_leases;
-mod folding;
+mod compaction;
+mod compaction_leases;
+mod connector_records;
 mod local;
 mod memory;
 mod mixed;
 mod purges;
 mod receipts;
 mod shares;
-mod turns;
+mod table_leases;
 mod wide_rows;
 
 use std::sync::Arc;

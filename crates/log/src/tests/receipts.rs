@@ -85,7 +85,7 @@ async fn old_sequences_are_known_in_any_order_and_across_restarts() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fold_saves_the_new_receipts_and_a_restart_finds_them_all() {
+async fn a_snapshot_saves_the_new_receipts_and_a_restart_finds_them_all() {
     let stores = Memory::default();
     let mut server = Server::start(stores.log(), RuntimeClock::from(START));
     server.create(Table { lateness: None, ..scans() }).await;

@@ -8,7 +8,7 @@ const SHARDING: Sharding = Sharding { leaves: 3, mergers: 1 };
 
 async fn dealing_server(table: Table) -> Server {
     let mut server = Server::with(Table { partition_by: vec![0], ..table }).await;
-    server.writer = Writer::dealing_to(SHARDING, server.log.clone(), server.sequencer.link());
+    server.writer = Writer::with_sharding(SHARDING, server.log.clone(), server.sequencer.link());
     server
 }
 

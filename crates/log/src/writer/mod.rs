@@ -3,13 +3,9 @@
 //! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. It is worked
 //! out from the request and its stamp alone, so a resend, to any gateway, gets the very answer that the first did.
 
-mod cadence;
-mod desk;
-mod errors;
 mod head;
-mod request;
 mod shell;
-mod turn;
+mod table_lease;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,20 +16,20 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::desk::{Caller, Outcome};
-use self::errors::{in_doubt, overloaded};
 use self::head::Head;
-pub use self::request::Divert;
-use self::request::{Request, table};
-use self::shell::{SILENCE_LIMIT, Shell};
-pub use self::turn::{Reading, Turn};
+use self::shell::{SILENCE_LIMIT, WriterShell};
+pub use self::table_lease::{Reading, TableLease};
+use crate::flow_control::batcher::{Caller, Outcome};
 use crate::lateness::Cutoffs;
 use crate::link::Message;
 use crate::progress::Report;
+pub use crate::request::Divert;
+use crate::request::errors::{in_doubt, overloaded};
+use crate::request::{Request, table};
+use crate::segment::Guard;
 use crate::segment::{Origin, Write};
-use crate::sequencer::traffic::Guard;
 use crate::tasks::{Task, spawn};
-use crate::{Bookmark, Link, Log, Position, Replay, TickIndex};
+use crate::{ConnectorRecord, Log, Position, Replay, SequencerLink, TickIndex};
 
 const MAX_ARRIVING: usize = 16_384;
 /// Longer than the desk keeps any request while it is in touch with the log.
@@ -48,7 +44,7 @@ struct Shared {
     latest: watch::Receiver<Position>,
     head: Head,
     log: Log,
-    link: Link,
+    link: SequencerLink,
     _shell: Task,
 }
 
@@ -83,16 +79,16 @@ pub struct Refusal {
 
 impl Writer {
     /// Returns at once. Calls fail with `Unavailable` if the log can't be reached within a few seconds.
-    pub fn start(log: Log, link: Link) -> Self {
-        Self::dealing_to(Sharding::WHOLE, log, link)
+    pub fn start(log: Log, link: SequencerLink) -> Self {
+        Self::with_sharding(Sharding::WHOLE, log, link)
     }
 
     /// Lays rows out so that each replica of this `cut` can read just its own. Any other reader still gets what it needs.
-    pub fn dealing_to(sharding: Sharding, log: Log, link: Link) -> Self {
+    pub fn with_sharding(sharding: Sharding, log: Log, link: SequencerLink) -> Self {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
         let head = Head::start(log.ticks.clone(), latest.clone());
-        let shell = spawn(Shell::new(log.clone(), link.clone(), sharding, arriving, publish).run());
+        let shell = spawn(WriterShell::new(log.clone(), link.clone(), sharding, arriving, publish).run());
         Self(Arc::new(Shared { requests, latest, head, log, link, _shell: shell }))
     }
 
@@ -132,20 +128,20 @@ impl Writer {
         self.attempt(Request::Change(Arc::new(change))).await
     }
 
-    /// Places `bookmark` and applies `writes` at one stamp, and returns the position after it. `None`: the bookmark is
+    /// Places `record` and applies `writes` at one stamp, and returns the position after it. `None`: the bookmark is
     /// not the next revision, and nothing was applied. So after any error it is safe to try again.
-    pub async fn commit_marked(
+    pub async fn commit_with_record(
         &self,
-        bookmark: Bookmark,
+        record: ConnectorRecord,
         writes: Vec<Write>,
         divert: Divert,
     ) -> Result<Option<Position>> {
-        self.attempt(Request::Marked { writes, bookmark: Arc::new(bookmark), divert }).await
+        self.attempt(Request::WithRecord { writes, record: Arc::new(record), divert }).await
     }
 
     /// The same, with no rows.
-    pub async fn place(&self, bookmark: Bookmark) -> Result<Option<Position>> {
-        self.commit_marked(bookmark, Vec::new(), Arc::new(|_| unreachable!("with no rows, none is untimely"))).await
+    pub async fn put_record(&self, record: ConnectorRecord) -> Result<Option<Position>> {
+        self.commit_with_record(record, Vec::new(), Arc::new(|_| unreachable!("with no rows, none is untimely"))).await
     }
 
     /// The log that it writes to.

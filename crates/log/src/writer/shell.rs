@@ -1,4 +1,4 @@
-//! Does the [`Desk`]'s reading, writing and waiting.
+//! Does the [`Batcher`]'s reading, writing and waiting.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -12,23 +12,23 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::desk::{Caller, Desk, Effect, Event};
-use super::request::{Draft, Request};
-use crate::entry::Entry;
+use crate::entry::TickEntry;
+use crate::flow_control::batcher::{Batcher, Caller, Effect, Event};
 use crate::link::Message;
+use crate::request::{Request, SegmentDraft};
 use crate::segment::Notice;
 use crate::tasks::{joined, offload, unique_id};
-use crate::{Link, Log, Position};
+use crate::{Log, Position, SequencerLink};
 
 /// With no tick for this long, callers are told to try elsewhere.
 pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
-pub(super) struct Shell {
+pub(super) struct WriterShell {
     log: Log,
-    link: Link,
+    link: SequencerLink,
     sharding: Sharding,
     id: u64,
-    desk: Desk,
+    batcher: Batcher,
     writes: JoinSet<(u64, Result<Notice>)>,
     requests: mpsc::Receiver<(Arc<Request>, Caller)>,
     latest: watch::Sender<Position>,
@@ -36,22 +36,22 @@ pub(super) struct Shell {
 
 /// A tick, and the position after it.
 struct Followed {
-    entry: Entry,
+    entry: TickEntry,
     position: Position,
     /// Whether it made a transaction's definitions, whose rows are in the next tick. No statement may start from here.
     is_mid_transaction: bool,
 }
 
-impl Shell {
+impl WriterShell {
     pub(super) fn new(
         log: Log,
-        link: Link,
+        link: SequencerLink,
         sharding: Sharding,
         requests: mpsc::Receiver<(Arc<Request>, Caller)>,
         latest: watch::Sender<Position>,
     ) -> Self {
-        let desk = Desk::new(Position::default(), Instant::now());
-        Self { log, link, sharding, id: unique_id(), desk, writes: JoinSet::new(), requests, latest }
+        let batcher = Batcher::new(Position::default(), Instant::now());
+        Self { log, link, sharding, id: unique_id(), batcher, writes: JoinSet::new(), requests, latest }
     }
 
     pub(super) async fn run(mut self) {
@@ -71,7 +71,7 @@ impl Shell {
         self.step(Event::Resumed(position));
         let mut silence = std::pin::pin!(sleep(SILENCE_LIMIT));
         loop {
-            let due = self.desk.due();
+            let due = self.batcher.due();
             let event = tokio::select! {
                 biased;
                 Some(tick) = ticks.next() => {
@@ -102,7 +102,7 @@ impl Shell {
     }
 
     fn step(&mut self, event: Event) {
-        for effect in self.desk.step(event, Instant::now()) {
+        for effect in self.batcher.step(event, Instant::now()) {
             match effect {
                 Effect::Write(draft) => drop(self.writes.spawn(write(self.log.clone(), self.id, self.sharding, draft))),
                 Effect::Announce(notice) => self.link.send(&Message::Written(notice)),
@@ -112,7 +112,7 @@ impl Shell {
     }
 }
 
-async fn write(log: Log, writer: u64, sharding: Sharding, draft: Draft) -> (u64, Result<Notice>) {
+async fn write(log: Log, writer: u64, sharding: Sharding, draft: SegmentDraft) -> (u64, Result<Notice>) {
     let number = draft.number;
     let pack = move || {
         let segment = draft.pack(sharding);

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{Command, Opening};
-use deltaflow_log::{Position, Progress, Reader, Tick, Writer};
+use deltaflow_log::flow_control::{BackfillingViews, BackpressureDecision, ViewBackpressure};
+use deltaflow_log::{LogReader, Position, Progress, Tick, Writer};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::{Build, Migration, Planner, Question};
 use deltaflow_scalar::meter;
@@ -16,9 +17,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::footprint::Footprint;
 use super::lookahead::Lookahead;
-use super::newcomers::Newcomers;
 use super::opening::Opened;
-use super::pace::{Pace, Pacer};
 use super::process::{Process, STATS_EVERY};
 use super::publisher::{GREET_EVERY, Publisher};
 use super::queries::{Queries, Query};
@@ -49,8 +48,8 @@ pub(super) struct Driver {
     lookahead: Lookahead,
     /// Of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
-    pacer: Pacer,
-    newcomers: Newcomers,
+    backpressure: ViewBackpressure,
+    backfilling: BackfillingViews,
     /// For how long the driver had been running when it last woke, and when that was.
     running: Duration,
     woke: Instant,
@@ -78,13 +77,13 @@ impl Driver {
         Self {
             process,
             publisher,
-            pacer: Pacer::new(position.time, position.next),
+            backpressure: ViewBackpressure::new(position.time, position.next),
             position,
             planner,
             build,
             lookahead,
             footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
-            newcomers: Newcomers::default(),
+            backfilling: BackfillingViews::default(),
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::new(host.place, writer.clone()),
@@ -99,7 +98,7 @@ impl Driver {
 
     pub(super) async fn run(
         mut self,
-        mut reader: Reader,
+        mut reader: LogReader,
         requests: &mut mpsc::Receiver<Request>,
         progress: &Progress,
         done: watch::Sender<CommitTime>,
@@ -133,21 +132,22 @@ impl Driver {
         }
     }
 
-    fn pace(&mut self) -> Pace {
+    fn pace(&mut self) -> BackpressureDecision {
         self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(LONGEST_GAP);
         let (applied, views) = (*self.publisher.applied.borrow(), self.publisher.feed.listing().views);
-        let mut views = self.newcomers.pace_setters(applied, views.iter().map(|(&id, view)| (id, view.complete())));
+        let mut views =
+            self.backfilling.views_to_wait_for(applied, views.iter().map(|(&id, view)| (id, view.complete())));
         // Whether a slow view is alone, or in the majority, is a question about the views of all fronts.
         let elsewhere = self.publisher.post.punctual_views_elsewhere(applied.saturating_sub(3 * GREET_EVERY));
         views.extend(std::iter::repeat_n(applied, elsewhere));
-        self.pacer.review(self.running, applied, &mut views)
+        self.backpressure.review(self.running, applied, &mut views)
     }
 
     async fn apply(&mut self, Tick { position, batches, change }: Tick) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
         let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
         let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
-        self.pacer.note_sent(self.running, position.time, position.next, rows);
+        self.backpressure.note_sent(self.running, position.time, position.next, rows);
         if change.is_some() {
             // First, or a view that is dropped might declare the very time at which another of its name begins.
             self.publisher.list(position.time, &position.catalog);

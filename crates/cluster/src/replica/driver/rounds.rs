@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use deltaflow_dataflow::NodeStats;
+use deltaflow_log::flow_control::{RUNAWAY_AFTER, STRAGGLING_AFTER};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::NodeId;
 
 use super::Driver;
 use crate::replica::memory;
-use crate::replica::pace::{RUNAWAY_AFTER, STRAGGLING_AFTER};
 use crate::replica::stall::Stall;
 use crate::replica::trouble::{Cause, Trouble};
 use crate::stats::{CAUGHT_UP_WITHIN, Resource, Usage};
@@ -103,7 +103,11 @@ impl Driver {
         let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
         let applied = self.publisher.post.applied_elsewhere().min(*self.publisher.applied.borrow());
         let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
-        self.pacer.runaways(self.running, applied, &views).into_iter().map(|view| (view, reason.clone())).collect()
+        self.backpressure
+            .runaways(self.running, applied, &views)
+            .into_iter()
+            .map(|view| (view, reason.clone()))
+            .collect()
     }
 
     fn oversized(&self) -> Vec<(ViewId, String)> {

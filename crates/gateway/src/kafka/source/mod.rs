@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use deltaflow_log::{Bookmark, BookmarkId, Divert, Position, Write};
+use deltaflow_log::{ConnectorRecord, ConnectorRecordId, Divert, Position, Write};
 use deltaflow_model::{Code, Error, Result, Table};
 use deltaflow_plan::{Catalog, Connector, ConnectorId, Inflow, Item};
 use tokio::sync::mpsc;
@@ -45,7 +45,7 @@ struct Tables {
 pub(super) async fn run(gateway: &Gateway, source: &Connector, inflow: &Inflow, gauge: &Gauge) -> Result<Infallible> {
     let head = gateway.writer.head().await?;
     let (tables, mut committed) = (Tables::of(inflow, &head.catalog)?, Offsets::at(&head, source.id));
-    let mut revision = head.bookmarks.revision(bookmark_of(source.id));
+    let mut revision = head.connector_records.revision(bookmark_of(source.id));
     let opening = (source.clone(), inflow.clone(), tables.rows.clone(), committed.clone());
     let reader = Aside::start(move || Reader::open(&opening.0, opening.1, opening.2, opening.3)).await?;
 
@@ -66,7 +66,8 @@ pub(super) async fn run(gateway: &Gateway, source: &Connector, inflow: &Inflow, 
                     return Err(Error::new(Code::Unavailable, "its table has been altered"));
                 }
                 revision += 1;
-                let bookmark = Bookmark { id: bookmark_of(source.id), revision, note: offsets.to_string().into() };
+                let bookmark =
+                    ConnectorRecord { id: bookmark_of(source.id), revision, note: offsets.to_string().into() };
                 commit(gateway, &tables, pieces, bookmark).await?;
                 committed = Some(offsets);
             }
@@ -91,7 +92,7 @@ async fn gather(read: &mut mpsc::Receiver<Piece>) -> Vec<Piece> {
     pieces
 }
 
-async fn commit(gateway: &Gateway, tables: &Tables, pieces: Vec<Piece>, bookmark: Bookmark) -> Result<()> {
+async fn commit(gateway: &Gateway, tables: &Tables, pieces: Vec<Piece>, bookmark: ConnectorRecord) -> Result<()> {
     let now = gateway.writer.latest().time;
     let runs = pieces.iter().flat_map(|piece| &piece.runs);
     let mut writes: Vec<Write> = runs.map(|run| (tables.rows.id, run.op, run.rows.clone())).collect();
@@ -109,7 +110,7 @@ async fn commit(gateway: &Gateway, tables: &Tables, pieces: Vec<Piece>, bookmark
         refusals::write(&refused, untimely.iter().map(|(write, row, why)| (record(*write, *row), why)), now)
     });
     loop {
-        match gateway.writer.commit_marked(bookmark.clone(), writes.clone(), divert.clone()).await {
+        match gateway.writer.commit_with_record(bookmark.clone(), writes.clone(), divert.clone()).await {
             Ok(Some(_)) => break,
             Ok(None) => return Err(Error::new(Code::Unavailable, "another instance has read further")),
             Err(error) if error.code == Code::Overloaded => tokio::time::sleep(OVERLOAD_PAUSE).await,
@@ -135,7 +136,7 @@ impl Tables {
 impl Offsets {
     /// None until the source has first reached its topic.
     pub(super) fn at(position: &Position, source: ConnectorId) -> Option<Self> {
-        let (bookmark, _) = position.bookmarks.get(bookmark_of(source))?;
+        let (bookmark, _) = position.connector_records.get(bookmark_of(source))?;
         Some(Self(serde_json::from_slice(&bookmark.note).expect("only a source places this bookmark")))
     }
 }
@@ -147,8 +148,8 @@ impl fmt::Display for Offsets {
     }
 }
 
-fn bookmark_of(source: ConnectorId) -> BookmarkId {
-    BookmarkId(source, 1)
+fn bookmark_of(source: ConnectorId) -> ConnectorRecordId {
+    ConnectorRecordId(source, 1)
 }
 
 #[cfg(test)]

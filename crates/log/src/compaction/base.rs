@@ -1,0 +1,77 @@
+//! The tables as a fold left them, for a replica that has no checkpoint to start from.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Chunk, Op, Result, Table, TableId};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+
+use super::file_store::FileStore;
+use super::manifest::SnapshotRef;
+use crate::compaction_lease::CompactionLease;
+use crate::segment::Write;
+use crate::{BlobName, Log, Position, TickIndex};
+
+const FILES_AT_ONCE: usize = 3;
+/// The greatest weight of a batch: 100,000 narrow rows, or 25 MB of wide ones.
+const BATCH_WEIGHT: usize = 100_000;
+
+/// Every table's content at a position. Keep it with [`Progress::keep_from`](crate::Progress::keep_from) while reading.
+pub struct Base {
+    pub position: Position,
+    writes: BoxStream<'static, Result<Write>>,
+}
+
+impl Log {
+    /// The tables as of a position at least a minute of running time old, or the very start of a young log.
+    pub async fn base(&self) -> Result<Base> {
+        self.open_base(self.last_manifest().await?.base(), |_| true).await
+    }
+
+    /// What [`base`](Self::base) once gave, with `next` in its position, if that is still kept.
+    pub async fn base_at(&self, next: TickIndex) -> Result<Option<Base>> {
+        let Some(snapshot_ref) = self.last_manifest().await?.base_at(next) else { return Ok(None) };
+        self.open_base(snapshot_ref, |_| true).await.map(Some)
+    }
+
+    /// Just these tables, as of the last fold.
+    pub(crate) async fn latest_base(&self, tables: &[TableId]) -> Result<Base> {
+        self.open_base(self.last_manifest().await?.snapshot_ref(), |table| tables.contains(&table)).await
+    }
+
+    async fn open_base(&self, snapshot_ref: SnapshotRef, is_wanted: impl Fn(TableId) -> bool) -> Result<Base> {
+        let manifest = self.manifest(snapshot_ref.manifest, snapshot_ref.next).await?;
+
+        let mut blobs: Vec<(Arc<Table>, BlobName)> = Vec::new();
+        for table in manifest.position.catalog.tables().filter(|table| is_wanted(table.id)) {
+            let files = manifest.tables.get(&table.id).into_iter().flat_map(|files| files.blobs());
+            blobs.extend(files.map(|blob| (table.clone(), blob.clone())));
+        }
+        let file_store = FileStore::new(self.clone(), &manifest, CompactionLease::default().epoch);
+        let read = move |(table, blob): (Arc<Table>, BlobName)| {
+            let file_store = file_store.clone();
+            async move { Ok(stream::iter(as_writes(&table, &file_store.read(&table, &blob).await?)).map(Ok)) as Result<_> }
+        };
+        let writes = stream::iter(blobs).map(read).buffered(FILES_AT_ONCE).try_flatten().boxed();
+        Ok(Base { position: manifest.position, writes })
+    }
+}
+
+impl Base {
+    /// Batches which, applied in order to empty tables, give that content, and perhaps some expired rows. Cancel safe.
+    pub async fn next(&mut self) -> Result<Option<Write>> {
+        self.writes.try_next().await
+    }
+}
+
+fn as_writes(table: &Table, changes: &Chunk) -> Vec<Write> {
+    let mut writes = Vec::new();
+    let mut start = 0;
+    for run in changes.diffs().chunk_by(|left, right| left == right) {
+        let op = if run[0] > 0 { Op::Upsert } else { Op::Delete };
+        let rows = changes.slice(start..start + run.len()).with_diffs(vec![1; run.len()]);
+        writes.extend(rows.pieces(BATCH_WEIGHT).map(|rows| (table.id, op, rows)));
+        start += run.len();
+    }
+    writes
+}

@@ -1,0 +1,103 @@
+//! Names, writes and reads the blobs that hold tables.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use deltaflow_model::{Chunk, Packed, Result, Table};
+use deltaflow_wire::Format;
+
+use super::{Manifest, TABLES, parquet};
+use crate::log::{damaged, unreadable};
+use crate::tasks::offload;
+use crate::{BlobName, Log, TickIndex};
+
+const CHANGES_FORMAT: Format = Format::new("table changes", 2);
+const PARQUET: &str = "parquet";
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(super) struct FileStore {
+    log: Log,
+    /// The tick after the manifest whose files we started with.
+    needed_by: TickIndex,
+    generation: u64,
+    /// Of the lease that we write under. It keeps our blobs apart from those of a rival, who may write the same bytes.
+    epoch: u64,
+    /// For this generation, which has not been offered yet.
+    written: Arc<Mutex<Vec<BlobName>>>,
+}
+
+impl FileStore {
+    /// Reads this manifest's files, and writes those of the next under the lease of this `epoch`.
+    pub(super) fn new(log: Log, manifest: &Manifest, epoch: u64) -> Self {
+        let (needed_by, generation) = (manifest.position.next, manifest.generation + 1);
+        Self { log, needed_by, generation, epoch, written: Arc::default() }
+    }
+
+    pub(super) fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub(super) fn next_generation(&mut self) {
+        self.generation += 1;
+        self.written = Arc::default();
+    }
+
+    /// Deletes a blob that another has replaced, if it was never offered. A fold that has much to catch up on may rewrite
+    /// a table many times, and must not need room for every version. Any other blob is left for the sweep.
+    pub(super) async fn discard(&self, blob: &BlobName) {
+        if self.written().contains(blob)
+            && let Err(error) = self.log.blobs.delete(std::slice::from_ref(blob)).await
+        {
+            tracing::debug!("a file that was replaced is left for the sweep: {error}");
+        }
+    }
+
+    /// No sweep takes these until a tick has a new lease, and on a full disk that tick may need the room.
+    pub(super) async fn abandon(self) {
+        let written = std::mem::take(&mut *self.written());
+        if let Err(error) = self.log.blobs.delete(&written).await {
+            tracing::debug!("an unfinished fold is left for the sweep: {error}");
+        }
+    }
+
+    pub(super) async fn write_rows(&self, table: &Arc<Table>, rows: Chunk) -> Result<BlobName> {
+        let definition = table.clone();
+        let bytes = offload(move || parquet::encode(&definition.fields, &rows)).await;
+        self.put(table, PARQUET, bytes.map_err(|error| damaged(format!("cannot write \"{}\": {error}", table.name)))?)
+            .await
+    }
+
+    pub(super) async fn write_changes(&self, table: &Table, changes: Chunk) -> Result<BlobName> {
+        self.put(table, "changes", offload(move || CHANGES_FORMAT.encode(&Packed::new(&changes))).await).await
+    }
+
+    /// Reads a blob of either kind, as changes, with any columns that the table has gained since.
+    pub(super) async fn read(&self, table: &Arc<Table>, blob: &BlobName) -> Result<Chunk> {
+        let (bytes, table, blob) = (self.log.fetch(blob, self.needed_by).await?, table.clone(), blob.clone());
+        let decode = move || {
+            let changes = if blob.extension() == PARQUET {
+                parquet::decode(&table.fields, bytes).map_err(|error| damaged(format!("cannot read {blob}: {error}")))
+            } else {
+                CHANGES_FORMAT.decode(&bytes).map(|changes: Packed| changes.unpack()).map_err(unreadable(&blob))
+            };
+            changes.map(|changes| table.fit(changes))
+        };
+        offload(decode).await
+    }
+
+    async fn put(&self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
+        let name = {
+            let (Self { generation, epoch, .. }, mut written) = (self, self.written());
+            let path = format!("{TABLES}/{}/{generation:010}-{epoch}-{}", table.id.0, written.len());
+            let name = BlobName::new(&path, extension, &bytes);
+            written.push(name.clone());
+            name
+        };
+        self.log.put(name, bytes).await
+    }
+
+    fn written(&self) -> MutexGuard<'_, Vec<BlobName>> {
+        self.written.lock().expect("nothing panics while holding this lock")
+    }
+}

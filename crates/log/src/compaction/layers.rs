@@ -1,0 +1,101 @@
+//! Saves the ledger's memory at a cost that follows what is new, and not what is remembered.
+//!
+//! Each fold adds a layer: the receipts that were stamped since the fold before. Most receipts are forgotten after a
+//! minute, so by the time that the oldest layers are merged there is little left of them to write.
+//!
+//! Invariant: a manifest's layers divide all of time up to its position between them. See `journal/saving-receipts.md`.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use deltaflow_model::{CommitTime, Result};
+use deltaflow_wire::Format;
+use serde::{Deserialize, Serialize};
+
+use super::Manifest;
+use crate::ledger::ConflictTracker;
+use crate::ledger::DedupState;
+use crate::ledger::Ledger;
+use crate::log::unreadable;
+use crate::tasks::offload;
+use crate::{BlobName, Log};
+
+const FORMAT: Format = Format::new("receipts", 2);
+/// So few receipts are written again without a second thought.
+const FEW_RECEIPTS: usize = 100;
+/// Producers that send seldom keep their receipts for hours, in layers that would otherwise never be merged.
+const MAX_LAYERS: usize = 32;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Layer {
+    pub blob: BlobName,
+    /// It begins where the layer before it ends.
+    end: CommitTime,
+    receipts: usize,
+}
+
+/// A layer that has yet to be written.
+struct LayerDraft {
+    bytes: Bytes,
+    end: CommitTime,
+    receipts: usize,
+}
+
+impl Log {
+    /// The layers of the fold that follows `parent`. The ledger is lent to another thread meanwhile.
+    pub(super) async fn save_dedup_state(
+        &self,
+        parent: &Manifest,
+        epoch: u64,
+        ledger: Ledger,
+    ) -> Result<(Vec<Layer>, Ledger)> {
+        let mut layers = parent.dedup.clone();
+        let (mut layers, drafts, ledger) = offload(move || {
+            let drafts = revise(&mut layers, &ledger);
+            (layers, drafts, ledger)
+        })
+        .await;
+        for LayerDraft { bytes, end, receipts } in drafts {
+            let blob = self.put_snapshot(parent.generation + 1, epoch, "receipts", bytes).await?;
+            layers.push(Layer { blob, end, receipts });
+        }
+        layers.sort_by_key(|layer| layer.end);
+        Ok((layers, ledger))
+    }
+
+    /// The ledger at a manifest's position.
+    pub(super) async fn ledger(&self, manifest: &Manifest) -> Result<Ledger> {
+        let conflicts = ConflictTracker::unknown_through(manifest.position.time);
+        let mut ledger = Ledger { position: manifest.position.clone(), conflicts, ..Ledger::default() };
+        for Layer { blob, .. } in &manifest.dedup {
+            let bytes = self.fetch(blob, manifest.position.next).await?;
+            let extend = move || {
+                let later: DedupState = FORMAT.decode(&bytes)?;
+                ledger.dedup.receipts.extend(later.receipts);
+                ledger.dedup.admitted = later.admitted;
+                Ok(ledger)
+            };
+            ledger = offload(extend).await.map_err(unreadable(blob))?;
+        }
+        Ok(ledger)
+    }
+}
+
+/// Removes the oldest layers if they are worth merging, and drafts those that it takes to cover all of time again.
+fn revise(layers: &mut Vec<Layer>, ledger: &Ledger) -> Vec<LayerDraft> {
+    let DedupState { receipts, admitted } = &ledger.dedup;
+    let draft = |span: Range<CommitTime>| {
+        let slice = DedupState { receipts: receipts.slice(&span), admitted: admitted.clone() };
+        LayerDraft { bytes: FORMAT.encode(&slice), end: span.end, receipts: slice.receipts.count_before(span.end) }
+    };
+    let newest = draft(layers.last().map_or(CommitTime(0), |last| last.end)..ledger.position.time.next());
+
+    let is_mostly_forgotten = |oldest: &[Layer]| {
+        let saved: usize = oldest.iter().map(|layer| layer.receipts).sum();
+        receipts.count_before(oldest[oldest.len() - 1].end) <= FEW_RECEIPTS + saved / 4
+    };
+    let merged = (2..=layers.len()).take_while(|&count| is_mostly_forgotten(&layers[..count])).last();
+    let merged = if layers.len() < MAX_LAYERS { merged.unwrap_or(0) } else { layers.len() };
+    let oldest = layers.drain(..merged).next_back().map(|last| draft(CommitTime(0)..last.end));
+    oldest.into_iter().chain([newest]).collect()
+}

@@ -1,0 +1,175 @@
+//! What a fold leaves: the files that hold each table at a position, and the earlier folds that are still kept.
+//!
+//! Invariant: the latest manifest alone names every blob under `tables/` and `snapshots/` that anyone may still need.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltaflow_model::{Code, CommitTime, Result, TableId};
+use deltaflow_wire::{Format, FormatError};
+use serde::{Deserialize, Serialize};
+
+use super::SNAPSHOT_EVERY;
+use super::layers::Layer;
+use super::table_files::TableFiles;
+use crate::entry::CompactionState;
+use crate::ledger::Ledger;
+use crate::log::unreadable;
+use crate::tasks::offload;
+use crate::{BlobName, Log, Position, TickIndex};
+
+const FORMAT: Format = Format::new("manifest", 9);
+
+/// A base is at least this old, so that a replica that starts from it can rebuild its views' last minute of changes.
+const BASE_AGE: Duration = Duration::from_secs(60);
+/// It is kept for one more fold, which gives a replica that has just chosen it the time to pin it.
+const KEPT_AGE: Duration = BASE_AGE.saturating_add(SNAPSHOT_EVERY);
+/// Even a living replica, if it is stuck, loses its pin in the end. It can always start again from a base.
+const MAX_PINNED_AGE: Duration = Duration::from_hours(2);
+
+/// The default stands for the start of the log.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    #[serde(skip)]
+    pub(super) name: Option<BlobName>,
+    pub(super) generation: u64,
+    pub position: Position,
+    pub(super) tables: BTreeMap<TableId, TableFiles>,
+    /// The ledger's memory at that position. Only the latest is kept, as is only the latest script.
+    pub(super) dedup: Vec<Layer>,
+    /// For people, not for us.
+    script: Option<BlobName>,
+    /// Oldest first. The log starts at the first.
+    earlier: Vec<SnapshotRef>,
+    /// The blobs that only those need, each with the generation of the last that does.
+    retired: Vec<(BlobName, u64)>,
+}
+
+/// Where an earlier fold stands, and how to find it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct SnapshotRef {
+    pub generation: u64,
+    pub next: TickIndex,
+    pub time: CommitTime,
+    running: Duration,
+    pub manifest: Option<BlobName>,
+}
+
+impl Manifest {
+    /// The next generation. It lets go of the folds before the latest one that is both old enough and not past the pin.
+    pub(super) fn succeed(
+        &self,
+        position: Position,
+        tables: BTreeMap<TableId, TableFiles>,
+        dedup: Vec<Layer>,
+        script: BlobName,
+        pinned_from: Option<TickIndex>,
+    ) -> Self {
+        let mut earlier: Vec<SnapshotRef> = self.earlier.iter().cloned().chain([self.snapshot_ref()]).collect();
+        let can_start_at = |snapshot_ref: &SnapshotRef| {
+            let age = position.running - snapshot_ref.running;
+            age >= KEPT_AGE && (pinned_from.is_none_or(|pin| snapshot_ref.next <= pin) || age >= MAX_PINNED_AGE)
+        };
+        earlier.drain(..earlier.iter().rposition(can_start_at).unwrap_or(0));
+
+        let (generation, script) = (self.generation + 1, Some(script));
+        let mut next = Self { name: None, generation, position, tables, dedup, script, earlier, retired: Vec::new() };
+        let current: BTreeSet<&BlobName> = next.base_blobs().collect();
+        let dropped =
+            self.base_blobs().filter(|blob| !current.contains(blob)).map(|blob| (blob.clone(), self.generation));
+        let first_kept = next.oldest().generation;
+        next.retired = self.retired.iter().cloned().chain(dropped).filter(|&(_, last)| last >= first_kept).collect();
+        next
+    }
+
+    /// The same content, at the start of another log.
+    pub(super) fn moved_to(self, position: Position) -> Self {
+        Self { name: None, position, earlier: Vec::new(), retired: Vec::new(), ..self }
+    }
+
+    /// The next generation, had nothing happened.
+    pub(super) fn repeated(&self) -> Self {
+        let script = self.script.clone().expect("every fold has one");
+        self.succeed(self.position.clone(), self.tables.clone(), self.dedup.clone(), script, None)
+    }
+
+    /// What a tick must say to publish it.
+    pub(super) fn compaction(&self) -> CompactionState {
+        CompactionState { generation: self.generation, manifest: self.name.clone(), oldest: self.oldest().next }
+    }
+
+    /// Where the log starts.
+    pub(super) fn oldest(&self) -> SnapshotRef {
+        self.earlier.first().cloned().unwrap_or_default()
+    }
+
+    /// The latest fold that is old enough to be a base.
+    pub(super) fn base(&self) -> SnapshotRef {
+        let old_enough =
+            self.earlier.iter().rfind(|snapshot_ref| snapshot_ref.running + BASE_AGE <= self.position.running);
+        old_enough.cloned().unwrap_or_else(|| self.oldest())
+    }
+
+    pub(super) fn base_at(&self, next: TickIndex) -> Option<SnapshotRef> {
+        self.earlier.iter().cloned().chain([self.oldest()]).find(|snapshot_ref| snapshot_ref.next == next)
+    }
+
+    pub(super) fn needed_blobs(&self) -> impl Iterator<Item = &BlobName> {
+        self.contents().chain(&self.name).chain(self.retired.iter().map(|(blob, _)| blob))
+    }
+
+    /// Every blob of this fold but the manifest itself.
+    pub(super) fn contents(&self) -> impl Iterator<Item = &BlobName> {
+        let dedup = self.dedup.iter().map(|layer| &layer.blob);
+        dedup.chain(&self.script).chain(self.tables.values().flat_map(TableFiles::blobs))
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        FORMAT.decode(bytes)
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        FORMAT.encode(self)
+    }
+
+    /// What it takes to read this fold as a base.
+    fn base_blobs(&self) -> impl Iterator<Item = &BlobName> {
+        self.tables.values().flat_map(TableFiles::blobs).chain(&self.name)
+    }
+
+    pub(super) fn snapshot_ref(&self) -> SnapshotRef {
+        let Position { next, time, running, .. } = self.position;
+        SnapshotRef { generation: self.generation, next, time, running, manifest: self.name.clone() }
+    }
+}
+
+impl Log {
+    pub(crate) async fn last_manifest(&self) -> Result<Manifest> {
+        loop {
+            let compaction = self.compaction().await?;
+            match self.manifest(compaction.manifest, compaction.oldest).await {
+                Err(error) if error.code == Code::HistoryGone => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The last manifest, and the ledger at its position.
+    pub(crate) async fn last_snapshot(&self) -> Result<(Manifest, Ledger)> {
+        loop {
+            let manifest = self.last_manifest().await?;
+            match self.ledger(&manifest).await {
+                Err(_) if self.compaction().await?.generation > manifest.generation => {}
+                ledger => return Ok((manifest, ledger?)),
+            }
+        }
+    }
+
+    pub(super) async fn manifest(&self, name: Option<BlobName>, needed_by: TickIndex) -> Result<Manifest> {
+        let Some(name) = name else { return Ok(Manifest::default()) };
+        let bytes = self.fetch(&name, needed_by).await?;
+        let manifest = offload(move || Manifest::decode(&bytes)).await.map_err(unreadable(&name))?;
+        Ok(Manifest { name: Some(name), ..manifest })
+    }
+}

@@ -1,0 +1,192 @@
+//! Keeps the log bounded: folds its rows into Parquet, saves its receipts, and deletes what that makes needless.
+//!
+//! Invariant: a fold only writes new blobs, and counts for nothing until a tick names its [`Manifest`]. A tick does so
+//! only if the fold was built on the manifest before, under the present [`CompactionLease`](crate::compaction_lease::CompactionLease). So a kill at any instant leaves
+//! mere garbage, and of two archivists that both think they are in charge, one just wastes its effort.
+//!
+//! See `journal/folding-into-parquet.md`.
+
+mod backup;
+mod base;
+mod duckdb;
+mod file_store;
+mod layers;
+mod manifest;
+mod needed;
+mod net;
+mod parquet;
+mod periods;
+mod size;
+mod sweep;
+mod table_files;
+mod tables;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltaflow_model::{Code, Result};
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::{mpsc, watch};
+
+pub use self::backup::Inventory;
+pub use self::base::Base;
+pub(crate) use self::manifest::Manifest;
+pub use self::needed::NeededBlobs;
+use self::tables::Tables;
+use crate::entry::CompactionState;
+use crate::ledger::Ledger;
+use crate::tasks::{Task, spawn_apart};
+use crate::{BlobName, Log, Position, TickIndex};
+
+pub(crate) const SNAPSHOTS: &str = "snapshots";
+pub(crate) const MANIFEST_EXTENSION: &str = "manifest";
+pub(crate) const TABLES: &str = "tables";
+
+/// In running time. It is also about as much of the log as a starting sequencer or gateway has to read.
+const SNAPSHOT_EVERY: Duration = Duration::from_secs(10);
+
+/// Follows the log like any other reader, so nothing waits for it. Stops when dropped.
+pub(crate) struct Compactor {
+    status: watch::Sender<SequencerStatus>,
+    epoch: u64,
+    offers: mpsc::Receiver<SnapshotOffer>,
+    _task: Task,
+}
+
+/// What a tick says that gives a sequencer the lease.
+#[derive(Clone, Copy)]
+pub(crate) struct LeaseGrant {
+    pub epoch: u64,
+    /// Of the last fold that had been published by then. Every later one is of this epoch or a higher one.
+    pub generation: u64,
+}
+
+/// A finished fold, and the epoch of the lease that it was written under.
+pub(crate) struct SnapshotOffer {
+    pub epoch: u64,
+    pub compaction: CompactionState,
+}
+
+/// What the sequencer knows of the present, which the archivist may be far behind.
+pub(crate) struct SequencerStatus {
+    pub head: Position,
+    /// The first tick that a replica still needs.
+    pub pinned_from: Option<TickIndex>,
+    pub shards: usize,
+}
+
+impl Compactor {
+    /// Folds until something fails. The next attempt takes a new lease, and so can delete whatever this one left behind.
+    pub(crate) fn start(log: Log, grant: LeaseGrant, status: SequencerStatus) -> Self {
+        let (status, latest) = watch::channel(status);
+        let (offer, offers) = mpsc::channel(1);
+        let compaction = CompactionTask { log, status: latest, grant, offer };
+        let task = spawn_apart(async move {
+            if let Err(error) = compaction.run().await {
+                match error.code {
+                    Code::Unavailable | Code::HistoryGone => tracing::info!("compaction will be tried again: {error}"),
+                    _ => tracing::error!("cannot compact the log, so it will grow: {error}"),
+                }
+            }
+        });
+        Self { status, epoch: grant.epoch, offers, _task: task }
+    }
+
+    /// The epoch of the lease that it works under.
+    pub(crate) fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    pub(crate) fn update(&self, status: SequencerStatus) {
+        self.status.send_replace(status);
+    }
+
+    /// The next finished fold, for a tick to publish, or `None` once it has stopped. Cancel safe.
+    pub(crate) async fn offer(&mut self) -> Option<SnapshotOffer> {
+        self.offers.recv().await
+    }
+}
+
+struct CompactionTask {
+    log: Log,
+    status: watch::Receiver<SequencerStatus>,
+    grant: LeaseGrant,
+    offer: mpsc::Sender<SnapshotOffer>,
+}
+
+impl CompactionTask {
+    async fn run(&self) -> Result<()> {
+        let (published, ledger) = self.log.last_snapshot().await?;
+        assert!(
+            published.generation >= self.grant.generation,
+            "the last snapshot is no older than a tick that was read"
+        );
+        sweep::sweep(&self.log, &published, self.grant.epoch).await;
+        let mut tables = Tables::new(self.log.clone(), &published, self.grant.epoch, self.status.borrow().head.clone());
+        let outcome = self.build_on(published, ledger, &mut tables).await;
+        tables.abandon().await;
+        outcome
+    }
+
+    /// Makes one fold after another, until one is published that we didn't make.
+    async fn build_on(&self, mut published: Manifest, mut ledger: Ledger, tables: &mut Tables) -> Result<()> {
+        let mut offered: Option<Manifest> = None;
+        let mut ticks = self.log.fetched(ledger.position.next).boxed();
+        while let Some(tick) = ticks.try_next().await? {
+            tables.keep_up_with(self.status.borrow().shards);
+            tables.add(tick.batches, &ledger.position).await?;
+            for purge in tick.entry.change_in(&tick.headers).into_iter().flat_map(|change| change.purges()) {
+                tables.purge(purge, &ledger.position).await?;
+            }
+            ledger.apply(&tick.entry, &tick.headers);
+            if tick.entry.compaction.generation > published.generation {
+                let Some(ours) = offered.take().filter(|ours| ours.name == tick.entry.compaction.manifest) else {
+                    break;
+                };
+                published = ours;
+                sweep::sweep(&self.log, &published, self.grant.epoch).await;
+            }
+            let is_due = ledger.position.running >= published.position.running + SNAPSHOT_EVERY;
+            if is_due && offered.is_none() && ledger.unfinished.is_none() && tables.can_finish(&ledger.position) {
+                let manifest;
+                (manifest, ledger) = self.write_snapshot(&published, tables, ledger).await?;
+                tracing::debug!(
+                    "compacted the log to {:.1?} behind its head",
+                    self.status.borrow().head.time.since(ledger.position.time)
+                );
+                tables.next_generation();
+                self.offer
+                    .send(SnapshotOffer { epoch: self.grant.epoch, compaction: manifest.compaction() })
+                    .await
+                    .ok();
+                offered = Some(manifest);
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves the tables and the ledger.
+    async fn write_snapshot(
+        &self,
+        parent: &Manifest,
+        tables: &mut Tables,
+        ledger: Ledger,
+    ) -> Result<(Manifest, Ledger)> {
+        let generation = parent.generation + 1;
+        let save = |extension, bytes| self.log.put_snapshot(generation, self.grant.epoch, extension, bytes);
+        let files = tables.finish(&ledger.position).await?;
+        let (dedup, ledger) = self.log.save_dedup_state(parent, self.grant.epoch, ledger).await?;
+        let script = save("sql", duckdb::script(&files, &ledger.position).into()).await?;
+
+        let pinned_from = self.status.borrow().pinned_from;
+        let mut manifest = parent.succeed(ledger.position.clone(), files, dedup, script, pinned_from);
+        manifest.name = Some(save(MANIFEST_EXTENSION, manifest.encode()).await?);
+        Ok((manifest, ledger))
+    }
+}
+
+impl Log {
+    async fn put_snapshot(&self, generation: u64, epoch: u64, extension: &str, bytes: Bytes) -> Result<BlobName> {
+        self.put(BlobName::new(&format!("{SNAPSHOTS}/{generation:010}-{epoch}"), extension, &bytes), bytes).await
+    }
+}

@@ -1,0 +1,125 @@
+//! What a series of upserts and deletes comes to: some earlier rows removed, and then some added.
+//!
+//! Deleting what isn't there does nothing, so in a multiset the changes to a row can't simply be summed. They remove as
+//! many earlier copies as their running sum ever falls below zero, and then add as many as it has risen since.
+
+use std::io::Write;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use deltaflow_model::{Chunk, Diff, RowOrder, Table, ValueRef};
+use serde::{Deserialize, Serialize};
+
+pub(super) struct NetChanges {
+    /// The columns that say which row a change is about.
+    identity: Vec<usize>,
+    changes: Chunk,
+    /// For each row to remove, by rising hash: that hash, one of the changes to it, and how many copies have yet to go.
+    wanted: Vec<(u64, u32, AtomicI64)>,
+    pub added: Chunk,
+}
+
+impl NetChanges {
+    /// `changes` are in order, with a diff of 1 for an upsert and -1 for a delete.
+    pub(super) fn of(table: &Table, changes: &Chunk) -> Self {
+        let (identity, is_keyed) = (identity(table), !table.key.is_empty());
+        if !is_keyed && changes.diffs().iter().all(|&diff| diff > 0) {
+            return Self { identity, changes: changes.clone(), wanted: Vec::new(), added: changes.clone() };
+        }
+        let (mut latest, groups) = changes.group(identity.iter().copied());
+        let mut effects: Vec<(Diff, Diff)> = vec![(0, 0); latest.len()];
+        for ((row, group), &diff) in changes.positions().zip(groups).zip(changes.diffs()) {
+            let (removes, adds) = effects[group as usize];
+            effects[group as usize] = match adds + diff {
+                _ if is_keyed => (1, diff.max(0)),
+                ..0 => (removes + 1, 0),
+                adds => (removes, adds),
+            };
+            latest[group as usize] = row;
+        }
+
+        let copies = latest.iter().zip(&effects).flat_map(|(&row, &(_, adds))| std::iter::repeat_n(row, adds as usize));
+        let added = changes.gather(&copies.collect::<Vec<u32>>());
+        let added = added.with_diffs(vec![1; added.len()]);
+        let hashes = changes.hashes(identity.iter().copied());
+        let wanted = latest.iter().zip(&effects).map(|(&row, &(removes, _))| (hashes[row as usize], row, removes));
+        let mut wanted: Vec<_> = wanted.filter(|&(.., removes)| removes > 0).collect();
+        wanted.sort_unstable();
+        let wanted = wanted.into_iter().map(|(hash, change, copies)| (hash, change, copies.into())).collect();
+        Self { identity, changes: changes.clone(), wanted, added }
+    }
+
+    /// What is left of some earlier rows. A copy that is removed here won't be removed from any others, even
+    /// by another thread.
+    pub(super) fn remove_from(&self, rows: &Chunk) -> Chunk {
+        let hashes = rows.hashes(self.identity.iter().copied());
+        let order = RowOrder::by_columns(&self.changes, rows, self.identity.iter().copied());
+        rows.filter(|row| {
+            let first = self.wanted.partition_point(|&(hash, ..)| hash < hashes[row]);
+            let mut candidates = self.wanted[first..].iter().take_while(|(hash, ..)| *hash == hashes[row]);
+            !candidates
+                .any(|(_, change, copies)| order.equal(*change as usize, row) && copies.fetch_sub(1, Relaxed) > 0)
+        })
+    }
+}
+
+/// Bounds on some rows' keys, by how each begins. Where keys are handed out in order, this is enough to spare nearly
+/// every file from being looked at.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct KeySpan {
+    min: Prefix,
+    max: Prefix,
+}
+
+/// Long enough to reach the digits that change in `shipment-eu-west-000001234567`.
+type Prefix = [u8; 32];
+
+impl KeySpan {
+    const EMPTY: Self = Self { min: [u8::MAX; _], max: [0; _] };
+
+    pub(super) fn of(table: &Table, rows: &Chunk) -> Self {
+        Self::around(table, rows, |_| true)
+    }
+
+    /// The keys of the earlier rows that these changes may remove.
+    pub(super) fn hit_by(table: &Table, changes: &Chunk) -> Self {
+        Self::around(table, changes, |diff| diff < 0 || !table.key.is_empty())
+    }
+
+    pub(super) fn union(self, other: Self) -> Self {
+        Self { min: self.min.min(other.min), max: self.max.max(other.max) }
+    }
+
+    pub(super) fn overlaps(self, other: Self) -> bool {
+        self.min.max(other.min) <= self.max.min(other.max)
+    }
+
+    fn around(table: &Table, rows: &Chunk, counts: impl Fn(Diff) -> bool) -> Self {
+        if table.only_grows() {
+            return Self::EMPTY;
+        }
+        let identity = identity(table);
+        let counted = rows.diffs().iter().enumerate().filter(|&(_, &diff)| counts(diff));
+        let keys = counted.map(|(row, _)| prefix(identity.iter().map(|&column| rows.column(column).get(row))));
+        keys.fold(Self::EMPTY, |span, key| span.union(Self { min: key, max: key }))
+    }
+}
+
+fn identity(table: &Table) -> Vec<usize> {
+    if table.key.is_empty() { (0..table.fields.len()).collect() } else { table.key.clone() }
+}
+
+/// Equal keys must have equal prefixes. That they mostly sort alike as well is only what makes spans narrow.
+fn prefix<'a>(key: impl Iterator<Item = ValueRef<'a>>) -> Prefix {
+    let mut prefix = Prefix::default();
+    let mut room = &mut prefix[..];
+    for value in key {
+        // What doesn't fit is left out.
+        match value {
+            ValueRef::Word(word) => room.write_all(&(word ^ i64::MIN).to_be_bytes()).ok(),
+            ValueRef::Bytes(bytes) => room.write_all(bytes).ok(),
+            ValueRef::Null => None,
+        };
+    }
+    prefix
+}

@@ -1,0 +1,62 @@
+//! Divides a table's rows among files by when they will expire, so that expiry deletes whole files and rewrites none.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deltaflow_model::{Chunk, CommitTime, EventTime, Table};
+
+use super::size::RowSizes;
+
+/// A table's retention is cut into this many periods, and no file holds rows from two.
+const PERIODS: u32 = 16;
+const MIN_PERIOD: Duration = Duration::from_secs(5);
+
+/// Without a retention there is one period, which never ends.
+#[derive(Clone, Copy)]
+pub(super) struct Periods {
+    column: Option<usize>,
+    length_micros: i64,
+    expired_through: EventTime,
+    /// All rows dated far ahead share a period, or a batch of absurd dates could make a file of each row.
+    last: i64,
+}
+
+impl Periods {
+    pub(super) fn new(table: &Table, now: CommitTime) -> Self {
+        let (now, retention) = (now.as_event_time(), table.retention.unwrap_or(Duration::MAX));
+        let length_micros = EventTime(0).saturating_add((retention / PERIODS).max(MIN_PERIOD)).0;
+        let column = table.event_time.filter(|_| table.retention.is_some());
+        Self { column, length_micros, expired_through: now.saturating_sub(retention), last: now.0 / length_micros + 2 }
+    }
+
+    /// `None` if it has expired.
+    pub(super) fn of(self, time: EventTime) -> Option<i64> {
+        (time > self.expired_through).then(|| time.0.div_euclid(self.length_micros).min(self.last))
+    }
+
+    pub(super) fn newest(self, rows: &Chunk) -> EventTime {
+        let newest = self.column.and_then(|column| rows.column(column).words().iter().max());
+        EventTime(newest.copied().unwrap_or(i64::MAX))
+    }
+
+    /// The positions of the rows that have not expired, a file's worth at a time.
+    pub(super) fn split(self, rows: &Chunk) -> Vec<Vec<u32>> {
+        let mut periods: BTreeMap<i64, Vec<u32>> = BTreeMap::new();
+        match self.column {
+            None => drop(periods.insert(0, rows.positions().collect())),
+            Some(column) => {
+                for (row, &time) in rows.positions().zip(rows.column(column).words()) {
+                    if let Some(period) = self.of(EventTime(time)) {
+                        periods.entry(period).or_default().push(row);
+                    }
+                }
+            }
+        }
+        let sizes = RowSizes::of(rows);
+        let mut files = Vec::new();
+        for period in periods.values() {
+            files.extend(sizes.files(period.iter().copied()).into_iter().map(|file| period[file].to_vec()));
+        }
+        files
+    }
+}

@@ -1,0 +1,153 @@
+//! Every table's files, and the rows that have been read from the log since they were written.
+//!
+//! An archivist that starts behind folds all the way to the head at once, and leaves out whatever has been dropped or
+//! has expired by then. So a disk too full to fold on is cured by dropping a table, or by waiting.
+//!
+//! Each table is written out by a task of its own while the next rows are read. See `journal/folding-into-parquet.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltaflow_model::{Chunk, Op, Result, Table, TableId};
+use deltaflow_plan::Purge;
+
+use super::Manifest;
+use super::file_store::FileStore;
+use super::periods::Periods;
+use super::table_files::{TableFiles, TableWriter};
+use crate::segment::Write;
+use crate::tasks::{Task, joined, spawn};
+use crate::{Log, Position};
+
+/// Beyond this, the table with the most rows in memory is written out without waiting for the fold to end.
+const BUFFER_BYTES_PER_TASK: usize = 32 << 20;
+const MAX_CONCURRENCY: usize = 8;
+
+pub(super) struct Tables {
+    file_store: FileStore,
+    /// No fold will be made before this.
+    horizon: Position,
+    /// Of the tables that are not being written out.
+    files: BTreeMap<TableId, TableFiles>,
+    writing: BTreeMap<TableId, Task<Result<TableFiles>>>,
+    held: BTreeMap<TableId, BufferedChanges>,
+    /// How many files of a table are worked on at once.
+    concurrency: usize,
+}
+
+#[derive(Default)]
+struct BufferedChanges {
+    /// In order, with a diff of 1 for an upsert and -1 for a delete.
+    changes: Vec<Chunk>,
+    bytes: usize,
+}
+
+impl Tables {
+    pub(super) fn new(log: Log, published: &Manifest, epoch: u64, horizon: Position) -> Self {
+        Self {
+            file_store: FileStore::new(log, published, epoch),
+            horizon,
+            files: published.tables.clone(),
+            writing: BTreeMap::new(),
+            held: BTreeMap::new(),
+            concurrency: 1,
+        }
+    }
+
+    /// A small cluster's folding is kept to one core and little memory, which its replicas would otherwise miss.
+    pub(super) fn keep_up_with(&mut self, shards: usize) {
+        self.concurrency = shards.min(MAX_CONCURRENCY);
+    }
+
+    /// Takes the batches of the tick that follows `position`.
+    pub(super) async fn add(&mut self, batches: Vec<Write>, position: &Position) -> Result<()> {
+        self.held.retain(|&id, _| position.catalog.table(id).is_some());
+        self.writing.retain(|&id, _| position.catalog.table(id).is_some());
+        let catalog = &self.horizon.catalog;
+        let is_dropped_later = |id: TableId| id.0 < catalog.next_id() && catalog.table(id).is_none();
+        for (id, op, rows) in batches.into_iter().filter(|&(id, ..)| !is_dropped_later(id)) {
+            let held = self.held.entry(id).or_default();
+            held.bytes += rows.value_bytes();
+            held.changes.push(if op == Op::Delete { rows.negate() } else { rows });
+        }
+        if self.held.values().map(|held| held.bytes).sum::<usize>() > BUFFER_BYTES_PER_TASK * self.concurrency
+            && let Some((&largest, _)) = self.held.iter().max_by_key(|(_, held)| held.bytes)
+        {
+            self.write_out(position.catalog.table(largest).expect("only a table that exists is written to"), position)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Takes a purge at the tick that follows `position`, after the batches of that tick.
+    pub(super) async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
+        let table = &purge.table;
+        self.write_out(table, position).await?;
+        self.settle(table.id).await?;
+        let files = self.files.remove(&table.id).unwrap_or_default();
+        let files = files.purge(purge, &self.writer(table, position)).await?;
+        self.files.insert(table.id, files);
+        Ok(())
+    }
+
+    pub(super) fn can_finish(&self, position: &Position) -> bool {
+        position.next >= self.horizon.next
+    }
+
+    /// The files that hold the tables at `position`.
+    pub(super) async fn finish(&mut self, position: &Position) -> Result<BTreeMap<TableId, TableFiles>> {
+        for table in position.catalog.tables() {
+            self.write_out(table, position).await?;
+        }
+        self.settle_all().await?;
+        self.files.retain(|&id, _| position.catalog.table(id).is_some());
+        Ok(self.files.clone())
+    }
+
+    /// To be called before a fold is offered. What has been written so far is then no longer ours to delete.
+    pub(super) fn next_generation(&mut self) {
+        self.file_store.next_generation();
+    }
+
+    pub(super) async fn abandon(self) {
+        drop(self.writing);
+        self.file_store.abandon().await;
+    }
+
+    /// Begins to, once the rows before these have been written.
+    async fn write_out(&mut self, table: &Arc<Table>, position: &Position) -> Result<()> {
+        self.settle(table.id).await?;
+        if self.writing.len() >= self.concurrency {
+            self.settle_all().await?;
+        }
+        let (files, held) = (self.files.remove(&table.id), self.held.remove(&table.id));
+        let writer = self.writer(table, position);
+        let changes = held.unwrap_or_default().changes.into_iter().map(|rows| table.fit(rows)).collect();
+        self.writing.insert(table.id, spawn(files.unwrap_or_default().absorb(changes, writer)));
+        Ok(())
+    }
+
+    fn writer(&self, table: &Arc<Table>, position: &Position) -> TableWriter {
+        let periods = Periods::new(table, position.time.max(self.horizon.time));
+        TableWriter {
+            table: table.clone(),
+            periods,
+            file_store: self.file_store.clone(),
+            concurrency: self.concurrency,
+        }
+    }
+
+    async fn settle_all(&mut self) -> Result<()> {
+        while let Some(&table) = self.writing.keys().next() {
+            self.settle(table).await?;
+        }
+        Ok(())
+    }
+
+    async fn settle(&mut self, table: TableId) -> Result<()> {
+        if let Some(writing) = self.writing.remove(&table) {
+            self.files.insert(table, joined(writing.await).await?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! Says which sequencer may fold the log. The lease is part of every tick, so the log itself settles who holds it.
+//!
+//! Invariant: a tick publishes a fold only if that was written under the lease of the tick before, and each new lease has
+//! a higher epoch. So the blobs that were written under an earlier epoch, and are not published yet, never will be.
+//!
+//! The lease outlasts a change of leader, so that a fold is not thrown away whenever a tick is late. Its duration
+//! matters only to progress: safety rests on the epoch alone.
+
+use std::time::Duration;
+
+use deltaflow_model::CommitTime;
+use serde::{Deserialize, Serialize};
+
+/// How long a lease lasts after its holder's latest tick, at first. It is many times the fraction of a second for which a
+/// busy leader loses the lead, and short enough beside the time between folds that a dead holder is hardly noticed.
+const DURATION: Duration = Duration::from_secs(3);
+/// A lease is doubled up to about an hour, which is far longer than any fold.
+const MAX_DOUBLINGS: u32 = 10;
+
+/// The right to write and publish folds. The default has expired, and nobody holds it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CompactionLease {
+    /// How many leases there have been. It is in the name of every blob that the holder writes.
+    pub epoch: u64,
+    holder: u64,
+    expires: CommitTime,
+}
+
+/// Decides how one sequencer takes, renews and gives up the lease.
+pub(crate) struct LeaseCandidate {
+    sequencer: u64,
+    /// The epoch of the last lease that this sequencer gave up.
+    released: Option<u64>,
+    /// How many leases it has lost since a fold was last published. Each doubles the duration of its next, so that in
+    /// the end one lasts long enough however often the lead moves. A process that dies forgets the count, so restarts
+    /// do not lengthen the wait for a dead holder.
+    interruptions: u32,
+}
+
+impl LeaseCandidate {
+    /// For the sequencer with this id.
+    pub(crate) fn new(sequencer: u64) -> Self {
+        Self { sequencer, released: None, interruptions: 0 }
+    }
+
+    /// Whether this sequencer holds `lease`. It does so until a tick has another, even after the lease has expired.
+    pub(crate) fn holds(&self, lease: CompactionLease) -> bool {
+        lease.holder == self.sequencer && self.released != Some(lease.epoch)
+    }
+
+    /// The lease for this sequencer's tick at `time`, given that of the tick before.
+    pub(crate) fn propose(&self, last: CompactionLease, time: CommitTime) -> CompactionLease {
+        let expires = time.saturating_add(DURATION * (1 << self.interruptions));
+        if self.holds(last) {
+            CompactionLease { expires, ..last }
+        } else if time >= last.expires {
+            CompactionLease { epoch: last.epoch + 1, holder: self.sequencer, expires }
+        } else {
+            last
+        }
+    }
+
+    /// Takes in a tick at which the lease went from `before` to `after`, and which may have published a fold.
+    pub(crate) fn observe(&mut self, before: CompactionLease, after: CompactionLease, is_published: bool) {
+        if is_published {
+            self.interruptions = 0;
+        } else if self.holds(before) && !self.holds(after) {
+            self.interruptions = MAX_DOUBLINGS.min(self.interruptions + 1);
+        }
+    }
+
+    /// Stops renewing the lease of this `epoch`. Once it expires, whoever leads takes a new one.
+    pub(crate) fn release(&mut self, epoch: u64) {
+        self.released = Some(epoch);
+    }
+}

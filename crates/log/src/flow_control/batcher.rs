@@ -1,0 +1,330 @@
+//! Follows each request from its arrival to its answer. No socket, disk or clock in here.
+//!
+//! Invariant: a request is in at most one segment that a tick could still admit. It goes into another only once the log
+//! itself shows that the first never will be, so our own retries apply nothing twice, with or without a producer.
+//!
+//! ```text
+//! arrives ─▶ queued ─▶ being written ─▶ announced ─▶ admitted by a tick ─▶ answered
+//!              ▲                            │
+//!              └───── too old to admit ─────┘
+//! ```
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::{CommitTime, Result};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::linger::Linger;
+use crate::Position;
+use crate::entry::{PassedOver, Stamp, TickEntry};
+use crate::request::errors::{already_applied, in_doubt, overloaded, sequence_conflict};
+use crate::request::{Request, SegmentDraft};
+use crate::segment::Notice;
+
+/// Rows are late if their event time is this far past.
+const LATE_AFTER: Duration = Duration::from_secs(10);
+const WRITES_PER_LANE: usize = 4;
+/// Late rows go with the live ones while they are few. A batch may take half of the room that is left for that, so a
+/// scanner whose clock is slow finds some even while trucks upload in small batches.
+const LATE_WEIGHT_IN_LIVE: usize = 20_000;
+/// A batch with no event time is a backlog if its rows have this [weight](deltaflow_model::weight).
+const BULK_WEIGHT: usize = 10_000;
+/// The rest of a backlog waits here, since in a segment it would grow too old to admit and have to be written again.
+const BACKLOG_WEIGHT_IN_FLIGHT: usize = 150_000;
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(30);
+const REPEAT_NOTICE_AFTER: Duration = Duration::from_millis(70);
+/// What the requests that await an answer may hold. Backlogs leave a quarter of it to live rows.
+const MAX_HELD_BYTES: usize = 384 << 20;
+/// New rows are refused at once while others have been throttled for this long.
+const SHED_AFTER: Duration = Duration::from_secs(1);
+/// A request is refused when this many of its segments have gone unadmitted.
+const MAX_ATTEMPTS: u32 = 3;
+const LANES: [Lane; 3] = [Lane::Live, Lane::Backlog, Lane::Solo];
+
+pub(crate) type Caller = oneshot::Sender<Result<Outcome>>;
+
+pub(crate) struct Batcher {
+    position: Position,
+    throttled: bool,
+    /// By lane.
+    queues: [VecDeque<Ticket>; 3],
+    /// By the number of their draft.
+    in_flight: BTreeMap<u64, InFlightSegment>,
+    drafts: u64,
+    linger: Linger,
+    /// By lane.
+    gather_until: [Instant; 3],
+    held_bytes: usize,
+    late_weight_in_live: usize,
+    effects: Vec<Effect>,
+}
+
+/// Requests in one lane never wait for those in another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lane {
+    Live,
+    /// In segments of their own, so that the sequencer can hold them back alone.
+    Backlog,
+    /// Each request in a segment of its own, so that the sequencer can decide on it alone.
+    Solo,
+}
+
+pub(crate) enum Event {
+    Arrived(Arc<Request>, Caller),
+    /// The time that [`Batcher::due`] gave has come.
+    Due,
+    /// A draft is durable, or else will never be announced.
+    Written(u64, Result<Notice>),
+    /// A tick, and the position after it. None may be left out.
+    Tick(TickEntry, Position),
+    /// Ticks have stopped, or some will be left out, so what became of the segments can't be known.
+    LostTrack,
+    /// Ticks go on from here.
+    Resumed(Position),
+}
+
+pub(crate) enum Effect {
+    Write(SegmentDraft),
+    Announce(Notice),
+    Answer(Caller, Result<Outcome>),
+}
+
+pub(crate) enum Outcome {
+    /// The position is that after the tick which said so.
+    Applied { stamp: Stamp, duplicate: bool, position: Position },
+    /// What it rests on has changed: the version of the catalog, a bookmark, or a table that its guard names.
+    Outdated,
+}
+
+struct Ticket {
+    request: Arc<Request>,
+    caller: Caller,
+    arrived: Instant,
+    attempts: u32,
+    /// Of the request's rows.
+    weight: usize,
+    /// What it counts for in `late_weight_in_live`.
+    late_weight: usize,
+}
+
+/// A segment whose fate is not yet known.
+struct InFlightSegment {
+    lane: Lane,
+    judged_at: CommitTime,
+    weight: usize,
+    tickets: Vec<Ticket>,
+    /// Once it is durable: its notice, and when that was last sent.
+    announced: Option<(Notice, Instant)>,
+}
+
+impl Lane {
+    /// Requests are gathered into one segment while their rows weigh less than this: 51 MB of wide rows if they are live.
+    fn segment_weight(self) -> usize {
+        match self {
+            Self::Live => 200_000,
+            Self::Backlog => 50_000,
+            Self::Solo => 0,
+        }
+    }
+}
+
+impl Batcher {
+    pub(crate) fn new(position: Position, now: Instant) -> Self {
+        Self {
+            position,
+            throttled: false,
+            queues: Default::default(),
+            in_flight: BTreeMap::new(),
+            drafts: 0,
+            linger: Linger::new(),
+            gather_until: [now; 3],
+            held_bytes: 0,
+            late_weight_in_live: 0,
+            effects: Vec::new(),
+        }
+    }
+
+    pub(crate) fn step(&mut self, event: Event, now: Instant) -> Vec<Effect> {
+        match event {
+            Event::Arrived(request, caller) => self.enqueue(request, caller, now),
+            Event::Due => {}
+            Event::Written(number, notice) => self.announce(number, notice, now),
+            Event::Tick(entry, position) => self.settle(&entry, position, now),
+            Event::LostTrack => self.give_up(),
+            Event::Resumed(position) => self.position = position,
+        }
+        LANES.into_iter().for_each(|lane| self.draft(lane, now));
+        std::mem::take(&mut self.effects)
+    }
+
+    /// When a segment will have been gathered.
+    pub(crate) fn due(&self) -> Option<Instant> {
+        LANES.into_iter().filter(|&lane| self.can_draft(lane)).map(|lane| self.gather_until[lane as usize]).min()
+    }
+
+    fn enqueue(&mut self, request: Arc<Request>, caller: Caller, now: Instant) {
+        let weight = request.weight();
+        // Rows that come with a change are for a catalog that doesn't exist yet, so ours can't tell whether they are late.
+        let is_late = if request.goes_solo() { None } else { request.is_late(&self.position, LATE_AFTER) };
+        let (lane, late_weight) = match is_late {
+            _ if request.goes_solo() => (Lane::Solo, 0),
+            Some(true) if self.late_weight_in_live + 2 * weight < LATE_WEIGHT_IN_LIVE => (Lane::Live, weight),
+            Some(true) => (Lane::Backlog, 0),
+            None if weight >= BULK_WEIGHT => (Lane::Backlog, 0),
+            Some(false) | None => (Lane::Live, 0),
+        };
+        self.late_weight_in_live += late_weight;
+        let ticket = Ticket { request, caller, arrived: now, attempts: 0, weight, late_weight };
+
+        let is_stuck = |pending: &InFlightSegment| self.position.time.since(pending.judged_at) > SHED_AFTER;
+        let replicas_lag = self.throttled && self.in_flight.values().any(is_stuck);
+        let is_refused = match lane {
+            Lane::Live => replicas_lag || self.held_bytes > MAX_HELD_BYTES,
+            Lane::Backlog => replicas_lag || self.held_bytes > MAX_HELD_BYTES / 4 * 3,
+            Lane::Solo => self.held_bytes > 2 * MAX_HELD_BYTES,
+        };
+        self.held_bytes += ticket.request.bytes();
+        if is_refused { self.answer(ticket, Err(overloaded())) } else { self.queues[lane as usize].push_back(ticket) }
+    }
+
+    fn can_draft(&self, lane: Lane) -> bool {
+        let in_flight = || self.in_flight.values().filter(|pending| pending.lane == lane);
+        !self.queues[lane as usize].is_empty()
+            && in_flight().filter(|pending| pending.announced.is_none()).count() < WRITES_PER_LANE
+            && (lane != Lane::Backlog
+                || in_flight().map(|pending| pending.weight).sum::<usize>() < BACKLOG_WEIGHT_IN_FLIGHT)
+    }
+
+    fn draft(&mut self, lane: Lane, now: Instant) {
+        while self.gather_until[lane as usize] <= now && self.can_draft(lane) {
+            let tickets = self.gather(lane);
+            if lane != Lane::Solo {
+                self.gather_until[lane as usize] = now + self.linger.duration();
+            }
+            if !tickets.is_empty() {
+                self.drafts += 1;
+                let requests = tickets.iter().map(|ticket| ticket.request.clone()).collect();
+                let draft = SegmentDraft {
+                    number: self.drafts,
+                    is_backlog: lane == Lane::Backlog,
+                    judged_at: self.position.clone(),
+                    requests,
+                };
+                self.effects.push(Effect::Write(draft));
+                let judged_at = self.position.time;
+                let weight = tickets.iter().map(|ticket| ticket.weight).sum();
+                self.in_flight
+                    .insert(self.drafts, InFlightSegment { lane, judged_at, weight, tickets, announced: None });
+            }
+        }
+    }
+
+    /// One segment's worth of requests, with each table's together so that they pack into one run.
+    fn gather(&mut self, lane: Lane) -> Vec<Ticket> {
+        let mut tickets = Vec::new();
+        let mut weight = 0;
+        while let Some(ticket) = self.queues[lane as usize]
+            .pop_front_if(|next| tickets.is_empty() || weight + next.weight < lane.segment_weight())
+        {
+            let catalog = &self.position.catalog;
+            if ticket.request.change().is_some_and(|change| change.version != catalog.version()) {
+                self.answer(ticket, Ok(Outcome::Outdated));
+            } else if let Err(error) = ticket.request.check(catalog) {
+                self.answer(ticket, Err(error));
+            } else {
+                weight += ticket.weight;
+                tickets.push(ticket);
+            }
+        }
+        tickets.sort_by_key(|ticket| ticket.request.writes().first().map(|&(table, ..)| table));
+        tickets
+    }
+
+    fn announce(&mut self, number: u64, notice: Result<Notice>, now: Instant) {
+        let Some(pending) = self.in_flight.remove(&number) else { return };
+        match notice {
+            Ok(notice) => {
+                self.effects.push(Effect::Announce(notice.clone()));
+                self.in_flight.insert(number, InFlightSegment { announced: Some((notice, now)), ..pending });
+            }
+            Err(error) => pending.tickets.into_iter().for_each(|ticket| self.answer(ticket, Err(error.clone()))),
+        }
+    }
+
+    fn settle(&mut self, entry: &TickEntry, position: Position, now: Instant) {
+        self.linger.receive(entry.time.since(self.position.time), entry.admitted.len());
+        (self.position, self.throttled) = (position, entry.throttled);
+        // Newest first, so that what is put back at the front of a queue keeps its order.
+        for (number, mut pending) in std::mem::take(&mut self.in_flight).into_iter().rev() {
+            if let Some((notice, announced_at)) = &mut pending.announced {
+                if notice.header.is_mixed() && entry.change.as_ref() == Some(&notice.segment) {
+                    // Its change has been made, and it is answered at the next tick, which admits its rows.
+                } else if entry.segments().any(|segment| *segment == notice.segment) {
+                    self.answer_admitted(pending, entry);
+                    continue;
+                } else if !notice.header.is_admissible(entry.time.next(), &self.position.catalog) {
+                    pending.tickets.into_iter().rev().for_each(|ticket| self.retry(pending.lane, ticket));
+                    continue;
+                } else if now - *announced_at >= REPEAT_NOTICE_AFTER {
+                    *announced_at = now;
+                    self.effects.push(Effect::Announce(notice.clone()));
+                }
+            }
+            self.in_flight.insert(number, pending);
+        }
+        // An impatient client has sent its batch elsewhere by now, and our copy would only take the turn of another.
+        for ticket in std::mem::take(&mut self.queues[Lane::Backlog as usize]) {
+            if ticket.caller.is_closed() || now - ticket.arrived > MAX_QUEUE_TIME {
+                self.answer(ticket, Err(overloaded()));
+            } else {
+                self.queues[Lane::Backlog as usize].push_back(ticket);
+            }
+        }
+    }
+
+    /// Answers the requests of a segment that this tick admitted.
+    fn answer_admitted(
+        &mut self,
+        InFlightSegment { lane, judged_at, tickets, announced, .. }: InFlightSegment,
+        entry: &TickEntry,
+    ) {
+        let segment = announced.map(|(notice, _)| notice.segment);
+        let admission = entry.admitted.iter().find(|admission| Some(&admission.segment) == segment.as_ref());
+        for (place, ticket) in (0..).zip(tickets) {
+            let applied = |stamp, duplicate| Ok(Outcome::Applied { stamp, duplicate, position: self.position.clone() });
+            let order = admission.map_or(0, |admission| admission.first_order + place);
+            match admission.and_then(|admission| admission.passed_over(place)) {
+                None => self.answer(ticket, applied(Stamp { time: entry.time, order, judged_at }, false)),
+                Some(PassedOver::Duplicate(stamp)) => self.answer(ticket, applied(stamp, true)),
+                Some(PassedOver::SequenceConflict) => self.answer(ticket, Err(sequence_conflict())),
+                Some(PassedOver::AlreadyApplied) => self.answer(ticket, Err(already_applied())),
+                Some(PassedOver::Overtaken | PassedOver::Outdated) => self.answer(ticket, Ok(Outcome::Outdated)),
+                Some(PassedOver::JudgeAgain) => self.retry(lane, ticket),
+            }
+        }
+    }
+
+    fn retry(&mut self, lane: Lane, mut ticket: Ticket) {
+        ticket.attempts += 1;
+        if ticket.attempts < MAX_ATTEMPTS {
+            self.queues[lane as usize].push_front(ticket);
+        } else {
+            self.answer(ticket, Err(overloaded()));
+        }
+    }
+
+    fn give_up(&mut self) {
+        let in_flight = std::mem::take(&mut self.in_flight).into_values().flat_map(|pending| pending.tickets);
+        let queued = std::mem::take(&mut self.queues).into_iter().flatten();
+        in_flight.chain(queued).for_each(|ticket| self.answer(ticket, Err(in_doubt())));
+    }
+
+    fn answer(&mut self, ticket: Ticket, outcome: Result<Outcome>) {
+        self.held_bytes -= ticket.request.bytes();
+        self.late_weight_in_live -= ticket.late_weight;
+        self.effects.push(Effect::Answer(ticket.caller, outcome));
+    }
+}

@@ -1,0 +1,86 @@
+//! All that must be known of the past to decide a tick: a function of the log alone, so every sequencer has the same.
+
+mod conflicts;
+mod receipts;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use deltaflow_model::CommitTime;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::conflicts::ConflictTracker;
+pub(crate) use self::receipts::Receipts;
+use crate::compaction_lease::CompactionLease;
+use crate::entry::{CompactionState, PassedOver, Stamp, TickEntry};
+use crate::segment::{Header, Notice};
+use crate::{BlobName, Position};
+
+const TIDY_EVERY_TICKS: u64 = 512;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    pub position: Position,
+    pub compaction: CompactionState,
+    pub compaction_lease: CompactionLease,
+    pub dedup: DedupState,
+    pub conflicts: ConflictTracker,
+    /// The segment whose change to the catalog the last tick made, if it has rows too. The next tick must admit those.
+    /// No fold is made meanwhile, so this need not be saved.
+    pub unfinished: Option<Notice>,
+}
+
+/// What keeps anything from being applied twice. It is saved before the ticks that it came from are trimmed.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DedupState {
+    pub receipts: Receipts,
+    /// The segments that have been admitted, each until its time to be admitted by has passed.
+    pub admitted: BTreeMap<BlobName, CommitTime>,
+}
+
+impl Ledger {
+    /// `headers` has one for each of the tick's segments.
+    pub(crate) fn apply(&mut self, entry: &TickEntry, headers: &[Arc<Header>]) {
+        let DedupState { receipts, admitted } = &mut self.dedup;
+        // A tick that finishes a transaction does nothing else, and its segment was checked with the tick before.
+        let finished = self.unfinished.take();
+        if let Some(Notice { segment, header }) = &finished {
+            assert!(entry.segments().eq([segment]) && entry.time <= header.admit_by(), "{segment} was left unfinished");
+        }
+        for (segment, header) in entry.segments().zip(headers).filter(|_| finished.is_none()) {
+            assert!(header.is_admissible(entry.time, &self.position.catalog), "{} was wrongly admitted", segment);
+            let earlier = admitted.insert(segment.clone(), header.admit_by());
+            assert!(earlier.is_none(), "{} was admitted twice", segment);
+        }
+        // Names start with that time, so the first is the first to go.
+        while let Some(first) = admitted.first_entry().filter(|first| *first.get() <= entry.time) {
+            first.remove();
+        }
+
+        self.position.advance(entry, entry.change_in(headers));
+        let mixed = entry.change.as_ref().zip(headers.last()).filter(|(_, header)| header.is_mixed());
+        self.unfinished = mixed.map(|(segment, header)| Notice { segment: segment.clone(), header: header.clone() });
+        self.compaction.clone_from(&entry.compaction);
+        self.compaction_lease = entry.compaction_lease;
+        for (admission, header) in entry.admitted.iter().zip(headers) {
+            let is_applied = admission.passed_over(0) != Some(PassedOver::Outdated);
+            let is_wrong = is_applied && header.guard().is_some_and(|guard| self.conflicts.contradicts(guard));
+            assert!(!is_wrong, "{} was applied to tables that had changed", admission.segment);
+            self.conflicts.record(header, is_applied, entry.time);
+            for (place, batch) in
+                (0..).zip(header.batches()).filter(|&(place, _)| admission.passed_over(place).is_none())
+            {
+                let stamp =
+                    Stamp { time: entry.time, order: admission.first_order + place, judged_at: header.judged_at };
+                receipts.record(batch, stamp, self.position.running);
+            }
+        }
+        for purge in entry.change_in(headers).into_iter().flat_map(|change| change.purges()) {
+            self.conflicts.record_purge(purge.table.id, entry.time);
+        }
+        if entry.index.is_multiple_of(TIDY_EVERY_TICKS) {
+            receipts.tidy(&self.position);
+            self.conflicts.tidy(&self.position.catalog);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! What a writer tells a caller whose request it could not apply.
+
+use deltaflow_model::{Code, Error};
+
+pub(crate) fn overloaded() -> Error {
+    Error::new(Code::Overloaded, "input is arriving faster than the views can take it, so this was not applied")
+        .with_hint("Wait a moment, and send it again.")
+}
+
+pub(crate) fn in_doubt() -> Error {
+    Error::new(Code::Unavailable, "this node has lost touch with the log, so this may or may not have been applied")
+        .with_hint("Send it again, to any node, with the same producer and sequence.")
+}
+
+pub(crate) fn sequence_conflict() -> Error {
+    Error::new(Code::SequenceConflict, "this producer has already used this sequence for other content")
+        .with_hint("Give each batch a sequence of its own.")
+}
+
+pub(crate) fn already_applied() -> Error {
+    Error::new(
+        Code::AlreadyApplied,
+        "this producer's batch with this sequence was applied, too long ago to recall when",
+    )
+}

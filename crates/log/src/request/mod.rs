@@ -1,0 +1,231 @@
+//! What callers ask of a writer, and how a few such requests become a segment.
+
+pub(crate) mod errors;
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_model::{Code, Error, Result, Table, TableId};
+use deltaflow_plan::{Catalog, CatalogChange, Sharding};
+use itertools::Itertools;
+
+use crate::lateness::Cutoffs;
+use crate::segment::{BatchHeader, Header, Origin, Segment, SegmentPayload, Write};
+use crate::segment::{Claim, Guard};
+use crate::share::Accepted;
+use crate::{ConnectorRecord, Position};
+
+/// Roughly what a request holds on to besides its rows.
+const OVERHEAD_BYTES: usize = 512;
+/// A request is stored in one segment, which must fit in one message of 1 GiB. This leaves room for how it is encoded.
+const MAX_REQUEST_BYTES: usize = 768 << 20;
+
+pub(crate) enum Request {
+    Rows {
+        writes: Vec<Write>,
+        origin: Option<Origin>,
+        /// Applies nothing if any row is refused.
+        all_or_nothing: bool,
+        guard: Option<Guard>,
+    },
+    WithRecord {
+        writes: Vec<Write>,
+        record: Arc<ConnectorRecord>,
+        divert: Divert,
+    },
+    Change(Arc<CatalogChange>),
+    Claim(Claim),
+    /// A change to the catalog, and rows for the catalog that it leads to. All of it is applied, or nothing.
+    Mixed {
+        change: Arc<CatalogChange>,
+        writes: Vec<Write>,
+        guard: Guard,
+    },
+}
+
+/// Makes what is to be written in place of rows that are late or early. Each is given by its write, its row in that, and
+/// the reason. Only as a segment is packed is it known which they are.
+pub type Divert = Arc<dyn Fn(Vec<(usize, usize, Error)>) -> Write + Send + Sync>;
+
+/// The makings of a segment. Packing it is slow, so that is left to another thread.
+pub(crate) struct SegmentDraft {
+    pub number: u64,
+    pub is_backlog: bool,
+    pub judged_at: Position,
+    pub requests: Vec<Arc<Request>>,
+}
+
+impl Request {
+    pub(crate) fn goes_solo(&self) -> bool {
+        matches!(self, Self::Change(_) | Self::Claim(_) | Self::Mixed { .. } | Self::Rows { guard: Some(_), .. })
+    }
+
+    pub(crate) fn change(&self) -> Option<&Arc<CatalogChange>> {
+        if let Self::Change(change) | Self::Mixed { change, .. } = self { Some(change) } else { None }
+    }
+
+    /// Whether most of its rows are late. `None` if they have no event time to tell by.
+    pub(crate) fn is_late(&self, now: &Position, late_after: Duration) -> Option<bool> {
+        let fresh_from = now.time.saturating_sub(late_after).as_event_time().0;
+        let count_late = |(table, _, rows): &Write| {
+            let times = rows.column(now.catalog.table(*table)?.event_time?).words();
+            Some(times.iter().filter(|&&time| time < fresh_from).count())
+        };
+        let late = self.writes().iter().filter_map(count_late).reduce(|these, those| these + those)?;
+        Some(2 * late > self.rows())
+    }
+
+    pub(crate) fn writes(&self) -> &[Write] {
+        match self {
+            Self::Rows { writes, .. } | Self::WithRecord { writes, .. } | Self::Mixed { writes, .. } => writes,
+            Self::Change(_) | Self::Claim(_) => &[],
+        }
+    }
+
+    pub(crate) fn rows(&self) -> usize {
+        self.writes().iter().map(|(.., rows)| rows.len()).sum()
+    }
+
+    /// The [weight](deltaflow_model::weight) of its rows.
+    pub(crate) fn weight(&self) -> usize {
+        weight_of(self.writes())
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.writes().iter().map(|(.., rows)| rows.heap_bytes()).sum::<usize>()
+    }
+
+    /// Whether it could be applied to this catalog. Nothing enters the log unless it could.
+    pub(crate) fn check(&self, catalog: &Catalog) -> Result<()> {
+        let bytes: usize = self.writes().iter().map(|(.., rows)| rows.value_bytes()).sum();
+        if bytes > MAX_REQUEST_BYTES {
+            let message = format!("the rows come to {} MiB, which is too much to commit at once", bytes >> 20);
+            let hint = format!("Write them in several transactions of at most {} MiB.", MAX_REQUEST_BYTES >> 20);
+            return Err(Error::new(Code::TooLarge, message).with_hint(hint));
+        }
+        let mut catalog = Cow::Borrowed(catalog);
+        if let Some(change) = self.change() {
+            catalog.to_mut().apply(change)?;
+        }
+        self.writes().iter().try_for_each(|(id, _, rows)| {
+            let (fields, columns) = (&table(&catalog, *id)?.fields, rows.columns());
+            let layouts = fields.iter().map(|field| field.ty.layout()).take(columns.len());
+            assert!(
+                layouts.eq(columns.iter().map(|column| column.layout())),
+                "rows have columns that their table has had"
+            );
+            Ok(())
+        })
+    }
+}
+
+impl SegmentDraft {
+    pub(crate) fn pack(&self, sharding: Sharding) -> Segment {
+        let (judged_at, mut batches, mut accepted) = (self.judged_at.time, Vec::new(), Vec::new());
+        for (place, request) in (0..).zip(&self.requests) {
+            let accept = |(table, op, rows)| Accepted { place, table: self.table(table), op, rows };
+            match &**request {
+                Request::Change(change) => {
+                    return Segment::new(
+                        Header { judged_at, payload: SegmentPayload::Change(change.clone()) },
+                        &[],
+                        sharding,
+                    );
+                }
+                Request::Claim(claim) => {
+                    return Segment::new(
+                        Header { judged_at, payload: SegmentPayload::Claim(claim.clone()) },
+                        &[],
+                        sharding,
+                    );
+                }
+                Request::Mixed { change, writes, guard } => return self.pack_mixed(change, writes, guard, sharding),
+                Request::Rows { writes, origin, all_or_nothing, .. } => {
+                    let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
+                    let rows: usize = judged.iter().map(|(.., rows)| rows.len()).sum();
+                    let weight = if *all_or_nothing && rows < request.rows() { 0 } else { weight_of(&judged) };
+                    batches.push(BatchHeader { weight, origin: origin.clone(), record: None });
+                    accepted.extend(judged.into_iter().filter(|_| weight > 0).map(accept));
+                }
+                Request::WithRecord { writes, record, divert } => {
+                    let judged = writes
+                        .iter()
+                        .map(|write| self.judge(write))
+                        .chain(self.diverted(writes, divert).map(|write| self.judged_at.fit(write)));
+                    let judged: Vec<Write> = judged.filter(|(.., rows)| !rows.is_empty()).collect();
+                    batches.push(BatchHeader {
+                        weight: weight_of(&judged),
+                        origin: None,
+                        record: Some(record.clone()),
+                    });
+                    accepted.extend(judged.into_iter().map(accept));
+                }
+            }
+        }
+        let mut tables: Vec<TableId> = accepted.iter().map(|write| write.table.id).collect();
+        tables.dedup();
+        let payload = match &*self.requests[0] {
+            Request::Rows { guard: Some(guard), .. } => {
+                SegmentPayload::Guarded { tables, batch: batches.remove(0), guard: guard.clone() }
+            }
+            _ => SegmentPayload::Batches { tables, batches, backlog: self.is_backlog },
+        };
+        Segment::new(Header { judged_at, payload }, &accepted, sharding)
+    }
+
+    /// If any row is refused, the segment has neither the rows nor the change. It still goes to the sequencer, whose
+    /// answer ends the guard's turn and tells the caller by what time the rows were judged.
+    fn pack_mixed(&self, change: &Arc<CatalogChange>, writes: &[Write], guard: &Guard, sharding: Sharding) -> Segment {
+        let mut changed = Self { judged_at: self.judged_at.clone(), requests: Vec::new(), ..*self };
+        Arc::make_mut(&mut changed.judged_at.catalog)
+            .apply(change)
+            .expect("requests are checked before they are drafted");
+        let judged_at = self.judged_at.time;
+        let guard = guard.clone();
+        let mut batch = BatchHeader { weight: 0, origin: None, record: None };
+        if writes.iter().any(|(id, _, rows)| changed.cutoffs(*id).refusals(rows).next().is_some()) {
+            return Segment::new(
+                Header { judged_at, payload: SegmentPayload::Guarded { tables: Vec::new(), batch, guard } },
+                &[],
+                sharding,
+            );
+        }
+        let accept = |(table, op, rows)| Accepted { place: 0, table: changed.table(table), op, rows };
+        let accepted: Vec<Accepted> = writes.iter().map(|write| accept(changed.judge(write))).collect();
+        batch.weight = weight_of(writes);
+        let tables = accepted.iter().map(|write| write.table.id).dedup().collect();
+        let payload = SegmentPayload::Mixed { change: change.clone(), tables, batch, guard };
+        Segment::new(Header { judged_at, payload }, &accepted, sharding)
+    }
+
+    fn judge(&self, (id, op, rows): &Write) -> Write {
+        (*id, *op, self.table(*id).fit(self.cutoffs(*id).accepted(rows)))
+    }
+
+    fn diverted(&self, writes: &[Write], divert: &Divert) -> Option<Write> {
+        let mut untimely = Vec::new();
+        for (write, (id, _, rows)) in writes.iter().enumerate() {
+            untimely.extend(self.cutoffs(*id).refusals(rows).map(|(row, error)| (write, row, error)));
+        }
+        (!untimely.is_empty()).then(|| divert(untimely))
+    }
+
+    fn cutoffs(&self, id: TableId) -> Cutoffs<'_> {
+        Cutoffs::new(self.table(id), self.judged_at.time)
+    }
+
+    fn table(&self, id: TableId) -> &Table {
+        self.judged_at.catalog.table(id).expect("requests are checked before they are drafted")
+    }
+}
+
+fn weight_of(writes: &[Write]) -> usize {
+    writes.iter().map(|(.., rows)| rows.weight()).sum()
+}
+
+pub(crate) fn table(catalog: &Catalog, id: TableId) -> Result<&Arc<Table>> {
+    catalog
+        .table(id)
+        .ok_or_else(|| Error::new(Code::UndefinedTable, "the table was dropped before the rows reached it"))
+}

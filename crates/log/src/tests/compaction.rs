@@ -1,0 +1,198 @@
+//! The log folds into Parquet, gives the same tables back, and stops growing.
+
+use deltaflow_model::{Code, Column, ColumnBuilder, ValueRef};
+use deltaflow_scalar::text;
+use fastrand::Rng;
+use tokio::time::sleep;
+
+use super::*;
+use crate::PlainTables;
+use crate::{BlobName, NeededBlobs, Progress};
+
+/// Long enough for whatever has been written to be in the base.
+const UNTIL_COMPACTED: Duration = Duration::from_secs(100);
+
+async fn start(table: Table) -> (Memory, Server) {
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(table).await;
+    (stores, server)
+}
+
+/// The base, checked against the whole history.
+async fn base(stores: &Memory) -> PlainTables {
+    let mut base = stores.log().base().await.unwrap();
+    let tables = PlainTables::load(&mut base).await.unwrap();
+    assert!(tables == replay(&stores.history(), &base.position).await);
+    tables
+}
+
+fn count(stores: &Memory, extension: &str) -> usize {
+    stores.names("tables").iter().filter(|name| name.extension() == extension).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_needed_blobs_follow_the_rows_from_segments_into_files_and_are_never_ones_that_were_swept() {
+    let (stores, server) = start(scans()).await;
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    let mut needed = NeededBlobs::new(stores.log());
+    let count_needed =
+        |needed: &NeededBlobs, extension| needed.names().filter(|name| name.extension() == extension).count();
+    needed.refresh().await.unwrap();
+    assert_eq!((count_needed(&needed, "rows"), count_needed(&needed, "parquet")), (1, 0));
+
+    for _ in 0..UNTIL_COMPACTED.as_secs() {
+        sleep(Duration::from_secs(1)).await;
+        let held_before: Vec<BlobName> =
+            ["segments", "tables", "snapshots"].into_iter().flat_map(|it| stores.names(it)).collect();
+        needed.refresh().await.unwrap();
+        assert_eq!(needed.names().find(|name| !held_before.contains(name)), None);
+    }
+    assert_eq!((count_needed(&needed, "rows"), count_needed(&needed, "parquet")), (0, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_type_comes_back_exactly() {
+    let samples: [(Type, [&str; 3]); 14] = [
+        (Type::Bool, ["true", "false", "true"]),
+        (Type::Int2, ["-32768", "32767", "0"]),
+        (Type::Int4, ["-2147483648", "2147483647", "0"]),
+        (Type::Int8, ["-9223372036854775808", "9223372036854775807", "0"]),
+        (Type::Float4, ["NaN", "-Infinity", "1e-45"]),
+        (Type::Float8, ["NaN", "0.1", "-5e-324"]),
+        (Type::Numeric(None), ["1.500", "-1e60", "0.00"]),
+        (Type::Numeric(Some((6, 2))), ["1.5", "-9999.99", "0"]),
+        (Type::Text, ["", "naïve", "a string too long to be held inline"]),
+        (Type::Varchar(Some(3)), ["a", "ab ", "abc"]),
+        (Type::Date, ["0001-01-01", "1969-12-31", "9999-12-31"]),
+        (Type::Timestamp, ["0001-01-01", "1969-12-31 23:59:59.999999", "9999-12-31"]),
+        (Type::TimestampTz, ["0001-01-01", "2027-01-01 12:00+05", "9999-12-31"]),
+        (Type::Interval, ["24 hours", "-1 mon +2 days -00:00:00.000003", "178000000 years -2000000000 hours"]),
+    ];
+    let fields = samples.iter().map(|&(ty, _)| Field { name: ty.to_string(), ty, nullable: true }).collect();
+    let column = |(ty, texts): &(Type, [&str; 3])| {
+        let mut column = ColumnBuilder::new(ty.layout(), 4);
+        column.push(ValueRef::Null);
+        texts.iter().for_each(|sample| column.push(text::parse(sample, *ty, &mut Vec::new()).unwrap()));
+        column.finish()
+    };
+    let (stores, server) = start(Table { fields, event_time: None, lateness: None, ..scans() }).await;
+    server.writer.submit(batch(Chunk::new(samples.iter().map(column).collect(), vec![1; 4]))).await.unwrap();
+    sleep(UNTIL_COMPACTED).await;
+    assert_eq!((base(&stores).await.rows(), count(&stores, "parquet")), (4, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn text_keys_that_come_in_order_leave_earlier_files_alone() {
+    let fields = vec![Field { name: "label".into(), ty: Type::Text, nullable: false }];
+    let table = Table { fields, key: vec![0], append_only: false, event_time: None, lateness: None, ..scans() };
+    let (stores, server) = start(table).await;
+    for numbers in [0..120_000, 120_000..120_010] {
+        let labels: Vec<String> = numbers.map(|number| format!("shipment-eu-{number:09}")).collect();
+        let column = Column::from_values(Layout::Bytes, labels.iter().map(|label| ValueRef::Bytes(label.as_bytes())));
+        server.writer.submit(batch(Chunk::new(vec![column], vec![1; labels.len()]))).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+    }
+    assert_eq!((count(&stores, "parquet"), count(&stores, "changes")), (2, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_changes_to_a_large_table_are_set_aside_and_then_collapse() {
+    for key in [vec![0], vec![]] {
+        let (stores, server) = start(Table { key, append_only: false, lateness: None, ..scans() }).await;
+        let write = |op, ids: &[i64]| (SCANS, op, rows(ids.iter().map(|&id| (id, START))));
+        server.writer.transact(vec![write(Op::Upsert, &(0..120_000).collect::<Vec<_>>())]).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        for _ in 0..2 {
+            let changes =
+                vec![write(Op::Delete, &[5, 5, 6, -1]), write(Op::Upsert, &[5, 7]), write(Op::Delete, &[7, 8])];
+            server.writer.transact(changes).await.unwrap();
+            sleep(UNTIL_COMPACTED).await;
+        }
+        let before = base(&stores).await;
+        assert_eq!((count(&stores, "parquet"), count(&stores, "changes")), (1, 2));
+
+        sleep(Duration::from_secs(600)).await;
+        assert!(base(&stores).await == before);
+        assert_eq!(count(&stores, "changes"), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_bytes_held_level_off_under_steady_expiry() {
+    let (stores, server) = start(Table { retention: Some(Duration::from_secs(75)), ..scans() }).await;
+    let (mut random, mut sizes) = (Rng::with_seed(0), Vec::new());
+    for _ in 0..600 {
+        let (now, second) = (server.writer.latest().time, sleep(Duration::from_secs(1)));
+        let scans = rows((0..1000).map(|_| (random.i64(..), CommitTime(now.0 - random.u64(..30_000)))));
+        server.writer.submit(batch(scans)).await.unwrap();
+        second.await;
+        sizes.push(stores.bytes());
+    }
+    let peak = |seconds: &[usize]| *seconds.iter().max().unwrap() as f64;
+    assert!(peak(&sizes[180..]) < 1.03 * peak(&sizes[..180]));
+    assert!(base(&stores).await.rows() > 50_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trickle_of_rows_and_absurd_dates_make_few_files() {
+    let (stores, server) = start(Table { retention: Some(Duration::from_hours(8)), ..scans() }).await;
+    let far_ahead = (0..1000).map(|day| (0, START.saturating_add(Duration::from_hours(24 * day))));
+    server.writer.submit(batch(rows(far_ahead))).await.unwrap();
+    for id in 0..100 {
+        server.writer.submit(batch(rows([(id, server.writer.latest().time)]))).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+    }
+    sleep(UNTIL_COMPACTED).await;
+    assert_eq!(base(&stores).await.rows(), 1100);
+    assert!(count(&stores, "parquet") < 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_pins_the_log_only_while_it_lives() {
+    let (stores, server) = start(scans()).await;
+    let progress = Progress::start(server.sequencer.link(), 0);
+    progress.keep_from(0);
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    sleep(10 * UNTIL_COMPACTED).await;
+    assert_eq!(server.ids().await.unwrap(), [1]);
+
+    drop(progress);
+    sleep(UNTIL_COMPACTED / 2).await;
+    assert_eq!(server.ids().await.unwrap_err().code, Code::HistoryGone);
+    assert_eq!(base(&stores).await.rows(), 1);
+    let age = server.writer.latest().running - server.log.base().await.unwrap().position.running;
+    assert!((60..=81).contains(&age.as_secs()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_stuck_loses_its_pin() {
+    let server = Server::with(scans()).await;
+    let progress = Progress::start(server.sequencer.link(), 0);
+    progress.keep_from(0);
+    sleep(Duration::from_hours(2) + UNTIL_COMPACTED).await;
+    assert_eq!(server.ids().await.unwrap_err().code, Code::HistoryGone);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_table_leaves_no_files() {
+    let (stores, server) = start(scans()).await;
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    sleep(UNTIL_COMPACTED).await;
+    server.edit(Edit::Drop("scans".into())).await;
+    sleep(UNTIL_COMPACTED).await;
+    assert_eq!((stores.names("tables"), stores.names("segments")), (vec![], vec![]));
+}
+
+/// The tables at a position, from every tick before it.
+async fn replay(history: &Log, until: &Position) -> PlainTables {
+    let (mut tables, mut position) = (PlainTables::default(), Position::default());
+    let mut reader = history.read_after(Position::default());
+    while position.next < until.next {
+        let tick = reader.next().await.unwrap();
+        tick.batches.iter().for_each(|write| tables.apply(write, &position.catalog));
+        position = tick.position;
+    }
+    assert_eq!((position.time, position.running, &position.catalog), (until.time, until.running, &until.catalog));
+    tables.at(until)
+}

@@ -1,0 +1,77 @@
+//! Folds get done while the lead moves, and what abandoned attempts wrote is deleted.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tokio::time::sleep;
+
+use super::*;
+use crate::PlainTables;
+
+async fn generation(stores: &Memory) -> u64 {
+    stores.log().compaction().await.unwrap().generation
+}
+
+/// Leaves a log with one row that has not been folded, and no sequencer.
+async fn log_with_a_row(clock: Arc<dyn Clock>) -> Memory {
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), clock);
+    server.create(scans()).await;
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    stores
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_is_published_though_the_lead_moves_more_often_than_one_can_be_written() {
+    // The second of these outlasts a lease of the usual length.
+    for lead_lasts in [Duration::from_millis(500), Duration::from_secs(5)] {
+        let clock = RuntimeClock::from(START);
+        let stores = log_with_a_row(clock.clone()).await;
+        let nodes = [(); 2].map(|()| stores.slow_to_compact(Duration::from_secs(3)));
+        let _sequencers = [0, 1].map(|rank| Sequencer::start(nodes[rank].log(), clock.clone(), rank as u32));
+        let began = Instant::now();
+        for node in nodes.iter().cycle().take_while(|_| began.elapsed() < Duration::from_secs(60)) {
+            node.cannot_append.store(true, Relaxed);
+            sleep(lead_lasts).await;
+            node.cannot_append.store(false, Relaxed);
+        }
+        assert!(generation(&stores).await >= 1, "no fold while the lead moved every {lead_lasts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_attempts_are_deleted_though_no_snapshot_is_published() {
+    let clock = RuntimeClock::from(START);
+    let stores = log_with_a_row(clock.clone()).await;
+    for _ in 0..10 {
+        // Each is stopped after it has written the table's file and the receipts, and before the manifest.
+        let _sequencer = Sequencer::start(stores.slow_to_compact(Duration::from_secs(10)).log(), clock.clone(), 0);
+        sleep(Duration::from_secs(35)).await;
+        assert_eq!(stores.names("tables").len(), 1);
+        assert!((1..=2).contains(&stores.names("snapshots").len()));
+    }
+    assert_eq!(generation(&stores).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_whose_files_were_deleted_as_abandoned_is_never_published() {
+    let clock = RuntimeClock::from(START);
+    let stores = log_with_a_row(clock.clone()).await;
+    let first = stores.slow_to_compact(Duration::from_millis(400));
+    let _first = Sequencer::start(first.log(), clock.clone(), 0);
+    while stores.names("tables").is_empty() {
+        sleep(Duration::from_millis(10)).await;
+    }
+
+    // The first finishes its fold but cannot publish it, until the second has taken the lease and deleted the files.
+    first.cannot_append.store(true, Relaxed);
+    let second = Sequencer::start(stores.slow_to_compact(Duration::from_hours(1)).log(), clock, 1);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(stores.names("tables"), []);
+    first.cannot_append.store(false, Relaxed);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(generation(&stores).await, 0);
+
+    drop(second);
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(PlainTables::load(&mut stores.log().base().await.unwrap()).await.unwrap().rows(), 1);
+}

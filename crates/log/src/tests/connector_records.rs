@@ -1,0 +1,61 @@
+//! Rows that are committed together with a connector's note of where they came from.
+
+use deltaflow_model::Error;
+use deltaflow_plan::{Brokers, Connector, ConnectorId, Flow, Outflow};
+use futures::future::join_all;
+
+use super::*;
+use crate::{ConnectorRecord, ConnectorRecordId};
+
+pub(super) const RECORD: ConnectorRecordId = ConnectorRecordId(ConnectorId(1), 0);
+
+impl Server {
+    pub(super) async fn with_connector() -> Self {
+        let (server, flow) = (Self::with(scans()).await, Flow::Sink(Outflow { view: "v".into(), key: Vec::new() }));
+        let (name, topic, brokers) = ("c".into(), "t".into(), Brokers::default());
+        server
+            .edit(Edit::Connect(Arc::new(Connector { id: RECORD.0, name, topic, brokers, flow, paused: false })))
+            .await;
+        server
+    }
+
+    /// Whether it was applied. An untimely row is replaced by one whose id is 100 more than its place.
+    pub(super) async fn mark(&self, revision: u64, written: Chunk) -> bool {
+        let stand_in = |(_, row, _): (usize, usize, Error)| (100 + row as i64, START);
+        let divert = Arc::new(move |untimely: Vec<_>| (SCANS, Op::Upsert, rows(untimely.into_iter().map(stand_in))));
+        let record = ConnectorRecord { id: RECORD, revision, note: "note".into() };
+        self.writer.commit_with_record(record, vec![(SCANS, Op::Upsert, written)], divert).await.unwrap().is_some()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_all_who_offer_a_revision_one_has_its_rows_applied() {
+    let server = Server::with_connector().await;
+    let in_one_tick = join_all([1, 2].map(|id| server.mark(1, rows([(id, START)])))).await;
+    assert_eq!(in_one_tick, [true, false]);
+    assert!(!server.mark(1, rows([(3, START)])).await, "a zombie");
+    assert!(!server.mark(3, rows([(4, START)])).await, "a gap");
+    assert!(server.mark(2, rows([(5, START)])).await);
+    assert_eq!(server.ids().await.unwrap(), [1, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_row_is_diverted_at_the_same_stamp() {
+    let server = Server::with_connector().await;
+    assert!(server.mark(1, rows([(1, START), (2, CommitTime(0)), (3, START)])).await);
+    assert_eq!(server.ids().await.unwrap(), [1, 3, 101]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connector_record_outlives_its_tick_but_not_its_connector() {
+    let server = Server::with_connector().await;
+    assert!(server.mark(1, rows([])).await);
+    tokio::time::sleep(Duration::from_secs(200)).await;
+    assert!(server.log.compaction().await.unwrap().oldest > 100, "its tick has been trimmed");
+    let newcomer = Writer::start(server.log.clone(), server.sequencer.link());
+    assert_eq!(newcomer.head().await.unwrap().connector_records.revision(RECORD), 1);
+
+    server.edit(Edit::Disconnect("c".into())).await;
+    assert_eq!(server.writer.head().await.unwrap().connector_records.revision(RECORD), 0);
+    assert!(!server.mark(1, rows([(1, START)])).await && !server.mark(2, rows([(1, START)])).await);
+}

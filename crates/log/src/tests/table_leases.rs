@@ -1,0 +1,82 @@
+//! Guarded rows and turns. The runtime's clock is paused, so the times here are exact.
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::*;
+use crate::tasks::{Task, spawn};
+use crate::{Reading, TICK, TableLease};
+
+const LEASE_LENGTH: Duration = Duration::from_millis(500);
+
+impl Server {
+    /// Reads the table, thinks for a tick or two, and writes a row if the table is still the same.
+    async fn update(&self, id: i64, lease: Option<TableLease>) -> bool {
+        let time = self.writer.head().await.unwrap().time;
+        sleep(2 * TICK).await;
+        let writes = vec![(SCANS, Op::Upsert, rows([(id, time)]))];
+        self.writer.transact_if(writes, Reading { tables: vec![SCANS], time }, lease).await.unwrap().is_some()
+    }
+
+    async fn lease(&self) -> TableLease {
+        self.writer.lease_tables(vec![SCANS], LEASE_LENGTH).await.unwrap()
+    }
+
+    /// How long it takes to stamp a row.
+    async fn wait(&self) -> Duration {
+        let sent = Instant::now();
+        self.writer.submit(batch(rows([(0, self.writer.latest().time)]))).await.unwrap();
+        sent.elapsed()
+    }
+
+    fn stream(self: &Arc<Self>, longest_wait: Duration) -> Task {
+        let server = self.clone();
+        spawn(async move {
+            loop {
+                assert!(server.wait().await <= longest_wait);
+            }
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_those_who_read_the_same_table_only_one_may_write() {
+    let server = Server::with(scans()).await;
+    assert_eq!(join_all((1..4).map(|id| server.update(id, None))).await, [true, false, false]);
+    assert_eq!(server.ids().await.unwrap(), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_stream_each_gets_in_by_a_table_lease_and_the_stream_between_any_two() {
+    let server = Arc::new(Server::with(scans()).await);
+    let stream = server.stream(4 * TICK);
+    assert!(!server.update(1, None).await);
+    let server = &server;
+    let updates = join_all((2..12).map(async |id| server.update(id, Some(server.lease().await)).await));
+    assert_eq!(updates.await, [true; 10]);
+    assert!(!stream.is_finished());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_lease_ends_when_it_is_dropped_or_else_lapses() {
+    let server = Server::with(scans()).await;
+    drop(server.lease().await);
+    assert!(server.wait().await <= TICK);
+
+    let lease = server.lease().await;
+    assert!((LEASE_LENGTH..=LEASE_LENGTH + TICK).contains(&server.wait().await));
+    assert!(server.update(1, Some(lease)).await, "rows that come after their turn need only their guard");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_sequencer_does_not_trust_a_table_whose_writes_were_compacted_away() {
+    let server = Server::with(scans()).await;
+    let reading = Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time };
+    server.wait().await;
+    sleep(Duration::from_secs(30)).await;
+
+    let (log, now) = (server.log.clone(), server.writer.latest().time);
+    drop(server);
+    let server = Server::start(log, RuntimeClock::from(now));
+    assert_eq!(server.writer.transact_if(Vec::new(), reading, None).await, Ok(None));
+}
