@@ -21,7 +21,7 @@ The async threads, which also write the log and its Parquet, took 0.42 and 0.48 
 | a cell at a time, each range-checked | 530 | 0.053 |
 | dense integers and timestamps a column at a time, checking only the extremes | 261 | 0.026 |
 
-**Small batches.** `bench/scripts/crowd.py producers 19500` sends the same 400,000 rows as 10,000 batches of 40 a second. That
+**Small batches.** `bench/scripts/many_clients.py producers 19500` sends the same 400,000 rows as 10,000 batches of 40 a second. That
 took 0.95 cores, with acknowledgements at p50 33 ms and p99 55 ms. The profile is flat: the largest entry is the allocator,
 at 5%. [The whole crowd](a-crowd-of-clients.md) came later.
 

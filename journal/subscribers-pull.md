@@ -18,7 +18,7 @@ not resume. So one that has lost ground for 20 s is ended, and the kernel closes
 Losing ground is judged by our own clock and not by lag alone, since one that resumes after 59 s starts far behind, and
 commit time jumps after an outage.
 
-**Measured.** `bench/scripts/crowd.py subscribers`: 190,000 rows a second into 600 views, each row changing one group. One
+**Measured.** `bench/scripts/many_clients.py subscribers`: 190,000 rows a second into 600 views, each row changing one group. One
 subscriber follows them all and the others three each. Release build, one run each, on a shared 32-core machine at a load
 of 65 to 80. The cores are those of the async threads, so they include taking the rows in and writing the log.
 

@@ -1,7 +1,7 @@
 """Measures what a crowd of clients costs the gateway of an empty `deltaflow serve`. Needs Linux and pyarrow.
 
-    crowd.py producers COUNT PORT PID     400,000 rows a second, in batches of 40, over COUNT connections
-    crowd.py subscribers COUNT PORT PID   600 busy views; one subscriber follows them all, and the others three each
+    many_clients.py producers COUNT PORT PID     400,000 rows a second, in batches of 40, over COUNT connections
+    many_clients.py subscribers COUNT PORT PID   600 busy views; one subscriber follows them all, and the others three each
 
 The cost is the CPU time of the server's async threads, which also write the log.
 """
