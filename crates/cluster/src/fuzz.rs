@@ -2,7 +2,8 @@
 
 use deltaflow_wire::fuzz::{messages, payload};
 
-use crate::checkpoint::manifest::{Manifest, Piece};
-use crate::placement::Control;
+use crate::checkpoint::manifest::{CheckpointManifest, CheckpointPiece};
+use crate::placement::WorkerProtocol;
 
-pub const DECODERS: &[fn(&[u8])] = &[payload::<Manifest>, payload::<Piece>, messages::<Control>];
+pub const DECODERS: &[fn(&[u8])] =
+    &[payload::<CheckpointManifest>, payload::<CheckpointPiece>, messages::<WorkerProtocol>];

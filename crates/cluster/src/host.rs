@@ -8,13 +8,13 @@ use deltaflow_dataflow::{Memory, WorkerStats};
 use deltaflow_log::{Log, SequencerLink};
 use deltaflow_plan::Place;
 
-use crate::checkpoint::Folder;
+use crate::checkpoint::CheckpointFolder;
 use crate::stats::{Resource, Usage};
 
 /// A restart replays about this much of the log, and that is most of what it costs.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// Indexes never spill, so they alone can pass the budget. By half of it, or by this much, that is borne.
-const LEAST_GRACE_BYTES: usize = 256 << 20;
+const MIN_GRACE_BYTES: usize = 256 << 20;
 
 /// A node's way to the log, its disk and its memory.
 #[derive(Clone)]
@@ -22,7 +22,7 @@ pub struct Host {
     pub(crate) place: Place,
     pub(crate) log: Log,
     pub(crate) link: SequencerLink,
-    pub(crate) folder: Arc<Folder>,
+    pub(crate) folder: Arc<CheckpointFolder>,
     pub(crate) checkpoint_every: Duration,
     pub(crate) memory: Arc<Memory>,
     spill_folder: PathBuf,
@@ -35,7 +35,8 @@ impl Host {
         if let Err(error) = std::fs::create_dir_all(&spill_folder) {
             tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
         }
-        let (folder, memory) = (Folder::new(data.join("checkpoints")), Memory::new(memory_bytes, spill_folder.clone()));
+        let (folder, memory) =
+            (CheckpointFolder::new(data.join("checkpoints")), Memory::new(memory_bytes, spill_folder.clone()));
         Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
     }
 
@@ -45,7 +46,7 @@ impl Host {
 
     /// The most that one view's content may take, packed. It can't spill, and a read unpacks it to several times that.
     pub(crate) fn most_content_bytes(&self) -> usize {
-        LEAST_GRACE_BYTES.max(self.memory.budget_bytes() / 8)
+        MIN_GRACE_BYTES.max(self.memory.budget_bytes() / 8)
     }
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {
@@ -56,7 +57,7 @@ impl Host {
     /// What the state is about to run out of, if anything, now that so much of it has spilled.
     fn shortage(&self, spilled_bytes: usize) -> Option<Resource> {
         let (used, budget) = (self.memory.used_bytes(), self.memory.budget_bytes());
-        if used.saturating_sub(budget) > LEAST_GRACE_BYTES.max(budget / 2) {
+        if used.saturating_sub(budget) > MIN_GRACE_BYTES.max(budget / 2) {
             return Some(Resource::Memory);
         }
         let disk = rustix::fs::statvfs(&self.spill_folder).ok()?;

@@ -16,23 +16,23 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Topology;
-use crate::placement::{Control, REPLICAS};
+use crate::placement::{REPLICAS, WorkerProtocol};
 
 /// Between tries while a replica is missing. Everyone seeks it at once, so in a large cluster each goes more slowly.
 const SEEK_EVERY: Duration = Duration::from_millis(25);
-const SHARDS_A_SEEK: usize = 8;
+const SHARDS_PER_SEEK_STEP: usize = 8;
 /// Between tries while both replicas are heard but one is behind, since a third may have taken its place.
-const DOUBT_EVERY: Duration = Duration::from_secs(1);
+const RECHECK_EVERY: Duration = Duration::from_secs(1);
 /// A replica that has been quiet this long is stuck.
-const QUIET_AT_MOST: Duration = Duration::from_secs(2);
+const MAX_SILENCE: Duration = Duration::from_secs(2);
 
 /// Those of one shard that are being listened to, or tried, by name. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct Leaders(Arc<Mutex<HashMap<String, Arc<Leader>>>>);
+pub(crate) struct Leaders(Arc<Mutex<HashMap<String, Arc<ReplicaLeader>>>>);
 
-pub(crate) struct Leader {
+pub(crate) struct ReplicaLeader {
     pub(crate) name: String,
-    pub(crate) client: Client<Control>,
+    pub(crate) client: Client<WorkerProtocol>,
     heard: Mutex<Option<Heard>>,
 }
 
@@ -46,16 +46,16 @@ pub(crate) struct Heard {
 }
 
 impl Leaders {
-    /// Runs `listen` for each worker that is tried. It should call [`Leader::note`] whenever it hears something.
+    /// Runs `listen` for each worker that is tried. It should call [`ReplicaLeader::note`] whenever it hears something.
     pub(crate) async fn keep_listening<F>(
         self,
         topology: watch::Receiver<Topology>,
         shard: usize,
-        listen: impl Fn(Arc<Leader>) -> F,
+        listen: impl Fn(Arc<ReplicaLeader>) -> F,
     ) where
         F: Future<Output = Result<(), deltaflow_wire::Error>> + Send + 'static,
     {
-        let seek_every = SEEK_EVERY * topology.borrow().sharding.shards().div_ceil(SHARDS_A_SEEK) as u32;
+        let seek_every = SEEK_EVERY * topology.borrow().sharding.shards().div_ceil(SHARDS_PER_SEEK_STEP) as u32;
         let (mut listening, mut rank) = (JoinSet::new(), 0);
         loop {
             if let Some(leader) = self.next_to_try(&topology.borrow(), shard, &mut rank) {
@@ -70,23 +70,23 @@ impl Leaders {
             sleep(seek_every).await;
             while listening.try_join_next().is_some() {}
             if self.heard().len() >= REPLICAS {
-                timeout(DOUBT_EVERY, listening.join_next()).await.ok();
+                timeout(RECHECK_EVERY, listening.join_next()).await.ok();
             }
         }
     }
 
     /// Those that have said something.
-    pub(crate) fn heard(&self) -> Vec<(Arc<Leader>, Heard)> {
+    pub(crate) fn heard(&self) -> Vec<(Arc<ReplicaLeader>, Heard)> {
         self.0.lock().values().filter_map(|leader| Some((leader.clone(), leader.heard()?))).collect()
     }
 
     /// How many lead a replica that has caught up, and have said so lately.
     pub(crate) fn current(&self) -> usize {
-        self.heard().iter().filter(|(_, heard)| heard.caught_up && heard.at.elapsed() < QUIET_AT_MOST).count()
+        self.heard().iter().filter(|(_, heard)| heard.caught_up && heard.at.elapsed() < MAX_SILENCE).count()
     }
 
     /// `rank` is where the last search left off.
-    fn next_to_try(&self, topology: &Topology, shard: usize, rank: &mut usize) -> Option<Arc<Leader>> {
+    fn next_to_try(&self, topology: &Topology, shard: usize, rank: &mut usize) -> Option<Arc<ReplicaLeader>> {
         if self.current() >= REPLICAS {
             return None;
         }
@@ -98,11 +98,16 @@ impl Leaders {
         let untried = in_turn.find(|&rank| !leaders.contains_key(&workers[rank].name))?;
         *rank = untried + 1;
         let (name, client) = (workers[untried].name.clone(), workers[untried].client(topology.cluster));
-        Some(leaders.entry(name.clone()).or_insert(Arc::new(Leader { name, client, heard: Mutex::default() })).clone())
+        Some(
+            leaders
+                .entry(name.clone())
+                .or_insert(Arc::new(ReplicaLeader { name, client, heard: Mutex::default() }))
+                .clone(),
+        )
     }
 }
 
-impl Leader {
+impl ReplicaLeader {
     pub(crate) fn note(&self, time: CommitTime, caught_up: bool) {
         *self.heard.lock() = Some(Heard { at: Instant::now(), time, caught_up });
     }

@@ -1,10 +1,11 @@
 //! Turns the log into views, and keeps doing so while machines fail.
 //!
 //! A replica follows the log through a dataflow, and writes a [`Feed`]. A gateway reads that through [`Replicas`]: either
-//! the feed of a replica in its own process, or a mirror of those of the twin replicas that [`Worker`]s form.
+//! the feed of a replica in its own process, or a mirror of those of the twin replicas that [`ClusterWorker`]s form.
 
 mod checkpoint;
-mod courier;
+mod exchange;
+mod exchange_client;
 mod feed;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -12,7 +13,6 @@ mod host;
 mod leaders;
 mod mirror;
 mod placement;
-mod post;
 mod recompute;
 mod replica;
 mod replicas;
@@ -22,9 +22,9 @@ mod topology;
 
 pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
 pub use deltaflow_plan::Sharding;
-pub use feed::{Advance, Content, Feed, Subscription, Update, ViewFeed};
+pub use feed::{Advance, Content, Feed, FeedSubscription, Update, ViewFeed};
 pub use host::Host;
-pub use placement::{Founder, Listeners, Seating, Seats, Standing, Worker};
+pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slots, WorkerStatus};
 pub use recompute::recompute;
 pub use replicas::Replicas;
 pub use stats::ProcessStats;

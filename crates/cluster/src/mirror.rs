@@ -15,9 +15,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::feed::{Bulletin, Content, Feed};
-use crate::leaders::{Leader, Leaders};
-use crate::placement::{Request, Response};
+use crate::feed::{Content, Feed, FeedMessage};
+use crate::leaders::{Leaders, ReplicaLeader};
+use crate::placement::{WorkerRequest, WorkerResponse};
 use crate::stats::ProcessStats;
 use crate::{Topology, WorkerAddress};
 
@@ -25,30 +25,30 @@ use crate::{Topology, WorkerAddress};
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
 /// Workers are asked how they are doing only when somebody wants to know, and so many at a time.
 const STATS_AT_ONCE: usize = 4;
-const STATS_PATIENCE: Duration = Duration::from_millis(500);
+const STATS_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Mirror {
     topology: watch::Receiver<Topology>,
     pub(crate) sharding: Sharding,
     /// One for each of the cut's fronts.
-    fronts: Vec<(Feed, Leaders)>,
+    owners: Vec<(Feed, Leaders)>,
     queries: AtomicUsize,
     _tasks: JoinSet<()>,
 }
 
 impl Mirror {
     pub(crate) fn start(topology: watch::Receiver<Topology>) -> Self {
-        let (sharding, mut fronts, mut tasks) = (topology.borrow().sharding, Vec::new(), JoinSet::new());
+        let (sharding, mut owners, mut tasks) = (topology.borrow().sharding, Vec::new(), JoinSet::new());
         for (shard, feed) in sharding.owners().zip(Feed::several(sharding.owners().len())) {
             let leaders = Leaders::default();
-            fronts.push((feed.clone(), leaders.clone()));
+            owners.push((feed.clone(), leaders.clone()));
             tasks.spawn(leaders.keep_listening(topology.clone(), shard, move |leader| follow(leader, feed.clone())));
         }
-        Self { topology, sharding, fronts, queries: AtomicUsize::new(0), _tasks: tasks }
+        Self { topology, sharding, owners, queries: AtomicUsize::new(0), _tasks: tasks }
     }
 
     pub(crate) fn feed_of(&self, view: ViewId) -> &Feed {
-        &self.fronts[self.sharding.owner_of(view) - self.sharding.owners().start].0
+        &self.owners[self.sharding.owner_of(view) - self.sharding.owners().start].0
     }
 
     /// Asks the replica that is furthest along, and the next if that one is lost or falls quiet. Fronts take turns.
@@ -58,11 +58,11 @@ impl Mirror {
         at_least: CommitTime,
         most_bytes: Option<u64>,
     ) -> Result<Content> {
-        let (feed, leaders) = &self.fronts[self.queries.fetch_add(1, Ordering::Relaxed) % self.fronts.len()];
+        let (feed, leaders) = &self.owners[self.queries.fetch_add(1, Ordering::Relaxed) % self.owners.len()];
         feed.listed(at_least).await;
         let mut replicas = leaders.heard();
         replicas.sort_by_key(|(_, heard)| Reverse(heard.time));
-        let request = &Request::Query { relation, at_least, most_bytes };
+        let request = &WorkerRequest::Query { relation, at_least, most_bytes };
         let mut asked = FuturesUnordered::new();
         for (leader, _) in &replicas {
             asked.push(ask(leader, request));
@@ -80,7 +80,7 @@ impl Mirror {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.fronts.iter().all(|(_, leaders)| leaders.current() > 0)
+        self.owners.iter().all(|(_, leaders)| leaders.current() > 0)
     }
 
     pub(crate) fn shards(&self) -> Vec<Vec<String>> {
@@ -94,8 +94,8 @@ impl Mirror {
         let Topology { cluster, workers, .. } = self.topology.borrow().clone();
         // A stream's link closes with it, where a call's would linger.
         let ask = move |worker: WorkerAddress| async move {
-            let answer = async { worker.client(cluster).stream(&Request::Stats).await?.next().await };
-            if let Ok(Ok(Some(Response::Stats(stats)))) = timeout(STATS_PATIENCE, answer).await {
+            let answer = async { worker.client(cluster).stream(&WorkerRequest::Stats).await?.next().await };
+            if let Ok(Ok(Some(WorkerResponse::Stats(stats)))) = timeout(STATS_TIMEOUT, answer).await {
                 Some(stats)
             } else {
                 None
@@ -105,17 +105,17 @@ impl Mirror {
     }
 }
 
-async fn follow(leader: Arc<Leader>, feed: Feed) -> Result<(), deltaflow_wire::Error> {
-    let mut bulletins = leader.client.stream(&Request::Follow(feed.positions())).await?;
+async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_wire::Error> {
+    let mut messages = leader.client.stream(&WorkerRequest::Follow(feed.positions())).await?;
     let mut encoded = Vec::new();
     loop {
-        match bulletins.next().await? {
-            Some(Response::Piece(piece)) => encoded.extend_from_slice(&piece),
-            Some(Response::Bulletin { end, caught_up }) => {
+        match messages.next().await? {
+            Some(WorkerResponse::Piece(piece)) => encoded.extend_from_slice(&piece),
+            Some(WorkerResponse::FeedMessage { end, caught_up }) => {
                 encoded.extend_from_slice(&end);
-                let bulletin = Bulletin::decode(std::mem::take(&mut encoded)).await?;
-                leader.note(bulletin.listed, caught_up);
-                feed.hear(bulletin);
+                let message = FeedMessage::decode(std::mem::take(&mut encoded)).await?;
+                leader.note(message.listed, caught_up);
+                feed.apply(message);
             }
             _ => return Ok(()),
         }
@@ -123,15 +123,15 @@ async fn follow(leader: Arc<Leader>, feed: Feed) -> Result<(), deltaflow_wire::E
 }
 
 /// `None` if the replica was lost first.
-async fn ask(leader: &Leader, query: &Request) -> Option<Result<Content>> {
+async fn ask(leader: &ReplicaLeader, query: &WorkerRequest) -> Option<Result<Content>> {
     match leader.client.call(query).await {
-        Ok(Response::Answer(Err(error))) if error.code == Code::Unavailable => None,
-        Ok(Response::Answer(answer)) => Some(answer),
+        Ok(WorkerResponse::Answer(Err(error))) if error.code == Code::Unavailable => None,
+        Ok(WorkerResponse::Answer(answer)) => Some(answer),
         _ => None,
     }
 }
 
-async fn fall_quiet(leader: &Leader) {
+async fn fall_quiet(leader: &ReplicaLeader) {
     while let Some(heard) = leader.heard().filter(|heard| heard.at.elapsed() < HEDGE_AFTER) {
         tokio::time::sleep_until((heard.at + HEDGE_AFTER).into()).await;
     }

@@ -18,14 +18,14 @@ use crate::threads::blocking;
 /// Beyond this, state goes to the system's temporary folder.
 const MEMORY_BYTES: usize = 512 << 20;
 /// What can't go there may take this much.
-const MOST_BYTES: usize = 4 * MEMORY_BYTES;
+const MAX_BYTES: usize = 4 * MEMORY_BYTES;
 const STEPS_IN_FLIGHT: u64 = 4;
 
 /// The content of a materialized view of `catalog` at `time`, a tick no earlier than the opening of `replay`.
 pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, time: CommitTime) -> Result<Content> {
     let planned = catalog.clone();
     let Migration { graph, tables, views, .. } = blocking(move || Planner::alone(&planned, view)).await;
-    let mut run = Run::start();
+    let mut run = Recomputation::start();
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
     run.send(Command::Install { graph: graph.clone(), tables: tables.clone(), views: Vec::new() });
     while let Some(batches) = replay.next(time, &catalog).await? {
@@ -44,7 +44,7 @@ pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, 
     }
 }
 
-struct Run {
+struct Recomputation {
     /// Until it is dropped.
     engine: Option<Engine>,
     memory: Arc<Memory>,
@@ -54,7 +54,7 @@ struct Run {
     applied: CommitTime,
 }
 
-impl Run {
+impl Recomputation {
     fn start() -> Self {
         let (memory, (sender, reports)) = (Memory::new(MEMORY_BYTES, std::env::temp_dir()), mpsc::unbounded_channel());
         let shape = Shape { memory: memory.clone(), ..Shape::alone(1) };
@@ -78,7 +78,7 @@ impl Run {
     }
 
     async fn next_report(&mut self) -> Result<Report> {
-        while self.memory.used_bytes() <= MOST_BYTES {
+        while self.memory.used_bytes() <= MAX_BYTES {
             match tokio::time::timeout(Duration::from_millis(100), self.reports.recv()).await {
                 Ok(Some(Report::Failed(reason))) => return Err(Error::new(Code::Damaged, reason)),
                 Ok(Some(Report::ViewsFailed(views))) => {
@@ -97,7 +97,7 @@ impl Run {
     }
 }
 
-impl Drop for Run {
+impl Drop for Recomputation {
     /// The engine waits for its worker, which may be in the middle of a long step.
     fn drop(&mut self) {
         let engine = self.engine.take();

@@ -11,8 +11,8 @@ use tokio::sync::watch;
 use crate::checkpoint::{Incarnation, choose};
 use crate::mirror::Mirror;
 use crate::replica::{Replica, Restored, restore, superseded};
-use crate::stats::Vitals;
-use crate::threads::Task;
+use crate::stats::SharedHealth;
+use crate::threads::BackgroundTask;
 use crate::{Content, Feed, Host, ProcessStats, Topology, ViewFeed};
 
 /// What a lone process is called in metrics.
@@ -20,10 +20,10 @@ const LOCAL: &str = "local";
 
 /// A handle on the replicas. Clones share it, and what it started stops when the last is dropped.
 #[derive(Clone)]
-pub struct Replicas(Arc<Place>);
+pub struct Replicas(Arc<ReplicaLocation>);
 
-enum Place {
-    Local(Replica, Task),
+enum ReplicaLocation {
+    Local(Replica, BackgroundTask),
     Remote(Mirror),
 }
 
@@ -31,42 +31,44 @@ impl Replicas {
     /// Starts one replica in this process, on the current Tokio runtime. With no `threads` it computes nothing, so that
     /// the catalog can be changed although the log holds something that would kill the process.
     pub fn local(host: Host, threads: usize) -> Self {
-        let vitals = Vitals::default();
-        let (replica, mut helm) = Replica::new(&host, vitals.clone());
-        let task = Task::spawn(async move {
+        let health = SharedHealth::default();
+        let (replica, mut runner) = Replica::new(&host, health.clone());
+        let task = BackgroundTask::spawn(async move {
             if threads == 0 {
                 return std::future::pending().await;
             }
             loop {
                 let incarnation = Incarnation::new(1, threads);
-                vitals.lock().checkpoint_taken = None;
-                vitals.lock().condition = Default::default();
-                let restored = restore_best(&host, incarnation, &vitals).await;
+                health.lock().checkpoint_taken = None;
+                health.lock().condition = Default::default();
+                let restored = restore_best(&host, incarnation, &health).await;
                 let shape = Shape { place: host.place, memory: host.memory.clone(), ..Shape::alone(threads) };
-                let ending = helm.lead(&host, incarnation, shape, restored, None).await;
+                let ending = runner.lead(&host, incarnation, shape, restored, None).await;
                 if ending != superseded() {
                     return ending;
                 }
             }
         });
-        Self(Arc::new(Place::Local(replica, task)))
+        Self(Arc::new(ReplicaLocation::Local(replica, task)))
     }
 
     /// Follows whichever replicas the topology's workers form, on the current Tokio runtime.
     pub fn remote(topology: watch::Receiver<Topology>) -> Self {
-        Self(Arc::new(Place::Remote(Mirror::start(topology))))
+        Self(Arc::new(ReplicaLocation::Remote(Mirror::start(topology))))
     }
 
     #[cfg(test)]
-    pub(crate) fn post(&self) -> crate::post::Post {
-        let Place::Local(replica, _) = &*self.0 else { panic!("only a replica has letters") };
-        replica.post.clone()
+    pub(crate) fn exchange(&self) -> crate::exchange::ExchangeEndpoint {
+        let ReplicaLocation::Local(replica, _) = &*self.0 else {
+            panic!("only a local replica has an exchange endpoint")
+        };
+        replica.exchange.clone()
     }
 
     pub fn sharding(&self) -> Sharding {
         match &*self.0 {
-            Place::Local(..) => Sharding::WHOLE,
-            Place::Remote(mirror) => mirror.sharding,
+            ReplicaLocation::Local(..) => Sharding::WHOLE,
+            ReplicaLocation::Remote(mirror) => mirror.sharding,
         }
     }
 
@@ -84,61 +86,61 @@ impl Replicas {
     /// holding more than `most_bytes` on any node.
     pub async fn query(&self, relation: Relation, at_least: CommitTime, most_bytes: Option<u64>) -> Result<Content> {
         match &*self.0 {
-            Place::Local(replica, _) => replica.query(relation, at_least, most_bytes).await,
-            Place::Remote(mirror) => mirror.query(relation, at_least, most_bytes).await,
+            ReplicaLocation::Local(replica, _) => replica.query(relation, at_least, most_bytes).await,
+            ReplicaLocation::Remote(mirror) => mirror.query(relation, at_least, most_bytes).await,
         }
     }
 
     /// Whether every view is being heard of, from a replica that has caught up with the log.
     pub fn is_ready(&self) -> bool {
         match &*self.0 {
-            Place::Local(replica, _) => replica.is_caught_up(),
-            Place::Remote(mirror) => mirror.is_ready(),
+            ReplicaLocation::Local(replica, _) => replica.is_caught_up(),
+            ReplicaLocation::Remote(mirror) => mirror.is_ready(),
         }
     }
 
     /// The names of each shard's workers, by rank.
     pub fn shards(&self) -> Vec<Vec<String>> {
         match &*self.0 {
-            Place::Local(..) => vec![vec![LOCAL.into()]],
-            Place::Remote(mirror) => mirror.shards(),
+            ReplicaLocation::Local(..) => vec![vec![LOCAL.into()]],
+            ReplicaLocation::Remote(mirror) => mirror.shards(),
         }
     }
 
     /// The latest from each worker that answers.
     pub async fn stats(&self) -> Vec<ProcessStats> {
         match &*self.0 {
-            Place::Local(replica, _) => vec![replica.vitals.lock().stats(LOCAL, vec![0])],
-            Place::Remote(mirror) => mirror.stats().await,
+            ReplicaLocation::Local(replica, _) => vec![replica.health.lock().stats(LOCAL, vec![0])],
+            ReplicaLocation::Remote(mirror) => mirror.stats().await,
         }
     }
 
     /// Resolves if a local replica stops for good. The process should then exit. Remote ones replace themselves.
     pub async fn failed(&self) -> Error {
         match &*self.0 {
-            Place::Local(_, task) => task.failed().await,
-            Place::Remote(_) => std::future::pending().await,
+            ReplicaLocation::Local(_, task) => task.failed().await,
+            ReplicaLocation::Remote(_) => std::future::pending().await,
         }
     }
 
     fn feed_of(&self, view: ViewId) -> &Feed {
         match &*self.0 {
-            Place::Local(replica, _) => &replica.feed,
-            Place::Remote(mirror) => mirror.feed_of(view),
+            ReplicaLocation::Local(replica, _) => &replica.feed,
+            ReplicaLocation::Remote(mirror) => mirror.feed_of(view),
         }
     }
 }
 
 /// The latest checkpoint in the host's folder that will load, or else nothing.
-async fn restore_best(host: &Host, incarnation: Incarnation, vitals: &Vitals) -> Restored {
+async fn restore_best(host: &Host, incarnation: Incarnation, health: &SharedHealth) -> Restored {
     let held: Vec<_> = host.folder.parts().await.into_iter().map(|part| (0, part)).collect();
-    let mut passed_over = HashSet::new();
-    while let Some(choice) = choose(incarnation, &[0], &held, &passed_over) {
-        match restore(host, choice.checkpoint, incarnation, 0, vitals, |part| host.folder.read(part)).await {
+    let mut skipped = HashSet::new();
+    while let Some(choice) = choose(incarnation, &[0], &held, &skipped) {
+        match restore(host, choice.checkpoint, incarnation, 0, health, |part| host.folder.read(part)).await {
             Ok(restored) => return restored,
-            Err(error) => tracing::warn!("passing over {}: {error}", choice.checkpoint),
+            Err(error) => tracing::warn!("skipping {}: {error}", choice.checkpoint),
         }
-        passed_over.insert(choice.checkpoint);
+        skipped.insert(choice.checkpoint);
     }
     Restored::default()
 }

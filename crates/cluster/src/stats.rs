@@ -32,13 +32,13 @@ pub struct ProcessStats {
     /// How far the replica trails the log. Only its first process knows.
     pub lag: Option<Duration>,
     /// The views that have yet to begin, and the rows that each has absorbed so far. Only from the first process.
-    pub catching_up: Vec<(ViewId, u64)>,
+    pub backfilling: Vec<(ViewId, u64)>,
 }
 
 impl ProcessStats {
     /// Of a worker that is in no replica.
     pub(crate) fn of_spare(node: &str) -> Self {
-        Self { is_spare: true, is_in_order: true, ..Readings::default().stats(node, Vec::new()) }
+        Self { is_spare: true, is_in_order: true, ..HealthReadings::default().stats(node, Vec::new()) }
     }
 }
 
@@ -58,10 +58,10 @@ pub(crate) enum Resource {
 }
 
 /// Where the parts of a process note how they are doing.
-pub(crate) type Vitals = Arc<Mutex<Readings>>;
+pub(crate) type SharedHealth = Arc<Mutex<HealthReadings>>;
 
 #[derive(Default)]
-pub(crate) struct Readings {
+pub(crate) struct HealthReadings {
     pub(crate) workers: Vec<WorkerStats>,
     /// The latest from each of the replica's other processes, in its first.
     pub(crate) members: BTreeMap<usize, Usage>,
@@ -70,7 +70,7 @@ pub(crate) struct Readings {
     /// Why its latest attempt to save a checkpoint failed, if it did.
     pub(crate) checkpoint_failure: Option<String>,
     pub(crate) lag: Option<Duration>,
-    pub(crate) catching_up: Vec<(ViewId, u64)>,
+    pub(crate) backfilling: Vec<(ViewId, u64)>,
     /// The replica has completed all that the log held at this moment.
     pub(crate) current_as_of: Option<Instant>,
     /// As of the driver's last rounds. Read it through [`Self::condition`].
@@ -79,7 +79,7 @@ pub(crate) struct Readings {
     pub(crate) is_degraded: bool,
 }
 
-impl Readings {
+impl HealthReadings {
     pub(crate) fn stats(&self, node: &str, members: Vec<usize>) -> ProcessStats {
         ProcessStats {
             node: node.to_owned(),
@@ -89,7 +89,7 @@ impl Readings {
             workers: self.workers.clone(),
             checkpoint_age: self.checkpoint_taken.map(|taken| taken.elapsed()),
             lag: self.lag,
-            catching_up: self.catching_up.clone(),
+            backfilling: self.backfilling.clone(),
         }
     }
 

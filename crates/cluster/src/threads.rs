@@ -7,12 +7,12 @@ use tokio::sync::{oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Work that goes on until it fails, or this is dropped.
-pub(crate) struct Task {
+pub(crate) struct BackgroundTask {
     failure: watch::Receiver<Option<Error>>,
     _running: AbortOnDropHandle<()>,
 }
 
-impl Task {
+impl BackgroundTask {
     pub(crate) fn spawn(work: impl Future<Output = Error> + Send + 'static) -> Self {
         let (fail, failure) = watch::channel(None);
         let running = tokio::spawn(async move { drop(fail.send_replace(Some(work.await))) });
@@ -30,7 +30,7 @@ impl Task {
 /// would in turn keep what a checkpoint had used.
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (finish, finished) = oneshot::channel();
-    spawn_vital("errand", move || drop(finish.send(work())));
+    spawn_vital("background", move || drop(finish.send(work())));
     finished.await.expect("a panic would have ended the process")
 }
 

@@ -14,11 +14,11 @@ use deltaflow_plan::{Place, Sharding};
 use deltaflow_wire::{Client, ClusterId};
 use serde::{Deserialize, Serialize};
 
-use crate::placement::{Control, Seats};
+use crate::placement::{Slots, WorkerProtocol};
 
 /// Workers look at each other this often, and less so for each further few hundred of them, who may share a machine.
-const CENSUS_EVERY: Duration = Duration::from_millis(200);
-const WORKERS_A_CENSUS: usize = 200;
+const POLL_MEMBERSHIP_EVERY: Duration = Duration::from_millis(200);
+const WORKERS_PER_POLL_STEP: usize = 200;
 
 /// The same on every node, but for a moment while it changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,7 +48,7 @@ pub struct WorkerAddress {
 
 impl Topology {
     /// The place that a worker's shard fills, and the worker's rank in that shard.
-    pub(crate) fn post_of(&self, worker: usize) -> (Place, usize) {
+    pub(crate) fn place_and_rank_of(&self, worker: usize) -> (Place, usize) {
         (Place { sharding: self.sharding, shard: worker % self.sharding.shards() }, worker / self.sharding.shards())
     }
 
@@ -57,17 +57,17 @@ impl Topology {
         self.workers.iter().skip(shard).step_by(self.sharding.shards())
     }
 
-    pub(crate) fn seats(&self, shard: usize) -> Seats {
+    pub(crate) fn slots(&self, shard: usize) -> Slots {
         let machines = Vec::from_iter(self.shard(shard).map(|worker| worker.machine.as_str()));
         let staying = (shard..self.workers.len() - self.draining).step_by(self.sharding.shards()).count();
-        let census_every = CENSUS_EVERY * self.workers.len().div_ceil(WORKERS_A_CENSUS) as u32;
-        Seats::new(&machines, staying, self.processes_per_replica, census_every)
+        let poll_every = POLL_MEMBERSHIP_EVERY * self.workers.len().div_ceil(WORKERS_PER_POLL_STEP) as u32;
+        Slots::new(&machines, staying, self.processes_per_replica, poll_every)
     }
 }
 
 impl WorkerAddress {
     /// The greeting names the worker, so a node whose list is in another order can't take it for one of another shard.
-    pub(crate) fn client(&self, cluster: ClusterId) -> Client<Control> {
+    pub(crate) fn client(&self, cluster: ClusterId) -> Client<WorkerProtocol> {
         Client::on_demand(&self.control, cluster.qualified(self.name.as_bytes()))
     }
 }

@@ -18,7 +18,7 @@ pub struct Options {
 
 pub fn run(Options { dir, hosts, clients }: Options) -> anyhow::Result<()> {
     let certificates = Certificates(&dir);
-    certificates.found()?;
+    certificates.create_authority()?;
     hosts.iter().try_for_each(|host| certificates.certify_host(host))?;
     if !clients.is_empty() {
         certificates.certify_for_clients(&clients)?;

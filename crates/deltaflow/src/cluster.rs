@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anstream::println; // Unlike the standard one, it takes no offence at `| head`.
 use anyhow::ensure;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{LocalCluster, NodeName, Resize, Shape};
+use deltaflow_launcher::{ClusterShape, LocalCluster, NodeName, Resize};
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Command {
@@ -14,7 +14,7 @@ pub enum Command {
         /// The folder that holds the cluster. If there is none in it, one is made.
         dir: PathBuf,
         #[command(flatten)]
-        shape: Box<Shape>,
+        shape: Box<ClusterShape>,
         /// The secret that clients must present. Without one, whoever can connect may do anything.
         #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
         token: Option<String>,

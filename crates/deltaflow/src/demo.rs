@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use deltaflow_launcher::{LocalCluster, Shape};
+use deltaflow_launcher::{ClusterShape, LocalCluster};
 use deltaflow_log::SystemClock;
 use deltaflow_marrow::demo::{Demo, Nodes};
 use tempfile::TempDir;
@@ -40,7 +40,7 @@ pub struct Options {
 #[derive(Parser)]
 struct Usual {
     #[command(flatten)]
-    shape: Shape,
+    shape: ClusterShape,
 }
 
 struct Strikable(LocalCluster);
@@ -70,7 +70,7 @@ async fn in_this_process(options: &Options, folder: &Path) -> Result<()> {
 }
 
 async fn on_a_cluster(options: &Options, folder: &Path) -> Result<()> {
-    let shape = Shape { base_port: options.base_port, ..Usual::parse_from([""]).shape };
+    let shape = ClusterShape { base_port: options.base_port, ..Usual::parse_from([""]).shape };
     let nodes = Strikable(LocalCluster::open_or_create(folder, &shape)?);
     let show = async {
         nodes.0.start(&nodes.0.names(), None)?;

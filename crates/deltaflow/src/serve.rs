@@ -104,7 +104,7 @@ impl Options {
         let host = if address.ip().is_unspecified() { "localhost".into() } else { address.ip().to_string() };
         let tls = self.security.certificates().map(|certificates| {
             if !certificates.for_clients(&host).exists() {
-                certificates.found().and_then(|()| certificates.certify_host(&host))?;
+                certificates.create_authority().and_then(|()| certificates.certify_host(&host))?;
             }
             load_tls(&certificates, &host)
         });

@@ -50,7 +50,7 @@ impl Certificates<'_> {
     }
 
     /// Makes an authority, unless there is one.
-    pub fn found(&self) -> Result<()> {
+    pub fn create_authority(&self) -> Result<()> {
         if self.authority().try_exists()? {
             return Ok(());
         }

@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::{NodeName, Role, Roster};
+use crate::{ClusterConfig, NodeName, NodeRole};
 
 /// If not, why not.
 pub type CaughtUp = Result<(), String>;
@@ -33,18 +33,18 @@ struct HealthProtocol;
 
 impl Protocol for HealthProtocol {
     const FORMAT: Format = Format::new("health protocol", 3);
-    type Request = Request;
-    type Response = Response;
+    type Request = HealthRequest;
+    type Response = HealthResponse;
 }
 
 #[derive(Serialize, Deserialize)]
-enum Request {
+enum HealthRequest {
     CaughtUp,
     Layout,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Response {
+enum HealthResponse {
     CaughtUp(CaughtUp),
     /// Only a witness that holds a tick knows it.
     Layout(Option<Layout>),
@@ -57,7 +57,7 @@ enum Response {
 /// While a check runs, the caller is sent the node's `progress`.
 pub async fn serve<F>(
     listener: TcpListener,
-    roster: &Roster,
+    config: &ClusterConfig,
     node: NodeName,
     check: impl Fn() -> F + Send + Sync + 'static,
     progress: Option<DescribeProgress>,
@@ -68,8 +68,8 @@ pub async fn serve<F>(
     let progress = Arc::new(progress);
     let answer = move |request, replies: Replies<HealthProtocol>| {
         let response = match request {
-            Request::CaughtUp => check().map(Response::CaughtUp).left_future(),
-            Request::Layout => std::future::ready(Response::Layout(layout())).right_future(),
+            HealthRequest::CaughtUp => check().map(HealthResponse::CaughtUp).left_future(),
+            HealthRequest::Layout => std::future::ready(HealthResponse::Layout(layout())).right_future(),
         };
         let progress = progress.clone();
         async move {
@@ -79,21 +79,21 @@ pub async fn serve<F>(
                     return replies.send(&response).await;
                 }
                 if let Some(describe) = &*progress {
-                    replies.send(&Response::Progress(describe())).await?;
+                    replies.send(&HealthResponse::Progress(describe())).await?;
                 }
             }
         }
     };
-    deltaflow_wire::serve(listener, greeting(roster, node), answer).await;
+    deltaflow_wire::serve(listener, greeting(config, node), answer).await;
 }
 
 /// The layout that the cluster's log states, according to the first witness that can tell.
-pub async fn ask_for_layout(roster: &Roster) -> Option<Layout> {
-    let witnesses = (0..Witnesses::COUNT).map(|number| NodeName { role: roster.witness_role(), number });
+pub async fn ask_for_layout(config: &ClusterConfig) -> Option<Layout> {
+    let witnesses = (0..Witnesses::COUNT).map(|number| NodeName { role: config.witness_role(), number });
     let mut answers: FuturesUnordered<_> =
-        witnesses.map(|witness| call(roster, witness, Request::Layout, drop)).collect();
+        witnesses.map(|witness| call(config, witness, HealthRequest::Layout, drop)).collect();
     while let Ok(Some(answer)) = timeout(LAYOUT_TIMEOUT, answers.next()).await {
-        if let Ok(Response::Layout(Some(layout))) = answer {
+        if let Ok(HealthResponse::Layout(Some(layout))) = answer {
             return Some(layout);
         }
     }
@@ -101,23 +101,28 @@ pub async fn ask_for_layout(roster: &Roster) -> Option<Layout> {
 }
 
 /// Whether `node` has caught up, or else why not. It waits for the answer, however long that takes.
-pub async fn ask(roster: &Roster, node: NodeName) -> CaughtUp {
-    ask_noting_progress(roster, node, &watch::Sender::default()).await
+pub async fn ask(config: &ClusterConfig, node: NodeName) -> CaughtUp {
+    ask_noting_progress(config, node, &watch::Sender::default()).await
 }
 
 /// Waits for a node's answer for at most `limit`, and otherwise fails with how far the node has got.
-pub async fn ask_within(roster: &Roster, node: NodeName, limit: Duration) -> CaughtUp {
+pub async fn ask_within(config: &ClusterConfig, node: NodeName, limit: Duration) -> CaughtUp {
     let progress = watch::Sender::new(NO_PROGRESS_HEARD.to_owned());
-    let answer = timeout(limit, ask_noting_progress(roster, node, &progress)).await;
+    let answer = timeout(limit, ask_noting_progress(config, node, &progress)).await;
     answer.unwrap_or_else(|_| Err(progress.borrow().clone()))
 }
 
 /// Waits for a node's answer, and meanwhile tells `report` once in each `period` how far the node has got.
 ///
 /// A store that is copying a large disk takes long to answer, and hanging up would only make it start over.
-pub async fn ask_reporting(roster: &Roster, node: NodeName, period: Duration, report: impl Fn(&str)) -> CaughtUp {
+pub async fn ask_reporting(
+    config: &ClusterConfig,
+    node: NodeName,
+    period: Duration,
+    report: impl Fn(&str),
+) -> CaughtUp {
     let progress = watch::Sender::new(NO_PROGRESS_HEARD.to_owned());
-    let mut asking = pin!(ask_noting_progress(roster, node, &progress));
+    let mut asking = pin!(ask_noting_progress(config, node, &progress));
     loop {
         match timeout(period, &mut asking).await {
             Ok(answer) => return answer,
@@ -126,43 +131,43 @@ pub async fn ask_reporting(roster: &Roster, node: NodeName, period: Duration, re
     }
 }
 
-async fn ask_noting_progress(roster: &Roster, node: NodeName, progress: &watch::Sender<String>) -> CaughtUp {
-    let address = roster.address(node).map_err(|error| error.to_string())?;
-    if node.role == Role::Etcd {
+async fn ask_noting_progress(config: &ClusterConfig, node: NodeName, progress: &watch::Sender<String>) -> CaughtUp {
+    let address = config.address(node).map_err(|error| error.to_string())?;
+    if node.role == NodeRole::Etcd {
         address.as_etcd_member().check().await.map_err(|error| error.to_string())?;
-        return Witnesses::connect(&roster.witness_addresses(), roster.id())
+        return Witnesses::connect(&config.witness_addresses(), config.id())
             .catch_up()
             .await
             .map_err(|error| error.message);
     }
-    match call(roster, node, Request::CaughtUp, |latest| _ = progress.send_replace(latest)).await? {
-        Response::CaughtUp(caught_up) => caught_up,
-        Response::Layout(_) | Response::Progress(_) => Err("it answered another question".into()),
+    match call(config, node, HealthRequest::CaughtUp, |latest| _ = progress.send_replace(latest)).await? {
+        HealthResponse::CaughtUp(caught_up) => caught_up,
+        HealthResponse::Layout(_) | HealthResponse::Progress(_) => Err("it answered another question".into()),
     }
 }
 
 async fn call(
-    roster: &Roster,
+    config: &ClusterConfig,
     node: NodeName,
-    request: Request,
+    request: HealthRequest,
     on_progress: impl Fn(String),
-) -> Result<Response, String> {
-    let address = roster.address(node).map_err(|error| error.to_string())?;
-    let client = Client::<HealthProtocol>::new(address.health(), greeting(roster, node));
+) -> Result<HealthResponse, String> {
+    let address = config.address(node).map_err(|error| error.to_string())?;
+    let client = Client::<HealthProtocol>::new(address.health(), greeting(config, node));
     let no_answer = |error| format!("no answer: {error}");
     let mut responses = client.stream(&request).await.map_err(no_answer)?;
     loop {
         match responses.next().await.map_err(no_answer)? {
-            Some(Response::Progress(latest)) => on_progress(latest),
+            Some(HealthResponse::Progress(latest)) => on_progress(latest),
             Some(answer) => return Ok(answer),
             None => return Err("no answer: it hung up".into()),
         }
     }
 }
 
-/// Unlike [`Roster::id`], this leaves out the layout, so that a node with the wrong one can learn the right one. It
+/// Unlike [`ClusterConfig::id`], this leaves out the layout, so that a node with the wrong one can learn the right one. It
 /// names a worker, whose place in its list decides its shard but is not part of the layout.
-fn greeting(roster: &Roster, node: NodeName) -> ClusterId {
-    let cluster = ClusterId::named(&roster.name);
-    if node.role == Role::Worker { cluster.qualified(node.to_string().as_bytes()) } else { cluster }
+fn greeting(config: &ClusterConfig, node: NodeName) -> ClusterId {
+    let cluster = ClusterId::named(&config.name);
+    if node.role == NodeRole::Worker { cluster.qualified(node.to_string().as_bytes()) } else { cluster }
 }

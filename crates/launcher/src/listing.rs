@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeName, Process, Role};
+use crate::{NodeName, NodeProcess, NodeRole};
 
 const FILE_NAME: &str = "cluster.json";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Listing {
+pub struct ClusterListing {
     pub token: Option<String>,
     /// If the gateways speak TLS, the certificate of the cluster's authority.
     pub authority: Option<PathBuf>,
@@ -23,16 +23,16 @@ pub struct Listing {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListedNode {
     pub name: NodeName,
-    pub role: Role,
+    pub role: NodeRole,
     /// The latest to run this node. It may have died since.
     #[serde(flatten)]
-    pub process: Process,
+    pub process: NodeProcess,
     pub data: PathBuf,
     pub address: String,
     pub netns: Option<String>,
 }
 
-impl Listing {
+impl ClusterListing {
     /// Empty if no node has ever been started.
     pub fn read(folder: &Path) -> Result<Self> {
         let path = folder.join(FILE_NAME);

@@ -11,19 +11,19 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{NodeName, Roster};
+use crate::{ClusterConfig, NodeName};
 
 const RANGE: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
 const SUBNETS: u32 = 128;
 const PREFIX_LENGTH: u32 = 22;
 const SUBNET_SIZE: u32 = 1 << (32 - PREFIX_LENGTH);
 
-pub(crate) struct Network {
+pub(crate) struct IsolatedNetwork {
     cluster_name: String,
     subnet: u32,
 }
 
-impl Network {
+impl IsolatedNetwork {
     /// The search starts at random, so that a cluster that is down is likely to find its subnet still free.
     pub(crate) fn unused(cluster_name: &str) -> Result<Self> {
         let start = xxh3_64(cluster_name.as_bytes()) as u32 % SUBNETS;
@@ -33,10 +33,10 @@ impl Network {
     }
 
     /// `None` if the cluster's nodes are not isolated.
-    pub(crate) fn of(roster: &Roster) -> Option<Self> {
-        let address: Ipv4Addr = roster.gateways.first()?.host.parse().ok()?;
+    pub(crate) fn of(config: &ClusterConfig) -> Option<Self> {
+        let address: Ipv4Addr = config.gateways.first()?.host.parse().ok()?;
         let subnet = address.to_bits().checked_sub(RANGE.to_bits())? / SUBNET_SIZE;
-        (subnet < SUBNETS).then(|| Self { cluster_name: roster.name.clone(), subnet })
+        (subnet < SUBNETS).then(|| Self { cluster_name: config.name.clone(), subnet })
     }
 
     pub(crate) fn host(&self, node: usize) -> String {
@@ -48,8 +48,8 @@ impl Network {
     }
 
     /// Makes whatever is missing.
-    pub(crate) fn create(&self, roster: &Roster) -> Result<()> {
-        ensure!(roster.nodes().count() as u32 + 3 <= SUBNET_SIZE, "too many nodes to isolate on one machine");
+    pub(crate) fn create(&self, config: &ClusterConfig) -> Result<()> {
+        ensure!(config.nodes().count() as u32 + 3 <= SUBNET_SIZE, "too many nodes to isolate on one machine");
         let (bridge, subnet) = (self.bridge(), self.subnet);
         match self.owner() {
             Some(owner) => ensure!(owner == self.cluster_name, "cluster {owner} has taken this one's addresses"),
@@ -65,7 +65,7 @@ impl Network {
                 ),
             )?,
         }
-        for (number, (node, address)) in roster.nodes().enumerate() {
+        for (number, (node, address)) in config.nodes().enumerate() {
             let (namespace, port) = (self.namespace(node), self.port(number));
             if !namespace_exists(&namespace) {
                 ip(
@@ -91,14 +91,14 @@ impl Network {
     }
 
     /// Removes whatever is there.
-    pub(crate) fn remove(&self, roster: &Roster) -> Result<()> {
-        self.remove_nodes(roster, |_| true)?;
+    pub(crate) fn remove(&self, config: &ClusterConfig) -> Result<()> {
+        self.remove_nodes(config, |_| true)?;
         if self.is_ours() { ip(&[], format!("link delete {}", self.bridge())) } else { Ok(()) }
     }
 
-    pub(crate) fn remove_nodes(&self, roster: &Roster, goes: impl Fn(NodeName) -> bool) -> Result<()> {
+    pub(crate) fn remove_nodes(&self, config: &ClusterConfig, goes: impl Fn(NodeName) -> bool) -> Result<()> {
         let (is_ours, mut script) = (self.is_ours(), Vec::new());
-        for (number, (node, _)) in roster.nodes().enumerate().filter(|(_, (node, _))| goes(*node)) {
+        for (number, (node, _)) in config.nodes().enumerate().filter(|(_, (node, _))| goes(*node)) {
             // A namespace lingers, and its link with it, for as long as any of its sockets does.
             if is_ours && link_folder(&self.port(number)).exists() {
                 script.push(format!("link delete {}", self.port(number)));

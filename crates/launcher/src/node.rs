@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "lowercase")]
-pub enum Role {
+pub enum NodeRole {
     Gateway,
     Etcd,
     Store,
@@ -22,7 +22,7 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct NodeName {
-    pub role: Role,
+    pub role: NodeRole,
     pub number: usize,
 }
 
@@ -79,15 +79,15 @@ impl FromStr for NodeName {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let parse = |(role, number): (&str, &str)| {
-            Some(Self { role: Role::from_str(role, false).ok()?, number: number.parse().ok()? })
+            Some(Self { role: NodeRole::from_str(role, false).ok()?, number: number.parse().ok()? })
         };
-        let roles = Role::value_variants().iter().format(", ");
+        let roles = NodeRole::value_variants().iter().format(", ");
         let hint = || format!("{text:?} is not a node's name, which is a role ({roles}) and a number, as in worker-0");
         text.split_once('-').and_then(parse).ok_or_else(hint)
     }
 }
 
-impl fmt::Display for Role {
+impl fmt::Display for NodeRole {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.to_possible_value().expect("no role is hidden").get_name())
     }

@@ -12,7 +12,7 @@ const EXITING_FLAG: u64 = 0x4;
 
 /// The system hands out a dead process's id again, so the id alone could lead us to signal a stranger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Process {
+pub struct NodeProcess {
     pub pid: u32,
     /// In clock ticks since the machine booted.
     started: u64,
@@ -27,7 +27,7 @@ struct Stat {
     started: u64,
 }
 
-impl Process {
+impl NodeProcess {
     pub(crate) fn with_id(pid: u32) -> Self {
         Self { pid, started: stat(pid).map_or(0, |stat| stat.started) }
     }
@@ -101,7 +101,7 @@ mod tests {
         // By its first byte of output it has filled its buffer, which makes it slow to exit.
         let mut child = Command::new("dd").args(["if=/dev/zero", "bs=256M"]).stdout(Stdio::piped()).spawn().unwrap();
         child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-        let process = Process::with_id(child.id());
+        let process = NodeProcess::with_id(child.id());
         let deadline = Instant::now() + Duration::from_secs(120);
         assert!(process.wait_while_exiting(deadline));
         assert!(process.is_alive());

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Certificates;
 
 /// Nothing slows down those who guess, so a token must be beyond guessing.
-const SHORTEST_TOKEN: usize = 16;
+const MIN_TOKEN_LENGTH: usize = 16;
 
 /// How an engine's traffic is kept safe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
@@ -35,8 +35,8 @@ impl Security {
 
     /// Whether clients may be served at this host.
     pub fn check_gateway(&self, host: &str, token: Option<&str>) -> Result<()> {
-        let is_safe = self.tls.is_some() && token.is_some_and(|token| token.len() >= SHORTEST_TOKEN);
-        self.check(host, is_safe, &format!("--tls DIR, and {SHORTEST_TOKEN} or more characters in DELTAFLOW_TOKEN"))
+        let is_safe = self.tls.is_some() && token.is_some_and(|token| token.len() >= MIN_TOKEN_LENGTH);
+        self.check(host, is_safe, &format!("--tls DIR, and {MIN_TOKEN_LENGTH} or more characters in DELTAFLOW_TOKEN"))
     }
 
     /// Whether etcd may be reached at this URL.

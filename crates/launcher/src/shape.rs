@@ -8,17 +8,17 @@ use bytesize::ByteSize;
 use deltaflow_quorum::Witnesses;
 use itertools::Itertools;
 
+use crate::config::MAX_PROCESSES_PER_REPLICA;
 use crate::machine::usual_memory;
-use crate::roster::MOST_PROCESSES_PER_REPLICA;
 use crate::sizing::{self, PAIR};
-use crate::{Address, Roster, Security};
+use crate::{Address, ClusterConfig, Security};
 
 const ETCD_MEMBERS: usize = 3;
 const STORES: usize = 3;
 
 /// How a new cluster is laid out. One that exists keeps the shape that it has.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Shape {
+pub struct ClusterShape {
     /// How many processes to run [default: the fewest that can lose one].
     #[arg(long, value_name = "N")]
     pub nodes: Option<usize>,
@@ -48,7 +48,7 @@ pub struct Shape {
     pub shards: Option<usize>,
     /// How many of the shards hold no tables, and only merge what the others find [default: a fifth, if over 16].
     #[arg(long, value_name = "N")]
-    pub mergers: Option<usize>,
+    pub root_shards: Option<usize>,
     /// How many workers make a replica [default: as many as leave each shard a twin and a spare].
     #[arg(long, value_name = "N")]
     pub processes_per_replica: Option<usize>,
@@ -89,7 +89,7 @@ pub struct Resize {
     pub processes_per_replica: Option<usize>,
 }
 
-impl Shape {
+impl ClusterShape {
     /// Nodes may be started again from any working folder.
     pub(crate) fn tls(&self) -> Result<Option<PathBuf>> {
         Ok(self.security.tls.as_deref().map(std::path::absolute).transpose()?)
@@ -104,33 +104,39 @@ impl Shape {
     }
 
     /// Unless there are `machines`, `host` gives the address of each node in turn, gateways first.
-    pub(crate) fn roster(&self, name: String, cores: usize, host: impl Fn(usize) -> String) -> Result<Roster> {
+    pub(crate) fn config(&self, name: String, cores: usize, host: impl Fn(usize) -> String) -> Result<ClusterConfig> {
         let etcd = if self.etcd_urls.is_empty() { ETCD_MEMBERS } else { 0 };
         let (stores, sequencers) = if self.bucket.is_none() { (self.stores, PAIR) } else { (0, Witnesses::COUNT) };
         let gateways = self.gateways;
         ensure!(gateways >= PAIR, "with fewer than {PAIR} gateways the cluster could not lose one");
         let worker_machines = if self.worker_machines.is_empty() { &self.machines } else { &self.worker_machines };
         if !self.machines.is_empty() {
-            let fewest = etcd.max(stores).max(sequencers);
-            ensure!(self.machines.iter().unique().count() >= fewest, "to lose any machine it needs {fewest} of them");
-            ensure!(worker_machines.iter().unique().count() >= PAIR, "twins need {PAIR} machines for their workers");
+            let min_count = etcd.max(stores).max(sequencers);
+            ensure!(
+                self.machines.iter().unique().count() >= min_count,
+                "to lose any machine it needs {min_count} of them"
+            );
+            ensure!(
+                worker_machines.iter().unique().count() >= PAIR,
+                "two replicas need {PAIR} machines for their workers"
+            );
         }
 
         let others = etcd + stores + sequencers + gateways;
-        let fewest_workers = PAIR * self.processes_per_replica.unwrap_or(1) * self.shards.unwrap_or(1);
-        let fewest = others + fewest_workers;
-        let nodes = self.nodes.unwrap_or(fewest);
+        let min_workers = PAIR * self.processes_per_replica.unwrap_or(1) * self.shards.unwrap_or(1);
+        let min_count = others + min_workers;
+        let nodes = self.nodes.unwrap_or(min_count);
         ensure!(
-            nodes >= fewest,
-            "{nodes} nodes are too few: to carry on without any one of them this cluster needs {fewest} ({etcd} for \
-             etcd, {stores} stores, {sequencers} sequencers, {gateways} gateways and {fewest_workers} workers)\n\
+            nodes >= min_count,
+            "{nodes} nodes are too few: to carry on without any one of them this cluster needs {min_count} ({etcd} for \
+             etcd, {stores} stores, {sequencers} sequencers, {gateways} gateways and {min_workers} workers)\n\
              hint: `deltaflow serve` runs everything in one process."
         );
         let (workers, machines) = (nodes - others, worker_machines.len().max(1));
         let shards = self.shards.unwrap_or_else(|| sizing::shards(workers, self.processes_per_replica)).max(1);
         let per_replica =
             self.processes_per_replica.unwrap_or_else(|| sizing::processes_per_replica(workers / shards, machines));
-        let seated = (PAIR * per_replica.max(1) * shards).div_ceil(machines);
+        let active = (PAIR * per_replica.max(1) * shards).div_ceil(machines);
 
         let host = |node: usize| match node.checked_sub(others) {
             _ if self.machines.is_empty() => host(node),
@@ -139,7 +145,7 @@ impl Shape {
         };
         let mut addresses = addresses(0..nodes, self.base_port, host)?.into_iter();
         let mut take = |count| addresses.by_ref().take(count).collect();
-        let roster = Roster {
+        let config = ClusterConfig {
             name,
             gateways: take(gateways),
             etcd: take(etcd),
@@ -152,30 +158,30 @@ impl Shape {
             // Isolated nodes are on a bridge that leads nowhere but to this machine.
             security: Security { tls: self.tls()?, insecure: self.security.insecure || self.isolate },
             shards: Some(shards),
-            mergers: self.mergers.or_else(|| sizing::mergers(shards)),
+            root_shards: self.root_shards.or_else(|| sizing::root_shards(shards)),
             draining: None,
             processes_per_replica: Some(per_replica),
-            threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, seated, machines, shards))),
-            memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / seated as u64))),
-            tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, seated, shards)),
+            threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, active, machines, shards))),
+            memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / active as u64))),
+            tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, active, shards)),
         };
-        roster.check().map(|()| roster)
+        config.check().map(|()| config)
     }
 }
 
 impl Resize {
     /// The roster while the replicas change over: any workers that are to go are still listed, and draining. `host` gives
     /// a new node's address, if it is to have one of its own.
-    pub(crate) fn roster(&self, old: &Roster, host: impl Fn(usize) -> Option<String>) -> Result<Roster> {
+    pub(crate) fn config(&self, old: &ClusterConfig, host: impl Fn(usize) -> Option<String>) -> Result<ClusterConfig> {
         let (nodes, shards) = (old.nodes().count(), old.shards());
         let others = nodes - old.workers.len();
         let (before, after) = (old.workers.len() - old.draining.unwrap_or(0), self.nodes.saturating_sub(others));
         let in_proportion = old.processes_per_replica() * (after / shards) / (before / shards);
-        let per_replica = self.processes_per_replica.unwrap_or(in_proportion.clamp(1, MOST_PROCESSES_PER_REPLICA));
-        let fewest = others + PAIR * per_replica * shards;
+        let per_replica = self.processes_per_replica.unwrap_or(in_proportion.clamp(1, MAX_PROCESSES_PER_REPLICA));
+        let min_count = others + PAIR * per_replica * shards;
         ensure!(
-            self.nodes >= fewest,
-            "{} nodes are too few: for each replica to have a twin it needs {fewest}",
+            self.nodes >= min_count,
+            "{} nodes are too few: for each shard to have two replicas it needs {min_count}",
             self.nodes
         );
 
@@ -186,11 +192,11 @@ impl Resize {
             worker => host(node).unwrap_or_else(|| old.workers[worker % before.min(PAIR * shards)].host.clone()),
         };
         let last_port = old.nodes().map(|(_, address)| address.port).max().unwrap_or_default();
-        let mut roster = old.clone();
-        roster.workers.extend(addresses(nodes..self.nodes, last_port + Address::PORTS, host)?);
-        roster.draining = Some(roster.workers.len() - after).filter(|&draining| draining > 0);
-        roster.processes_per_replica = Some(per_replica);
-        old.check_change(&roster).map(|()| roster)
+        let mut config = old.clone();
+        config.workers.extend(addresses(nodes..self.nodes, last_port + Address::PORTS, host)?);
+        config.draining = Some(config.workers.len() - after).filter(|&draining| draining > 0);
+        config.processes_per_replica = Some(per_replica);
+        old.check_change(&config).map(|()| config)
     }
 }
 

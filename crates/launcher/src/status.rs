@@ -5,13 +5,13 @@ use std::fmt;
 use itertools::Itertools;
 
 use crate::health::CaughtUp;
-use crate::{Address, NodeName, Roster};
+use crate::{Address, ClusterConfig, NodeName};
 
 /// More nodes than this are counted by role, and only so many of those that need attention are listed.
-const MOST_LINES: usize = 24;
+const MAX_LINES: usize = 24;
 
 pub struct Status {
-    pub(crate) roster: Roster,
+    pub(crate) config: ClusterConfig,
     /// In the roster's order.
     pub(crate) nodes: Vec<NodeStatus>,
 }
@@ -36,15 +36,15 @@ impl Status {
             let machines = nodes.iter().map(|node| &node.address.host).unique().count();
             writeln!(f, "{:<14}{:>8}{caught_up:>11}{machines:>10}", nodes[0].name.role.to_string(), nodes.len())?;
         }
-        let (shards, per_replica) = (self.roster.shards(), self.roster.processes_per_replica());
-        writeln!(f, "\nThe workers are in {shards} shards, each of which forms twin replicas of {per_replica}.")
+        let (shards, per_replica) = (self.config.shards(), self.config.processes_per_replica());
+        writeln!(f, "\nThe workers are in {shards} shards, each of which forms two replicas of {per_replica}.")
     }
 }
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut listed = Vec::from_iter(&self.nodes);
-        if listed.len() > MOST_LINES {
+        if listed.len() > MAX_LINES {
             self.sum_up(f)?;
             listed.retain(|node| node.state.is_err());
             if listed.is_empty() {
@@ -56,11 +56,11 @@ impl fmt::Display for Status {
             listed.sort_by_key(|node| alike[&node.state]);
         }
         writeln!(f, "{:<14}{:>8}  {:<16}STATE", "NODE", "PID", "ADDRESS")?;
-        for NodeStatus { name, address, pid, state } in listed.iter().take(MOST_LINES) {
+        for NodeStatus { name, address, pid, state } in listed.iter().take(MAX_LINES) {
             let (pid, state) = (pid.iter().join(""), state.as_ref().map_or_else(String::as_str, |()| "caught up"));
             writeln!(f, "{name:<14}{pid:>8}  {:<16}{state}", address.host)?;
         }
-        match listed.len().saturating_sub(MOST_LINES) {
+        match listed.len().saturating_sub(MAX_LINES) {
             0 => Ok(()),
             more => writeln!(f, "and {more} more"),
         }

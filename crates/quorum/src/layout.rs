@@ -20,7 +20,7 @@ pub struct Layout {
     /// Among how many shards the work is divided.
     pub shards: usize,
     /// How many of the shards hold no tables.
-    pub mergers: usize,
+    pub root_shards: usize,
     /// The stores' addresses. A blob's name picks its stores by their places in this list.
     pub stores: Vec<String>,
     /// The bucket that takes the place of the stores.
@@ -69,7 +69,7 @@ impl Layout {
         let witnessing_sequencers = if self.bucket.is_some() { &self.witnesses[..] } else { &[] };
         [
             ("shards", self.shards.to_string()),
-            ("mergers", self.mergers.to_string()),
+            ("root-shards", self.root_shards.to_string()),
             ("stores", format!("{:?}", self.stores)),
             ("bucket", self.bucket.clone().unwrap_or_else(|| "none".into())),
             ("sequencers", format!("{witnessing_sequencers:?} as witnesses")),
@@ -144,7 +144,8 @@ mod tests {
     #[tokio::test]
     async fn a_tick_is_given_only_to_a_node_with_the_layout_that_it_states() {
         let stores = Vec::from(["a:1", "b:1", "c:1"].map(String::from));
-        let layout = Layout { shards: 2, mergers: 0, witnesses: stores.clone(), stores, bucket: None, etcd: vec![] };
+        let layout =
+            Layout { shards: 2, root_shards: 0, witnesses: stores.clone(), stores, bucket: None, etcd: vec![] };
         let right = TicksWithLayout { ticks: InMemory::default(), layout: layout.clone() };
         right.append(0, "first".into()).await.unwrap();
         assert_eq!(right.read(0).await.unwrap(), ["first"]);

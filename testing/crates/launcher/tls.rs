@@ -14,7 +14,7 @@ const BYTES: usize = 32 << 20;
 async fn both_ends_write_at_once_and_only_to_the_host_that_was_meant() {
     let folder = tempfile::TempDir::new().unwrap();
     let certificates = Certificates(folder.path());
-    certificates.found().unwrap();
+    certificates.create_authority().unwrap();
     certificates.certify_host("127.0.0.1").unwrap();
     certificates.assume_identity("127.0.0.1").unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

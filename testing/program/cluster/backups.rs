@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Stdio;
 
-use deltaflow_launcher::Listing;
+use deltaflow_launcher::ClusterListing;
 use tempfile::TempDir;
 use tokio::process::Command;
 use tokio::time::timeout;
@@ -50,7 +50,7 @@ async fn a_backup_holds_exactly_what_was_stamped_by_its_time() {
         let _server =
             serve(&backup, data.path(), &ports).envs(s3.aws_variables()).stderr(Stdio::null()).spawn().unwrap();
         let http = vec![format!("127.0.0.1:{}", ports.first)];
-        stamps.resume_from(time, Listing { http, ..Listing::default() }).await;
+        stamps.resume_from(time, ClusterListing { http, ..ClusterListing::default() }).await;
     }
 
     // The restored cluster owes nothing more to the backup, nor to its workers' disks.

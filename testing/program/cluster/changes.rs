@@ -68,7 +68,7 @@ impl Gateway {
 
 #[tokio::test]
 async fn columns_are_added_and_views_replaced_among_shards() {
-    let cluster = Cluster::up("--nodes 16 --shards 3 --mergers 1", &[]).await;
+    let cluster = Cluster::up("--nodes 16 --shards 3 --root-shards 1", &[]).await;
     let load = Load::start(&cluster).await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let [first, second] = [0, 1].map(|at| Gateway { http: http.clone(), address: cluster.listing().http[at].clone() });

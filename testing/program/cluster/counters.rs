@@ -98,5 +98,5 @@ async fn no_increment_is_lost_though_sequencers_fail() {
 
 #[tokio::test]
 async fn nor_when_the_table_is_shared_among_shards() {
-    no_increment_is_lost("--nodes 16 --shards 3 --mergers 1").await;
+    no_increment_is_lost("--nodes 16 --shards 3 --root-shards 1").await;
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deltaflow_launcher::Listing;
+use deltaflow_launcher::ClusterListing;
 use itertools::Itertools;
 use reqwest::header::AUTHORIZATION;
 use reqwest::{Certificate, RequestBuilder, StatusCode};
@@ -97,7 +97,7 @@ impl Load {
 impl Stamps {
     /// Checks that an engine has exactly the batches stamped up to `time`, and their receipts. Then resends the last of
     /// those and some that came after, as producers would, and checks that each counts once.
-    pub(crate) async fn resume_from(&self, time: u64, engine: Listing) -> [u64; PRODUCERS] {
+    pub(crate) async fn resume_from(&self, time: u64, engine: ClusterListing) -> [u64; PRODUCERS] {
         let record = Record::new(Gateways::new(engine));
         let kept = self.0.iter().map(|stamps| stamps.partition_point(|&stamp| stamp <= time) as u64).collect_vec();
         assert_eq!(record.check().await[..], kept, "at {time}");
@@ -118,7 +118,7 @@ impl Stamps {
 }
 
 /// Each producer's latest sequence, as an engine has it.
-pub(crate) async fn totals(engine: Listing) -> [u64; PRODUCERS] {
+pub(crate) async fn totals(engine: ClusterListing) -> [u64; PRODUCERS] {
     Record::new(Gateways::new(engine)).check().await
 }
 
@@ -183,7 +183,7 @@ struct Gateways {
 }
 
 impl Gateways {
-    fn new(Listing { token, authority, http, .. }: Listing) -> Self {
+    fn new(ClusterListing { token, authority, http, .. }: ClusterListing) -> Self {
         let scheme = if authority.is_some() { "https" } else { "http" };
         let addresses = http.iter().map(|address| format!("{scheme}://{address}")).collect();
         let trusted = authority.map(|file| Certificate::from_pem(&std::fs::read(file).unwrap()).unwrap());

@@ -51,7 +51,7 @@ struct Subscriber {
 
 #[tokio::test]
 async fn a_cluster_of_several_shards_gets_out_of_a_poisoned_log() {
-    recover_cluster("--nodes 16 --shards 3 --mergers 1").await;
+    recover_cluster("--nodes 16 --shards 3 --root-shards 1").await;
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use deltaflow_launcher::{ListedNode, Listing, Roster};
+use deltaflow_launcher::{ClusterConfig, ClusterListing, ListedNode};
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -62,12 +62,12 @@ impl Cluster {
         self.run("start", &[node]).await;
     }
 
-    pub(crate) fn listing(&self) -> Listing {
-        Listing::read(self.folder.path()).unwrap()
+    pub(crate) fn listing(&self) -> ClusterListing {
+        ClusterListing::read(self.folder.path()).unwrap()
     }
 
-    pub(crate) fn roster(&self) -> Roster {
-        Roster::read(&self.roster_file()).unwrap()
+    pub(crate) fn roster(&self) -> ClusterConfig {
+        ClusterConfig::read(&self.roster_file()).unwrap()
     }
 
     pub(crate) fn roster_file(&self) -> PathBuf {

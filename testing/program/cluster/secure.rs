@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use deltaflow_launcher::{Certificates, Role};
+use deltaflow_launcher::{Certificates, NodeRole};
 use reqwest::Client;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -24,18 +24,18 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
         cluster.start(node).await;
     }
 
-    Certificates(&theirs).found().unwrap();
+    Certificates(&theirs).create_authority().unwrap();
     Certificates(&theirs).certify_host("127.0.0.2").unwrap();
     Certificates(&ours).certify_for_clients(&["127.0.0.2".into()]).unwrap();
     let (member, impostors) = (ours.join("127.0.0.2.pem"), [theirs.join("127.0.0.2.pem"), ours.join("clients.pem")]);
     let roster = cluster.roster();
     for (name, address) in roster.nodes() {
         let ports = match name.role {
-            Role::Gateway => vec![address.health()],
+            NodeRole::Gateway => vec![address.health()],
             // The second is listened to only while a replica forms, or not at all.
-            Role::Sequencer | Role::Worker => vec![address.first(), address.health()],
-            Role::Etcd => vec![address.first(), address.second()],
-            Role::Store => vec![address.first(), address.second(), address.health()],
+            NodeRole::Sequencer | NodeRole::Worker => vec![address.first(), address.health()],
+            NodeRole::Etcd => vec![address.first(), address.second()],
+            NodeRole::Store => vec![address.first(), address.second(), address.health()],
         };
         for port in ports {
             assert!(is_heard(&port, Some(&member)).await, "{name} at {port}");

@@ -34,7 +34,7 @@ async fn a_whole_machine_may_fail_and_so_may_a_whole_shard() {
 
 #[tokio::test]
 async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
-    let cluster = Cluster::up("--nodes 16 --shards 3 --mergers 1", &[]).await;
+    let cluster = Cluster::up("--nodes 16 --shards 3 --root-shards 1", &[]).await;
     let load = Load::start(&cluster).await;
     for nodes in [22, 16] {
         cluster.run("resize", &["--nodes", &nodes.to_string()]).await;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_cluster::Standing;
+use deltaflow_cluster::WorkerStatus;
 use deltaflow_log::{PlainTables, Position, Receipt, Tick, Write, sealed};
 use deltaflow_model::{Code, CommitTime, EventTime};
 use deltaflow_plan::Catalog;
@@ -79,7 +79,7 @@ pub(crate) async fn placement_settles(cluster: &Cluster) {
     let replicas = || Vec::from_iter(cluster.workers().iter().filter_map(|worker| worker.leading.lock().clone()));
     let mut earlier = Vec::new();
     while !cluster.workers().is_empty() {
-        let (now, is_seated) = (replicas(), |worker: &&Arc<Worker>| worker.standing() != Standing::Idle);
+        let (now, is_seated) = (replicas(), |worker: &&Arc<Worker>| worker.status() != WorkerStatus::Idle);
         let members =
             BTreeSet::from_iter(now.iter().filter(|replica| replica.caught_up).flat_map(|replica| &replica.members));
         let counts = [members.len(), cluster.workers().iter().filter(is_seated).count()];

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_cluster::{Seating, Seats};
+use deltaflow_cluster::{SlotAssignment, Slots};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{Log, Sequencer, SequencerLink, Writer};
 use deltaflow_model::{Code, Error, Result};
@@ -140,7 +140,7 @@ impl Cluster {
             Node::Gateway(writer) => writer.head().await.map(drop),
             Node::Replica(..) => Ok(()),
             Node::Worker(worker) => {
-                Seating::caught_up(&*worker).await.map_err(|why| Error::new(Code::Unavailable, why))
+                SlotAssignment::caught_up(&*worker).await.map_err(|why| Error::new(Code::Unavailable, why))
             }
         };
         while machine.role != Role::Etcd && self.call(machine, check).await.is_err() {
@@ -201,8 +201,8 @@ impl Wiring<'_> {
     async fn run_worker(&self) {
         let peers = self.addresses(Role::Worker, "worker");
         let machines = Vec::from_iter(peers.iter().map(String::as_str));
-        let seats = Seats::new(&machines, peers.len(), self.cluster.processes_per_replica, Duration::from_millis(200));
-        let worker = Worker::new(Seating::new(self.process.machine.number), seats, peers, id());
+        let slots = Slots::new(&machines, peers.len(), self.cluster.processes_per_replica, Duration::from_millis(200));
+        let worker = Worker::new(SlotAssignment::new(self.process.machine.number), slots, peers, id());
         self.offer(Node::Worker(worker.clone()));
         worker.run(self.listen("worker"), id()).await;
     }

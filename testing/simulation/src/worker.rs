@@ -1,12 +1,12 @@
 //! A worker with the real placement and no engine.
 //!
-//! The real [`Seating`] decides, and invitations last as long as their real connections. In place of a dataflow, whose
+//! The real [`SlotAssignment`] decides, and invitations last as long as their real connections. In place of a dataflow, whose
 //! threads no seed could replay, a replica takes a while to catch up and then just exists.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_cluster::{Founder, Seating, Seats, Standing};
+use deltaflow_cluster::{LeaderActions, SlotAssignment, Slots, WorkerStatus};
 use deltaflow_model::{Code, Error};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies};
 use futures::StreamExt;
@@ -20,8 +20,8 @@ use crate::machine::millis;
 use crate::network::Listener;
 
 pub(crate) struct Worker {
-    seating: Seating,
-    seats: Seats,
+    slot_assignment: SlotAssignment,
+    slots: Slots,
     peers: Vec<Client<Control>>,
     pub(crate) leading: Mutex<Option<Replica>>,
 }
@@ -40,44 +40,49 @@ impl Protocol for Control {
     const FORMAT: Format = Format::new("simulated worker", 1);
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
-    type Response = Standing;
+    type Response = WorkerStatus;
 }
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Standing,
+    WorkerStatus,
     /// Answered once if it is accepted, and then kept open.
     Join,
 }
 
 impl Worker {
-    pub(crate) fn new(seating: Seating, seats: Seats, peers: Vec<String>, cluster: ClusterId) -> Arc<Self> {
+    pub(crate) fn new(
+        slot_assignment: SlotAssignment,
+        slots: Slots,
+        peers: Vec<String>,
+        cluster: ClusterId,
+    ) -> Arc<Self> {
         let peers = peers.into_iter().map(|address| Client::on_demand(address, cluster)).collect();
-        Arc::new(Self { seating, seats, peers, leading: Mutex::default() })
+        Arc::new(Self { slot_assignment, slots, peers, leading: Mutex::default() })
     }
 
     pub(crate) async fn run(self: Arc<Self>, listener: Listener, cluster: ClusterId) {
         let worker = self.clone();
         let serving =
             deltaflow_wire::serve(listener, cluster, move |request, replies| worker.clone().answer(request, replies));
-        tokio::join!(serving, self.seating.take_part(&*self));
+        tokio::join!(serving, self.slot_assignment.take_part(&*self));
     }
 
-    pub(crate) fn standing(&self) -> Standing {
+    pub(crate) fn status(&self) -> WorkerStatus {
         match self.leading.lock().clone() {
             Some(Replica { members, caught_up, .. }) => {
-                Standing::Leading { members, trails: caught_up.then(Default::default) }
+                WorkerStatus::Leading { members, trails: caught_up.then(Default::default) }
             }
-            None => self.seating.standing(),
+            None => self.slot_assignment.status(),
         }
     }
 
     async fn answer(self: Arc<Self>, request: Request, replies: Replies<Control>) {
         match request {
-            Request::Standing => drop(replies.send(&self.standing()).await),
+            Request::WorkerStatus => drop(replies.send(&self.status()).await),
             Request::Join => {
-                let Some(_seat) = self.seating.take_seat() else { return };
-                replies.send(&Standing::Assisting).await.ok();
+                let Some(_slot) = self.slot_assignment.take_slot() else { return };
+                replies.send(&WorkerStatus::Assisting).await.ok();
                 std::future::pending().await
             }
         }
@@ -104,14 +109,14 @@ impl Worker {
     }
 }
 
-impl Founder for Worker {
-    fn seats(&self) -> Seats {
-        self.seats.clone()
+impl LeaderActions for Worker {
+    fn slots(&self) -> Slots {
+        self.slots.clone()
     }
 
-    async fn standings(&self) -> Vec<Standing> {
-        let answers = join_all(self.peers.iter().map(|peer| peer.call(&Request::Standing))).await;
-        answers.into_iter().map(|answer| answer.unwrap_or(Standing::Absent)).collect()
+    async fn statuses(&self) -> Vec<WorkerStatus> {
+        let answers = join_all(self.peers.iter().map(|peer| peer.call(&Request::WorkerStatus))).await;
+        answers.into_iter().map(|answer| answer.unwrap_or(WorkerStatus::Absent)).collect()
     }
 
     async fn lead(&self, members: Vec<usize>) -> Error {

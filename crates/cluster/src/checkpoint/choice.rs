@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::{CheckpointId, Incarnation, PartId};
 
 /// Replaying this much more of the log is better than drawing a whole checkpoint from the twin that is serving.
-const WORTH_REPLAYING: Duration = Duration::from_secs(30);
+const LOCAL_CHECKPOINT_BONUS: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Choice {
+pub(crate) struct CheckpointChoice {
     pub(crate) checkpoint: CheckpointId,
     /// For each of its parts, a node that holds it.
     pub(crate) sources: Vec<usize>,
@@ -23,20 +23,20 @@ pub(crate) fn choose(
     replica: Incarnation,
     members: &[usize],
     held: &[(usize, PartId)],
-    passed_over: &HashSet<CheckpointId>,
-) -> Option<Choice> {
+    skipped: &HashSet<CheckpointId>,
+) -> Option<CheckpointChoice> {
     let source = |part: PartId| {
         let holders = held.iter().filter(|(_, held)| *held == part).map(|&(node, _)| node);
         holders.max_by_key(|node| members.get(part.process) == Some(node))
     };
     let gather = |checkpoint: CheckpointId| {
         let sources = (0..checkpoint.by.processes).map(|process| source(PartId { checkpoint, process }));
-        Some(Choice { checkpoint, sources: sources.collect::<Option<_>>()? })
+        Some(CheckpointChoice { checkpoint, sources: sources.collect::<Option<_>>()? })
     };
-    let merit = |choice: &Choice| {
-        let bonus = if choice.sources == members { WORTH_REPLAYING } else { Duration::ZERO };
+    let merit = |choice: &CheckpointChoice| {
+        let bonus = if choice.sources == members { LOCAL_CHECKPOINT_BONUS } else { Duration::ZERO };
         (choice.checkpoint.by.is_shaped_like(replica), choice.checkpoint.time.saturating_add(bonus))
     };
-    let candidates = held.iter().map(|(_, part)| part.checkpoint).filter(|id| !passed_over.contains(id));
+    let candidates = held.iter().map(|(_, part)| part.checkpoint).filter(|id| !skipped.contains(id));
     candidates.filter_map(gather).max_by_key(merit)
 }

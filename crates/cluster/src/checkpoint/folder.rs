@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 
 use super::PartId;
 use super::leases::Leases;
-use super::manifest::{Extent, FileId, MANIFEST, Manifest};
+use super::manifest::{CheckpointManifest, Extent, FileId, MANIFEST};
 use crate::threads::blocking;
 
 /// Syncing this often keeps each burst short, for the sake of the log's own syncs on the same disk.
@@ -27,7 +27,7 @@ const SYNC_EVERY_BYTES: u64 = 8 << 20;
 const PIECES_READ_AHEAD: usize = 16;
 
 /// A part's manifest, and then each piece that it points to, all still in their envelopes.
-pub(crate) type Pieces = BoxStream<'static, io::Result<Bytes>>;
+pub(crate) type PieceStream = BoxStream<'static, io::Result<Bytes>>;
 
 /// A part that can be read to the end, even if it is swept meanwhile.
 struct OpenPart {
@@ -36,7 +36,7 @@ struct OpenPart {
     _leases: Vec<Arc<Lease>>,
 }
 
-pub(crate) struct Folder {
+pub(crate) struct CheckpointFolder {
     path: PathBuf,
     /// A replica's last save may outlive it, and overlap with the next replica's first.
     writer: Mutex<()>,
@@ -52,7 +52,7 @@ pub(super) struct DataFile {
     synced_bytes: u64,
 }
 
-impl Folder {
+impl CheckpointFolder {
     pub(crate) fn new(path: PathBuf) -> Arc<Self> {
         Arc::new(Self { path, writer: Mutex::new(()), leases: Leases::default() })
     }
@@ -63,7 +63,7 @@ impl Folder {
         blocking(move || folder.names().filter_map(|name| PartId::from_name(&name)).collect()).await
     }
 
-    pub(crate) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<Pieces> {
+    pub(crate) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<PieceStream> {
         let folder = self.clone();
         let part = blocking(move || folder.open(part)).await?;
         let (pass_on, mut pieces) = mpsc::channel(PIECES_READ_AHEAD);
@@ -73,7 +73,7 @@ impl Folder {
 
     fn open(&self, part: PartId) -> io::Result<OpenPart> {
         let sealed = fs::read(self.path.join(part.name()))?;
-        let manifest: Manifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
+        let manifest: CheckpointManifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
         let files = self.open_files(manifest.extents(), Arc::new)?;
         let leased = self.open_files(manifest.page_extents(), for_pages)?;
         Ok(OpenPart {
@@ -111,7 +111,7 @@ impl Folder {
     }
 
     /// Makes a part exist. Its data files must have been finished.
-    pub(super) fn commit(&self, manifest: &Manifest) -> io::Result<()> {
+    pub(super) fn commit(&self, manifest: &CheckpointManifest) -> io::Result<()> {
         let mut draft = self.create()?;
         draft.append(&MANIFEST.encode(manifest))?;
         let draft_path = self.path.join(draft.id.name());

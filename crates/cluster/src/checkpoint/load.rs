@@ -12,11 +12,11 @@ use deltaflow_plan::{Build, Place};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
-use super::folder::{Folder, Pieces};
-use super::manifest::{MANIFEST, Manifest, PIECE, Piece, Stored, StoredHead, StoredView};
-use super::{Head, Ledger, Part, PartId};
+use super::folder::{CheckpointFolder, PieceStream};
+use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, PIECE, Stored, StoredHead, StoredView};
+use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
+use crate::exchange::{OutboxChunk, OutboxSnapshot};
 use crate::feed::{History, Update};
-use crate::post::{Kept, Sack};
 use crate::threads::{blocking, spawn_vital};
 
 /// Pieces are dealt in turn to so many threads. With a task for each piece the runtime started hundreds, and the heaps
@@ -24,27 +24,28 @@ use crate::threads::{blocking, spawn_vital};
 const LANES: usize = 4;
 const PIECES_IN_LANE: usize = 8;
 
-type Lane = mpsc::Receiver<io::Result<Piece>>;
+type DecoderLane = mpsc::Receiver<io::Result<CheckpointPiece>>;
 
 /// A part whose manifest has been read, and found to be what was asked for.
-pub(crate) struct Loading {
-    manifest: Manifest,
-    pieces: Pieces,
+pub(crate) struct PartLoader {
+    manifest: CheckpointManifest,
+    pieces: PieceStream,
 }
 
-/// Puts decoded pieces together, in the order of [`Manifest::extents`].
+/// Puts decoded pieces together, in the order of [`CheckpointManifest::extents`].
 struct Assembly {
     /// The first has the next piece.
-    lanes: VecDeque<Lane>,
+    lanes: VecDeque<DecoderLane>,
     memory: Arc<Memory>,
-    folder: Arc<Folder>,
-    ledger: Ledger,
+    folder: Arc<CheckpointFolder>,
+    ledger: CheckpointLedger,
 }
 
-impl Loading {
-    pub(crate) async fn begin(mut pieces: Pieces, part: PartId) -> io::Result<Self> {
+impl PartLoader {
+    pub(crate) async fn begin(mut pieces: PieceStream, part: PartId) -> io::Result<Self> {
         let sealed = pieces.try_next().await?.ok_or_else(cut_short)?;
-        let manifest: Manifest = blocking(move || MANIFEST.decode(&sealed)).await.map_err(io::Error::other)?;
+        let manifest: CheckpointManifest =
+            blocking(move || MANIFEST.decode(&sealed)).await.map_err(io::Error::other)?;
         if manifest.state_version != STATE_VERSION {
             let found = manifest.state_version;
             return Err(io::Error::other(format!("its state is of version {found}, not {STATE_VERSION}")));
@@ -62,7 +63,11 @@ impl Loading {
 
     /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there. If they
     /// came from this node's own `folder`, it isn't written anywhere either.
-    pub(crate) async fn finish(self, memory: Arc<Memory>, folder: Arc<Folder>) -> io::Result<(Part, Ledger)> {
+    pub(crate) async fn finish(
+        self,
+        memory: Arc<Memory>,
+        folder: Arc<CheckpointFolder>,
+    ) -> io::Result<(CheckpointPart, CheckpointLedger)> {
         let Self { manifest, mut pieces } = self;
         let (inlets, lanes): (Vec<_>, _) = (0..LANES).map(|_| open_lane()).unzip();
         let dealing = async move {
@@ -73,13 +78,13 @@ impl Loading {
                 }
             }
         };
-        let assembly = Assembly { lanes, memory, folder, ledger: Ledger::default() };
+        let assembly = Assembly { lanes, memory, folder, ledger: CheckpointLedger::default() };
         tokio::join!(dealing, blocking(move || assembly.part(manifest))).1
     }
 }
 
 impl Assembly {
-    fn part(mut self, manifest: Manifest) -> io::Result<(Part, Ledger)> {
+    fn part(mut self, manifest: CheckpointManifest) -> io::Result<(CheckpointPart, CheckpointLedger)> {
         self.ledger.note_files(&manifest);
         let mut workers = Vec::new();
         for stored_traces in manifest.workers {
@@ -88,28 +93,28 @@ impl Assembly {
             workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()?, heritage: None });
         }
         let head = manifest.head.map(|head| self.head(head)).transpose()?;
-        Ok((Part { workers, head }, self.ledger))
+        Ok((CheckpointPart { workers, head }, self.ledger))
     }
 
     fn head(
         &mut self,
-        StoredHead { place, build, position, views, released, letters }: StoredHead,
-    ) -> io::Result<Head> {
+        StoredHead { place, build, position, views, released, messages }: StoredHead,
+    ) -> io::Result<CheckpointHead> {
         let views = views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
-        let sacks = letters.iter().map(|stored| self.letters(stored)).collect::<io::Result<_>>()?;
-        Ok(Head { place, build, position, views, letters: Kept { released, sacks } })
+        let chunks = messages.iter().map(|stored| self.messages(stored)).collect::<io::Result<_>>()?;
+        Ok(CheckpointHead { place, build, position, views, messages: OutboxSnapshot { released, chunks } })
     }
 
-    fn letters(&mut self, stored: &Stored) -> io::Result<Arc<Sack>> {
-        let Piece::Letters(sack) = self.piece()? else { return Err(cut_short()) };
-        self.ledger.note(&sack, stored);
-        Ok(sack)
+    fn messages(&mut self, stored: &Stored) -> io::Result<Arc<OutboxChunk>> {
+        let CheckpointPiece::Messages(chunk) = self.piece()? else { return Err(cut_short()) };
+        self.ledger.note(&chunk, stored);
+        Ok(chunk)
     }
 
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
         let mut run = Run::new(&self.memory);
         for &extent in stored {
-            let Piece::Pages(Sheaf { pages, contents, .. }) = self.piece()? else { return Err(cut_short()) };
+            let CheckpointPiece::Pages(Sheaf { pages, contents, .. }) = self.piece()? else { return Err(cut_short()) };
             pages.iter().for_each(|page| run.push_page(Arc::clone(page)));
             if let Some(lease) = self.folder.leases.renew(extent) {
                 contents.refer_to(&lease);
@@ -127,12 +132,12 @@ impl Assembly {
     }
 
     fn updates(&mut self, stored: &Stored) -> io::Result<Vec<Arc<Update>>> {
-        let Piece::Updates(updates) = self.piece()? else { return Err(cut_short()) };
+        let CheckpointPiece::Updates(updates) = self.piece()? else { return Err(cut_short()) };
         self.ledger.note(updates.last().ok_or_else(cut_short)?, stored);
         Ok(updates)
     }
 
-    fn piece(&mut self) -> io::Result<Piece> {
+    fn piece(&mut self) -> io::Result<CheckpointPiece> {
         let piece = self.lanes[0].blocking_recv();
         self.lanes.rotate_left(1);
         piece.ok_or_else(cut_short)?
@@ -140,7 +145,7 @@ impl Assembly {
 }
 
 /// Starts a thread that decodes pieces, in order, until either end is dropped.
-fn open_lane() -> (mpsc::Sender<io::Result<Bytes>>, Lane) {
+fn open_lane() -> (mpsc::Sender<io::Result<Bytes>>, DecoderLane) {
     let ((inlet, mut sealed), (decoded, lane)) = (mpsc::channel(PIECES_IN_LANE), mpsc::channel(PIECES_IN_LANE));
     let decode = |piece: io::Result<Bytes>| PIECE.decode(&piece?).map_err(io::Error::other);
     spawn_vital("decoder", move || {

@@ -11,14 +11,14 @@ use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, Incarnation, PartId};
+use crate::exchange::OutboxChunk;
 use crate::feed::{Outline, Update};
-use crate::post::Sack;
 
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 5);
 pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 10);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub(crate) struct CheckpointManifest {
     pub(super) state_version: u32,
     pub(super) part: PartId,
     /// For each worker, each trace's runs.
@@ -33,7 +33,7 @@ pub(super) struct StoredHead {
     pub(super) position: Position,
     pub(super) views: Vec<StoredView>,
     pub(super) released: Vec<CommitTime>,
-    pub(super) letters: Vec<Stored>,
+    pub(super) messages: Vec<Stored>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,13 +60,13 @@ pub(super) struct FileId(pub(super) u64);
 
 /// The unit that is checksummed, sent to another node, and decoded on a thread of its own.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Piece {
+pub(crate) enum CheckpointPiece {
     Pages(Sheaf),
     Updates(Vec<Arc<Update>>),
-    Letters(Arc<Sack>),
+    Messages(Arc<OutboxChunk>),
 }
 
-impl Manifest {
+impl CheckpointManifest {
     /// In the order that loading wants them.
     pub(super) fn extents(&self) -> impl Iterator<Item = &Extent> {
         let views = self
@@ -74,7 +74,7 @@ impl Manifest {
             .iter()
             .flat_map(|head| &head.views)
             .flat_map(|view| std::iter::once(&view.base).chain(&view.stretches));
-        self.page_extents().chain(views.chain(self.head.iter().flat_map(|head| &head.letters)).flatten())
+        self.page_extents().chain(views.chain(self.head.iter().flat_map(|head| &head.messages)).flatten())
     }
 
     pub(super) fn page_extents(&self) -> impl Iterator<Item = &Extent> {

@@ -22,12 +22,12 @@ use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::{Build, Place};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::choice::{Choice, choose};
-pub(crate) use self::folder::{Folder, Pieces};
-pub(crate) use self::load::Loading;
-pub(crate) use self::save::Ledger;
+pub(crate) use self::choice::{CheckpointChoice, choose};
+pub(crate) use self::folder::{CheckpointFolder, PieceStream};
+pub(crate) use self::load::PartLoader;
+pub(crate) use self::save::CheckpointLedger;
+use crate::exchange::OutboxSnapshot;
 use crate::feed::History;
-use crate::post::Kept;
 
 /// One life of a replica, from its forming to its first failure. Nothing from two of them is ever mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,21 +52,21 @@ pub(crate) struct PartId {
 
 /// One process's share of a checkpoint.
 #[derive(Default)]
-pub(crate) struct Part {
+pub(crate) struct CheckpointPart {
     pub(crate) workers: Vec<WorkerState>,
     /// In the first process's part alone.
-    pub(crate) head: Option<Head>,
+    pub(crate) head: Option<CheckpointHead>,
 }
 
 /// What a replica holds outside its dataflow. Its plans follow from the position's catalog.
-pub(crate) struct Head {
+pub(crate) struct CheckpointHead {
     pub(crate) place: Place,
     /// It may be later than the position knows of, since a build replays the ticks before its own.
     pub(crate) build: Build,
     pub(crate) position: Position,
     /// Each is complete at the position, or later. A view that was not is left out, and begins afresh.
     pub(crate) views: Vec<(ViewId, History)>,
-    pub(crate) letters: Kept,
+    pub(crate) messages: OutboxSnapshot,
 }
 
 impl Incarnation {

@@ -10,7 +10,7 @@ use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
 use deltaflow_plan::{Graph, Node};
 use tempfile::TempDir;
 
-use super::manifest::{MANIFEST, Manifest};
+use super::manifest::{CheckpointManifest, MANIFEST};
 use super::*;
 use crate::feed::tests::{count, counters};
 use crate::feed::{Feed, ViewFeed};
@@ -19,8 +19,8 @@ const REPLICA: Incarnation = Incarnation { nonce: 1, processes: 1, threads: 1 };
 
 struct Bench {
     directory: TempDir,
-    folder: Arc<Folder>,
-    ledger: Ledger,
+    folder: Arc<CheckpointFolder>,
+    ledger: CheckpointLedger,
     view: Arc<ViewFeed>,
     _feed: Feed,
 }
@@ -28,26 +28,26 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let (directory, (feed, mut views)) = (TempDir::new().unwrap(), counters(1));
-        let folder = Folder::new(directory.path().join("checkpoints"));
-        Self { directory, folder, ledger: Ledger::default(), view: views.remove(0), _feed: feed }
+        let folder = CheckpointFolder::new(directory.path().join("checkpoints"));
+        Self { directory, folder, ledger: CheckpointLedger::default(), view: views.remove(0), _feed: feed }
     }
 
     fn run_and_save(&mut self) -> io::Result<PartId> {
         count(&self.view, 10);
         let id = part(self.view.complete().unwrap().0, REPLICA, 0);
         let views = vec![(self.view.id(), self.view.history().unwrap())];
-        let head = Head {
+        let head = CheckpointHead {
             place: Default::default(),
             build: Default::default(),
             position: Position::default(),
             views,
-            letters: Default::default(),
+            messages: Default::default(),
         };
-        self.ledger.save(&self.folder, id, Part { workers: Vec::new(), head: Some(head) }).map(|()| id)
+        self.ledger.save(&self.folder, id, CheckpointPart { workers: Vec::new(), head: Some(head) }).map(|()| id)
     }
 
     async fn load(&self, id: PartId) -> io::Result<History> {
-        let loading = Loading::begin(self.folder.read(id).await?, id).await?;
+        let loading = PartLoader::begin(self.folder.read(id).await?, id).await?;
         Ok(loading.finish(Memory::unbounded(), self.folder.clone()).await?.0.head.unwrap().views.remove(0).1)
     }
 
@@ -55,7 +55,7 @@ impl Bench {
         let (mut run, id) = (Run::new(&Memory::unbounded()), part(time, REPLICA, 0));
         pages.iter().for_each(|page| run.push_page(page.clone()));
         let workers = vec![WorkerState { traces: vec![(trace, vec![Arc::new(run)])], ..WorkerState::default() }];
-        self.ledger.save(&self.folder, id, Part { workers, head: None }).unwrap();
+        self.ledger.save(&self.folder, id, CheckpointPart { workers, head: None }).unwrap();
         id
     }
 
@@ -136,7 +136,7 @@ async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_agai
         assert!(time == 1 || written < first_bytes.unwrap() / 5, "{written} bytes of {first_bytes:?}");
         first_bytes.get_or_insert(written);
 
-        let loading = Loading::begin(bench.folder.read(id).await.unwrap(), id).await.unwrap();
+        let loading = PartLoader::begin(bench.folder.read(id).await.unwrap(), id).await.unwrap();
         let (loaded, ledger) = loading.finish(Memory::unbounded(), bench.folder.clone()).await.unwrap();
         let loaded = loaded.workers[0].traces[0].1[0].pages().to_vec();
         assert!(encoded(&loaded) == encoded(&pages));
@@ -152,7 +152,7 @@ async fn cold_pages_are_read_from_the_checkpoint_even_after_it_is_swept() {
     let (mut bench, (trace, pages)) = (Bench::new(), pages());
     let saved = bench.save_pages(1, trace, &pages);
     let memory = Memory::new(100_000, "/no/such/folder".into());
-    let loading = Loading::begin(bench.folder.read(saved).await.unwrap(), saved).await.unwrap();
+    let loading = PartLoader::begin(bench.folder.read(saved).await.unwrap(), saved).await.unwrap();
     let (loaded, ledger) = loading.finish(memory.clone(), bench.folder.clone()).await.unwrap();
     let run = loaded.workers[0].traces[0].1[0].clone();
     assert!(memory.used_bytes() < run.bytes() / 2, "{} of {} bytes are in memory", memory.used_bytes(), run.bytes());
@@ -173,7 +173,7 @@ async fn pages_that_nobody_needs_are_punched_out_but_not_from_under_a_reader() {
     let (whole_bytes, pieces) = (bench.data_bytes(), bench.folder.read(first).await.unwrap());
     pages.truncate(pages.len() / 5 * 3);
     (2..5).for_each(|time| _ = bench.save_pages(time, trace, &pages));
-    let loading = Loading::begin(pieces, first).await.unwrap();
+    let loading = PartLoader::begin(pieces, first).await.unwrap();
     let (loaded, ledger) = loading.finish(Memory::unbounded(), bench.folder.clone()).await.unwrap();
     assert!(encoded(loaded.workers[0].traces[0].1[0].pages()) == expected);
 
@@ -210,8 +210,9 @@ async fn state_of_another_version_is_refused() {
     let mut bench = Bench::new();
     let id = bench.run_and_save().unwrap();
     let path = bench.path().join(id.name());
-    let manifest: Manifest = MANIFEST.decode(&fs::read(&path).unwrap()).unwrap();
-    fs::write(&path, MANIFEST.encode(&Manifest { state_version: manifest.state_version + 1, ..manifest })).unwrap();
+    let manifest: CheckpointManifest = MANIFEST.decode(&fs::read(&path).unwrap()).unwrap();
+    fs::write(&path, MANIFEST.encode(&CheckpointManifest { state_version: manifest.state_version + 1, ..manifest }))
+        .unwrap();
     assert!(bench.load(id).await.unwrap_err().to_string().contains("version"));
 }
 
@@ -230,18 +231,18 @@ async fn a_save_that_fails_costs_only_itself() {
 
 #[test]
 fn the_choice_is_whole_of_one_incarnation_and_by_preference_of_the_right_shape_and_at_hand() {
-    let [ours, twin, next] = [1, 2, 3].map(|nonce| Incarnation { nonce, processes: 2, threads: 1 });
+    let [ours, replica, next] = [1, 2, 3].map(|nonce| Incarnation { nonce, processes: 2, threads: 1 });
     let held = [
         (0, part(10_000, ours, 0)),
         (1, part(10_000, ours, 1)),
         (0, part(20_000, ours, 0)),
-        (2, part(20_000, twin, 0)),
-        (3, part(20_000, twin, 1)),
+        (2, part(20_000, replica, 0)),
+        (3, part(20_000, replica, 1)),
         (0, part(90_000, REPLICA, 0)),
     ];
-    let sources = |passed_over: &[PartId]| {
-        let passed_over = passed_over.iter().map(|part| part.checkpoint).collect();
-        choose(next, &[0, 1], &held, &passed_over).map(|choice| choice.sources)
+    let sources = |skipped: &[PartId]| {
+        let skipped = skipped.iter().map(|part| part.checkpoint).collect();
+        choose(next, &[0, 1], &held, &skipped).map(|choice| choice.sources)
     };
     assert_eq!(sources(&[]), Some(vec![0, 1]));
     assert_eq!(sources(&[held[0].1]), Some(vec![2, 3]));

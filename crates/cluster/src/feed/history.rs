@@ -57,7 +57,7 @@ pub struct Content {
 }
 
 /// All that is needed to work out a [`Content`], so that the work is done with no lock held.
-pub(super) struct Recipe {
+pub(super) struct DeferredContent {
     time: CommitTime,
     base: Arc<Update>,
     updates: Vec<Arc<Update>>,
@@ -104,9 +104,9 @@ impl History {
         marks.get(marks.partition_point(|&mark| mark < far_enough)).copied().unwrap_or(*complete)
     }
 
-    pub(super) fn recipe(&self, time: CommitTime) -> Recipe {
+    pub(super) fn deferred_read(&self, time: CommitTime) -> DeferredContent {
         let (from, to) = (time.min(self.base.time()), time.max(self.base.time()));
-        Recipe { time, base: self.base.clone(), updates: self.between(from, to).cloned().collect() }
+        DeferredContent { time, base: self.base.clone(), updates: self.between(from, to).cloned().collect() }
     }
 
     /// Whether the updates since the base outweigh it, so that moving it up costs a constant for each change.
@@ -147,12 +147,12 @@ impl History {
     }
 }
 
-impl Recipe {
+impl DeferredContent {
     pub(super) fn weight(&self) -> usize {
         self.updates.iter().fold(self.base.weight(), |sum, update| sum + update.weight() + UPDATE_WEIGHT_ROWS)
     }
 
-    pub(super) fn cook(self) -> Content {
+    pub(super) fn read(self) -> Content {
         let Changes { rows, errors } = self.base.changes();
         if self.updates.is_empty() {
             return Content { time: self.time, rows, errors };

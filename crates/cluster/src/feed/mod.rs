@@ -4,8 +4,8 @@
 //! A replica writes its own feed, and a gateway's is written by both twins at once. Views move independently, and no
 //! reader can hold up a writer. See `journal/feeds.md`.
 
-mod bulletin;
 mod history;
+mod message;
 mod subscription;
 mod update;
 mod view;
@@ -17,30 +17,30 @@ use std::time::Duration;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use tokio::sync::watch;
 
-pub(crate) use self::bulletin::{Bulletin, Follower, Positions};
 pub use self::history::Content;
 pub(crate) use self::history::{History, Outline};
-pub use self::subscription::{Advance, Subscription};
+pub(crate) use self::message::{FeedMessage, Follower, Positions};
+pub use self::subscription::{Advance, FeedSubscription};
 pub use self::update::Update;
-pub(crate) use self::view::News;
+pub(crate) use self::view::ViewDelta;
 pub use self::view::ViewFeed;
 use crate::threads::blocking;
 
-const TIDY_EVERY: Duration = Duration::from_millis(500);
+const COMPACT_EVERY: Duration = Duration::from_millis(500);
 
 /// A handle on a set of views. Clones share it.
 #[derive(Clone)]
-pub struct Feed(Arc<watch::Sender<Listing>>);
+pub struct Feed(Arc<watch::Sender<ViewListing>>);
 
 /// The views that exist as of a tick.
 #[derive(Clone, Default)]
-pub(crate) struct Listing {
+pub(crate) struct ViewListing {
     pub(crate) time: CommitTime,
     pub(crate) views: Arc<BTreeMap<ViewId, Arc<ViewFeed>>>,
 }
 
 /// Each view that exists, and the reason if it is suspended.
-pub(crate) type Roster = BTreeMap<ViewId, Option<Error>>;
+pub(crate) type ViewList = BTreeMap<ViewId, Option<Error>>;
 
 impl Feed {
     pub(crate) fn new() -> Self {
@@ -51,7 +51,7 @@ impl Feed {
     pub(crate) fn several(count: usize) -> Vec<Self> {
         let feeds = Vec::from_iter((0..count).map(|_| Self(Arc::default())));
         let listings = Vec::from_iter(feeds.iter().map(|feed| Arc::downgrade(&feed.0)));
-        tokio::spawn(keep_tidy(listings));
+        tokio::spawn(keep_compacting(listings));
         feeds
     }
 
@@ -62,7 +62,7 @@ impl Feed {
         settled.expect("we hold the sender").views.get(&id).cloned().ok_or_else(dropped)
     }
 
-    pub(crate) fn listing(&self) -> Listing {
+    pub(crate) fn listing(&self) -> ViewListing {
         self.0.borrow().clone()
     }
 
@@ -72,7 +72,7 @@ impl Feed {
     }
 
     /// Wakes when the listing moves, and at each [`Self::pulse`].
-    pub(crate) fn watch(&self) -> watch::Receiver<Listing> {
+    pub(crate) fn watch(&self) -> watch::Receiver<ViewListing> {
         self.0.subscribe()
     }
 
@@ -81,41 +81,41 @@ impl Feed {
         self.0.send_modify(|_| ());
     }
 
-    /// Moves the listing on to `time`, unless it is there. With no `roster`, the same views exist as before.
-    pub(crate) fn list(&self, time: CommitTime, roster: Option<Roster>) {
+    /// Moves the listing on to `time`, unless it is there. With no `view_list`, the same views exist as before.
+    pub(crate) fn list(&self, time: CommitTime, view_list: Option<ViewList>) {
         self.0.send_if_modified(|listing| {
             if time <= listing.time {
                 return false;
             }
             listing.time = time;
-            if let Some(roster) = roster {
-                listing.enrol(roster);
+            if let Some(view_list) = view_list {
+                listing.set_views(view_list);
             }
             true
         });
     }
 }
 
-impl Listing {
-    fn enrol(&mut self, roster: Roster) {
-        self.views.values().filter(|view| !roster.contains_key(&view.id())).for_each(|view| view.retire(dropped()));
-        let enrolled = roster.into_iter().map(|(id, suspension)| {
+impl ViewListing {
+    fn set_views(&mut self, view_list: ViewList) {
+        self.views.values().filter(|view| !view_list.contains_key(&view.id())).for_each(|view| view.retire(dropped()));
+        let listed = view_list.into_iter().map(|(id, suspension)| {
             let view = self.views.get(&id).cloned().unwrap_or_else(|| Arc::new(ViewFeed::new(id)));
             suspension.into_iter().for_each(|reason| view.end(reason));
             (id, view)
         });
-        self.views = Arc::new(enrolled.collect());
+        self.views = Arc::new(listed.collect());
     }
 }
 
 /// Each round runs on a thread of its own, so that summing up a large view delays no tick, and none is kept between.
-async fn keep_tidy(listings: Vec<Weak<watch::Sender<Listing>>>) {
-    let views_of = |listing: &Weak<watch::Sender<Listing>>| Some(listing.upgrade()?.borrow().views.clone());
+async fn keep_compacting(listings: Vec<Weak<watch::Sender<ViewListing>>>) {
+    let views_of = |listing: &Weak<watch::Sender<ViewListing>>| Some(listing.upgrade()?.borrow().views.clone());
     while let Some(views) = listings.iter().map(views_of).collect::<Option<Vec<_>>>() {
         if views.iter().any(|views| !views.is_empty()) {
-            blocking(move || views.iter().flat_map(|views| views.values()).for_each(|view| view.tidy())).await;
+            blocking(move || views.iter().flat_map(|views| views.values()).for_each(|view| view.compact())).await;
         }
-        tokio::time::sleep(TIDY_EVERY).await;
+        tokio::time::sleep(COMPACT_EVERY).await;
     }
 }
 

@@ -11,7 +11,7 @@ use deltaflow_model::{CommitTime, Result};
 use super::{Update, ViewFeed};
 use crate::threads::blocking;
 
-pub struct Subscription {
+pub struct FeedSubscription {
     views: Vec<Arc<ViewFeed>>,
     after: CommitTime,
 }
@@ -23,7 +23,7 @@ pub struct Advance {
     pub updates: Vec<(usize, Arc<Update>)>,
 }
 
-impl Subscription {
+impl FeedSubscription {
     /// Waits until all the views are complete at `at_least` or later, and starts from the latest such time. Read each
     /// view [as of](ViewFeed::read_as_of) [`Self::position`] for the content that the changes will apply to.
     pub async fn open(views: Vec<Arc<ViewFeed>>, at_least: CommitTime) -> Result<Self> {

@@ -27,7 +27,7 @@ pub(crate) fn count(view: &ViewFeed, seconds: u64) {
     for time in (from..=from + seconds * 1000).step_by(TICK_MS).skip(1) {
         step(view, time);
     }
-    view.tidy();
+    view.compact();
 }
 
 fn step(view: &ViewFeed, time: u64) {
@@ -48,8 +48,8 @@ async fn counter_at(view: &ViewFeed, time: u64) -> Result<u64, Code> {
 /// Passes on all that `from` has, by way of the wire's encoding.
 fn relay(from: &Feed, follower: &mut Follower, to: &Feed) {
     from.pulse();
-    while let Some(bulletin) = tokio::task::unconstrained(follower.next()).now_or_never() {
-        to.hear(postcard::from_bytes(&postcard::to_stdvec(&bulletin.unwrap()).unwrap()).unwrap());
+    while let Some(message) = tokio::task::unconstrained(follower.next()).now_or_never() {
+        to.apply(postcard::from_bytes(&postcard::to_stdvec(&message.unwrap()).unwrap()).unwrap());
     }
 }
 
@@ -86,7 +86,7 @@ async fn errors_come_and_go_like_rows() {
     for (time, diff) in [(START + 1, 2), (START + 2, -2)] {
         views[0].advance(CommitTime(time), &Changes { errors: vec![(diff, error.clone())], ..rows(&[]) });
     }
-    views[0].tidy();
+    views[0].compact();
     assert_eq!(views[0].read_as_of(CommitTime(START + 1)).await.unwrap().errors, [(2, error)]);
     assert_eq!(views[0].read(CommitTime(START)).await.unwrap().errors, []);
 }
@@ -94,8 +94,8 @@ async fn errors_come_and_go_like_rows() {
 #[tokio::test]
 async fn a_slow_view_holds_back_only_the_subscriptions_that_name_it() {
     let (_feed, views) = counters(2);
-    let mut both = Subscription::open(views.clone(), CommitTime(START)).await.unwrap();
-    let mut first = Subscription::open(views[..1].to_vec(), CommitTime(START)).await.unwrap();
+    let mut both = FeedSubscription::open(views.clone(), CommitTime(START)).await.unwrap();
+    let mut first = FeedSubscription::open(views[..1].to_vec(), CommitTime(START)).await.unwrap();
     step(&views[0], START + 50);
     step(&views[0], START + 100);
     assert_eq!(first.next().await.unwrap().complete, CommitTime(START + 100));
@@ -110,10 +110,10 @@ async fn a_slow_view_holds_back_only_the_subscriptions_that_name_it() {
 async fn a_resumed_subscription_gets_each_change_once_in_small_steps_or_is_refused() {
     let (_feed, views) = counters(1);
     count(&views[0], 100);
-    let refusal = Subscription::resume(views.clone(), CommitTime(START)).await.err().unwrap();
+    let refusal = FeedSubscription::resume(views.clone(), CommitTime(START)).await.err().unwrap();
     assert_eq!(refusal.code, Code::HistoryGone);
 
-    let mut subscription = Subscription::resume(views, CommitTime(START + 50_000)).await.unwrap();
+    let mut subscription = FeedSubscription::resume(views, CommitTime(START + 50_000)).await.unwrap();
     let mut times = Vec::new();
     while subscription.position() < CommitTime(START + 100_000) {
         let updates = subscription.next().await.unwrap().updates;
@@ -139,7 +139,7 @@ async fn dropping_or_suspending_a_view_ends_its_subscriptions_here_and_in_mirror
 #[tokio::test]
 async fn a_change_is_encoded_once_while_it_is_recent_and_not_kept_after() {
     let (_feed, views) = counters(1);
-    let mut subscription = Subscription::open(views.clone(), CommitTime(START)).await.unwrap();
+    let mut subscription = FeedSubscription::open(views.clone(), CommitTime(START)).await.unwrap();
     step(&views[0], START + 50);
     let (_, update) = subscription.next().await.unwrap().updates.remove(0);
     let encodings = Cell::new(0);
@@ -156,13 +156,13 @@ async fn a_change_is_encoded_once_while_it_is_recent_and_not_kept_after() {
 }
 
 #[tokio::test]
-async fn a_mirror_takes_each_time_from_whichever_twin_is_first() {
-    let twins = [counters(1), counters(1)];
-    let (mirror, first, view) = mirror_of(&twins[0].0);
-    let mut followers = [first, Follower::new(&twins[1].0, mirror.positions())];
-    for (twin, seconds, expected) in [(0, 3, 3), (1, 2, 3), (1, 5, 7), (0, 1, 7), (0, 9, 13)] {
-        count(&twins[twin].1[0], seconds);
-        relay(&twins[twin].0, &mut followers[twin], &mirror);
+async fn a_mirror_takes_each_time_from_whichever_replica_is_first() {
+    let replicas = [counters(1), counters(1)];
+    let (mirror, first, view) = mirror_of(&replicas[0].0);
+    let mut followers = [first, Follower::new(&replicas[1].0, mirror.positions())];
+    for (replica, seconds, expected) in [(0, 3, 3), (1, 2, 3), (1, 5, 7), (0, 1, 7), (0, 9, 13)] {
+        count(&replicas[replica].1[0], seconds);
+        relay(&replicas[replica].0, &mut followers[replica], &mirror);
         assert_eq!(view.complete(), Some(CommitTime(START + expected * 1000)));
     }
     assert_eq!(view.history().unwrap().updates.len(), 13_000 / TICK_MS);
@@ -170,15 +170,15 @@ async fn a_mirror_takes_each_time_from_whichever_twin_is_first() {
 }
 
 #[tokio::test]
-async fn twins_that_disagree_stop_that_view_whichever_is_ahead() {
-    for right_twin_s in [1, 5] {
+async fn replicas_that_disagree_stop_that_view_whichever_is_ahead() {
+    for right_replica_s in [1, 5] {
         let ((right, right_views), (wrong, wrong_views)) = (counters(2), counters(2));
         let (mirror, mut follower, view) = mirror_of(&right);
         let mut wrong_follower = Follower::new(&wrong, mirror.positions());
         wrong_views[0].advance(CommitTime(START + 50), &rows(&[(START, -1), (START + 50, 1), (7, 1)]));
         step(&wrong_views[1], START + 50);
         wrong_views.iter().for_each(|view| count(view, 3));
-        right_views.iter().for_each(|view| count(view, right_twin_s));
+        right_views.iter().for_each(|view| count(view, right_replica_s));
         relay(&right, &mut follower, &mirror);
         relay(&wrong, &mut wrong_follower, &mirror);
         assert_eq!(view.ending().map(|error| error.code), Some(Code::Damaged));
@@ -190,7 +190,7 @@ async fn twins_that_disagree_stop_that_view_whichever_is_ahead() {
 async fn a_mirror_that_fell_out_of_the_history_starts_afresh_and_leaves_no_gap_to_resume_over() {
     let (feed, views) = counters(1);
     let (mirror, mut follower, view) = mirror_of(&feed);
-    let mut subscription = Subscription::open(vec![view.clone()], CommitTime(START)).await.unwrap();
+    let mut subscription = FeedSubscription::open(vec![view.clone()], CommitTime(START)).await.unwrap();
     count(&views[0], 200);
     relay(&feed, &mut follower, &mirror);
     assert_eq!(subscription.next().await.err().unwrap().code, Code::HistoryGone);
@@ -203,10 +203,10 @@ async fn a_mirror_that_returns_is_not_level_until_it_has_been_told_all_that_it_m
     let (mirror, ..) = mirror_of(&feed);
     count(&views[0], 30);
     let mut follower = Follower::new(&feed, mirror.positions());
-    mirror.hear(follower.next().await.unwrap());
-    assert!(!follower.has_drawn_level());
+    mirror.apply(follower.next().await.unwrap());
+    assert!(!follower.has_caught_up());
     relay(&feed, &mut follower, &mirror);
-    assert!(follower.has_drawn_level());
+    assert!(follower.has_caught_up());
     assert_eq!(mirror.positions(), feed.positions());
 }
 

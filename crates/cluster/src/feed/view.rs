@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::history::{Content, History, Recipe};
+use super::history::{Content, DeferredContent, History};
 use super::update::Update;
 use crate::threads::blocking_if;
 
@@ -26,14 +26,14 @@ const INLINE_WEIGHT: usize = 4096;
 
 pub struct ViewFeed {
     id: ViewId,
-    state: Mutex<State>,
+    state: Mutex<ViewFeedState>,
     /// A copy of the history's, to be read with no lock. Zero before the view begins, and after it ends.
     complete: AtomicU64,
     moved: Notify,
 }
 
-enum State {
-    CatchingUp,
+enum ViewFeedState {
+    Backfilling,
     Live {
         history: History,
         released_through: CommitTime,
@@ -44,7 +44,7 @@ enum State {
 
 /// What one feed tells another about a view.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum News {
+pub(crate) enum ViewDelta {
     /// All that the sender knows, for a receiver that has nothing to join changes onto.
     Whole(History),
     /// Every change later than `after` and no later than `through`, and the content's checksum at `through`.
@@ -53,7 +53,7 @@ pub(crate) enum News {
 
 impl ViewFeed {
     pub(super) fn new(id: ViewId) -> Self {
-        Self { id, state: Mutex::new(State::CatchingUp), complete: AtomicU64::new(0), moved: Notify::new() }
+        Self { id, state: Mutex::new(ViewFeedState::Backfilling), complete: AtomicU64::new(0), moved: Notify::new() }
     }
 
     pub fn id(&self) -> ViewId {
@@ -85,14 +85,14 @@ impl ViewFeed {
 
     /// The content at `time`, once that is complete. Fails with [`Code::HistoryGone`] if it is too long ago.
     pub async fn read_as_of(&self, time: CommitTime) -> Result<Content> {
-        let live = self.reach(time).await.and_then(|_| self.with_history(time, |history| history.recipe(time)));
-        let recipe = live.or_else(|error| match &*self.state.lock() {
-            State::Ended(_, Some(past)) if (past.outline.since..=past.outline.complete).contains(&time) => {
-                Ok(past.recipe(time))
+        let live = self.reach(time).await.and_then(|_| self.with_history(time, |history| history.deferred_read(time)));
+        let deferred_read = live.or_else(|error| match &*self.state.lock() {
+            ViewFeedState::Ended(_, Some(past)) if (past.outline.since..=past.outline.complete).contains(&time) => {
+                Ok(past.deferred_read(time))
             }
             _ => Err(error),
         })?;
-        let content = blocking_if(recipe.weight() > INLINE_WEIGHT, || contain(|| recipe.cook())).await;
+        let content = blocking_if(deferred_read.weight() > INLINE_WEIGHT, || contain(|| deferred_read.read())).await;
         content.map_err(|reason| self.fail(&reason))
     }
 
@@ -105,7 +105,7 @@ impl ViewFeed {
     /// Why the view will declare nothing further, if that is so.
     pub fn ending(&self) -> Option<Error> {
         match &*self.state.lock() {
-            State::Ended(reason, _) => Some(reason.clone()),
+            ViewFeedState::Ended(reason, _) => Some(reason.clone()),
             _ => None,
         }
     }
@@ -138,10 +138,10 @@ impl ViewFeed {
     /// Looks at the history, provided that it reaches back to `from`.
     pub(super) fn with_history<T>(&self, from: CommitTime, look: impl FnOnce(&History) -> T) -> Result<T> {
         match &*self.state.lock() {
-            State::Live { history, .. } if history.outline.since <= from => Ok(look(history)),
-            State::Live { history, .. } => Err(history_gone(from, history.outline.since)),
-            State::CatchingUp => Err(Error::new(Code::Unavailable, "the view is still catching up")),
-            State::Ended(reason, _) => Err(reason.clone()),
+            ViewFeedState::Live { history, .. } if history.outline.since <= from => Ok(look(history)),
+            ViewFeedState::Live { history, .. } => Err(history_gone(from, history.outline.since)),
+            ViewFeedState::Backfilling => Err(Error::new(Code::Unavailable, "the view is still catching up")),
+            ViewFeedState::Ended(reason, _) => Err(reason.clone()),
         }
     }
 
@@ -158,7 +158,7 @@ impl ViewFeed {
     pub(crate) fn begin(&self, time: CommitTime, content: &Changes) {
         self.stop_if_it_fails(|| {
             assert!(content.rows.diffs().iter().all(|&copies| copies > 0), "{:?} begins by losing a row", self.id);
-            self.hear(News::Whole(History::begin(time, content)));
+            self.apply(ViewDelta::Whole(History::begin(time, content)));
         });
     }
 
@@ -172,34 +172,34 @@ impl ViewFeed {
             checksum = update.checksum();
             updates.push(Arc::new(update));
         }
-        self.hear(News::Changes { after, through: time, updates, checksum });
+        self.apply(ViewDelta::Changes { after, through: time, updates, checksum });
     }
 
     /// What to tell next to a feed in which this view is complete at `known`.
-    pub(crate) fn news(&self, known: Option<CommitTime>) -> Option<News> {
+    pub(crate) fn delta(&self, known: Option<CommitTime>) -> Option<ViewDelta> {
         self.complete().filter(|&complete| Some(complete) > known)?;
         let tell = |history: &History| match known.filter(|&after| after >= history.outline.since) {
-            None => News::Whole(history.clone()),
+            None => ViewDelta::Whole(history.clone()),
             Some(after) => {
                 let through = history.stride(after);
                 let updates = history.between(after, through).cloned().collect();
-                News::Changes { after, through, updates, checksum: history.checksum_at(through) }
+                ViewDelta::Changes { after, through, updates, checksum: history.checksum_at(through) }
             }
         };
         self.with_history(CommitTime(u64::MAX), tell).ok()
     }
 
-    /// Takes in whatever part of `news` is new, and stops the view if the rest contradicts what it has declared.
-    pub(crate) fn hear(&self, news: News) {
+    /// Takes in whatever part of `delta` is new, and stops the view if the rest contradicts what it has declared.
+    pub(crate) fn apply(&self, delta: ViewDelta) {
         let mut state = self.state.lock();
         // The lock is held throughout, so that nobody sees a history that a failed check has left half extended.
-        match contain(|| state.hear(news)) {
+        match contain(|| state.apply(delta)) {
             Ok(Ok(())) => {}
             Ok(Err(time)) => {
-                tracing::error!(view = self.id.0, %time, "twins disagree about a view's content; the view is stopped");
-                *state = State::Ended(disagreement(time), None);
+                tracing::error!(view = self.id.0, %time, "replicas disagree about a view's content; the view is stopped");
+                *state = ViewFeedState::Ended(disagreement(time), None);
             }
-            Err(reason) => *state = State::Ended(stopped(&reason), None),
+            Err(reason) => *state = ViewFeedState::Ended(stopped(&reason), None),
         }
         self.announce(&state);
     }
@@ -213,8 +213,8 @@ impl ViewFeed {
     pub(crate) fn fail(&self, reason: &str) -> Error {
         tracing::error!(view = self.id.0, "a view is stopped: {reason}");
         let mut state = self.state.lock();
-        if !matches!(*state, State::Ended(..)) {
-            *state = State::Ended(stopped(reason), None);
+        if !matches!(*state, ViewFeedState::Ended(..)) {
+            *state = ViewFeedState::Ended(stopped(reason), None);
             self.announce(&state);
         }
         stopped(reason)
@@ -222,29 +222,30 @@ impl ViewFeed {
 
     pub(crate) fn end(&self, reason: Error) {
         let mut state = self.state.lock();
-        *state = State::Ended(reason, None);
+        *state = ViewFeedState::Ended(reason, None);
         self.announce(&state);
     }
 
     /// Ends a view of which nothing that it has declared is in doubt.
     pub(super) fn retire(&self, reason: Error) {
         let mut state = self.state.lock();
-        let past = if let State::Live { history, .. } = &*state { Some(history.clone()) } else { None };
-        *state = State::Ended(reason, past);
+        let past = if let ViewFeedState::Live { history, .. } = &*state { Some(history.clone()) } else { None };
+        *state = ViewFeedState::Ended(reason, past);
         self.announce(&state);
     }
 
     /// Does the work that appending put off.
-    pub(super) fn tidy(&self) {
+    pub(super) fn compact(&self) {
         self.stop_if_it_fails(|| self.rebase_and_trim());
     }
 
     fn rebase_and_trim(&self) {
-        let wanted = |history: &History| history.wants_rebase().then(|| history.recipe(history.outline.complete));
-        let recipe = self.with_history(CommitTime(u64::MAX), wanted).ok().flatten();
-        let base = recipe.map(Recipe::cook).map(Content::pack);
+        let wanted =
+            |history: &History| history.wants_rebase().then(|| history.deferred_read(history.outline.complete));
+        let deferred_read = self.with_history(CommitTime(u64::MAX), wanted).ok().flatten();
+        let base = deferred_read.map(DeferredContent::read).map(Content::pack);
 
-        let State::Live { history, released_through } = &mut *self.state.lock() else { return };
+        let ViewFeedState::Live { history, released_through } = &mut *self.state.lock() else { return };
         base.into_iter().for_each(|base| history.rebase(base));
         history.trim();
         let stale = history.outline.complete.saturating_sub(ENCODINGS_KEPT);
@@ -252,28 +253,30 @@ impl ViewFeed {
         *released_through = stale;
     }
 
-    fn announce(&self, state: &State) {
-        let complete = if let State::Live { history, .. } = state { history.outline.complete.0 } else { 0 };
+    fn announce(&self, state: &ViewFeedState) {
+        let complete = if let ViewFeedState::Live { history, .. } = state { history.outline.complete.0 } else { 0 };
         self.complete.store(complete, Ordering::Release);
         self.moved.notify_waiters();
     }
 }
 
-impl State {
-    /// Takes in whatever part of `news` is new. The error is a time at which the rest contradicts what was declared.
-    fn hear(&mut self, news: News) -> Result<(), CommitTime> {
-        match (&mut *self, news) {
-            (Self::Ended(..), _) | (Self::CatchingUp, News::Changes { .. }) => Ok(()),
-            (Self::Live { history, .. }, News::Changes { after, through, updates, checksum }) => {
-                assert!(after <= history.outline.complete, "news of a view skips the changes up to {after}");
+impl ViewFeedState {
+    /// Takes in whatever part of `delta` is new. The error is a time at which the rest contradicts what was declared.
+    fn apply(&mut self, delta: ViewDelta) -> Result<(), CommitTime> {
+        match (&mut *self, delta) {
+            (Self::Ended(..), _) | (Self::Backfilling, ViewDelta::Changes { .. }) => Ok(()),
+            (Self::Live { history, .. }, ViewDelta::Changes { after, through, updates, checksum }) => {
+                assert!(after <= history.outline.complete, "a view delta skips the changes up to {after}");
                 join(history, updates, through, checksum)
             }
-            (Self::Live { history, .. }, News::Whole(other)) if other.outline.since <= history.outline.complete => {
+            (Self::Live { history, .. }, ViewDelta::Whole(other))
+                if other.outline.since <= history.outline.complete =>
+            {
                 let through = other.outline.complete;
                 let checksum = other.checksum_at(through);
                 join(history, other.updates.into(), through, checksum)
             }
-            (_, News::Whole(history)) => {
+            (_, ViewDelta::Whole(history)) => {
                 *self = Self::Live { history, released_through: CommitTime(0) };
                 Ok(())
             }
@@ -281,7 +284,7 @@ impl State {
     }
 }
 
-impl News {
+impl ViewDelta {
     /// Roughly its size on the wire.
     pub(super) fn bytes(&self) -> usize {
         match self {
@@ -330,7 +333,7 @@ fn stopped(reason: &str) -> Error {
 }
 
 fn disagreement(time: CommitTime) -> Error {
-    Error::new(Code::Damaged, format!("the view was stopped, because twin replicas disagree about it at time {time}"))
+    Error::new(Code::Damaged, format!("the view was stopped, because its replicas disagree about it at time {time}"))
         .with_detail("One of the two has computed a wrong answer, and there is no telling which.")
         .with_hint(format!("{HOW_TO_RESTART} Please report this: it means a bug, or faulty hardware."))
 }

@@ -14,33 +14,37 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::Node;
-use super::protocol::Charter;
+use super::WorkerNode;
+use super::protocol::ReplicaConfig;
 
 const GREETING: Format = Format::new("exchange greeting", 1);
 const WELCOME: u8 = 1;
-const GREETING_PATIENCE: Duration = Duration::from_secs(1);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 /// Waits for as long as it takes: if a member is lost meanwhile, the founder ends the replica. Returns blocking sockets,
 /// by process, with none for this one.
-pub(super) async fn connect(node: &Node, charter: &Charter, process: usize) -> io::Result<Vec<Option<Duplex>>> {
+pub(super) async fn connect(
+    node: &WorkerNode,
+    config: &ReplicaConfig,
+    process: usize,
+) -> io::Result<Vec<Option<Duplex>>> {
     let earlier = futures::future::join_all((0..process).map(|earlier| async move {
-        let address = &charter.member(earlier).exchange;
+        let address = &config.member(earlier).exchange;
         loop {
-            match dial(address, &greeting(node, charter, process)).await {
+            match dial(address, &greeting(node, config, process)).await {
                 Ok(socket) => return Some(socket),
                 Err(_) => sleep(REDIAL_AFTER).await,
             }
         }
     }));
-    let (earlier, later) = tokio::join!(earlier, welcome(node, charter, process + 1));
+    let (earlier, later) = tokio::join!(earlier, welcome(node, config, process + 1));
     let sockets = earlier.into_iter().chain([None]).chain(later?);
     sockets.map(|socket| socket.map(Duplex::blocking).transpose()).collect()
 }
 
 async fn dial(address: &str, greeting: &[u8]) -> io::Result<Secured<TcpStream>> {
-    let socket = timeout(GREETING_PATIENCE, TcpStream::connect(address)).await??;
+    let socket = timeout(GREETING_TIMEOUT, TcpStream::connect(address)).await??;
     socket.set_nodelay(true)?;
     let mut socket = tls::call(socket, address).await?;
     socket.write_all(greeting).await?;
@@ -52,14 +56,18 @@ async fn dial(address: &str, greeting: &[u8]) -> io::Result<Secured<TcpStream>> 
 }
 
 /// The sockets of the processes from `first` on.
-async fn welcome(node: &Node, charter: &Charter, first: usize) -> io::Result<Vec<Option<Secured<TcpStream>>>> {
-    let expected: Vec<_> = (first..charter.members.len()).map(|process| greeting(node, charter, process)).collect();
+async fn welcome(
+    node: &WorkerNode,
+    config: &ReplicaConfig,
+    first: usize,
+) -> io::Result<Vec<Option<Secured<TcpStream>>>> {
+    let expected: Vec<_> = (first..config.members.len()).map(|process| greeting(node, config, process)).collect();
     let mut sockets: Vec<_> = expected.iter().map(|_| None).collect();
     // Callers are heard side by side, so that strangers who say nothing can't keep the replica from forming.
     let mut callers = FuturesUnordered::new();
     while sockets.iter().any(Option::is_none) {
         tokio::select! {
-            accepted = node.exchange.accept() => callers.push(timeout(GREETING_PATIENCE, hear(accepted?.0, expected[0].len()))),
+            accepted = node.exchange.accept() => callers.push(timeout(GREETING_TIMEOUT, read_greeting(accepted?.0, expected[0].len()))),
             Some(outcome) = callers.next() => {
                 if let Ok(Ok((mut socket, heard))) = outcome
                     && let Some(caller) = expected.iter().position(|greeting| *greeting == heard)
@@ -74,7 +82,7 @@ async fn welcome(node: &Node, charter: &Charter, first: usize) -> io::Result<Vec
     Ok(sockets)
 }
 
-async fn hear(socket: TcpStream, greeting_bytes: usize) -> io::Result<(Secured<TcpStream>, Vec<u8>)> {
+async fn read_greeting(socket: TcpStream, greeting_bytes: usize) -> io::Result<(Secured<TcpStream>, Vec<u8>)> {
     socket.set_nodelay(true)?;
     let (mut socket, mut heard) = (tls::answer(socket).await?, vec![0; greeting_bytes]);
     socket.read_exact(&mut heard).await?;
@@ -82,6 +90,6 @@ async fn hear(socket: TcpStream, greeting_bytes: usize) -> io::Result<(Secured<T
 }
 
 /// Equally long for every process of a replica.
-fn greeting(node: &Node, charter: &Charter, process: usize) -> bytes::Bytes {
-    GREETING.encode(&(node.cluster, charter.incarnation, (process as u32).to_le_bytes()))
+fn greeting(node: &WorkerNode, config: &ReplicaConfig, process: usize) -> bytes::Bytes {
+    GREETING.encode(&(node.cluster, config.incarnation, (process as u32).to_le_bytes()))
 }

@@ -9,14 +9,14 @@
 //! costs only time or cores. All that must hold is that two replicas' processes never mix: a worker has one seat, and
 //! every socket and checkpoint names its incarnation. See `journal/twins.md`.
 
-mod census;
-mod founding;
-mod legacy;
+mod formation;
+mod membership;
 mod mesh;
 mod protocol;
-mod seating;
-mod seats;
+mod recovery;
 mod service;
+mod slot_assignment;
+mod slots;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,15 +27,15 @@ use deltaflow_wire::{Client, ClusterId};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 
-pub use self::census::Standing;
-use self::legacy::PassedOver;
-pub(crate) use self::protocol::{Control, Request, Response};
-pub use self::seating::{Founder, Seating};
-pub(crate) use self::seats::REPLICAS;
-pub use self::seats::Seats;
+pub use self::membership::WorkerStatus;
+pub(crate) use self::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse};
+use self::recovery::SkippedCheckpoints;
+pub use self::slot_assignment::{LeaderActions, SlotAssignment};
+pub(crate) use self::slots::REPLICAS;
+pub use self::slots::Slots;
 use crate::replica::Replica;
-use crate::stats::Vitals;
-use crate::threads::Task;
+use crate::stats::SharedHealth;
+use crate::threads::BackgroundTask;
 use crate::{Host, Topology, WorkerAddress};
 
 /// Bound to a worker's two addresses.
@@ -45,44 +45,44 @@ pub struct Listeners {
 }
 
 /// A node in the worker's role. It stops when dropped.
-pub struct Worker {
-    node: Arc<Node>,
-    task: Task,
+pub struct ClusterWorker {
+    node: Arc<WorkerNode>,
+    task: BackgroundTask,
 }
 
-struct Node {
+struct WorkerNode {
     topology: watch::Receiver<Topology>,
     cluster: ClusterId,
     name: String,
     host: Host,
     /// By address, so that one census after another uses the same links.
-    peers: parking_lot::Mutex<HashMap<String, Client<Control>>>,
-    seating: Seating,
+    peers: parking_lot::Mutex<HashMap<String, Client<WorkerProtocol>>>,
+    slot_assignment: SlotAssignment,
     exchange: TcpListener,
     /// The replica whose first process this is, and its members.
     leading: watch::Sender<Option<(Replica, Vec<usize>)>>,
-    vitals: Vitals,
-    passed_over: Mutex<PassedOver>,
+    health: SharedHealth,
+    skipped: Mutex<SkippedCheckpoints>,
 }
 
-impl Worker {
+impl ClusterWorker {
     /// Starts worker `index` of the topology, on the current Tokio runtime. Workers may be added and drained later.
     pub fn start(host: Host, topology: watch::Receiver<Topology>, index: usize, listeners: Listeners) -> Self {
         let first = topology.borrow().clone();
-        let (place, rank) = first.post_of(index);
-        let node = Arc::new(Node {
+        let (place, rank) = first.place_and_rank_of(index);
+        let node = Arc::new(WorkerNode {
             topology,
             cluster: first.cluster,
             name: first.workers[index].name.clone(),
             peers: Default::default(),
-            seating: Seating::new(rank),
+            slot_assignment: SlotAssignment::new(rank),
             host: host.at(place),
             exchange: listeners.exchange,
             leading: watch::Sender::default(),
-            vitals: Vitals::default(),
-            passed_over: Mutex::default(),
+            health: SharedHealth::default(),
+            skipped: Mutex::default(),
         });
-        Self { task: Task::spawn(node.clone().run(listeners.control)), node }
+        Self { task: BackgroundTask::spawn(node.clone().run(listeners.control)), node }
     }
 
     /// Whether the cluster could now lose any worker of this one's shard, or else why not.
@@ -91,14 +91,16 @@ impl Worker {
     /// The reason names the workers that are at fault, since this one may be well.
     pub async fn caught_up(&self) -> Result<(), String> {
         let shard = self.node.shard();
-        let questions = shard.iter().map(async |worker| self.node.peer(worker).call(&Request::CheckpointTrouble).await);
-        let (replicas, answers) = tokio::join!(Seating::caught_up(&*self.node), futures::future::join_all(questions));
+        let requests =
+            shard.iter().map(async |worker| self.node.peer(worker).call(&WorkerRequest::CheckpointTrouble).await);
+        let (replicas, answers) =
+            tokio::join!(SlotAssignment::caught_up(&*self.node), futures::future::join_all(requests));
 
         let mut silent = Vec::new();
         let mut troubles = Vec::new();
         for (worker, answer) in shard.iter().zip(answers) {
             match answer {
-                Ok(Response::CheckpointTrouble(trouble)) => {
+                Ok(WorkerResponse::CheckpointTrouble(trouble)) => {
                     troubles.extend(trouble.map(|it| format!("{} {it}", worker.name)))
                 }
                 _ => silent.push(worker.name.as_str()),
@@ -124,23 +126,23 @@ impl Worker {
     }
 }
 
-impl Node {
+impl WorkerNode {
     async fn run(self: Arc<Self>, control: TcpListener) -> Error {
         let node = self.clone();
         let handle = move |request, replies| service::handle(node.clone(), request, replies);
         let own_id = self.cluster.qualified(self.name.as_bytes());
         tokio::select! {
-            () = deltaflow_wire::serve::<Control, _, _>(control, own_id, handle) => unreachable!("serving never ends"),
-            error = self.seating.take_part(&*self) => error,
+            () = deltaflow_wire::serve::<WorkerProtocol, _, _>(control, own_id, handle) => unreachable!("serving never ends"),
+            error = self.slot_assignment.take_part(&*self) => error,
         }
     }
 
-    fn standing(&self) -> Standing {
+    fn status(&self) -> WorkerStatus {
         match &*self.leading.borrow() {
             Some((replica, members)) => {
-                Standing::Leading { members: members.clone(), trails: replica.vitals.lock().trails() }
+                WorkerStatus::Leading { members: members.clone(), trails: replica.health.lock().trails() }
             }
-            None => self.seating.standing(),
+            None => self.slot_assignment.status(),
         }
     }
 
@@ -149,34 +151,34 @@ impl Node {
         self.topology.borrow().shard(self.host.place.shard).cloned().collect()
     }
 
-    fn peer(&self, worker: &WorkerAddress) -> Client<Control> {
+    fn peer(&self, worker: &WorkerAddress) -> Client<WorkerProtocol> {
         self.peers.lock().entry(worker.control.clone()).or_insert_with(|| worker.client(self.cluster)).clone()
     }
 }
 
-impl Founder for Node {
-    fn seats(&self) -> Seats {
-        self.topology.borrow().seats(self.host.place.shard)
+impl LeaderActions for WorkerNode {
+    fn slots(&self) -> Slots {
+        self.topology.borrow().slots(self.host.place.shard)
     }
 
-    async fn standings(&self) -> Vec<Standing> {
-        let ask = async |worker| match self.peer(&worker).call(&Request::Standing).await {
-            Ok(Response::Standing(standing)) => standing,
-            _ => Standing::Absent,
+    async fn statuses(&self) -> Vec<WorkerStatus> {
+        let ask = async |worker| match self.peer(&worker).call(&WorkerRequest::Status).await {
+            Ok(WorkerResponse::Status(status)) => status,
+            _ => WorkerStatus::Absent,
         };
         futures::future::join_all(self.shard().into_iter().map(ask)).await
     }
 
     async fn lead(&self, members: Vec<usize>) -> Error {
-        founding::found(self, members, &mut *self.passed_over.lock().await).await
+        formation::form(self, members, &mut *self.skipped.lock().await).await
     }
 
     fn step_down(&self) {
         self.leading.send_replace(None);
-        *self.vitals.lock() = Default::default();
+        *self.health.lock() = Default::default();
     }
 
     fn lag(&self) -> Option<Duration> {
-        self.vitals.lock().lag
+        self.health.lock().lag
     }
 }

@@ -8,36 +8,36 @@ use deltaflow_plan::{Build, Relation};
 use deltaflow_wire::{Format, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::census::Standing;
+use super::membership::WorkerStatus;
 use crate::WorkerAddress;
-use crate::checkpoint::{Choice, Incarnation, PartId};
+use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
+use crate::exchange::OutboxMessage;
 use crate::feed::{Content, Positions};
-use crate::post::Letter;
 use crate::replica::Condition;
 use crate::stats::{ProcessStats, Usage};
 
-pub(crate) struct Control;
+pub(crate) struct WorkerProtocol;
 
-impl Protocol for Control {
+impl Protocol for WorkerProtocol {
     const FORMAT: Format = Format::new("worker conversation", 10);
     /// Giving up on a member costs its whole replica a restart, and while we wait the twin is doing the work.
     const SILENCE: Duration = Duration::from_secs(3);
-    type Request = Request;
-    type Response = Response;
+    type Request = WorkerRequest;
+    type Response = WorkerResponse;
 }
 
 /// A worker that is in no position to answer a request just ends it.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
-    Standing,
+pub(crate) enum WorkerRequest {
+    Status,
     Stats,
     /// Which parts of checkpoints it holds.
     Parts,
     /// A stream of the pieces of one.
     Fetch(PartId),
-    /// A stream of [`Membership`] that lasts as long as the worker is this process of this replica.
+    /// A stream of [`MemberReport`] that lasts as long as the worker is this process of this replica.
     Join {
-        charter: Charter,
+        config: ReplicaConfig,
         process: usize,
     },
     /// A stream of bulletins, for a feed that has got this far.
@@ -60,18 +60,18 @@ pub(crate) enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Response {
-    Standing(Standing),
+pub(crate) enum WorkerResponse {
+    Status(WorkerStatus),
     Stats(ProcessStats),
     Parts(Vec<PartId>),
     Piece(Bytes),
-    Membership(Membership),
+    MemberReport(MemberReport),
     /// The end of an encoded bulletin. A view may be larger than any message, so pieces of it may have come before.
-    Bulletin {
+    FeedMessage {
         end: Bytes,
         caught_up: bool,
     },
-    Letter(Letter),
+    Message(OutboxMessage),
     /// The replica needs no letter of this time or earlier, even if it restarts.
     Saved {
         through: CommitTime,
@@ -87,18 +87,18 @@ pub(crate) enum Response {
 
 /// All that a process must know to take its place in a replica.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Charter {
+pub(crate) struct ReplicaConfig {
     pub(super) incarnation: Incarnation,
     /// By rank, as the founder knows it. The others may have yet to hear of new workers.
     pub(super) shard: Vec<WorkerAddress>,
     /// The rank of the worker that is each process.
     pub(super) members: Vec<usize>,
     /// With none, the replica starts from the log's tables.
-    pub(super) start_from: Option<Choice>,
+    pub(super) start_from: Option<CheckpointChoice>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Membership {
+pub(crate) enum MemberReport {
     /// Its part of the charter's checkpoint can't be had, for this reason.
     CannotRestore(String),
     /// It is done with its part of the latest checkpoint, saved or not.
@@ -106,7 +106,7 @@ pub(crate) enum Membership {
     Usage(Usage),
 }
 
-impl Charter {
+impl ReplicaConfig {
     pub(super) fn member(&self, process: usize) -> &WorkerAddress {
         &self.shard[self.members[process]]
     }

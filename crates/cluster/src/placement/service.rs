@@ -7,10 +7,10 @@ use deltaflow_wire::Replies;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep_until};
 
-use super::protocol::{Control, Request, Response};
-use super::{Node, Standing, founding};
+use super::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse};
+use super::{WorkerNode, WorkerStatus, formation};
 use crate::checkpoint::PartId;
-use crate::courier;
+use crate::exchange_client;
 use crate::feed::{Follower, Positions};
 use crate::replica::Replica;
 use crate::stats::ProcessStats;
@@ -19,32 +19,38 @@ use crate::stats::ProcessStats;
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
 const PIECE_BYTES: usize = 1 << 20;
 
-pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<Control>) {
+pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replies: Replies<WorkerProtocol>) {
     let response = match request {
-        Request::Standing => Some(Response::Standing(node.standing())),
-        Request::Stats => Some(Response::Stats(match node.standing() {
-            Standing::Leading { members, .. } => node.vitals.lock().stats(&node.name, members),
-            Standing::Assisting => node.vitals.lock().stats(&node.name, Vec::new()),
-            Standing::Idle | Standing::Absent => ProcessStats::of_spare(&node.name),
+        WorkerRequest::Status => Some(WorkerResponse::Status(node.status())),
+        WorkerRequest::Stats => Some(WorkerResponse::Stats(match node.status() {
+            WorkerStatus::Leading { members, .. } => node.health.lock().stats(&node.name, members),
+            WorkerStatus::Assisting => node.health.lock().stats(&node.name, Vec::new()),
+            WorkerStatus::Idle | WorkerStatus::Absent => ProcessStats::of_spare(&node.name),
         })),
-        Request::CheckpointTrouble => Some(Response::CheckpointTrouble(match node.standing() {
-            Standing::Leading { .. } | Standing::Assisting => node.vitals.lock().checkpoint_trouble(),
-            Standing::Idle | Standing::Absent => None,
+        WorkerRequest::CheckpointTrouble => Some(WorkerResponse::CheckpointTrouble(match node.status() {
+            WorkerStatus::Leading { .. } | WorkerStatus::Assisting => node.health.lock().checkpoint_trouble(),
+            WorkerStatus::Idle | WorkerStatus::Absent => None,
         })),
-        Request::Condition => {
-            node.leading.borrow().as_ref().map(|(replica, _)| Response::Condition(replica.vitals.lock().condition()))
+        WorkerRequest::Condition => node
+            .leading
+            .borrow()
+            .as_ref()
+            .map(|(replica, _)| WorkerResponse::Condition(replica.health.lock().condition())),
+        WorkerRequest::Parts => Some(WorkerResponse::Parts(node.host.folder.parts().await)),
+        WorkerRequest::Fetch(part) => return send_part(&node, part, &replies).await,
+        WorkerRequest::Join { config, process } => return formation::join(&node, config, process, replies).await,
+        WorkerRequest::Follow(known) => {
+            while_leading(&node, |replica| send_feed(replica, known, &replies)).await.and(None)
         }
-        Request::Parts => Some(Response::Parts(node.host.folder.parts().await)),
-        Request::Fetch(part) => return send_part(&node, part, &replies).await,
-        Request::Join { charter, process } => return founding::join(&node, charter, process, replies).await,
-        Request::Follow(known) => while_leading(&node, |replica| send_feed(replica, known, &replies)).await.and(None),
-        Request::Collect { to, build, after } if to < node.host.place.sharding.shards() => {
-            while_leading(&node, |replica| courier::hand_over(replica, to, build, after, &replies)).await.and(None)
+        WorkerRequest::Collect { to, build, after } if to < node.host.place.sharding.shards() => {
+            while_leading(&node, |replica| exchange_client::hand_over(replica, to, build, after, &replies))
+                .await
+                .and(None)
         }
-        Request::Collect { .. } => None,
-        Request::Query { relation, at_least, most_bytes } => {
+        WorkerRequest::Collect { .. } => None,
+        WorkerRequest::Query { relation, at_least, most_bytes } => {
             while_leading(&node, |replica| async move {
-                Response::Answer(replica.query(relation, at_least, most_bytes).await)
+                WorkerResponse::Answer(replica.query(relation, at_least, most_bytes).await)
             })
             .await
         }
@@ -55,7 +61,7 @@ pub(super) async fn handle(node: Arc<Node>, request: Request, replies: Replies<C
 }
 
 /// Does `work` with the replica that this worker leads, and gives up if there is none, or as soon as that ends.
-async fn while_leading<F: Future>(node: &Node, work: impl FnOnce(Replica) -> F) -> Option<F::Output> {
+async fn while_leading<F: Future>(node: &WorkerNode, work: impl FnOnce(Replica) -> F) -> Option<F::Output> {
     let mut leading = node.leading.subscribe();
     let (replica, _) = leading.borrow_and_update().clone()?;
     tokio::select! {
@@ -67,27 +73,27 @@ async fn while_leading<F: Future>(node: &Node, work: impl FnOnce(Replica) -> F) 
 async fn send_feed(
     replica: Replica,
     known: Positions,
-    replies: &Replies<Control>,
+    replies: &Replies<WorkerProtocol>,
 ) -> Result<(), deltaflow_wire::Error> {
     let mut follower = Follower::new(&replica.feed, known);
-    while let Some(bulletin) = follower.next().await {
-        let mut rest = bulletin.encode().await;
+    while let Some(message) = follower.next().await {
+        let mut rest = message.encode().await;
         while rest.len() > PIECE_BYTES {
-            replies.send(&Response::Piece(rest.split_to(PIECE_BYTES))).await?;
+            replies.send(&WorkerResponse::Piece(rest.split_to(PIECE_BYTES))).await?;
         }
-        let caught_up = replica.is_caught_up() && follower.has_drawn_level();
-        replies.send(&Response::Bulletin { end: rest, caught_up }).await?;
+        let caught_up = replica.is_caught_up() && follower.has_caught_up();
+        replies.send(&WorkerResponse::FeedMessage { end: rest, caught_up }).await?;
     }
     Ok(())
 }
 
 /// Stops at a piece that can't be read. The receiver checks for itself that it has them all.
-async fn send_part(node: &Node, part: PartId, replies: &Replies<Control>) {
+async fn send_part(node: &WorkerNode, part: PartId, replies: &Replies<WorkerProtocol>) {
     let Ok(mut pieces) = node.host.folder.read(part).await else { return };
     let mut due = Instant::now();
     while let Some(Ok(piece)) = pieces.next().await {
         due += Duration::from_secs_f64(piece.len() as f64 / FETCH_BYTES_PER_SECOND);
-        if replies.send(&Response::Piece(piece)).await.is_err() {
+        if replies.send(&WorkerResponse::Piece(piece)).await.is_err() {
             return;
         }
         if due > Instant::now() {

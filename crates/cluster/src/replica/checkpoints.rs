@@ -13,16 +13,16 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Semaphore, oneshot};
 
-use super::driver::Request;
+use super::driver::DriverRequest;
 use super::process::Saver;
 use super::{Replica, stopped};
-use crate::checkpoint::Head;
-use crate::feed::{History, Listing, ViewFeed};
+use crate::checkpoint::CheckpointHead;
+use crate::feed::{History, ViewFeed, ViewListing};
 use crate::threads::blocking;
 
 /// While checkpoints fail, a replica that is one of several keeps the log for its last good one this long, since starting
 /// without a checkpoint may make every other replica start again too.
-const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
+const MAX_LOG_RETENTION: Duration = Duration::from_secs(600);
 
 pub(super) async fn keep_saving(
     replica: &Replica,
@@ -36,17 +36,17 @@ pub(super) async fn keep_saving(
     loop {
         tokio::time::sleep(rest).await;
         // Once asked, the workers hold on to their runs until the slowest view is done. So let that catch up first.
-        let Listing { time, views } = replica.feed.listing();
+        let ViewListing { time, views } = replica.feed.listing();
         join_all(views.values().map(|view| view.reach(time))).await;
         let began = Instant::now();
         let Some((position, saved)) = take_one(replica, &mut saver, parts_saved).await else { return stopped() };
         // A slow disk is given a rest between one checkpoint and the next.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
-        if saved || gives_up_last_checkpoint(replica.post.place(), position.running - last_saved.running) {
+        if saved || gives_up_last_checkpoint(replica.exchange.place(), position.running - last_saved.running) {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
             let older = std::mem::replace(&mut last_saved, position);
             keep_log_for(&older, progress);
-            replica.post.note_saved(older.time);
+            replica.exchange.note_saved(older.time);
         }
     }
 }
@@ -57,7 +57,7 @@ pub(super) async fn keep_saving(
 /// own, and which would stay full for as long as the log was kept. The checkpoint can still be used for the minute that
 /// the log is kept in any case, and after that the views can be computed again from the tables.
 fn gives_up_last_checkpoint(place: Place, failing_for: Duration) -> bool {
-    place.is_whole() || failing_for > LOG_KEPT_AT_MOST
+    place.is_whole() || failing_for > MAX_LOG_RETENTION
 }
 
 /// Keeps the ticks that follow a checkpoint, and the one before, by which the checkpoint knows its log.
@@ -67,7 +67,7 @@ pub(super) fn keep_log_for(checkpoint: &Position, progress: &Progress) {
 
 async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
     let (answer, answered) = oneshot::channel();
-    replica.requests.send(Request::Checkpoint(answer)).await.ok()?;
+    replica.requests.send(DriverRequest::Checkpoint(answer)).await.ok()?;
     let position = answered.await.ok()?;
     let listed = replica.feed.listing().views;
     let views = listed.values().filter(|view| position.catalog.view(view.id()).is_some()).cloned().collect();
@@ -75,10 +75,10 @@ async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore)
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");
     let mut saved = false;
     if let Some((workers, views)) = workers.zip(views) {
-        replica.post.sent(time).await;
-        let (place, build) = (replica.post.place(), replica.post.build().await);
+        replica.exchange.sent(time).await;
+        let (place, build) = (replica.exchange.place(), replica.exchange.build().await);
         let position = Position { catalog: position.catalog.without_tokens().into(), ..position.clone() };
-        let head = Head { place, build, position, views, letters: replica.post.kept() };
+        let head = CheckpointHead { place, build, position, views, messages: replica.exchange.kept() };
         saved = saver.save(time, workers, Some(head)).await;
     }
     parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();

@@ -7,7 +7,10 @@ use deltaflow_plan::NodeId;
 
 /// The view that holds more than all else together, if there is one. Each is charged an equal share of every node in
 /// its footprint. When none stands out, it is the machine that is too small, and stopping a view would not help.
-pub(super) fn hog(bytes: &HashMap<NodeId, usize>, footprints: &[(ViewId, Vec<NodeId>)]) -> Option<(ViewId, usize)> {
+pub(super) fn dominant_view(
+    bytes: &HashMap<NodeId, usize>,
+    footprints: &[(ViewId, Vec<NodeId>)],
+) -> Option<(ViewId, usize)> {
     let mut readers = HashMap::<NodeId, usize>::new();
     footprints.iter().flat_map(|(_, nodes)| nodes).for_each(|&node| *readers.entry(node).or_default() += 1);
     let share = |node: &NodeId| bytes.get(node).map_or(0, |bytes| bytes / readers[node]);
@@ -22,11 +25,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_view_that_holds_most_of_the_memory_by_itself_is_a_hog() {
+    fn only_a_view_that_holds_most_of_the_memory_by_itself_is_dominant() {
         let [shared, own] =
             [1, 2].map(|rows| Node::Constant { layouts: Vec::new(), rows: vec![Vec::new(); rows] }.id());
         let footprints = [(ViewId(1), vec![shared]), (ViewId(2), vec![shared]), (ViewId(3), vec![shared, own])];
-        assert_eq!(hog(&[(shared, 300), (own, 900)].into(), &footprints), Some((ViewId(3), 1000)));
-        assert_eq!(hog(&[(shared, 1200), (own, 30)].into(), &footprints), None);
+        assert_eq!(dominant_view(&[(shared, 300), (own, 900)].into(), &footprints), Some((ViewId(3), 1000)));
+        assert_eq!(dominant_view(&[(shared, 1200), (own, 30)].into(), &footprints), None);
     }
 }

@@ -11,8 +11,8 @@
 
 mod amend;
 mod build;
+mod caught_up;
 mod checkpoints;
-mod currency;
 mod driver;
 mod footprint;
 mod lookahead;
@@ -34,18 +34,18 @@ use deltaflow_plan::Relation;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use self::build::{rebuild, superseded};
-use self::driver::{Driver, Request};
+use self::driver::{Driver, DriverRequest};
 pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{Process, STATS_EVERY};
 use self::publisher::Publisher;
-use self::queries::Query;
+use self::queries::QueryRequest;
 pub(crate) use self::suspension::OtherReplicas;
 pub(crate) use self::trouble::Condition;
 use crate::Host;
 use crate::checkpoint::Incarnation;
+use crate::exchange::ExchangeEndpoint;
 use crate::feed::{Content, Feed};
-use crate::post::Post;
-use crate::stats::Vitals;
+use crate::stats::SharedHealth;
 
 /// Further one-off queries wait for their turn.
 const QUERIES_AT_ONCE: usize = 32;
@@ -54,26 +54,27 @@ const QUERIES_AT_ONCE: usize = 32;
 #[derive(Clone)]
 pub(crate) struct Replica {
     pub(crate) feed: Feed,
-    pub(crate) post: Post,
-    pub(crate) vitals: Vitals,
-    requests: mpsc::Sender<Request>,
+    pub(crate) exchange: ExchangeEndpoint,
+    pub(crate) health: SharedHealth,
+    requests: mpsc::Sender<DriverRequest>,
     query_turns: Arc<Semaphore>,
 }
 
 /// The right to run a [`Replica`].
-pub(crate) struct Helm {
+pub(crate) struct ReplicaRunner {
     replica: Replica,
-    requests: mpsc::Receiver<Request>,
+    requests: mpsc::Receiver<DriverRequest>,
     /// Gains a permit whenever another process is done with its part of a checkpoint.
     pub(crate) parts_saved: Arc<Semaphore>,
 }
 
 impl Replica {
-    pub(crate) fn new(host: &Host, vitals: Vitals) -> (Self, Helm) {
+    pub(crate) fn new(host: &Host, health: SharedHealth) -> (Self, ReplicaRunner) {
         let (requests, inbox) = mpsc::channel(QUERIES_AT_ONCE);
         let query_turns = Arc::new(Semaphore::new(QUERIES_AT_ONCE));
-        let replica = Self { feed: Feed::new(), post: Post::new(host.place), vitals, requests, query_turns };
-        (replica.clone(), Helm { replica, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
+        let replica =
+            Self { feed: Feed::new(), exchange: ExchangeEndpoint::new(host.place), health, requests, query_turns };
+        (replica.clone(), ReplicaRunner { replica, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
     }
 
     pub(crate) async fn query(
@@ -87,18 +88,18 @@ impl Replica {
         let (answer, answered) = oneshot::channel();
         let (_interest, abandoned) = oneshot::channel();
         self.requests
-            .send(Request::Query(Query { relation, most_bytes, answer, abandoned }))
+            .send(DriverRequest::Query(QueryRequest { relation, most_bytes, answer, abandoned }))
             .await
             .map_err(|_| stopped())?;
         answered.await.map_err(|_| stopped())?
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {
-        self.vitals.lock().is_caught_up()
+        self.health.lock().is_caught_up()
     }
 }
 
-impl Helm {
+impl ReplicaRunner {
     /// Runs the replica's first process until something fails. With nothing `restored`, it starts from the log's tables.
     /// It ends with [`Code::Overloaded`] if it leaves to the `others` a view that it alone has trouble with.
     /// A replica that is the only one may be led again after it was [`superseded`], and its feed then goes on.
@@ -114,9 +115,9 @@ impl Helm {
         let Restored { part, ledger, progress } = restored;
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
         let writer = Writer::start(host.log.clone(), host.link.clone());
-        let (publisher, publish) = Publisher::new(replica.feed.clone(), replica.post.clone());
+        let (publisher, publish) = Publisher::new(replica.feed.clone(), replica.exchange.clone());
         let (mut process, saver) =
-            Process::start(host, incarnation, shape, part.workers, ledger, &replica.vitals, publish);
+            Process::start(host, incarnation, shape, part.workers, ledger, &replica.health, publish);
         let opened = match opening::open(part.head, host, &writer, &progress, &mut process, &publisher).await {
             Ok(opened) => opened,
             Err(error) => return error,
@@ -126,12 +127,12 @@ impl Helm {
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
         let saving = checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone());
         let superseded = build::until_superseded(&writer, opened.build);
-        let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), replica.vitals.clone());
+        let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), replica.health.clone());
         tokio::select! {
             error = driver.run(reader, requests, &progress, done) => error,
             error = saving => error,
-            error = suspension::keep_judging(&replica.vitals, &writer, others) => error,
-            error = currency::keep_checking(replica, &writer, done_watch) => error,
+            error = suspension::keep_reviewing(&replica.health, &writer, others) => error,
+            error = caught_up::keep_checking(replica, &writer, done_watch) => error,
             error = superseded => error,
         }
     }

@@ -14,10 +14,12 @@ use super::lookahead::Lookahead;
 use super::publisher::Publisher;
 use super::{Process, build};
 use crate::Host;
-use crate::checkpoint::{CheckpointId, Head, Incarnation, Ledger, Loading, Part, PartId, Pieces};
-use crate::feed::News;
-use crate::post::Kept;
-use crate::stats::Vitals;
+use crate::checkpoint::{
+    CheckpointHead, CheckpointId, CheckpointLedger, CheckpointPart, Incarnation, PartId, PartLoader, PieceStream,
+};
+use crate::exchange::OutboxSnapshot;
+use crate::feed::ViewDelta;
+use crate::stats::SharedHealth;
 use crate::threads::blocking;
 
 /// How many batches of the tables' rows may be in flight.
@@ -26,8 +28,8 @@ const BATCHES_IN_FLIGHT: u64 = 8;
 /// What a process starts with. The default is nothing.
 #[derive(Default)]
 pub(crate) struct Restored {
-    pub(crate) part: Part,
-    pub(crate) ledger: Ledger,
+    pub(crate) part: CheckpointPart,
+    pub(crate) ledger: CheckpointLedger,
     /// Holds on to the ticks that follow the part, if it is the first process's.
     pub(super) progress: Option<Progress>,
 }
@@ -42,13 +44,13 @@ pub(super) struct Opened {
 
 /// Loads what one `process` of a `replica` needs of a checkpoint. An error says why that must be passed over.
 ///
-/// If the process's own disk holds all that it loaded, `vitals` are told that it has a checkpoint.
-pub(crate) async fn restore<Fetch: Future<Output = io::Result<Pieces>>>(
+/// If the process's own disk holds all that it loaded, `health` are told that it has a checkpoint.
+pub(crate) async fn restore<Fetch: Future<Output = io::Result<PieceStream>>>(
     host: &Host,
     checkpoint: CheckpointId,
     replica: Incarnation,
     process: usize,
-    vitals: &Vitals,
+    health: &SharedHealth,
     pieces: impl Fn(PartId) -> Fetch,
 ) -> io::Result<Restored> {
     let Incarnation { processes, threads, .. } = checkpoint.by;
@@ -60,18 +62,18 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<Pieces>>>(
     if checkpoint.by.is_shaped_like(replica) {
         if host.folder.parts().await.contains(&PartId { checkpoint, process }) {
             let age = SystemClock.now().map(|now| now.since(checkpoint.time)).unwrap_or_default();
-            vitals.lock().checkpoint_taken = Instant::now().checked_sub(age);
+            health.lock().checkpoint_taken = Instant::now().checked_sub(age);
         }
         return Ok(parts.remove(0).1);
     }
     let states = parts.iter_mut().flat_map(|(process, old)| (*process * threads..).zip(old.part.workers.drain(..)));
     let workers = WorkerState::inherit(states.collect(), processes * threads, replica.threads);
     let Restored { part, progress, .. } = parts.into_iter().next().map(|(_, first)| first).unwrap_or_default();
-    Ok(Restored { part: Part { workers, ..part }, ledger: Ledger::default(), progress })
+    Ok(Restored { part: CheckpointPart { workers, ..part }, ledger: CheckpointLedger::default(), progress })
 }
 
-async fn load(host: &Host, id: PartId, pieces: Pieces) -> io::Result<Restored> {
-    let loading = Loading::begin(pieces, id).await?;
+async fn load(host: &Host, id: PartId, pieces: PieceStream) -> io::Result<Restored> {
+    let loading = PartLoader::begin(pieces, id).await?;
     let progress = match loading.origin() {
         Some((place, ..)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
         Some((_, build, position)) => Some(hold_log(host, build, position.clone()).await?),
@@ -95,7 +97,7 @@ async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<P
 }
 
 pub(super) async fn open(
-    head: Option<Head>,
+    head: Option<CheckpointHead>,
     host: &Host,
     writer: &Writer,
     progress: &Progress,
@@ -104,11 +106,11 @@ pub(super) async fn open(
 ) -> Result<Opened> {
     let opening = if head.is_some() { Opening::Changes } else { Opening::Content };
     let (opened, held, views) = match head {
-        Some(Head { build, position, views, letters, .. }) => {
+        Some(CheckpointHead { build, position, views, messages, .. }) => {
             let (opened, held) = plan(position, build, host, writer).await?;
             let position = &opened.position;
-            publisher.post.open(build, process.inbox(), letters, position.time.next());
-            publisher.post.note_saved(position.time);
+            publisher.exchange.open(build, process.inbox(), messages, position.time.next());
+            publisher.exchange.note_saved(position.time);
             (opened, held, views)
         }
         None => {
@@ -117,7 +119,7 @@ pub(super) async fn open(
                 false => build::join(host, writer, progress).await?,
             };
             progress.keep_from(base.position.next);
-            publisher.post.open(build, process.inbox(), Kept::default(), base.position.time);
+            publisher.exchange.open(build, process.inbox(), OutboxSnapshot::default(), base.position.time);
             let (opened, held) = plan(base.position.clone(), build, host, writer).await?;
             load_tables(base, &opened, process, publisher).await?;
             (opened, held, Vec::new())
@@ -127,7 +129,7 @@ pub(super) async fn open(
     let listed = publisher.feed.listing().views;
     for (id, history) in views {
         if let Some(view) = listed.get(&id).filter(|_| opened.planner.plan(id).is_some()) {
-            view.hear(News::Whole(history));
+            view.apply(ViewDelta::Whole(history));
         }
     }
     process.send(Command::Tick { time: opened.position.time, batches: Vec::new() });

@@ -9,8 +9,10 @@ use deltaflow_model::{Code, CommitTime, Error};
 use tokio::sync::mpsc;
 
 use crate::Host;
-use crate::checkpoint::{CheckpointId, Folder, Head, Incarnation, Ledger, Part, PartId};
-use crate::stats::Vitals;
+use crate::checkpoint::{
+    CheckpointFolder, CheckpointHead, CheckpointId, CheckpointLedger, CheckpointPart, Incarnation, PartId,
+};
+use crate::stats::SharedHealth;
 use crate::threads::blocking;
 
 pub(crate) const STATS_EVERY: Duration = Duration::from_secs(1);
@@ -19,17 +21,17 @@ pub(crate) struct Process {
     /// Taken only when dropped.
     engine: Option<Engine>,
     failure: mpsc::Receiver<String>,
-    vitals: Vitals,
+    health: SharedHealth,
 }
 
 pub(crate) struct Saver {
     /// Each worker's index and state, unless it has given up on the checkpoint.
     states: mpsc::Receiver<(CommitTime, Option<(usize, WorkerState)>)>,
-    ledger: Ledger,
-    folder: Arc<Folder>,
+    ledger: CheckpointLedger,
+    folder: Arc<CheckpointFolder>,
     incarnation: Incarnation,
     process: usize,
-    vitals: Vitals,
+    health: SharedHealth,
     pub(super) every: Duration,
 }
 
@@ -40,8 +42,8 @@ impl Process {
         incarnation: Incarnation,
         shape: Shape,
         restored: Vec<WorkerState>,
-        ledger: Ledger,
-        vitals: &Vitals,
+        ledger: CheckpointLedger,
+        health: &SharedHealth,
         publish: impl Fn(Report) + Send + Sync + 'static,
     ) -> (Self, Saver) {
         let (fail, failure) = mpsc::channel(1);
@@ -54,8 +56,8 @@ impl Process {
             Report::CheckpointAbandoned { time } => drop(hand_in.try_send((time, None))),
             report => publish(report),
         });
-        let saver = Saver { states, ledger, folder, incarnation, process, vitals: vitals.clone(), every };
-        (Self { engine: Some(engine), failure, vitals: vitals.clone() }, saver)
+        let saver = Saver { states, ledger, folder, incarnation, process, health: health.clone(), every };
+        (Self { engine: Some(engine), failure, health: health.clone() }, saver)
     }
 
     /// Runs a process other than the first, until the engine fails.
@@ -90,7 +92,7 @@ impl Process {
 
     pub(super) fn note_stats(&self) {
         let stats = self.engine.as_ref().expect("the engine runs until dropped").stats();
-        self.vitals.lock().workers = stats;
+        self.health.lock().workers = stats;
     }
 
     /// Cancel safe.
@@ -126,16 +128,22 @@ impl Saver {
     }
 
     /// Says whether it worked. If not, the next restart will replay more, and the worker no longer counts as caught up.
-    pub(super) async fn save(&mut self, time: CommitTime, workers: Vec<WorkerState>, head: Option<Head>) -> bool {
+    pub(super) async fn save(
+        &mut self,
+        time: CommitTime,
+        workers: Vec<WorkerState>,
+        head: Option<CheckpointHead>,
+    ) -> bool {
         let id = PartId { checkpoint: CheckpointId { time, by: self.incarnation }, process: self.process };
         let (mut ledger, folder, taken) = (std::mem::take(&mut self.ledger), self.folder.clone(), Instant::now());
         let outcome;
-        (outcome, self.ledger) = blocking(move || (ledger.save(&folder, id, Part { workers, head }), ledger)).await;
-        self.vitals.lock().checkpoint_failure = outcome.as_ref().err().map(ToString::to_string);
+        (outcome, self.ledger) =
+            blocking(move || (ledger.save(&folder, id, CheckpointPart { workers, head }), ledger)).await;
+        self.health.lock().checkpoint_failure = outcome.as_ref().err().map(ToString::to_string);
         match &outcome {
             Ok(()) => {
                 tracing::debug!("saved {} in {:.0?}", id.checkpoint, taken.elapsed());
-                self.vitals.lock().checkpoint_taken = Some(taken);
+                self.health.lock().checkpoint_taken = Some(taken);
             }
             Err(error) => tracing::warn!("skipping {}: {error}", id.checkpoint),
         }

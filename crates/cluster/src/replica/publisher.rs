@@ -10,24 +10,24 @@ use deltaflow_plan::{Catalog, Migration};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use crate::exchange::ExchangeEndpoint;
 use crate::feed::{Content, Feed, ViewFeed};
-use crate::post::Post;
 
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// In commit time.
-pub(super) const GREET_EVERY: Duration = Duration::from_secs(1);
+pub(super) const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Publisher {
     pub(super) feed: Feed,
-    pub(super) post: Post,
+    pub(super) exchange: ExchangeEndpoint,
     /// The time through which the tables have applied their input.
     pub(super) applied: watch::Receiver<CommitTime>,
-    sinks: Arc<Mutex<HashMap<ViewId, Sink>>>,
+    sinks: Arc<Mutex<HashMap<ViewId, ReportSink>>>,
     failed: Arc<Mutex<Vec<(ViewId, String)>>>,
 }
 
 /// Where a view's next report goes.
-enum Sink {
+enum ReportSink {
     Content(Arc<ViewFeed>),
     Changes(Arc<ViewFeed>),
     Answer(oneshot::Sender<Result<Content>>),
@@ -35,17 +35,17 @@ enum Sink {
 
 impl Publisher {
     /// Also returns the function that takes the reports.
-    pub(super) fn new(feed: Feed, post: Post) -> (Self, impl Fn(Report) + Send + Sync + 'static) {
+    pub(super) fn new(feed: Feed, exchange: ExchangeEndpoint) -> (Self, impl Fn(Report) + Send + Sync + 'static) {
         let (note_applied, applied) = watch::channel(CommitTime::default());
         let (sinks, failed) = (Arc::default(), Arc::default());
-        let publisher = Self { feed: feed.clone(), post: post.clone(), applied, sinks, failed };
+        let publisher = Self { feed: feed.clone(), exchange: exchange.clone(), applied, sinks, failed };
         let (sinks, failed) = (publisher.sinks.clone(), publisher.failed.clone());
         let publish = move |report| match report {
             Report::Applied(time) => {
-                let period = |time: CommitTime| u128::from(time.0) / GREET_EVERY.as_millis();
-                if period(note_applied.send_replace(time)) < period(time) && !post.place().is_whole() {
-                    let is_punctual = |complete: &&CommitTime| complete.saturating_add(GREET_EVERY) >= time;
-                    post.greet_fronts(time, feed.positions().values().filter(is_punctual).count());
+                let period = |time: CommitTime| u128::from(time.0) / HEARTBEAT_EVERY.as_millis();
+                if period(note_applied.send_replace(time)) < period(time) && !exchange.place().is_whole() {
+                    let is_punctual = |complete: &&CommitTime| complete.saturating_add(HEARTBEAT_EVERY) >= time;
+                    exchange.send_heartbeats(time, feed.positions().values().filter(is_punctual).count());
                 }
             }
             Report::Completed { time, views } => {
@@ -53,8 +53,8 @@ impl Publisher {
                 feed.pulse();
             }
             Report::ViewsFailed(views) => failed.lock().extend(views),
-            Report::Parcel { to, parcel } => post.send(to, &parcel),
-            Report::Crossed { sent_before, received_before } => post.note_crossed(sent_before, received_before),
+            Report::Parcel { to, parcel } => exchange.send(to, &parcel),
+            Report::Crossed { sent_before, received_before } => exchange.note_progress(sent_before, received_before),
             _ => unreachable!("the process keeps all other reports"),
         };
         (publisher, publish)
@@ -63,8 +63,8 @@ impl Publisher {
     /// Lists the views of `catalog` of which this replica is the front, as of `time`.
     pub(super) fn list(&self, time: CommitTime, catalog: &Catalog) {
         let entry = |id, name| (id, catalog.suspension(id).map(|reason| super::suspension::error(name, reason)));
-        let fronted = catalog.materialized_views().filter(|view| self.post.place().is_owner_of(view.id));
-        self.feed.list(time, Some(fronted.map(|view| entry(view.id, &view.name)).collect()));
+        let owned = catalog.materialized_views().filter(|view| self.exchange.place().is_owner_of(view.id));
+        self.feed.list(time, Some(owned.map(|view| entry(view.id, &view.name)).collect()));
     }
 
     /// Gets ready for the reports that a migration will cause, and returns the commands that carry it out. Its views
@@ -75,8 +75,8 @@ impl Publisher {
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
         let views = views.into_iter().map(|(id, plan)| {
             sinks.extend(listed.get(&id).cloned().map(|view| match opening {
-                Opening::Content => (id, Sink::Content(view)),
-                Opening::Changes => (id, Sink::Changes(view)),
+                Opening::Content => (id, ReportSink::Content(view)),
+                Opening::Changes => (id, ReportSink::Changes(view)),
             }));
             (id, plan, opening)
         });
@@ -92,30 +92,30 @@ impl Publisher {
     }
 
     pub(super) fn expect_answer(&self, query: ViewId, answer: oneshot::Sender<Result<Content>>) {
-        self.sinks.lock().insert(query, Sink::Answer(answer));
+        self.sinks.lock().insert(query, ReportSink::Answer(answer));
     }
 
     /// Tells whoever still waits for a query's answer that there will be none.
     pub(super) fn refuse(&self, query: ViewId, reason: Error) {
-        if let Some(Sink::Answer(answer)) = self.sinks.lock().remove(&query) {
+        if let Some(ReportSink::Answer(answer)) = self.sinks.lock().remove(&query) {
             answer.send(Err(reason)).ok();
         }
     }
 }
 
-fn deliver(sinks: &Mutex<HashMap<ViewId, Sink>>, id: ViewId, time: CommitTime, changes: Changes) {
+fn deliver(sinks: &Mutex<HashMap<ViewId, ReportSink>>, id: ViewId, time: CommitTime, changes: Changes) {
     let sink = {
         let mut sinks = sinks.lock();
         let sink = sinks.remove(&id);
-        if let Some(Sink::Content(view) | Sink::Changes(view)) = &sink {
-            sinks.insert(id, Sink::Changes(view.clone()));
+        if let Some(ReportSink::Content(view) | ReportSink::Changes(view)) = &sink {
+            sinks.insert(id, ReportSink::Changes(view.clone()));
         }
         sink
     };
     match sink {
-        Some(Sink::Content(view)) => view.begin(time, &changes),
-        Some(Sink::Changes(view)) => view.advance(time, &changes),
-        Some(Sink::Answer(answer)) => drop(answer.send(to_answer(time, changes))),
+        Some(ReportSink::Content(view)) => view.begin(time, &changes),
+        Some(ReportSink::Changes(view)) => view.advance(time, &changes),
+        Some(ReportSink::Answer(answer)) => drop(answer.send(to_answer(time, changes))),
         None => {} // It was dropped while this was on its way, or is the twin's question.
     }
 }

@@ -20,9 +20,9 @@ use crate::feed::Content;
 /// No catalog will reach the ids from here up.
 const FIRST_ID: u64 = 1 << 63;
 /// A question that this twin didn't ask may be its twin's, or may have outlived its asker.
-const STRANGERS_KEPT: Duration = Duration::from_secs(120);
+const UNCLAIMED_QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub(super) struct Query {
+pub(super) struct QueryRequest {
     pub(super) relation: Relation,
     pub(super) most_bytes: Option<u64>,
     pub(super) answer: oneshot::Sender<Result<Content>>,
@@ -38,13 +38,13 @@ pub(super) struct Queries {
     ending: JoinSet<(ViewId, Error)>,
     withdrawing: JoinSet<()>,
     /// When each was first seen.
-    strangers: BTreeMap<ViewId, Duration>,
+    unclaimed: BTreeMap<ViewId, Duration>,
 }
 
 impl Queries {
     pub(super) fn new(place: Place, writer: Writer) -> Self {
-        let (running, ending, withdrawing, strangers) = Default::default();
-        Self { place, writer, running, ending, withdrawing, strangers }
+        let (running, ending, withdrawing, unclaimed) = Default::default();
+        Self { place, writer, running, ending, withdrawing, unclaimed }
     }
 
     /// Names a query, and puts its `question` in the log if it has one.
@@ -55,7 +55,7 @@ impl Queries {
         question: Option<Question>,
     ) -> ViewId {
         let ids = (FIRST_ID + (nonce() >> 2)..).map(ViewId);
-        let id = ids.into_iter().find(|&id| self.place.is_owner_of(id)).expect("only a front is asked");
+        let id = ids.into_iter().find(|&id| self.place.is_owner_of(id)).expect("only an owner shard is asked");
         let writer = self.writer.clone();
         self.running.insert(id, most_bytes);
         self.ending.spawn(async move {
@@ -94,10 +94,10 @@ impl Queries {
     /// Withdraws the questions that nobody seems to wait for, now that the replica has been `running` for so long.
     pub(super) fn sweep(&mut self, catalog: &Catalog, running: Duration) {
         while self.withdrawing.try_join_next().is_some() {}
-        let strangers =
+        let unclaimed =
             catalog.questions().keys().filter(|&id| self.place.is_owner_of(*id) && !self.running.contains_key(id));
-        self.strangers = strangers.map(|&id| (id, *self.strangers.get(&id).unwrap_or(&running))).collect();
-        let stale = self.strangers.extract_if(.., |_, seen| *seen + STRANGERS_KEPT < running);
+        self.unclaimed = unclaimed.map(|&id| (id, *self.unclaimed.get(&id).unwrap_or(&running))).collect();
+        let stale = self.unclaimed.extract_if(.., |_, seen| *seen + UNCLAIMED_QUERY_TIMEOUT < running);
         for (id, _) in stale.collect::<Vec<_>>() {
             self.end(id);
         }

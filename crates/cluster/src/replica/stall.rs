@@ -15,7 +15,7 @@ use super::footprint::Footprint;
 /// Any view may take this long,
 const GRACE: Duration = Duration::from_secs(45);
 /// and after that go on for as long as no operator has taken in this many times its tables' rows.
-const MOST_FAN_OUT: usize = 1000;
+const MAX_FAN_OUT: usize = 1000;
 
 /// The work that a view has done towards its next complete time.
 pub(super) struct Stall {
@@ -28,7 +28,7 @@ pub(super) struct Stall {
 
 /// All the rows that a new view has taken in. A [`Stall`] forgets each operator's once that one has finished.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Headway {
+pub(super) struct BackfillProgress {
     pub(super) rows: usize,
     last_absorbed: usize,
 }
@@ -49,12 +49,12 @@ impl Stall {
     /// The reason to stop the view, if there is one.
     pub(super) fn over_budget(&self) -> Option<String> {
         let Self { absorbed_by_busiest: made, table_rows, taken, .. } = *self;
-        (taken > GRACE && made / MOST_FAN_OUT > table_rows.max(MOST_FAN_OUT))
+        (taken > GRACE && made / MAX_FAN_OUT > table_rows.max(MAX_FAN_OUT))
             .then(|| format!("it has made {made} rows out of its tables' {table_rows}, and has still not finished"))
     }
 }
 
-impl Headway {
+impl BackfillProgress {
     pub(super) fn after(self, stall: &Stall) -> Self {
         Self { rows: self.rows + stall.absorbed.saturating_sub(self.last_absorbed), last_absorbed: stall.absorbed }
     }

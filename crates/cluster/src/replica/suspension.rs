@@ -10,8 +10,8 @@ use deltaflow_plan::{Catalog, Edit};
 use futures::future::BoxFuture;
 
 use super::amend::amend;
-use super::trouble::{Condition, Judge};
-use crate::stats::Vitals;
+use super::trouble::{Condition, SuspensionPolicy};
+use crate::stats::SharedHealth;
 
 /// Twice in each of the driver's rounds. While there is no trouble, nobody is asked anything.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -20,24 +20,24 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 pub(crate) type OtherReplicas<'a> = &'a (dyn Fn() -> BoxFuture<'a, Vec<Condition>> + Sync);
 
 /// Returns, with [`Code::Overloaded`], only if this replica should resign. `others` is `None` if it is the only one.
-pub(super) async fn keep_judging(vitals: &Vitals, writer: &Writer, others: Option<OtherReplicas<'_>>) -> Error {
+pub(super) async fn keep_reviewing(health: &SharedHealth, writer: &Writer, others: Option<OtherReplicas<'_>>) -> Error {
     let started = Instant::now();
-    let mut judge = Judge::default();
+    let mut policy = SuspensionPolicy::default();
     loop {
         tokio::time::sleep(REVIEW_EVERY).await;
-        let is_troubled = !vitals.lock().condition.troubles.is_empty();
+        let is_troubled = !health.lock().condition.troubles.is_empty();
         let others = match others {
             Some(ask) if is_troubled => Some(ask().await),
             Some(_) => Some(Vec::new()),
             None => None,
         };
-        let mut own = if is_troubled { vitals.lock().condition() } else { Condition::default() };
+        let mut own = if is_troubled { health.lock().condition() } else { Condition::default() };
         // A replica that is replaying meets again the failures of views that the log has since suspended or dropped.
         let catalog = writer.latest().catalog;
         own.troubles.retain(|&view, _| is_running(&catalog, view));
 
-        let verdict = judge.review(started.elapsed(), &own, others.as_deref());
-        vitals.lock().is_degraded = verdict.is_degraded;
+        let verdict = policy.review(started.elapsed(), &own, others.as_deref());
+        health.lock().is_degraded = verdict.is_degraded;
         if !verdict.suspend.is_empty() {
             suspend(writer, &verdict.suspend).await;
         } else if let Some(reason) = verdict.resign {

@@ -61,11 +61,11 @@ pub(super) struct Verdict {
 
 /// Remembers for how long each trouble has looked the same.
 #[derive(Default)]
-pub(super) struct Judge(BTreeMap<ViewId, (Outlook, Duration)>);
+pub(super) struct SuspensionPolicy(BTreeMap<ViewId, (PeerOutlook, Duration)>);
 
 /// How the other replicas are doing with a view that troubles this one.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Outlook {
+enum PeerOutlook {
     /// One of them serves it.
     Served,
     /// One of them is still working on it, and will either get there or have the trouble too.
@@ -76,30 +76,30 @@ enum Outlook {
     Unknown,
 }
 
-impl Judge {
+impl SuspensionPolicy {
     /// Judges this replica's `own` condition at `now`. `others` are the replicas that answered, or `None` if there are never
     /// any others.
     pub(super) fn review(&mut self, now: Duration, own: &Condition, others: Option<&[Condition]>) -> Verdict {
         let before = std::mem::take(&mut self.0);
         let mut verdict = Verdict::default();
         for (&view, Trouble { cause, reason }) in &own.troubles {
-            let outlook = others.map_or(Outlook::Shared, |others| Outlook::of(view, *cause, others));
+            let outlook = others.map_or(PeerOutlook::Shared, |others| PeerOutlook::of(view, *cause, others));
             let since = before.get(&view).filter(|(then, _)| *then == outlook).map_or(now, |&(_, since)| since);
             // A view's time spent merely lagging does not count towards what is done once it is worse.
             self.0.insert(view, (outlook, if *cause < Cause::Slow { now } else { since }));
             let lasted = now - since;
 
-            verdict.is_degraded |= outlook == Outlook::Served;
+            verdict.is_degraded |= outlook == PeerOutlook::Served;
             let suspends = match outlook {
-                Outlook::Shared => *cause > Cause::Lagging,
-                Outlook::Unknown => cause.timeout().is_some_and(|timeout| lasted >= timeout),
-                Outlook::Served | Outlook::Undecided => false,
+                PeerOutlook::Shared => *cause > Cause::Lagging,
+                PeerOutlook::Unknown => cause.timeout().is_some_and(|timeout| lasted >= timeout),
+                PeerOutlook::Served | PeerOutlook::Undecided => false,
             };
             let is_better_off_gone = match outlook {
-                Outlook::Served => *cause >= Cause::Slow,
+                PeerOutlook::Served => *cause >= Cause::Slow,
                 // Memory may not last until the other replica has decided. Left alone, that one can suspend the view.
-                Outlook::Undecided => *cause == Cause::Memory,
-                Outlook::Shared | Outlook::Unknown => false,
+                PeerOutlook::Undecided => *cause == Cause::Memory,
+                PeerOutlook::Shared | PeerOutlook::Unknown => false,
             };
             if suspends {
                 verdict.suspend.push((view, reason.clone()));
@@ -114,7 +114,7 @@ impl Judge {
     }
 }
 
-impl Outlook {
+impl PeerOutlook {
     fn of(view: ViewId, cause: Cause, others: &[Condition]) -> Self {
         // A replica that is short of disk still serves the view, so it agrees only with one that is short of disk too.
         let least_shared = cause.clamp(Cause::Disk, Cause::Slow);

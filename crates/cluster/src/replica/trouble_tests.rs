@@ -20,10 +20,10 @@ fn troubled(cause: Cause) -> Condition {
 
 /// What a replica does first and after how many seconds, or else how it reports itself after an hour.
 fn outcome(own: &Condition, others: Option<&[Condition]>) -> (&'static str, u64) {
-    let mut judge = Judge::default();
+    let mut policy = SuspensionPolicy::default();
     let mut verdict = Verdict::default();
     for second in 0..3600 {
-        verdict = judge.review(Duration::from_secs(second), own, others);
+        verdict = policy.review(Duration::from_secs(second), own, others);
         if !verdict.suspend.is_empty() {
             return ("suspends", second);
         } else if verdict.resign.is_some() {

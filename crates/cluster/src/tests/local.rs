@@ -22,13 +22,13 @@ async fn views_come_and_go_while_rows_flow() {
     let stamp = auditor.audit(&mut world).await;
     let again = world.view(&replicas, "again").await.unwrap();
     for time in [created, stamp] {
-        assert_eq!(add(Rows::new(), &patiently(again.read_as_of(time)).await.unwrap().rows), world.loads_at(time));
+        assert_eq!(add(Rows::new(), &with_timeout(again.read_as_of(time)).await.unwrap().rows), world.loads_at(time));
     }
     let too_early = again.read_as_of(CommitTime(created.0 - 1)).await.unwrap_err();
     assert_eq!(too_early.code, Code::HistoryGone);
 
     let dropped = world.define("DROP MATERIALIZED VIEW again").await;
-    assert_eq!(patiently(again.reach(dropped.next())).await.unwrap_err().code, Code::UndefinedTable);
+    assert_eq!(with_timeout(again.reach(dropped.next())).await.unwrap_err().code, Code::UndefinedTable);
     auditor.audit(&mut world).await;
 }
 
@@ -38,12 +38,12 @@ async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
     let replicas = start(&world, "replica", 2);
     let stamp = world.churn().await;
     let nodes = async || replicas.stats().await[0].workers.iter().map(|worker| worker.nodes.len()).sum::<usize>();
-    patiently(world.view(&replicas, "loads").await.unwrap().reach(stamp)).await.unwrap();
+    with_timeout(world.view(&replicas, "loads").await.unwrap().reach(stamp)).await.unwrap();
     until(async || replicas.stats().await[0].workers.iter().filter(|worker| worker.nodes.len() > 1).count() == 2).await;
     let nodes_before = nodes().await;
 
     let relation = world.bind("SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub");
-    let answer = patiently(replicas.query(relation, stamp, None)).await.unwrap();
+    let answer = with_timeout(replicas.query(relation, stamp, None)).await.unwrap();
     assert_eq!(add(Rows::new(), &answer.rows), world.loads_at(stamp));
 
     let endless = world.bind("SELECT max(a.id + b.id * c.id + d.id) FROM parcels a, parcels b, parcels c, parcels d");
@@ -134,7 +134,7 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
     let edits = vec![Edit::Suspend { view: pairs.id(), reason: "it is too slow".into() }];
     let change = CatalogChange { version: world.writer.latest().catalog.version(), edits };
     let suspended = world.writer.change_catalog(change).await.unwrap().unwrap().time;
-    assert_eq!(patiently(pairs.reach(suspended.next())).await.unwrap_err().code, Code::ViewSuspended);
+    assert_eq!(with_timeout(pairs.reach(suspended.next())).await.unwrap_err().code, Code::ViewSuspended);
     world.checkpointed("replica", suspended).await;
     drop(replicas);
 
@@ -162,7 +162,7 @@ async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables
     let stamp = world.churn().await;
     let replicas = start(&world, "replica", 2);
     let loads = world.view(&replicas, "loads").await.unwrap();
-    let content = patiently(loads.read_as_of(stamp)).await.unwrap();
+    let content = with_timeout(loads.read_as_of(stamp)).await.unwrap();
     assert_eq!(add(Rows::new(), &content.rows), world.loads_at(stamp));
     Auditor::open(&world, &replicas).await.audit(&mut world).await;
 }
@@ -174,11 +174,11 @@ async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
     let replicas = start(&world, "replica", 2);
     let mut auditor = Auditor::open(&world, &replicas).await;
     let stamp = auditor.audit(&mut world).await;
-    assert_eq!(patiently(replicas.query(world.bind(TRIPLES), stamp, None)).await.unwrap_err().code, Code::TooLarge);
+    assert_eq!(with_timeout(replicas.query(world.bind(TRIPLES), stamp, None)).await.unwrap_err().code, Code::TooLarge);
 
     world.define(&format!("CREATE MATERIALIZED VIEW triples AS {TRIPLES}")).await;
     let triples = world.view(&replicas, "triples").await.unwrap();
-    assert_eq!(patiently(triples.read(stamp)).await.unwrap_err().code, Code::ViewSuspended);
+    assert_eq!(with_timeout(triples.read(stamp)).await.unwrap_err().code, Code::ViewSuspended);
     auditor.audit(&mut world).await;
 }
 

@@ -1,9 +1,9 @@
 //! Real replicas on a real log, and what their tests share: a table of parcels that move between hubs, a view that counts
 //! them, and an auditor who subscribes to it and knows what it must hold at every time.
 
+mod failover;
 mod local;
 mod sharding;
-mod twins;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use deltaflow_plan::{CatalogChange, Relation};
 use deltaflow_sql::{SelectSource, Statement};
 use tempfile::TempDir;
 
-use crate::{Host, Replicas, Subscription, ViewFeed, WorkerStats};
+use crate::{FeedSubscription, Host, Replicas, ViewFeed, WorkerStats};
 
 const SCHEMA: &str = "
     CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
@@ -24,7 +24,7 @@ const SCHEMA: &str = "
 /// So little that some state spills to disk.
 const MEMORY_BYTES: usize = 256 << 10;
 /// Only so that a test that would hang fails instead.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Each distinct row, and its copies.
 type Rows = BTreeMap<Vec<i64>, i64>;
@@ -40,7 +40,7 @@ struct World {
 
 /// Follows `loads`.
 struct Auditor {
-    subscription: Subscription,
+    subscription: FeedSubscription,
     rows: Rows,
 }
 
@@ -129,7 +129,7 @@ impl World {
 
     async fn view(&self, replicas: &Replicas, name: &str) -> Result<Arc<ViewFeed>> {
         let head = self.writer.head().await.unwrap();
-        patiently(replicas.view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
+        with_timeout(replicas.view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
     }
 
     /// Waits until `name`'s folder has a checkpoint at `time` or later, and one before that to fall back on.
@@ -142,7 +142,8 @@ impl World {
 impl Auditor {
     async fn open(world: &World, replicas: &Replicas) -> Self {
         let view = world.view(replicas, "loads").await.unwrap();
-        let subscription = patiently(Subscription::open(vec![view.clone()], CommitTime::default())).await.unwrap();
+        let subscription =
+            with_timeout(FeedSubscription::open(vec![view.clone()], CommitTime::default())).await.unwrap();
         let rows = add(Rows::new(), &view.read_as_of(subscription.position()).await.unwrap().rows);
         Self { subscription, rows }
     }
@@ -150,7 +151,7 @@ impl Auditor {
     /// Goes on from where it was, by way of other replicas.
     async fn resume(&mut self, world: &World, replicas: &Replicas) {
         let views = vec![world.view(replicas, "loads").await.unwrap()];
-        self.subscription = patiently(Subscription::resume(views, self.subscription.position())).await.unwrap();
+        self.subscription = with_timeout(FeedSubscription::resume(views, self.subscription.position())).await.unwrap();
     }
 
     /// Changes the table, and checks the view at each time declared until that shows.
@@ -158,7 +159,7 @@ impl Auditor {
         world.churn().await;
         let stamp = world.churn().await;
         while self.subscription.position() < stamp {
-            let advance = patiently(self.subscription.next()).await.unwrap();
+            let advance = with_timeout(self.subscription.next()).await.unwrap();
             let changes = advance.updates.iter().map(|(_, update)| update.changes().rows);
             self.rows = changes.fold(std::mem::take(&mut self.rows), |rows, changes| add(rows, &changes));
             assert_eq!(self.rows, world.loads_at(advance.complete));
@@ -184,12 +185,12 @@ async fn work_done(replicas: &Replicas, node: &str) -> u64 {
     workers().await.map(|worker| worker.updates).sum()
 }
 
-async fn patiently<T>(work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(PATIENCE, work).await.expect("it happens in the end")
+async fn with_timeout<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TIMEOUT, work).await.expect("it happens in the end")
 }
 
 async fn until(mut holds: impl AsyncFnMut() -> bool) {
-    patiently(async {
+    with_timeout(async {
         while !holds().await {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use super::*;
 
 const SHARDING: Sharding = Sharding { leaves: 2, mergers: 1 };
-const FRONT: usize = 2;
+const OWNER: usize = 2;
 
 struct Layers {
     replicas: Vec<Replicas>,
@@ -33,13 +33,13 @@ impl Layers {
     fn connect(&mut self) {
         self.carriers = JoinSet::new();
         for (from, to) in (0..SHARDING.shards()).flat_map(|from| (0..SHARDING.shards()).map(move |to| (from, to))) {
-            let (sender, reader) = (self.replicas[from].post(), self.replicas[to].post());
+            let (sender, reader) = (self.replicas[from].exchange(), self.replicas[to].exchange());
             self.carriers.spawn(async move {
                 loop {
-                    let letters = sender.outgoing(to, reader.wanted_after().await).await;
-                    let mut letters = pin!(letters.expect("what isn't released is kept"));
-                    while let Some(letter) = letters.next().await {
-                        reader.deliver(letter);
+                    let messages = sender.outgoing(to, reader.wanted_after().await).await;
+                    let mut messages = pin!(messages.expect("what isn't released is kept"));
+                    while let Some(message) = messages.next().await {
+                        reader.deliver(message);
                         sender.release(to, reader.saved(sender.build().await));
                     }
                 }
@@ -47,8 +47,8 @@ impl Layers {
         }
     }
 
-    fn front(&self) -> &Replicas {
-        &self.replicas[FRONT]
+    fn owner(&self) -> &Replicas {
+        &self.replicas[OWNER]
     }
 }
 
@@ -60,7 +60,7 @@ fn start_replica(world: &World, replica: usize, threads: usize) -> Replicas {
 
 async fn settled(world: &mut World) -> (Layers, Auditor) {
     let layers = Layers::start(world).await;
-    let mut auditor = Auditor::open(world, layers.front()).await;
+    let mut auditor = Auditor::open(world, layers.owner()).await;
     let stamp = auditor.audit(world).await;
     for replica in 0..SHARDING.shards() {
         world.checkpointed(&replica.to_string(), stamp).await;
@@ -72,17 +72,17 @@ async fn settled(world: &mut World) -> (Layers, Auditor) {
 async fn each_replica_restarts_alone_at_any_size_and_no_subscriber_misses_a_change() {
     let mut world = World::new().await;
     let (mut layers, mut auditor) = settled(&mut world).await;
-    for (replica, threads) in [(0, 2), (FRONT, 2), (1, 3), (FRONT, 1), (0, 1)] {
+    for (replica, threads) in [(0, 2), (OWNER, 2), (1, 3), (OWNER, 1), (0, 1)] {
         world.churn().await;
         layers.restart(&world, replica, threads);
-        auditor.resume(&world, layers.front()).await;
+        auditor.resume(&world, layers.owner()).await;
         let stamp = auditor.audit(&mut world).await;
         world.checkpointed(&replica.to_string(), stamp).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leaf_that_has_stopped_still_has_the_letters_that_its_merger_never_saved() {
+async fn a_leaf_that_has_stopped_still_has_the_messages_that_its_root_shard_never_saved() {
     let mut world = World::new().await;
     let (mut layers, mut auditor) = settled(&mut world).await;
     layers.carriers.abort_all();
@@ -93,7 +93,7 @@ async fn a_leaf_that_has_stopped_still_has_the_letters_that_its_merger_never_sav
     drop(layers);
 
     let layers = Layers::start(&world).await;
-    auditor.resume(&world, layers.front()).await;
+    auditor.resume(&world, layers.owner()).await;
     auditor.audit(&mut world).await;
 }
 
@@ -104,8 +104,8 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     let (stamp, version) = (world.churn().await, world.writer.latest().catalog.version());
 
     let query = world.bind("SELECT a.hub, count(*) FROM parcels a JOIN parcels b ON a.id + 0 = b.id GROUP BY 1");
-    let answers = futures::future::join_all([(); 3].map(|()| layers.front().query(query.clone(), stamp, None)));
-    for answer in patiently(answers).await {
+    let answers = futures::future::join_all([(); 3].map(|()| layers.owner().query(query.clone(), stamp, None)));
+    for answer in with_timeout(answers).await {
         assert_eq!(add(Rows::new(), &answer.unwrap().rows), world.loads_at(stamp));
     }
     until(async || world.writer.head().await.unwrap().catalog.questions().is_empty()).await;
@@ -119,7 +119,7 @@ async fn a_replica_that_leaves_out_a_dropped_view_still_agrees_about_the_operato
     let mut world = World::new().await;
     let (mut layers, mut auditor) = settled(&mut world).await;
     for (round, (replica, is_checkpointed)) in
-        [(0, false), (FRONT, false), (1, true), (FRONT, true)].into_iter().enumerate()
+        [(0, false), (OWNER, false), (1, true), (OWNER, true)].into_iter().enumerate()
     {
         // Each round has operators of its own, and the same answer as `loads`.
         let query = format!("SELECT hub, count(*) FROM parcels WHERE id > -1 - {round} GROUP BY hub");
@@ -137,10 +137,10 @@ async fn a_replica_that_leaves_out_a_dropped_view_still_agrees_about_the_operato
         layers.replicas.insert(replica, start_replica(&world, replica, 2));
         layers.connect();
 
-        auditor.resume(&world, layers.front()).await;
+        auditor.resume(&world, layers.owner()).await;
         let stamp = auditor.audit(&mut world).await;
-        let second = world.view(layers.front(), &format!("second_{round}")).await.unwrap();
-        let content = patiently(second.read(stamp)).await.unwrap();
+        let second = world.view(layers.owner(), &format!("second_{round}")).await.unwrap();
+        let content = with_timeout(second.read(stamp)).await.unwrap();
         assert_eq!(add(Rows::new(), &content.rows), world.loads_at(content.time));
         for replica in 0..SHARDING.shards() {
             world.checkpointed(&replica.to_string(), stamp).await;

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{NodeName, Role, Roster, Security, health};
+use deltaflow_launcher::{ClusterConfig, NodeName, NodeRole, Security, health};
 
 use self::folder::Claim;
 use self::roles::Node;
@@ -40,65 +40,69 @@ pub struct Options {
     #[command(flatten)]
     pub security: Security,
     #[command(flatten, next_help_heading = "The cluster, described alike to every node")]
-    pub roster: Roster,
+    pub cluster_config: ClusterConfig,
 }
 
 impl Options {
     /// A worker of one thread, among many, is small. A roster that can't be read is reported when the node is run.
     pub fn size(&self) -> Size {
-        let is_small = |it: &Roster| self.node.role == Role::Worker && it.shards() > 1 && it.threads == Some(1);
-        let Some(roster) = self.read_roster().ok().filter(is_small) else { return Size::Usual };
-        let machine = roster.address(self.node).ok().map(|address| &address.host);
-        let neighbours = roster.workers.iter().filter(|worker| Some(&worker.host) == machine).count();
+        let is_small =
+            |it: &ClusterConfig| self.node.role == NodeRole::Worker && it.shards() > 1 && it.threads == Some(1);
+        let Some(cluster_config) = self.read_cluster_config().ok().filter(is_small) else { return Size::Usual };
+        let machine = cluster_config.address(self.node).ok().map(|address| &address.host);
+        let neighbours = cluster_config.workers.iter().filter(|worker| Some(&worker.host) == machine).count();
         Size::Small { is_crowded: neighbours > 2 * deltaflow_launcher::cores() }
     }
 
-    fn read_roster(&self) -> anyhow::Result<Roster> {
-        self.config.as_deref().map_or_else(|| Ok(self.roster.clone()), Roster::read)
+    fn read_cluster_config(&self) -> anyhow::Result<ClusterConfig> {
+        self.config.as_deref().map_or_else(|| Ok(self.cluster_config.clone()), ClusterConfig::read)
     }
 }
 
 /// Serves until the operator interrupts, or a part fails.
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let mut roster = options.read_roster()?;
-    roster.security.tls = options.security.tls.or(roster.security.tls);
-    roster.security.insecure |= options.security.insecure;
+    let mut cluster_config = options.read_cluster_config()?;
+    cluster_config.security.tls = options.security.tls.or(cluster_config.security.tls);
+    cluster_config.security.insecure |= options.security.insecure;
     let Options { node: name, data, token, refound, config, .. } = options;
-    roster.check()?;
-    let address = roster.address(name)?.clone();
-    if let Some(certificates) = roster.security.certificates() {
+    cluster_config.check()?;
+    let address = cluster_config.address(name)?.clone();
+    if let Some(certificates) = cluster_config.security.certificates() {
         certificates.assume_identity(&address.host)?;
     }
     let Some(data) = data else {
-        return health::ask(&roster, name).await.map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));
+        return health::ask(&cluster_config, name)
+            .await
+            .map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));
     };
-    roster.check_exposure()?;
+    cluster_config.check_exposure()?;
     process::keep_files_private();
-    let _claim = Claim::stake(&data, &roster.name, name)?;
-    layout::check_own_ledger(&roster, &data)?;
-    tracing::info!("starting {name} of cluster {} at {address}", roster.name);
+    let _claim = Claim::stake(&data, &cluster_config.name, name)?;
+    layout::check_own_ledger(&cluster_config, &data)?;
+    tracing::info!("starting {name} of cluster {} at {address}", cluster_config.name);
 
-    if matches!(name.role, Role::Store | Role::Sequencer) {
+    if matches!(name.role, NodeRole::Store | NodeRole::Sequencer) {
         process::use_huge_pages(false);
     }
 
-    let node = Node { name, address, data, config, roster: roster.clone(), witness: Default::default() };
+    let node =
+        Node { name, address, data, config, cluster_config: cluster_config.clone(), witness: Default::default() };
     let serving = async {
         match name.role {
-            Role::Etcd => {
+            NodeRole::Etcd => {
                 // etcd takes over the process, after which nothing of ours is left to go on asking.
-                layout::check_once(&roster).await?;
+                layout::check_once(&cluster_config).await?;
                 node.become_etcd(refound).await
             }
-            Role::Store => node.run_store().await,
-            Role::Sequencer => node.run_sequencer().await,
-            Role::Worker => node.run_worker().await,
-            Role::Gateway => node.run_gateway(token).await,
+            NodeRole::Store => node.run_store().await,
+            NodeRole::Sequencer => node.run_sequencer().await,
+            NodeRole::Worker => node.run_worker().await,
+            NodeRole::Gateway => node.run_gateway(token).await,
         }
     };
     tokio::select! {
         outcome = serving => outcome,
-        refusal = layout::refusal(&roster) => Err(refusal),
+        refusal = layout::refusal(&cluster_config) => Err(refusal),
         outcome = process::interrupted() => outcome,
     }
 }

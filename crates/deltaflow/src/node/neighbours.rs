@@ -3,21 +3,21 @@
 use std::time::Duration;
 
 use deltaflow_gateway::Neighbours;
-use deltaflow_launcher::{Address, Role, Roster, health};
+use deltaflow_launcher::{Address, ClusterConfig, NodeRole, health};
 use futures::future::join_all;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
-pub(super) struct Rostered(pub(super) Roster);
+pub(super) struct ConfiguredNeighbours(pub(super) ClusterConfig);
 
 #[async_trait::async_trait]
-impl Neighbours for Rostered {
+impl Neighbours for ConfiguredNeighbours {
     fn gateways(&self) -> Vec<String> {
         self.0.gateways.iter().map(Address::first).collect()
     }
 
     async fn call_the_roll(&self) -> Vec<(String, Result<(), String>)> {
-        let others = Vec::from_iter(self.0.nodes().map(|(name, _)| name).filter(|name| name.role != Role::Worker));
+        let others = Vec::from_iter(self.0.nodes().map(|(name, _)| name).filter(|name| name.role != NodeRole::Worker));
         let answers =
             others.into_iter().map(async |name| (name.to_string(), health::ask_within(&self.0, name, PATIENCE).await));
         join_all(answers).await

@@ -7,17 +7,17 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use deltaflow_cluster::{Host, Listeners, Replicas, Worker};
+use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
 use deltaflow_gateway::{Gateway, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress};
-use deltaflow_launcher::{Address, NodeName, Role, Roster, WITNESS_FOLDER};
+use deltaflow_launcher::{Address, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
 use tokio::net::{TcpListener, lookup_host};
 
-use super::neighbours::Rostered;
+use super::neighbours::ConfiguredNeighbours;
 use super::topology;
 use crate::backup;
 use crate::process::explain;
@@ -31,7 +31,7 @@ pub(super) struct Node {
     pub(super) data: PathBuf,
     /// The file that the roster came from.
     pub(super) config: Option<PathBuf>,
-    pub(super) roster: Roster,
+    pub(super) cluster_config: ClusterConfig,
     /// Its witness, once that has started, if it has one.
     pub(super) witness: OnceLock<Arc<Witness>>,
 }
@@ -43,11 +43,11 @@ impl Node {
         // If this member is running already, find that out before taking its place and its disk.
         drop(listen(self.address.first()).await?);
         let member = Member {
-            members: self.roster.etcd.iter().map(Address::as_etcd_member).collect(),
+            members: self.cluster_config.etcd.iter().map(Address::as_etcd_member).collect(),
             number: self.name.number,
             folder: self.data.join("etcd"),
-            cluster_name: self.roster.name.clone(),
-            tls: self.roster.security.certificates().map(|certificates| MemberTls {
+            cluster_name: self.cluster_config.name.clone(),
+            tls: self.cluster_config.security.certificates().map(|certificates| MemberTls {
                 authority: certificates.authority(),
                 own: certificates.of_host(&self.address.host),
             }),
@@ -60,8 +60,8 @@ impl Node {
         let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
         let store =
             Store::open(Arc::new(disk), self.name.number, self.stores(), self.ticks()).await.map_err(explain)?;
-        tokio::spawn(store.clone().run(listen(self.address.first()).await?, self.roster.id()));
-        let witness = self.start_witness(Role::Store).await?;
+        tokio::spawn(store.clone().run(listen(self.address.first()).await?, self.cluster_config.id()));
+        let witness = self.start_witness(NodeRole::Store).await?;
         let progress = {
             let store = store.clone();
             move || store.describe_progress()
@@ -74,10 +74,10 @@ impl Node {
     }
 
     pub(super) async fn run_sequencer(self) -> Result<()> {
-        let witness = self.start_witness(Role::Sequencer).await?;
+        let witness = self.start_witness(NodeRole::Sequencer).await?;
         let clock = Arc::new(MedianClock::start(Arc::new(SystemClock), &self.witnesses()));
-        let tick = self.roster.tick_ms.map_or(TICK, Duration::from_millis);
-        if let Some(backup) = self.roster.restore.as_ref().filter(|_| self.name.number == 0) {
+        let tick = self.cluster_config.tick_ms.map_or(TICK, Duration::from_millis);
+        if let Some(backup) = self.cluster_config.restore.as_ref().filter(|_| self.name.number == 0) {
             let log = self.reach_log().await?;
             // Once it has begun, the backup may be deleted.
             if !log.has_begun().await.map_err(explain)? {
@@ -85,7 +85,7 @@ impl Node {
             }
         }
         let sequencer = Arc::new(Sequencer::ticking_every(tick, self.log().await?, clock, self.name.number as u32));
-        tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.roster.id()));
+        tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.cluster_config.id()));
         let check = {
             let sequencer = sequencer.clone();
             move || {
@@ -101,9 +101,10 @@ impl Node {
 
     pub(super) async fn run_worker(self) -> Result<()> {
         let (control, exchange) = (listen(self.address.first()).await?, listen(self.address.second()).await?);
-        let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(self.roster.memory));
+        let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(self.cluster_config.memory));
         let topology = self.topology();
-        let worker = Worker::start(host, topology.subscribe(), self.name.number, Listeners { control, exchange });
+        let worker =
+            ClusterWorker::start(host, topology.subscribe(), self.name.number, Listeners { control, exchange });
         let worker = Arc::new(worker);
         let check = {
             let worker = worker.clone();
@@ -121,12 +122,13 @@ impl Node {
     }
 
     pub(super) async fn run_gateway(self, token: Option<String>) -> Result<()> {
-        self.roster.security.check_gateway(&self.address.host, token.as_deref())?;
-        let tls = self.roster.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
+        self.cluster_config.security.check_gateway(&self.address.host, token.as_deref())?;
+        let tls =
+            self.cluster_config.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
         let http = admit(self.address.first(), tls.clone()).await?;
         let postgres = admit(self.address.second(), tls).await?;
-        let writer = Writer::with_sharding(topology::sharding(&self.roster), self.log().await?, self.link());
-        let neighbours = Box::new(Rostered(self.roster.clone()));
+        let writer = Writer::with_sharding(topology::sharding(&self.cluster_config), self.log().await?, self.link());
+        let neighbours = Box::new(ConfiguredNeighbours(self.cluster_config.clone()));
         let gateway =
             Gateway::new(writer, Replicas::remote(self.topology().subscribe()), token.as_deref(), Some(neighbours));
         tokio::spawn(gateway.clone().serve(http, postgres));
@@ -137,8 +139,8 @@ impl Node {
         self.report(check, None).await
     }
 
-    async fn start_witness(&self, role: Role) -> Result<Option<Arc<Witness>>> {
-        if role != self.roster.witness_role() || self.name.number >= Witnesses::COUNT {
+    async fn start_witness(&self, role: NodeRole) -> Result<Option<Arc<Witness>>> {
+        if role != self.cluster_config.witness_role() || self.name.number >= Witnesses::COUNT {
             return Ok(None);
         }
         let witness = Witness::open(
@@ -149,7 +151,7 @@ impl Node {
             Arc::new(SystemClock),
         );
         let witness = witness.context("cannot open the witness's ledger")?;
-        tokio::spawn(witness.clone().run(listen(self.address.second()).await?, self.roster.id()));
+        tokio::spawn(witness.clone().run(listen(self.address.second()).await?, self.cluster_config.id()));
         Ok(Some(self.witness.get_or_init(|| witness).clone()))
     }
 
@@ -163,48 +165,55 @@ impl Node {
     {
         let witness = self.witness.get().cloned();
         let layout = move || witness.as_ref()?.layout();
-        health::serve(listen(self.address.health()).await?, &self.roster, self.name, check, progress, layout).await;
+        health::serve(listen(self.address.health()).await?, &self.cluster_config, self.name, check, progress, layout)
+            .await;
         Ok(())
     }
 
     async fn log(&self) -> Result<Log> {
         let log = self.reach_log().await?;
-        while self.roster.restore.is_some() && !log.has_begun().await.map_err(explain)? {
+        while self.cluster_config.restore.is_some() && !log.has_begun().await.map_err(explain)? {
             tokio::time::sleep(RESTORE_POLL).await;
         }
         Ok(log)
     }
 
     async fn reach_log(&self) -> Result<Log> {
-        let blobs: Arc<dyn BlobStore> = match &self.roster.bucket {
-            Some(url) => Arc::new(Bucket::open(url, &self.roster.name).await.map_err(explain)?),
+        let blobs: Arc<dyn BlobStore> = match &self.cluster_config.bucket {
+            Some(url) => Arc::new(Bucket::open(url, &self.cluster_config.name).await.map_err(explain)?),
             None => Arc::new(self.stores()),
         };
         Ok(Log { blobs, ticks: self.ticks() })
     }
 
     fn ticks(&self) -> Arc<TicksWithLayout<Ticks>> {
-        Arc::new(TicksWithLayout { ticks: Ticks::new(self.etcd(), self.witnesses()), layout: self.roster.layout() })
+        Arc::new(TicksWithLayout {
+            ticks: Ticks::new(self.etcd(), self.witnesses()),
+            layout: self.cluster_config.layout(),
+        })
     }
 
     fn stores(&self) -> Stores {
-        Stores::connect(&Vec::from_iter(self.roster.stores.iter().map(Address::first)), self.roster.id())
+        Stores::connect(
+            &Vec::from_iter(self.cluster_config.stores.iter().map(Address::first)),
+            self.cluster_config.id(),
+        )
     }
 
     fn witnesses(&self) -> Witnesses {
-        Witnesses::connect(&self.roster.witness_addresses(), self.roster.id())
+        Witnesses::connect(&self.cluster_config.witness_addresses(), self.cluster_config.id())
     }
 
     fn etcd(&self) -> Etcd {
-        Etcd::new(&self.roster.etcd_client_urls(), &self.roster.name)
+        Etcd::new(&self.cluster_config.etcd_client_urls(), &self.cluster_config.name)
     }
 
     fn link(&self) -> SequencerLink {
-        SequencerLink::connect(self.roster.sequencers.iter().map(Address::first), self.roster.id())
+        SequencerLink::connect(self.cluster_config.sequencers.iter().map(Address::first), self.cluster_config.id())
     }
 
     fn topology(&self) -> Arc<topology::Source> {
-        topology::Source::start(self.roster.clone(), self.config.clone())
+        topology::Source::start(self.cluster_config.clone(), self.config.clone())
     }
 }
 

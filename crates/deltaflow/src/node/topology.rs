@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use deltaflow_cluster::{Sharding, Topology, WorkerAddress};
-use deltaflow_launcher::{Role, Roster};
+use deltaflow_launcher::{ClusterConfig, NodeRole};
 use tokio::sync::watch;
 
 use crate::serve::default_workers;
@@ -17,14 +17,14 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub(super) struct Source {
     file: Option<PathBuf>,
     /// The roster in force, and when the file that was last read had been written.
-    latest: Mutex<(Roster, Option<SystemTime>)>,
+    latest: Mutex<(ClusterConfig, Option<SystemTime>)>,
     topology: watch::Sender<Topology>,
 }
 
 impl Source {
-    pub(super) fn start(roster: Roster, file: Option<PathBuf>) -> Arc<Self> {
-        let topology = watch::Sender::new(topology(&roster));
-        let source = Arc::new(Self { file, latest: Mutex::new((roster, None)), topology });
+    pub(super) fn start(cluster_config: ClusterConfig, file: Option<PathBuf>) -> Arc<Self> {
+        let topology = watch::Sender::new(topology(&cluster_config));
+        let source = Arc::new(Self { file, latest: Mutex::new((cluster_config, None)), topology });
         let watched = source.clone();
         tokio::spawn(async move {
             loop {
@@ -42,13 +42,14 @@ impl Source {
     pub(super) fn refresh(&self) {
         let Some(file) = &self.file else { return };
         let written = file.metadata().and_then(|file| file.modified()).ok();
-        let (roster, known) = &mut *self.latest.lock().expect("nothing panics while holding this lock");
+        let (cluster_config, known) = &mut *self.latest.lock().expect("nothing panics while holding this lock");
         if std::mem::replace(known, written) == written {
             return;
         }
-        let next = Roster::read(file).map(|next| Roster { security: roster.security.clone(), ..next });
-        match next.and_then(|next| roster.check_change(&next).and(next.check_exposure()).map(|()| next)) {
-            Ok(next) if next == *roster => {}
+        let next =
+            ClusterConfig::read(file).map(|next| ClusterConfig { security: cluster_config.security.clone(), ..next });
+        match next.and_then(|next| cluster_config.check_change(&next).and(next.check_exposure()).map(|()| next)) {
+            Ok(next) if next == *cluster_config => {}
             Ok(next) => {
                 tracing::info!(
                     "there are now {} workers, in replicas of {}",
@@ -56,31 +57,32 @@ impl Source {
                     next.processes_per_replica()
                 );
                 self.topology.send_replace(topology(&next));
-                *roster = next;
+                *cluster_config = next;
             }
             Err(error) => tracing::warn!("ignoring the change to {}: {error:#}", file.display()),
         }
     }
 }
 
-fn topology(roster: &Roster) -> Topology {
-    let workers = roster.nodes().filter(|(name, _)| name.role == Role::Worker).map(|(name, address)| WorkerAddress {
-        name: name.to_string(),
-        machine: address.host.clone(),
-        control: address.first(),
-        exchange: address.second(),
-    });
+fn topology(cluster_config: &ClusterConfig) -> Topology {
+    let workers =
+        cluster_config.nodes().filter(|(name, _)| name.role == NodeRole::Worker).map(|(name, address)| WorkerAddress {
+            name: name.to_string(),
+            machine: address.host.clone(),
+            control: address.first(),
+            exchange: address.second(),
+        });
     Topology {
-        cluster: roster.id(),
-        sharding: sharding(roster),
+        cluster: cluster_config.id(),
+        sharding: sharding(cluster_config),
         workers: workers.collect(),
-        draining: roster.draining.unwrap_or(0),
-        processes_per_replica: roster.processes_per_replica(),
-        threads: roster.threads.unwrap_or_else(default_workers),
+        draining: cluster_config.draining.unwrap_or(0),
+        processes_per_replica: cluster_config.processes_per_replica(),
+        threads: cluster_config.threads.unwrap_or_else(default_workers),
     }
 }
 
-pub(super) fn sharding(roster: &Roster) -> Sharding {
-    let mergers = roster.mergers.unwrap_or(0);
-    Sharding { leaves: roster.shards() - mergers, mergers }
+pub(super) fn sharding(cluster_config: &ClusterConfig) -> Sharding {
+    let mergers = cluster_config.root_shards.unwrap_or(0);
+    Sharding { leaves: cluster_config.shards() - mergers, mergers }
 }

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deltaflow_cluster::{Changes, Subscription, Update, ViewFeed};
+use deltaflow_cluster::{Changes, FeedSubscription, Update, ViewFeed};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::View;
@@ -54,7 +54,7 @@ pub(crate) struct Follower {
     origins: Vec<ViewId>,
     feeds: Vec<Arc<ViewFeed>>,
     /// None if there are no views.
-    subscription: Option<Subscription>,
+    subscription: Option<FeedSubscription>,
     lateness: Option<Duration>,
     /// What is yet to be sent of the present step. It is a few seconds' worth at most, and shared with the feed.
     due: VecDeque<Line>,
@@ -93,8 +93,8 @@ impl Follower {
                 let feeds = feeds_of(gateway, &views, &head).await?;
                 let subscription = match after {
                     _ if feeds.is_empty() => None,
-                    Some(after) => Some(Subscription::resume(feeds.clone(), after).await?),
-                    None => Some(Subscription::open(feeds.clone(), head.time).await?),
+                    Some(after) => Some(FeedSubscription::resume(feeds.clone(), after).await?),
+                    None => Some(FeedSubscription::open(feeds.clone(), head.time).await?),
                 };
                 Ok((feeds, subscription))
             });
@@ -103,7 +103,7 @@ impl Follower {
                 Err(ending) => (head, views) = successors(gateway, &views, &origins, ending).await?,
             }
         };
-        let position = subscription.as_ref().map_or(head.time, Subscription::position);
+        let position = subscription.as_ref().map_or(head.time, FeedSubscription::position);
         let opening = (0..views.len()).map(Line::Content).chain([Line::Complete(position)]);
         gateway.counters.subscribers.fetch_add(1, Relaxed);
         Ok(Self {

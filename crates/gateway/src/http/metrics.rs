@@ -80,7 +80,7 @@ fn replicas(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
     );
     family("replica_lag_seconds", "How far a replica trails the log.", |process| Some(process.lag?.as_secs_f64()));
     let catching_up = processes.iter().flat_map(|process| {
-        process.catching_up.iter().filter_map(|&(view, rows)| {
+        process.backfilling.iter().filter_map(|&(view, rows)| {
             Some((labels([("node", &process.node), ("view", &catalog.view(view)?.name)]), rows as f64))
         })
     });

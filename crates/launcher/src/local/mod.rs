@@ -26,14 +26,14 @@ use itertools::Itertools;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
-use crate::network::Network;
+use crate::network::IsolatedNetwork;
 use crate::status::NodeStatus;
 use crate::{
-    Address, ListedNode, Listing, NodeName, Process, Role, Roster, Shape, Status, cores, health, layout_on_disk,
-    machine,
+    Address, ClusterConfig, ClusterListing, ClusterShape, ListedNode, NodeName, NodeProcess, NodeRole, Status, cores,
+    health, layout_on_disk, machine,
 };
 
-const ROSTER_FILE: &str = "cluster.toml";
+const CONFIG_FILE: &str = "cluster.toml";
 const GATEWAYS_HOST: &str = "127.0.0.1";
 /// Connections within a machine all come from 127.0.0.1, so none can take a port at this address while its node is down.
 const OTHERS_HOST: &str = "127.0.0.2";
@@ -41,7 +41,7 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 /// Asking a thousand nodes at once would slow the very start that it waits for.
 const ASKED_AT_ONCE: usize = 16;
 const REPORT_EVERY: Duration = Duration::from_secs(15);
-const STATUS_PATIENCE: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A member that had to start from its disk exits on learning that the disk is out of date. Its next start mends that.
 const ETCD_RESTARTS: usize = 5;
 const RESTART_AFTER: Duration = Duration::from_millis(500);
@@ -51,47 +51,47 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct LocalCluster {
     folder: PathBuf,
-    roster: Roster,
-    network: Option<Network>,
+    config: ClusterConfig,
+    network: Option<IsolatedNetwork>,
 }
 
 impl LocalCluster {
     pub fn open(folder: &Path) -> Result<Self> {
-        let roster_file = folder.join(ROSTER_FILE);
-        ensure!(roster_file.exists(), "{} holds no cluster; `deltaflow cluster up` makes one", folder.display());
-        let roster = Roster::read(&roster_file)?;
-        roster.check()?;
-        Ok(Self { folder: folder.canonicalize()?, network: Network::of(&roster), roster })
+        let config_file = folder.join(CONFIG_FILE);
+        ensure!(config_file.exists(), "{} holds no cluster; `deltaflow cluster up` makes one", folder.display());
+        let config = ClusterConfig::read(&config_file)?;
+        config.check()?;
+        Ok(Self { folder: folder.canonicalize()?, network: IsolatedNetwork::of(&config), config })
     }
 
     /// Lays out a new cluster in the folder, unless it holds one.
-    pub fn open_or_create(folder: &Path, shape: &Shape) -> Result<Self> {
-        if !folder.join(ROSTER_FILE).try_exists()? {
+    pub fn open_or_create(folder: &Path, shape: &ClusterShape) -> Result<Self> {
+        if !folder.join(CONFIG_FILE).try_exists()? {
             let random = || format!("deltaflow-{:08x}", RandomState::new().hash_one(folder) as u32);
             let name = shape.name.clone().unwrap_or_else(random);
-            let network = shape.isolate.then(|| Network::unused(&name)).transpose()?;
+            let network = shape.isolate.then(|| IsolatedNetwork::unused(&name)).transpose()?;
             let host = |node| match &network {
                 Some(network) => network.host(node),
                 None if node < shape.gateways => GATEWAYS_HOST.into(),
                 None => OTHERS_HOST.into(),
             };
-            let roster = shape.roster(name, cores(), host)?;
-            roster.check_exposure()?;
+            let config = shape.config(name, cores(), host)?;
+            config.check_exposure()?;
             // Several machines would each make an authority of their own.
-            if let Some(certificates) = roster.security.certificates().filter(|_| shape.machines.is_empty()) {
-                certificates.found()?;
+            if let Some(certificates) = config.security.certificates().filter(|_| shape.machines.is_empty()) {
+                certificates.create_authority()?;
             }
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-            write_roster(folder, &roster)?;
+            write_config(folder, &config)?;
         }
         let mut cluster = Self::open(folder)?;
-        if shape.security.insecure && !cluster.roster.security.insecure {
-            cluster.roster.security.insecure = true;
-            write_roster(folder, &cluster.roster)?;
+        if shape.security.insecure && !cluster.config.security.insecure {
+            cluster.config.security.insecure = true;
+            write_config(folder, &cluster.config)?;
         }
-        let (nodes, place) = (cluster.roster.nodes().count(), folder.display());
+        let (nodes, place) = (cluster.config.nodes().count(), folder.display());
         ensure!(
-            shape.restore.is_none() || shape.restore()? == cluster.roster.restore,
+            shape.restore.is_none() || shape.restore()? == cluster.config.restore,
             "{place} holds a cluster already\nhint: a backup is restored into a new one."
         );
         ensure!(
@@ -100,7 +100,7 @@ impl LocalCluster {
         );
         ensure!(!cluster.names().is_empty(), "none of the cluster's nodes has one of this machine's addresses");
         ensure!(!shape.isolate || cluster.network.is_some(), "{place} holds a cluster whose nodes are not isolated");
-        let is_as_asked = shape.tls()?.is_none_or(|asked| Some(asked) == cluster.roster.security.tls);
+        let is_as_asked = shape.tls()?.is_none_or(|asked| Some(asked) == cluster.config.security.tls);
         ensure!(is_as_asked, "{place} holds a cluster that was made without TLS, or with another folder for it");
         Ok(cluster)
     }
@@ -111,28 +111,28 @@ impl LocalCluster {
         let mut recorded = nodes.iter().find_map(|node| layout_on_disk(&self.folder.join(node.name.to_string())));
         if recorded.is_none() && !nodes.is_empty() {
             self.certify()?;
-            recorded = health::ask_for_layout(&self.roster).await;
+            recorded = health::ask_for_layout(&self.config).await;
         }
-        let outcome = recorded.map_or(Ok(()), |recorded| self.roster.check_layout(&recorded));
-        outcome.with_context(|| format!("cannot use {}", self.folder.join(ROSTER_FILE).display()))
+        let outcome = recorded.map_or(Ok(()), |recorded| self.config.check_layout(&recorded));
+        outcome.with_context(|| format!("cannot use {}", self.folder.join(CONFIG_FILE).display()))
     }
 
     /// Of the nodes on this machine.
     pub fn names(&self) -> Vec<NodeName> {
-        let hosts = self.roster.nodes().map(|(_, address)| &address.host).unique();
+        let hosts = self.config.nodes().map(|(_, address)| &address.host).unique();
         let here = Vec::from_iter(hosts.filter(|host| self.is_here(host)));
-        self.roster.nodes().filter(|(_, address)| here.contains(&&address.host)).map(|(name, _)| name).collect()
+        self.config.nodes().filter(|(_, address)| here.contains(&&address.host)).map(|(name, _)| name).collect()
     }
 
-    pub fn listing(&self) -> Result<Listing> {
-        Listing::read(&self.folder)
+    pub fn listing(&self) -> Result<ClusterListing> {
+        ClusterListing::read(&self.folder)
     }
 
     /// Starts those of these nodes that are not running, or that were killed and have yet to exit.
     ///
     /// A `token` replaces the one that the cluster had.
     pub fn start(&self, names: &[NodeName], token: Option<&str>) -> Result<()> {
-        if names.iter().any(|name| name.role == Role::Etcd) {
+        if names.iter().any(|name| name.role == NodeRole::Etcd) {
             etcd::check_installed()?;
         }
         let _lock = self.lock()?;
@@ -148,16 +148,16 @@ impl LocalCluster {
             ensure!(!listing.nodes.iter().any(|node| node.process.is_alive()), "stop the cluster to change its token");
             listing.token = token.map(String::from);
         }
-        self.roster.check_exposure()?;
-        for &gateway in names.iter().filter(|name| name.role == Role::Gateway) {
-            self.roster.security.check_gateway(&self.roster.address(gateway)?.host, listing.token.as_deref())?;
+        self.config.check_exposure()?;
+        for &gateway in names.iter().filter(|name| name.role == NodeRole::Gateway) {
+            self.config.security.check_gateway(&self.config.address(gateway)?.host, listing.token.as_deref())?;
         }
         self.certify()?;
-        listing.authority = self.roster.security.certificates().map(|certificates| certificates.authority());
-        listing.http = self.roster.gateways.iter().map(Address::first).collect();
-        listing.pg = self.roster.gateways.iter().map(Address::second).collect();
+        listing.authority = self.config.security.certificates().map(|certificates| certificates.authority());
+        listing.http = self.config.gateways.iter().map(Address::first).collect();
+        listing.pg = self.config.gateways.iter().map(Address::second).collect();
         if let Some(network) = &self.network {
-            network.create(&self.roster)?;
+            network.create(&self.config)?;
         }
         let dead = names.iter().filter(|&&name| !listing.is_alive(name)).collect_vec();
         let spawned = dead
@@ -177,15 +177,15 @@ impl LocalCluster {
         let listing = self.listing()?;
         let check = async |(name, address): (NodeName, &Address)| {
             let process = listing.node(name).map(|node| node.process);
-            let state = if process.is_none_or(Process::is_alive) {
-                health::ask_within(&self.roster, name, STATUS_PATIENCE).await
+            let state = if process.is_none_or(NodeProcess::is_alive) {
+                health::ask_within(&self.config, name, STATUS_TIMEOUT).await
             } else {
                 Err("not running".into())
             };
             NodeStatus { name, address: address.clone(), pid: process.map(|process| process.pid), state }
         };
-        let nodes = stream::iter(self.roster.nodes()).map(check).buffered(ASKED_AT_ONCE).collect().await;
-        Ok(Status { roster: self.roster.clone(), nodes })
+        let nodes = stream::iter(self.config.nodes()).map(check).buffered(ASKED_AT_ONCE).collect().await;
+        Ok(Status { config: self.config.clone(), nodes })
     }
 
     /// Kills every node, which is safe since whatever was acknowledged is on disk, and removes the namespaces.
@@ -195,32 +195,32 @@ impl LocalCluster {
         // Or the last to go would set about replacing the first, and without their checkpoints.
         nodes.iter().for_each(|node| node.process.signal(Signal::STOP));
         join_all(nodes.iter().map(|node| node.process.kill())).await;
-        self.network.as_ref().map_or(Ok(()), |network| network.remove(&self.roster))
+        self.network.as_ref().map_or(Ok(()), |network| network.remove(&self.config))
     }
 
     /// Sees that each of this machine's hosts has its certificate, and takes one with which to ask after the nodes.
     fn certify(&self) -> Result<()> {
-        let Some(certificates) = self.roster.security.certificates() else { return Ok(()) };
-        let hosts = self.roster.nodes().map(|(_, address)| &address.host).unique();
+        let Some(certificates) = self.config.security.certificates() else { return Ok(()) };
+        let hosts = self.config.nodes().map(|(_, address)| &address.host).unique();
         let here = Vec::from_iter(hosts.filter(|host| self.is_here(host)));
         here.iter().try_for_each(|host| certificates.certify_host(host))?;
         here.first().map_or(Ok(()), |host| certificates.assume_identity(host))
     }
 
     async fn wait_for_one(&self, name: NodeName) -> Result<()> {
-        let mut restarts = if name.role == Role::Etcd { ETCD_RESTARTS } else { 0 };
+        let mut restarts = if name.role == NodeRole::Etcd { ETCD_RESTARTS } else { 0 };
         let mut report_at = Instant::now() + REPORT_EVERY;
         let report = |why_not: &str| eprintln!("waiting for {name}: {why_not}");
-        while let Err(why_not) = health::ask_reporting(&self.roster, name, REPORT_EVERY, report).await {
+        while let Err(why_not) = health::ask_reporting(&self.config, name, REPORT_EVERY, report).await {
             let process = self.listing()?.node(name).map(|node| node.process);
             if process.is_some_and(|process| !process.is_alive()) {
-                restarts = restarts.checked_sub(1).with_context(|| self.last_words(name))?;
+                restarts = restarts.checked_sub(1).with_context(|| self.exit_report(name))?;
                 sleep(RESTART_AFTER).await;
                 self.start(&[name], None)?;
                 report_at = Instant::now() + REPORT_EVERY;
             } else if Instant::now() > report_at {
                 report(&why_not);
-                if name.role == Role::Etcd
+                if name.role == NodeRole::Etcd
                     && let Some(process) = process
                     && !process.is_paused()
                     && self.is_left_out_of_etcd(name).await
@@ -237,19 +237,19 @@ impl LocalCluster {
 
     /// A member that was out of touch while the others forgot part of their log never follows them again.
     async fn is_left_out_of_etcd(&self, name: NodeName) -> bool {
-        let as_feared = async |(number, member): (usize, &Address)| {
+        let fits_the_symptom = async |(number, member): (usize, &Address)| {
             member.as_etcd_member().check().await.is_err() == (number == name.number)
         };
-        !join_all(self.roster.etcd.iter().enumerate().map(as_feared)).await.contains(&false)
+        !join_all(self.config.etcd.iter().enumerate().map(fits_the_symptom)).await.contains(&false)
     }
 
-    fn last_words(&self, name: NodeName) -> String {
+    fn exit_report(&self, name: NodeName) -> String {
         let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
         format!("{name} has exited. {} ends:\n{}", self.log_file(name).display(), log.lines().tail(5).join("\n"))
     }
 
     fn spawn(&self, name: NodeName, token: Option<&str>) -> Result<ListedNode> {
-        let address = self.roster.address(name)?.host.clone();
+        let address = self.config.address(name)?.host.clone();
         ensure!(self.is_here(&address), "{name} belongs on the machine at {address}; run this there");
         let (data, netns) = (self.folder.join(name.to_string()), self.network.as_ref().map(|net| net.namespace(name)));
         let program = std::env::current_exe()?;
@@ -259,13 +259,13 @@ impl LocalCluster {
         }
         command
             .args(["node", &name.to_string(), "--config"])
-            .arg(self.folder.join(ROSTER_FILE))
+            .arg(self.folder.join(CONFIG_FILE))
             .arg("--data")
             .arg(&data);
-        let token = token.filter(|_| name.role == Role::Gateway);
+        let token = token.filter(|_| name.role == NodeRole::Gateway);
         command.env_remove("DELTAFLOW_TOKEN").envs(token.map(|token| ("DELTAFLOW_TOKEN", token)));
         // Only gateways run connectors, so no other node is given their secrets.
-        for (variable, _) in std::env::vars_os().filter(|_| name.role != Role::Gateway) {
+        for (variable, _) in std::env::vars_os().filter(|_| name.role != NodeRole::Gateway) {
             if variable.as_encoded_bytes().starts_with(b"DELTAFLOW_SECRET_") {
                 command.env_remove(variable);
             }
@@ -275,7 +275,7 @@ impl LocalCluster {
         let log = File::options().append(true).create(true).open(self.log_file(name))?;
         command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let pid = command.spawn().with_context(|| format!("cannot start {name}"))?.id();
-        Ok(ListedNode { name, role: name.role, process: Process::with_id(pid), data, address, netns })
+        Ok(ListedNode { name, role: name.role, process: NodeProcess::with_id(pid), data, address, netns })
     }
 
     fn is_here(&self, host: &str) -> bool {
@@ -295,9 +295,9 @@ impl LocalCluster {
 }
 
 /// Running nodes read it too, and see the old one or the new, never a part.
-fn write_roster(folder: &Path, roster: &Roster) -> Result<()> {
-    let mut draft = File::create(folder.join(ROSTER_FILE).with_extension("draft"))?;
-    draft.write_all(toml::to_string_pretty(roster)?.as_bytes())?;
+fn write_config(folder: &Path, config: &ClusterConfig) -> Result<()> {
+    let mut draft = File::create(folder.join(CONFIG_FILE).with_extension("draft"))?;
+    draft.write_all(toml::to_string_pretty(config)?.as_bytes())?;
     draft.sync_all()?;
-    Ok(fs::rename(folder.join(ROSTER_FILE).with_extension("draft"), folder.join(ROSTER_FILE))?)
+    Ok(fs::rename(folder.join(CONFIG_FILE).with_extension("draft"), folder.join(CONFIG_FILE))?)
 }

@@ -6,8 +6,8 @@ use anyhow::Result;
 use futures::future::join_all;
 use itertools::Itertools;
 
-use super::{LocalCluster, write_roster};
-use crate::{NodeName, Resize, Role};
+use super::{LocalCluster, write_config};
+use crate::{NodeName, NodeRole, Resize};
 
 /// Enough for a few unrelated failures, while a worker that exits at every start is still reported within seconds.
 const MAX_RESTARTS_DURING_RESIZE: usize = 5;
@@ -17,12 +17,13 @@ impl LocalCluster {
     /// difference. The drained workers' folders hold nothing that is still needed, but are left alone.
     pub async fn resize(&mut self, resize: &Resize) -> Result<()> {
         self.check_layout().await?;
-        self.roster = resize.roster(&self.roster, |node| self.network.as_ref().map(|network| network.host(node)))?;
-        self.roster.check_exposure()?;
-        write_roster(&self.folder, &self.roster)?;
-        let (here, staying) = (self.names(), self.roster.workers.len() - self.roster.draining.unwrap_or(0));
-        let workers = |numbers: std::ops::Range<usize>| numbers.map(|number| NodeName { role: Role::Worker, number });
-        let draining = Vec::from_iter(workers(staying..self.roster.workers.len()).filter(|name| here.contains(name)));
+        self.config = resize.config(&self.config, |node| self.network.as_ref().map(|network| network.host(node)))?;
+        self.config.check_exposure()?;
+        write_config(&self.folder, &self.config)?;
+        let (here, staying) = (self.names(), self.config.workers.len() - self.config.draining.unwrap_or(0));
+        let workers =
+            |numbers: std::ops::Range<usize>| numbers.map(|number| NodeName { role: NodeRole::Worker, number });
+        let draining = Vec::from_iter(workers(staying..self.config.workers.len()).filter(|name| here.contains(name)));
 
         // The workers that stay say when every replica has the new shape, so a draining one may hang or die meanwhile.
         // One that stays and dies is started again, as it would be if the operator repeated the command.
@@ -41,12 +42,12 @@ impl LocalCluster {
         let drained = Vec::from_iter(listing.nodes.extract_if(.., |node| draining.contains(&node.name)));
         join_all(drained.iter().map(|node| node.process.kill())).await;
         if let Some(network) = &self.network {
-            network.remove_nodes(&self.roster, |name| draining.contains(&name))?;
+            network.remove_nodes(&self.config, |name| draining.contains(&name))?;
         }
         listing.write(&self.folder)?;
-        self.roster.workers.truncate(staying);
-        self.roster.draining = None;
-        write_roster(&self.folder, &self.roster)
+        self.config.workers.truncate(staying);
+        self.config.draining = None;
+        write_config(&self.folder, &self.config)
     }
 
     /// Stops and starts each of this machine's nodes: a worker of every shard at once, and the others one by one.
@@ -54,9 +55,9 @@ impl LocalCluster {
         self.check_layout().await?;
         self.certify()?;
         let names = self.names();
-        self.wait_for(&Vec::from_iter(self.roster.nodes().map(|(name, _)| name))).await?;
-        let (workers, others): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.role == Role::Worker);
-        let by_rank = workers.into_iter().into_group_map_by(|worker| worker.number / self.roster.shards());
+        self.wait_for(&Vec::from_iter(self.config.nodes().map(|(name, _)| name))).await?;
+        let (workers, others): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.role == NodeRole::Worker);
+        let by_rank = workers.into_iter().into_group_map_by(|worker| worker.number / self.config.shards());
         let by_rank = by_rank.into_iter().sorted_by_key(|&(rank, _)| rank).map(|(_, wave)| wave);
         for wave in others.into_iter().map(|name| vec![name]).chain(by_rank) {
             on_wave(&wave);

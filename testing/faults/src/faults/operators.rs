@@ -86,7 +86,7 @@ pub(super) fn misconfigure(nemesis: &mut Nemesis) -> Result<()> {
 fn edit_configuration(nemesis: &mut Nemesis, text: &str) -> String {
     let Layout { shards, mergers, .. } = nemesis.system.shape.layout();
     let (old, new) = match nemesis.rng.u8(..3) {
-        0 if mergers + 1 < shards => (format!("mergers = {mergers}"), format!("mergers = {}", mergers + 1)),
+        0 if mergers + 1 < shards => (format!("root-shards = {mergers}"), format!("root-shards = {}", mergers + 1)),
         1 if nemesis.system.bucket.is_none() => ("]\nsequencers".into(), "\"127.0.0.9:9000\"]\nsequencers".into()),
         _ => (format!("shards = {shards}"), format!("shards = {}", shards + 1)),
     };

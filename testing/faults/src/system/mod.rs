@@ -202,7 +202,7 @@ impl System {
     fn founding_arguments(&self) -> Vec<String> {
         let layout = self.shape.layout();
         let mut arguments = self.size_arguments(layout);
-        arguments.extend([format!("--shards={}", layout.shards), format!("--mergers={}", layout.mergers)]);
+        arguments.extend([format!("--shards={}", layout.shards), format!("--root-shards={}", layout.mergers)]);
         arguments.push("--threads=2".to_owned());
         arguments.extend([format!("--memory={}", self.memory), format!("--base-port={}", self.base_port)]);
         arguments.extend(self.bucket.iter().map(|bucket| format!("--bucket={bucket}")));

@@ -1,6 +1,6 @@
 //! Feeds the log's ticks to the engine, and fits one-off queries and checkpoints in between them.
 
-mod rounds;
+mod periodic_checks;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,21 +19,21 @@ use super::footprint::Footprint;
 use super::lookahead::Lookahead;
 use super::opening::Opened;
 use super::process::{Process, STATS_EVERY};
-use super::publisher::{GREET_EVERY, Publisher};
-use super::queries::{Queries, Query};
-use super::stall::Headway;
+use super::publisher::{HEARTBEAT_EVERY, Publisher};
+use super::queries::{Queries, QueryRequest};
+use super::stall::BackfillProgress;
 use super::superseded;
 use crate::Host;
-use crate::stats::Vitals;
+use crate::stats::SharedHealth;
 use crate::threads::blocking;
 
 /// The driver wakes at least once a second, so a longer gap means that the process was paused.
-const LONGEST_GAP: Duration = Duration::from_secs(2);
+const MAX_WAKE_GAP: Duration = Duration::from_secs(2);
 /// For the constants that are computed as a role's query is planned, during which no tick is read.
-const MOST_FOLDED_BYTES: usize = 16 << 20;
+const MAX_CONSTANT_BYTES: usize = 16 << 20;
 
-pub(super) enum Request {
-    Query(Query),
+pub(super) enum DriverRequest {
+    Query(QueryRequest),
     /// Answered with what the checkpoint will be as of.
     Checkpoint(oneshot::Sender<Position>),
 }
@@ -55,13 +55,13 @@ pub(super) struct Driver {
     woke: Instant,
     queries: Queries,
     /// Where each view and query stood at the last rounds, and since when.
-    standing: HashMap<ViewId, (Option<CommitTime>, Duration)>,
-    catching_up: HashMap<ViewId, Headway>,
+    positions: HashMap<ViewId, (Option<CommitTime>, Duration)>,
+    backfill_progress: HashMap<ViewId, BackfillProgress>,
     /// The views and queries that the engine has given up on, and why, until they are dropped.
     failed: HashMap<ViewId, String>,
     host: Host,
     writer: Writer,
-    vitals: Vitals,
+    health: SharedHealth,
 }
 
 impl Driver {
@@ -71,7 +71,7 @@ impl Driver {
         Opened { position, planner, build, lookahead }: Opened,
         host: Host,
         writer: Writer,
-        vitals: Vitals,
+        health: SharedHealth,
     ) -> Self {
         let Migration { graph, views, .. } = planner.everything();
         Self {
@@ -87,25 +87,25 @@ impl Driver {
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::new(host.place, writer.clone()),
-            standing: HashMap::new(),
-            catching_up: HashMap::new(),
+            positions: HashMap::new(),
+            backfill_progress: HashMap::new(),
             failed: HashMap::new(),
             host,
             writer,
-            vitals,
+            health,
         }
     }
 
     pub(super) async fn run(
         mut self,
         mut reader: LogReader,
-        requests: &mut mpsc::Receiver<Request>,
+        requests: &mut mpsc::Receiver<DriverRequest>,
         progress: &Progress,
         done: watch::Sender<CommitTime>,
     ) -> Error {
         let mut views_moved = self.publisher.feed.watch();
-        let mut rounds = tokio::time::interval(STATS_EVERY);
-        rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut periodic_checks = tokio::time::interval(STATS_EVERY);
+        periodic_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let pace = self.pace();
             if done.send_if_modified(|done| std::mem::replace(done, pace.done) != pace.done) {
@@ -119,26 +119,26 @@ impl Driver {
                     Err(error) => return error,
                 },
                 Some(request) = requests.recv(), if !self.lookahead.is_leaving_out() => match request {
-                    Request::Query(query) => self.begin_query(query).await,
+                    DriverRequest::Query(query) => self.begin_query(query).await,
                     // The request was left over from before the replica was superseded.
-                    Request::Checkpoint(answer) if answer.is_closed() => {}
-                    Request::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
+                    DriverRequest::Checkpoint(answer) if answer.is_closed() => {}
+                    DriverRequest::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
                 Ok(()) = views_moved.changed() => {}
-                _ = rounds.tick() => self.make_rounds(pace.done),
+                _ = periodic_checks.tick() => self.run_periodic_checks(pace.done),
             }
         }
     }
 
     fn pace(&mut self) -> BackpressureDecision {
-        self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(LONGEST_GAP);
+        self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(MAX_WAKE_GAP);
         let (applied, views) = (*self.publisher.applied.borrow(), self.publisher.feed.listing().views);
         let mut views =
             self.backfilling.views_to_wait_for(applied, views.iter().map(|(&id, view)| (id, view.complete())));
         // Whether a slow view is alone, or in the majority, is a question about the views of all fronts.
-        let elsewhere = self.publisher.post.punctual_views_elsewhere(applied.saturating_sub(3 * GREET_EVERY));
+        let elsewhere = self.publisher.exchange.punctual_views_elsewhere(applied.saturating_sub(3 * HEARTBEAT_EVERY));
         views.extend(std::iter::repeat_n(applied, elsewhere));
         self.backpressure.review(self.running, applied, &mut views)
     }
@@ -178,11 +178,11 @@ impl Driver {
         self.publisher.migrate(migration, Opening::Content).into_iter().for_each(|command| self.process.send(command));
     }
 
-    async fn begin_query(&mut self, Query { relation, most_bytes, answer, abandoned }: Query) {
+    async fn begin_query(&mut self, QueryRequest { relation, most_bytes, answer, abandoned }: QueryRequest) {
         let (planner, now) = (self.planner.clone(), self.host.place.is_whole().then_some(self.position.time));
-        let room_bytes = most_bytes.map_or(usize::MAX, |_| MOST_FOLDED_BYTES);
-        let swollen = || Err(Error::new(Code::TooLarge, "the query's constants come to more than a role's may"));
-        let plan = move || meter::within(room_bytes, || planner.query(&relation, now)).unwrap_or_else(swollen);
+        let room_bytes = most_bytes.map_or(usize::MAX, |_| MAX_CONSTANT_BYTES);
+        let too_large = || Err(Error::new(Code::TooLarge, "the query's constants come to more than a role's may"));
+        let plan = move || meter::within(room_bytes, || planner.query(&relation, now)).unwrap_or_else(too_large);
         let (graph, plan) = match blocking(plan).await {
             Ok(planned) => planned,
             Err(error) => return drop(answer.send(Err(error))),

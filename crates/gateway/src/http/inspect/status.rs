@@ -54,7 +54,7 @@ pub(super) async fn input(State(gateway): State<Gateway>) -> Json<Value> {
 fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessStats]) -> Value {
     let feed = gateway.replicas.view_if_heard(view.id);
     let ending = feed.as_ref().and_then(|feed| feed.ending()).filter(|error| error.code != Code::UndefinedTable);
-    let absorbed = processes.iter().flat_map(|process| &process.catching_up).filter(|(id, _)| *id == view.id);
+    let absorbed = processes.iter().flat_map(|process| &process.backfilling).filter(|(id, _)| *id == view.id);
     json!({
         "name": view.name,
         "complete": feed.as_ref().and_then(|feed| feed.complete()),

@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_cluster::{Changes, Content, Subscription, ViewFeed};
+use deltaflow_cluster::{Changes, Content, FeedSubscription, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use deltaflow_plan::{Connector, Outflow};
 
@@ -69,10 +69,10 @@ pub(super) async fn run(gateway: &Gateway, sink: &Connector, outflow: &Outflow, 
 
 impl Sink<'_> {
     /// Subscribes from the mark of the partition that is furthest behind, if the view still remembers that time.
-    async fn resume(&self, progress: &Progress) -> Result<Option<(Subscription, Mark)>> {
+    async fn resume(&self, progress: &Progress) -> Result<Option<(FeedSubscription, Mark)>> {
         let (Some(oldest), Some(latest)) = (progress.oldest(), progress.latest()) else { return Ok(None) };
         let resumed = async {
-            let subscription = Subscription::resume(vec![self.feed.clone()], oldest.complete).await?;
+            let subscription = FeedSubscription::resume(vec![self.feed.clone()], oldest.complete).await?;
             let is_ours =
                 self.is_of_this_view(oldest).await? && (latest == oldest || self.is_of_this_view(latest).await?);
             Ok(is_ours.then_some((subscription, oldest)))
@@ -91,7 +91,7 @@ impl Sink<'_> {
     }
 
     /// Brings the topic to the view's present content in one step.
-    async fn reconcile(&self, last: Option<Mark>) -> Result<(Subscription, Mark)> {
+    async fn reconcile(&self, last: Option<Mark>) -> Result<(FeedSubscription, Mark)> {
         let held = match last {
             Some(last) => {
                 tracing::info!(
@@ -105,7 +105,7 @@ impl Sink<'_> {
         };
         let at_least = self.gateway.writer.head().await?.time.max(last.map_or(CommitTime(0), |it| it.complete.next()));
         let subscription =
-            self.gateway.while_replicas_live(Subscription::open(vec![self.feed.clone()], at_least)).await?;
+            self.gateway.while_replicas_live(FeedSubscription::open(vec![self.feed.clone()], at_least)).await?;
         let (time, encoder) = (subscription.position(), self.encoder.clone());
         let content = self.content(time).await?;
         let deliver = move |outlet: &mut Outlet| {
@@ -123,7 +123,7 @@ impl Sink<'_> {
     /// Delivers the changes after `mark`, less those that the topic had by its `progress` when we found it.
     async fn follow(
         &self,
-        mut subscription: Subscription,
+        mut subscription: FeedSubscription,
         mut mark: Mark,
         progress: Progress,
         gauge: &Gauge,

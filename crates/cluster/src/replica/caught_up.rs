@@ -16,12 +16,12 @@ const ASK_EVERY: Duration = Duration::from_millis(250);
 /// Asking goes on while the replica works towards earlier heads, or a steady lag would be measured as double.
 const HEADS_AHEAD: usize = 16;
 /// A replica that has just started is not caught up until its views have begun, but one of them may never do so.
-const OPENING_PATIENCE: Duration = Duration::from_secs(120);
+const OPENING_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// `done` is the last tick that the replica counts as done.
 pub(super) async fn keep_checking(replica: &Replica, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
-    tokio::time::timeout(OPENING_PATIENCE, async {
-        tokio::join!(views_begun(&replica.feed), letters_current(replica, writer))
+    tokio::time::timeout(OPENING_TIMEOUT, async {
+        tokio::join!(views_begun(&replica.feed), messages_current(replica, writer))
     })
     .await
     .ok();
@@ -39,7 +39,7 @@ pub(super) async fn keep_checking(replica: &Replica, writer: &Writer, mut done: 
         while let Some((asked, head)) = heads.recv().await
             && done.wait_for(|&done| done >= head).await.is_ok()
         {
-            replica.vitals.lock().current_as_of = Some(asked);
+            replica.health.lock().current_as_of = Some(asked);
         }
     };
     tokio::select! {
@@ -56,11 +56,11 @@ async fn views_begun(feed: &Feed) {
 }
 
 /// A replica may hold no views at all, and be far behind with what it computes for the others.
-async fn letters_current(replica: &Replica, writer: &Writer) {
+async fn messages_current(replica: &Replica, writer: &Writer) {
     // The first wait may be long, and the second is for what piles up meanwhile.
     for _ in 0..2 {
         if let Ok(head) = writer.head().await {
-            replica.post.sent(head.time).await;
+            replica.exchange.sent(head.time).await;
         }
     }
 }

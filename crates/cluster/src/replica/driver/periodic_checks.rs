@@ -15,11 +15,11 @@ use crate::replica::trouble::{Cause, Trouble};
 use crate::stats::{CAUGHT_UP_WITHIN, Resource, Usage};
 
 impl Driver {
-    pub(super) fn make_rounds(&mut self, done: CommitTime) {
+    pub(super) fn run_periodic_checks(&mut self, done: CommitTime) {
         self.process.note_stats();
         let usages: Vec<Usage> = {
-            let vitals = self.vitals.lock();
-            vitals.members.values().cloned().chain([self.host.usage(&vitals.workers)]).collect()
+            let health = self.health.lock();
+            health.members.values().cloned().chain([self.host.usage(&health.workers)]).collect()
         };
         let stalls = self.survey_stalls(&usages);
         self.note_progress(done, &stalls);
@@ -30,12 +30,12 @@ impl Driver {
         let queries = troubles.extract_if(.., |&id, _| self.position.catalog.view(id).is_none());
         let queries =
             queries.filter(|(_, trouble)| trouble.cause > Cause::Lagging).map(|(id, trouble)| (id, trouble.reason));
-        for (query, reason) in BTreeMap::from_iter(queries.chain(self.greedy_queries(&usages))) {
+        for (query, reason) in BTreeMap::from_iter(queries.chain(self.queries_over_limit(&usages))) {
             self.end_query(query, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
         }
         self.queries.sweep(&self.position.catalog, self.running);
         let fresh = self.lags().filter(|&(_, lag)| lag < CAUGHT_UP_WITHIN).map(|(view, _)| view).collect();
-        let condition = &mut self.vitals.lock().condition;
+        let condition = &mut self.health.lock().condition;
         condition.fresh = fresh;
         condition.troubles = troubles;
     }
@@ -55,7 +55,7 @@ impl Driver {
             Vec::from_iter(lagging.map(|(view, _)| (view, "it lags".into())).map(caused(Cause::Lagging)));
         troubles.extend(self.runaways().into_iter().map(caused(Cause::Slow)));
         troubles.extend(exploding.chain(self.oversized()).chain(failed).map(caused(Cause::Failed)));
-        troubles.extend(usages.iter().filter_map(|usage| self.hog(usage)));
+        troubles.extend(usages.iter().filter_map(|usage| self.dominant_view(usage)));
         // The last of a view's troubles is the one that stays in the map.
         troubles.sort_by_key(|(_, trouble)| trouble.cause);
         troubles.into_iter().collect()
@@ -63,24 +63,24 @@ impl Driver {
 
     /// How far each view that has begun is behind the last tick sent.
     fn lags(&self) -> impl Iterator<Item = (ViewId, Duration)> {
-        self.standing.iter().filter_map(|(&view, &(complete, _))| Some((view, self.position.time.since(complete?))))
+        self.positions.iter().filter_map(|(&view, &(complete, _))| Some((view, self.position.time.since(complete?))))
     }
 
     /// The views and queries that have not moved since the last rounds.
     fn survey_stalls(&mut self, usages: &[Usage]) -> Vec<(ViewId, Stall)> {
-        let (views, sent_before) = (self.publisher.feed.listing().views, self.publisher.post.sent_before());
+        let (views, sent_before) = (self.publisher.feed.listing().views, self.publisher.exchange.sent_before());
         let stands = self.footprints.keys().map(|&id| {
             // Of another front's view, this replica knows only that it is no further than all that has been sent.
             let elsewhere = (!self.host.place.is_owner_of(id)).then_some(sent_before);
             let complete = views.get(&id).map_or(elsewhere, |view| view.complete());
-            let before = self.standing.get(&id).copied();
+            let before = self.positions.get(&id).copied();
             (id, before.filter(|&(then, _)| then == complete).unwrap_or((complete, self.running)))
         });
-        self.standing = stands.collect();
+        self.positions = stands.collect();
 
         let nodes = || usages.iter().flat_map(|usage| &usage.nodes);
         let (rows, absorbed) = (by_node(nodes(), |node| node.rows), by_node(nodes(), |node| node.absorbed as usize));
-        let stalled = self.standing.iter().filter(|(_, (_, since))| *since < self.running);
+        let stalled = self.positions.iter().filter(|(_, (_, since))| *since < self.running);
         let survey =
             |(&id, &(_, since))| (id, Stall::of(&self.footprints[&id], &rows, &absorbed, self.running - since));
         stalled.map(survey).collect()
@@ -89,19 +89,20 @@ impl Driver {
     fn note_progress(&mut self, done: CommitTime, stalls: &[(ViewId, Stall)]) {
         // For a moment after the start, the writer knows less of the log than the checkpoint did.
         let lag = Some(self.writer.latest().time).filter(|&latest| latest >= done).map(|latest| latest.since(done));
-        let catching_up = stalls.iter().filter(|(view, _)| self.standing[view].0.is_none());
-        let before = std::mem::take(&mut self.catching_up);
-        let headway =
+        let backfilling = stalls.iter().filter(|(view, _)| self.positions[view].0.is_none());
+        let before = std::mem::take(&mut self.backfill_progress);
+        let progress =
             |(view, stall): &(ViewId, Stall)| (*view, before.get(view).copied().unwrap_or_default().after(stall));
-        self.catching_up = catching_up.map(headway).collect();
-        let mut vitals = self.vitals.lock();
-        vitals.lag = lag.or(vitals.lag);
-        vitals.catching_up = self.catching_up.iter().map(|(&view, headway)| (view, headway.rows as u64)).collect();
+        self.backfill_progress = backfilling.map(progress).collect();
+        let mut health = self.health.lock();
+        health.lag = lag.or(health.lag);
+        health.backfilling =
+            self.backfill_progress.iter().map(|(&view, progress)| (view, progress.rows as u64)).collect();
     }
 
     fn runaways(&mut self) -> Vec<(ViewId, String)> {
         let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
-        let applied = self.publisher.post.applied_elsewhere().min(*self.publisher.applied.borrow());
+        let applied = self.publisher.exchange.applied_elsewhere().min(*self.publisher.applied.borrow());
         let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
         self.backpressure
             .runaways(self.running, applied, &views)
@@ -117,13 +118,13 @@ impl Driver {
     }
 
     /// A query is charged for all that it keeps alive, but for what a standing view needs anyway.
-    fn greedy_queries(&self, usages: &[Usage]) -> Vec<(ViewId, String)> {
+    fn queries_over_limit(&self, usages: &[Usage]) -> Vec<(ViewId, String)> {
         let (catalog, limits) = (&self.position.catalog, self.queries.limits(&self.position.catalog));
         if limits.is_empty() {
             return Vec::new();
         }
-        let standing = self.footprints.iter().filter(|&(&id, _)| catalog.view(id).is_some());
-        let shared: HashSet<_> = standing.flat_map(|(_, footprint)| &footprint.nodes).collect();
+        let positions = self.footprints.iter().filter(|&(&id, _)| catalog.view(id).is_some());
+        let shared: HashSet<_> = positions.flat_map(|(_, footprint)| &footprint.nodes).collect();
         let bytes = Vec::from_iter(
             usages.iter().map(|usage| by_node(&usage.nodes, |it| it.bytes + it.spilled_bytes + it.waiting_bytes)),
         );
@@ -136,15 +137,16 @@ impl Driver {
         limits.into_iter().filter_map(verdict).collect()
     }
 
-    fn hog(&self, usage: &Usage) -> Option<(ViewId, Trouble)> {
+    fn dominant_view(&self, usage: &Usage) -> Option<(ViewId, Trouble)> {
         let (cause, resource) = match usage.shortage? {
             Resource::Memory => (Cause::Memory, "memory"),
             Resource::Disk => (Cause::Disk, "disk"),
         };
         let footprints: Vec<_> = self.footprints.iter().map(|(&id, footprint)| (id, footprint.nodes.clone())).collect();
-        let (hog, held) = memory::hog(&by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes), &footprints)?;
+        let (dominant_view, held) =
+            memory::dominant_view(&by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes), &footprints)?;
         let reason = format!("it holds {} MiB on a node that is running out of {resource}", held >> 20);
-        Some((hog, Trouble { cause, reason }))
+        Some((dominant_view, Trouble { cause, reason }))
     }
 }
 

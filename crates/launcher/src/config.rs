@@ -11,12 +11,12 @@ use deltaflow_wire::ClusterId;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, NodeName, Role, Security};
+use crate::{Address, NodeName, NodeRole, Security};
 
 /// The flags have the names of the TOML file's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
-pub struct Roster {
+pub struct ClusterConfig {
     /// Tells this cluster's nodes and data from any other's. Never use a name twice.
     #[arg(long, default_value = "", hide_default_value = true)]
     pub name: String,
@@ -49,7 +49,7 @@ pub struct Roster {
     pub shards: Option<usize>,
     /// How many of the shards hold no tables, and only merge what the others find [default: 0].
     #[arg(long, value_name = "N")]
-    pub mergers: Option<usize>,
+    pub root_shards: Option<usize>,
     /// How many workers, at the end of their list, are to leave their replicas so that they can be removed [default: 0].
     #[arg(long, value_name = "N")]
     pub draining: Option<usize>,
@@ -71,7 +71,7 @@ pub struct Roster {
     pub security: Security,
 }
 
-impl Roster {
+impl ClusterConfig {
     pub fn read(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         toml::from_str(&text).with_context(|| format!("{} does not describe a cluster", path.display()))
@@ -88,14 +88,14 @@ impl Roster {
         ensure!(!self.gateways.is_empty(), "the cluster needs `gateways`");
         let per_replica = self.processes_per_replica();
         ensure!(
-            (1..=MOST_PROCESSES_PER_REPLICA).contains(&per_replica),
-            "a replica has 1 to {MOST_PROCESSES_PER_REPLICA} processes"
+            (1..=MAX_PROCESSES_PER_REPLICA).contains(&per_replica),
+            "a replica has 1 to {MAX_PROCESSES_PER_REPLICA} processes"
         );
-        ensure!(self.mergers.unwrap_or(0) < self.shards(), "some of the `shards` must not be `mergers`");
-        let fewest = per_replica * self.shards() + self.draining.unwrap_or(0);
+        ensure!(self.root_shards.unwrap_or(0) < self.shards(), "some of the `shards` must not be `root-shards`");
+        let min_count = per_replica * self.shards() + self.draining.unwrap_or(0);
         ensure!(
-            self.workers.len() >= fewest,
-            "the cluster needs at least {fewest} `workers`, to form a replica in each shard"
+            self.workers.len() >= min_count,
+            "the cluster needs at least {min_count} `workers`, to form a replica in each shard"
         );
         ensure!(self.tick_ms.is_none_or(|tick| TICKS_MS.contains(&tick)), "`tick-ms` must be in {TICKS_MS:?}");
         ensure!(self.threads != Some(0), "a worker needs at least one thread");
@@ -135,7 +135,7 @@ impl Roster {
         witnesses.truncate(Witnesses::COUNT);
         Layout {
             shards: self.shards(),
-            mergers: self.mergers.unwrap_or(0),
+            root_shards: self.root_shards.unwrap_or(0),
             stores: listed(&self.stores),
             bucket: self.bucket.clone(),
             witnesses,
@@ -154,7 +154,7 @@ impl Roster {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (NodeName, &Address)> {
-        Role::value_variants().iter().flat_map(|&role| {
+        NodeRole::value_variants().iter().flat_map(|&role| {
             self.addresses(role).iter().enumerate().map(move |(number, address)| (NodeName { role, number }, address))
         })
     }
@@ -164,8 +164,8 @@ impl Roster {
     }
 
     /// The first three nodes of this role are also the witnesses of the log's ticks.
-    pub fn witness_role(&self) -> Role {
-        if self.bucket.is_some() { Role::Sequencer } else { Role::Store }
+    pub fn witness_role(&self) -> NodeRole {
+        if self.bucket.is_some() { NodeRole::Sequencer } else { NodeRole::Store }
     }
 
     pub fn witness_addresses(&self) -> [String; Witnesses::COUNT] {
@@ -178,13 +178,13 @@ impl Roster {
         self.etcd.iter().map(|member| format!("{scheme}://{}", member.first())).chain(self.etcd_urls.clone()).collect()
     }
 
-    fn addresses(&self, role: Role) -> &[Address] {
+    fn addresses(&self, role: NodeRole) -> &[Address] {
         match role {
-            Role::Gateway => &self.gateways,
-            Role::Etcd => &self.etcd,
-            Role::Store => &self.stores,
-            Role::Sequencer => &self.sequencers,
-            Role::Worker => &self.workers,
+            NodeRole::Gateway => &self.gateways,
+            NodeRole::Etcd => &self.etcd,
+            NodeRole::Store => &self.stores,
+            NodeRole::Sequencer => &self.sequencers,
+            NodeRole::Worker => &self.workers,
         }
     }
 }
@@ -198,7 +198,7 @@ pub fn layout_on_disk(data: &Path) -> Option<Layout> {
 }
 
 /// Beyond this, a replica spends its ticks on keeping its processes in step.
-pub(crate) const MOST_PROCESSES_PER_REPLICA: usize = 16;
+pub(crate) const MAX_PROCESSES_PER_REPLICA: usize = 16;
 /// A batch must be admitted within a few seconds, and a replica that is silent for two counts as stuck.
 pub(crate) const TICKS_MS: RangeInclusive<u64> = 10..=1000;
 

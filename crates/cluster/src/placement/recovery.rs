@@ -7,67 +7,67 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::Node;
-use super::protocol::{Request, Response};
+use super::WorkerNode;
+use super::protocol::{WorkerRequest, WorkerResponse};
 use crate::WorkerAddress;
-use crate::checkpoint::{CheckpointId, Choice, Incarnation, PartId, Pieces, choose};
+use crate::checkpoint::{CheckpointChoice, CheckpointId, Incarnation, PartId, PieceStream, choose};
 use deltaflow_model::CommitTime;
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// The checkpoints that are not to be tried again.
 #[derive(Default)]
-pub(super) struct PassedOver {
+pub(super) struct SkippedCheckpoints {
     /// They could not be restored.
     pub(super) unusable: HashSet<CheckpointId>,
     /// The letters that follow this time, and so those that follow any earlier one, are gone.
-    pub(super) stranded_at: Option<CommitTime>,
+    pub(super) messages_lost_after: Option<CommitTime>,
 }
 
 /// With no checkpoint, a replica starts from the log's tables. If there are other shards, that makes them all start their
 /// views again, so it is better to wait for a twin to take one.
 pub(super) async fn choose_start(
-    node: &Node,
+    node: &WorkerNode,
     replica: Incarnation,
     shard: &[WorkerAddress],
     members: &[usize],
-    passed_over: &mut PassedOver,
-) -> Option<Choice> {
+    skipped: &mut SkippedCheckpoints,
+) -> Option<CheckpointChoice> {
     let mut has_waited = false;
     loop {
         let mut held = parts_held(node, shard).await;
-        held.retain(|(_, part)| Some(part.checkpoint.time) > passed_over.stranded_at);
-        passed_over.unusable.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
-        let choice = choose(replica, members, &held, &passed_over.unusable);
-        if choice.is_some() || node.host.place.is_whole() || !node.seating.has_senior(node).await {
+        held.retain(|(_, part)| Some(part.checkpoint.time) > skipped.messages_lost_after);
+        skipped.unusable.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
+        let choice = choose(replica, members, &held, &skipped.unusable);
+        if choice.is_some() || node.host.place.is_whole() || !node.slot_assignment.has_senior(node).await {
             return choice;
         }
         if !std::mem::replace(&mut has_waited, true) {
-            tracing::info!("waiting for the twin to take a checkpoint");
+            tracing::info!("waiting for the other replica to take a checkpoint");
         }
         sleep(LOOK_AGAIN_AFTER).await;
     }
 }
 
-pub(super) async fn pieces(node: &Node, source: &WorkerAddress, part: PartId) -> io::Result<Pieces> {
+pub(super) async fn pieces(node: &WorkerNode, source: &WorkerAddress, part: PartId) -> io::Result<PieceStream> {
     if source.name == node.name {
         return node.host.folder.read(part).await;
     }
-    let responses = node.peer(source).stream(&Request::Fetch(part)).await.map_err(io::Error::other)?;
+    let responses = node.peer(source).stream(&WorkerRequest::Fetch(part)).await.map_err(io::Error::other)?;
     let pieces = stream::try_unfold(responses, async |mut responses| match responses.next().await {
-        Ok(Some(Response::Piece(piece))) => Ok(Some((piece, responses))),
+        Ok(Some(WorkerResponse::Piece(piece))) => Ok(Some((piece, responses))),
         Ok(_) => Ok(None),
         Err(error) => Err(io::Error::other(error)),
     });
     Ok(pieces.boxed())
 }
 
-async fn parts_held(node: &Node, shard: &[WorkerAddress]) -> Vec<(usize, PartId)> {
+async fn parts_held(node: &WorkerNode, shard: &[WorkerAddress]) -> Vec<(usize, PartId)> {
     let answers =
-        futures::future::join_all(shard.iter().map(async |it| node.peer(it).call(&Request::Parts).await)).await;
+        futures::future::join_all(shard.iter().map(async |it| node.peer(it).call(&WorkerRequest::Parts).await)).await;
     let mut held = Vec::new();
     for (worker, answer) in answers.into_iter().enumerate() {
-        if let Ok(Response::Parts(parts)) = answer {
+        if let Ok(WorkerResponse::Parts(parts)) = answer {
             held.extend(parts.into_iter().map(|part| (worker, part)));
         }
     }

@@ -21,59 +21,60 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::Topology;
-use crate::leaders::{Leader, Leaders};
-use crate::placement::{Control, Request, Response};
-use crate::post::{Post, TooOld};
+use crate::exchange::{ExchangeEndpoint, TooOld};
+use crate::leaders::{Leaders, ReplicaLeader};
+use crate::placement::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use crate::replica::Replica;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Letters are kept this long for a twin that has gone, which is time enough for it to restart.
 const KEPT_FOR: Duration = Duration::from_secs(30);
 /// When one twin has released the letters that we need, the other is sought for this long.
-const SEEK_TWIN_FOR: Duration = Duration::from_secs(10);
+const SEEK_OTHER_REPLICA_FOR: Duration = Duration::from_secs(10);
 
 /// No twin of some shard has the letters that follow this time.
-pub(crate) struct Stranded {
+pub(crate) struct MessagesLost {
     pub(crate) shard: usize,
     pub(crate) after: CommitTime,
 }
 
 /// One replica's dealings with another shard.
-struct Round {
-    post: Post,
+struct ShardFetcher {
+    exchange: ExchangeEndpoint,
     shard: usize,
     leaders: Leaders,
     /// What each of its leaders has said of its checkpoints, and when.
     saved: Mutex<HashMap<String, (CommitTime, Instant)>>,
-    refusal: Mutex<Option<Refusal>>,
-    stranded: mpsc::Sender<Stranded>,
+    refusal: Mutex<Option<FetchRefusal>>,
+    lost: mpsc::Sender<MessagesLost>,
 }
 
-struct Refusal {
+struct FetchRefusal {
     by: String,
     after: CommitTime,
     at: Instant,
 }
 
 /// Collects a replica's letters from all the other shards, for as long as they can be had.
-pub(crate) async fn collect(post: &Post, topology: &watch::Receiver<Topology>) -> Stranded {
-    let (place, mut rounds, (stranded, mut first_stranded)) = (post.place(), JoinSet::new(), mpsc::channel(1));
-    post.wanted_after().await;
+pub(crate) async fn collect(exchange: &ExchangeEndpoint, topology: &watch::Receiver<Topology>) -> MessagesLost {
+    let (place, mut fetchers, (lost, mut first_lost)) = (exchange.place(), JoinSet::new(), mpsc::channel(1));
+    exchange.wanted_after().await;
     for shard in (0..place.sharding.shards()).filter(|&shard| shard != place.shard) {
         // Until both twins have had time to be found, any letter may be wanted.
         let unheard = (String::new(), (CommitTime::default(), Instant::now()));
-        let round = Arc::new(Round {
-            post: post.clone(),
+        let fetcher = Arc::new(ShardFetcher {
+            exchange: exchange.clone(),
             shard,
             leaders: Leaders::default(),
             saved: Mutex::new([unheard].into()),
             refusal: Mutex::default(),
-            stranded: stranded.clone(),
+            lost: lost.clone(),
         });
-        let leaders = round.leaders.clone();
-        rounds.spawn(leaders.keep_listening(topology.clone(), shard, move |leader| round.clone().call_on(leader)));
+        let leaders = fetcher.leaders.clone();
+        fetchers
+            .spawn(leaders.keep_listening(topology.clone(), shard, move |leader| fetcher.clone().fetch_from(leader)));
     }
-    first_stranded.recv().await.expect("we hold a sender")
+    first_lost.recv().await.expect("we hold a sender")
 }
 
 /// Hands over this replica's letters for the replica `to`, until they run out or the reader hangs up.
@@ -82,25 +83,26 @@ pub(crate) async fn hand_over(
     to: usize,
     build: Build,
     after: CommitTime,
-    replies: &Replies<Control>,
+    replies: &Replies<WorkerProtocol>,
 ) {
     // Even a replica that has yet to open must say something, or the reader would look no further for its twin.
     let reporting = async {
-        let report = || Response::Saved { through: replica.post.saved(build), caught_up: replica.is_caught_up() };
+        let report =
+            || WorkerResponse::Saved { through: replica.exchange.saved(build), caught_up: replica.is_caught_up() };
         while replies.send(&report()).await.is_ok() {
             tokio::time::sleep(REPORT_EVERY).await;
         }
     };
     let handing = async {
-        if replica.post.build().await != build {
+        if replica.exchange.build().await != build {
             return Ok(());
         }
-        let mut letters = match replica.post.outgoing(to, after).await {
-            Ok(letters) => letters.boxed(),
-            Err(TooOld) => return replies.send(&Response::TooOld).await,
+        let mut messages = match replica.exchange.outgoing(to, after).await {
+            Ok(messages) => messages.boxed(),
+            Err(TooOld) => return replies.send(&WorkerResponse::TooOld).await,
         };
-        while let Some(letter) = letters.next().await {
-            replies.send(&Response::Letter(letter)).await?;
+        while let Some(message) = messages.next().await {
+            replies.send(&WorkerResponse::Message(message)).await?;
         }
         Ok(())
     };
@@ -110,39 +112,39 @@ pub(crate) async fn hand_over(
     }
 }
 
-impl Round {
-    async fn call_on(self: Arc<Self>, leader: Arc<Leader>) -> Result<(), Error> {
-        let (build, after) = (self.post.build().await, self.post.wanted_after().await);
+impl ShardFetcher {
+    async fn fetch_from(self: Arc<Self>, leader: Arc<ReplicaLeader>) -> Result<(), Error> {
+        let (build, after) = (self.exchange.build().await, self.exchange.wanted_after().await);
         let mut responses =
-            leader.client.stream(&Request::Collect { to: self.post.place().shard, build, after }).await?;
+            leader.client.stream(&WorkerRequest::Collect { to: self.exchange.place().shard, build, after }).await?;
         loop {
             match responses.next().await? {
-                Some(Response::Letter(letter)) => self.post.deliver(letter),
-                Some(Response::Saved { through, caught_up }) => {
+                Some(WorkerResponse::Message(message)) => self.exchange.deliver(message),
+                Some(WorkerResponse::Saved { through, caught_up }) => {
                     leader.note(through, caught_up);
                     self.note_saved(&leader, through);
                 }
-                Some(Response::TooOld) if self.is_stranded(&leader, after) => {
-                    self.stranded.try_send(Stranded { shard: self.shard, after }).ok();
+                Some(WorkerResponse::TooOld) if self.is_lost(&leader, after) => {
+                    self.lost.try_send(MessagesLost { shard: self.shard, after }).ok();
                 }
                 _ => return Ok(()),
             }
         }
     }
 
-    fn note_saved(&self, leader: &Leader, through: CommitTime) {
+    fn note_saved(&self, leader: &ReplicaLeader, through: CommitTime) {
         let mut saved = self.saved.lock();
         saved.insert(leader.name.clone(), (through, Instant::now()));
         saved.retain(|_, (_, at)| at.elapsed() < KEPT_FOR);
-        self.post.release(self.shard, saved.values().map(|&(through, _)| through).min().unwrap_or_default());
+        self.exchange.release(self.shard, saved.values().map(|&(through, _)| through).min().unwrap_or_default());
     }
 
     /// Notes that `leader` has refused, and says whether there is nobody left to ask.
-    fn is_stranded(&self, leader: &Leader, after: CommitTime) -> bool {
+    fn is_lost(&self, leader: &ReplicaLeader, after: CommitTime) -> bool {
         let mut refusal = self.refusal.lock();
         refusal.take_if(|earlier| earlier.after != after);
-        let first = refusal.get_or_insert_with(|| Refusal { by: leader.name.clone(), after, at: Instant::now() });
+        let first = refusal.get_or_insert_with(|| FetchRefusal { by: leader.name.clone(), after, at: Instant::now() });
         let is_alone = self.leaders.heard().iter().all(|(other, _)| other.name == leader.name);
-        first.by != leader.name || (is_alone && first.at.elapsed() > SEEK_TWIN_FOR)
+        first.by != leader.name || (is_alone && first.at.elapsed() > SEEK_OTHER_REPLICA_FOR)
     }
 }

@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use super::*;
-use crate::{Listeners, Sharding, Topology, Worker, WorkerAddress};
+use crate::{ClusterWorker, Listeners, Sharding, Topology, WorkerAddress};
 
 struct Cluster {
     topology: watch::Sender<Topology>,
@@ -18,7 +18,7 @@ struct Cluster {
 }
 
 struct Node {
-    worker: Worker,
+    worker: ClusterWorker,
     runtime: Option<Runtime>,
 }
 
@@ -61,7 +61,7 @@ impl Cluster {
             tokio::net::TcpListener::from_std(port.try_clone().unwrap()).unwrap()
         });
         let host = world.host(&self.topology.borrow().workers[index].name);
-        let worker = Worker::start(host, self.topology.subscribe(), index, Listeners { control, exchange });
+        let worker = ClusterWorker::start(host, self.topology.subscribe(), index, Listeners { control, exchange });
         self.nodes[index] = Some(Node { worker, runtime: Some(runtime) });
     }
 
@@ -172,7 +172,7 @@ async fn a_subscription_resumes_on_a_new_gateway_after_every_worker_has_died() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_worker_with_an_empty_disk_starts_from_its_twins_checkpoint() {
+async fn a_worker_with_an_empty_disk_starts_from_the_other_replicas_checkpoint() {
     let mut world = World::new().await;
     let mut cluster = Cluster::start(&world, 2, 1).await;
     let stamp = world.churn().await;
@@ -196,7 +196,7 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
     let cluster = Cluster::start(&world, 2, 1).await;
     world.churn().await;
     let (stamp, gateway) = (world.churn().await, cluster.gateway());
-    let content = patiently(world.view(&gateway, "wide").await.unwrap().read(stamp)).await.unwrap();
+    let content = with_timeout(world.view(&gateway, "wide").await.unwrap().read(stamp)).await.unwrap();
     assert_eq!(content.rows.len(), world.truth[&stamp].len().pow(2));
 }
 
@@ -277,7 +277,7 @@ async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_o
 
     fail_on(0);
     fail_on(1);
-    let ending = patiently(loads.reach(CommitTime::END)).await.unwrap_err();
+    let ending = with_timeout(loads.reach(CommitTime::END)).await.unwrap_err();
     assert!(ending.message.contains("is suspended") && ending.message.contains("its memory is faulty"), "{ending}");
     world.define("ALTER MATERIALIZED VIEW loads RESUME").await;
     Auditor::open(&world, &gateway).await.audit(&mut world).await;
@@ -293,7 +293,7 @@ async fn an_overflow_among_several_shards_suspends_its_view_and_no_other() {
     world.define(&format!("CREATE MATERIALIZED VIEW tuples AS SELECT count(*) FROM parcels{joins}")).await;
     let tuples = world.view(&gateway, "tuples").await.unwrap();
     let stamp = auditor.audit(&mut world).await;
-    let ending = patiently(tuples.read(stamp)).await.unwrap_err();
+    let ending = with_timeout(tuples.read(stamp)).await.unwrap_err();
     assert!(ending.message.contains("is suspended") && ending.message.contains("out of range"), "{ending}");
     auditor.audit(&mut world).await;
     cluster.whole().await;

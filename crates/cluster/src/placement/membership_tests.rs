@@ -4,20 +4,20 @@
 use super::*;
 
 /// `machines` has a letter for each worker too, and those beyond its end are draining.
-fn census(drawing: &str, machines: &str, processes_per_replica: usize) -> Census {
-    let standing = |(worker, letter): (usize, char)| match letter {
-        '.' => Standing::Idle,
-        '-' => Standing::Absent,
-        _ if drawing.find(letter) != Some(worker) => Standing::Assisting,
-        _ => Standing::Leading {
-            members: drawing.match_indices(letter).map(|(member, _)| member).collect(),
-            trails: letter.is_uppercase().then_some(Duration::ZERO),
+fn membership(drawing: &str, machines: &str, processes_per_replica: usize) -> ShardMembership {
+    let status = |(worker, message): (usize, char)| match message {
+        '.' => WorkerStatus::Idle,
+        '-' => WorkerStatus::Absent,
+        _ if drawing.find(message) != Some(worker) => WorkerStatus::Assisting,
+        _ => WorkerStatus::Leading {
+            members: drawing.match_indices(message).map(|(member, _)| member).collect(),
+            trails: message.is_uppercase().then_some(Duration::ZERO),
         },
     };
     let machine = |worker| machines.get(worker..=worker).unwrap_or("z");
     let all = Vec::from_iter((0..drawing.len()).map(machine));
-    let seats = Seats::new(&all, machines.len(), processes_per_replica, Duration::ZERO);
-    Census { seats, standings: drawing.chars().enumerate().map(standing).collect() }
+    let slots = Slots::new(&all, machines.len(), processes_per_replica, Duration::ZERO);
+    ShardMembership { slots, statuses: drawing.chars().enumerate().map(status).collect() }
 }
 
 /// What becomes of a shard, step by step, until nobody has anything to do.
@@ -25,13 +25,13 @@ fn story(start: &str, machines: &str, processes_per_replica: usize) -> String {
     let (mut steps, mut names) = (vec![start.to_owned()], 'p'..);
     loop {
         let now = &steps[steps.len() - 1];
-        let (census, mut next) = (census(now, machines, processes_per_replica), now.to_uppercase());
-        for (me, letter) in now.to_uppercase().chars().enumerate() {
-            if let Some(members) = census.replica_to_found(me) {
+        let (membership, mut next) = (membership(now, machines, processes_per_replica), now.to_uppercase());
+        for (me, message) in now.to_uppercase().chars().enumerate() {
+            if let Some(members) = membership.replica_to_form(me) {
                 let name = names.next().unwrap().to_string();
                 members.into_iter().for_each(|member| next.replace_range(member..=member, &name));
-            } else if census.is_surplus(me) || census.should_make_way(me) {
-                next = next.replace(letter, ".");
+            } else if membership.is_surplus(me) || membership.should_make_way(me) {
+                next = next.replace(message, ".");
             }
         }
         if next == *now {
@@ -48,16 +48,16 @@ fn the_first_idle_worker_replaces_a_lost_replica_using_a_spare() {
 }
 
 #[test]
-fn no_replica_is_founded_short_of_members_or_beside_two_others() {
+fn no_replica_is_formed_short_of_members_or_beside_two_others() {
     assert_eq!(story("-.AA", "mmmm", 2), "-.AA");
     assert_eq!(story(".aB", "mmm", 1), ".aB .AB");
 }
 
 #[test]
 fn workers_who_have_yet_to_get_their_invitation_are_left_alone() {
-    let mut census = census("aa..", "mmmm", 2);
-    census.standings[1] = Standing::Idle;
-    assert_eq!([census.replica_to_found(1), census.replica_to_found(2)], [None, Some(vec![2, 3])]);
+    let mut membership = membership("aa..", "mmmm", 2);
+    membership.statuses[1] = WorkerStatus::Idle;
+    assert_eq!([membership.replica_to_form(1), membership.replica_to_form(2)], [None, Some(vec![2, 3])]);
 }
 
 #[test]
@@ -68,11 +68,12 @@ fn of_three_replicas_one_makes_way_and_only_for_two_that_are_caught_up() {
 }
 
 #[test]
-fn a_shard_is_whole_only_once_its_twins_are_level_however_overloaded_both_are() {
+fn a_shard_is_whole_only_once_its_replicas_are_level_however_overloaded_both_are() {
     let is_whole = |trails_ms: [u64; 2]| {
-        let lead = |(leader, ms)| Standing::Leading { members: vec![leader], trails: Some(Duration::from_millis(ms)) };
-        let standings = trails_ms.into_iter().enumerate().map(lead).collect();
-        Census { standings, ..census("AB", "mm", 1) }.is_whole().is_ok()
+        let lead =
+            |(leader, ms)| WorkerStatus::Leading { members: vec![leader], trails: Some(Duration::from_millis(ms)) };
+        let statuses = trails_ms.into_iter().enumerate().map(lead).collect();
+        ShardMembership { statuses, ..membership("AB", "mm", 1) }.is_whole().is_ok()
     };
     assert!(is_whole([100, 300]));
     assert!(!is_whole([2500, 100]));
@@ -80,7 +81,7 @@ fn a_shard_is_whole_only_once_its_twins_are_level_however_overloaded_both_are() 
 }
 
 #[test]
-fn twins_never_share_a_machine() {
+fn replicas_never_share_a_machine() {
     assert_eq!(story("......", "mnmnmn", 2), "...... pqpq.. PQPQ..");
     assert_eq!(story("-A.A..", "mnmnmn", 2), "-A.A.. -ApAp. -APAP.");
     assert_eq!(story("-A-A...", "mnmnmnn", 2), "-A-A...");
@@ -106,31 +107,31 @@ fn workers_are_drained_while_one_replica_or_another_carries_on() {
 }
 
 #[test]
-fn a_draining_worker_stands_in_for_a_twin_that_was_lost_during_a_resize() {
+fn a_draining_worker_stands_in_for_a_replica_that_was_lost_during_a_resize() {
     assert_eq!(story("AA..", "mm", 1), "AA.. AA.p AA.P ...P q..P Qr.P QR.P QR..");
     assert_eq!(story("AA.-", "mm", 1), "AA.- AAp- AAP- ..P- q.P- QrP- QRP- QR.-");
 }
 
 #[test]
-fn a_replica_makes_way_without_a_twin_only_if_every_other_worker_is_gone() {
+fn a_replica_makes_way_without_a_peer_only_if_every_other_worker_is_gone() {
     assert_eq!(story("AA--", "mm", 1), "AA-- ..-- p.-- Pq-- PQ--");
 }
 
 /// Tries every way in which one or two old replicas can lie among up to eight workers.
 #[test]
-fn a_resize_ends_with_twins_and_never_stops_the_last_replica_wherever_the_old_replicas_are() {
+fn a_resize_ends_with_two_replicas_and_never_stops_the_last_replica_wherever_the_old_replicas_are() {
     for (machines, processes_per_replica) in
         [("mm", 1), ("mn", 1), ("mmm", 1), ("mmmm", 2), ("mnmn", 2), ("mnmnm", 2), ("mmmmmm", 3), ("mnmnmn", 3)]
     {
         for workers in machines.len()..=8 {
-            for letters in std::iter::repeat_n(['A', 'B', '.'], workers).multi_cartesian_product() {
-                let start = String::from_iter(letters);
+            for messages in std::iter::repeat_n(['A', 'B', '.'], workers).multi_cartesian_product() {
+                let start = String::from_iter(messages);
                 let size = |replica: char| start.matches(replica).count();
                 if size('A') == 0 || 2 * size('A') > workers || ![0, size('A')].contains(&size('B')) {
                     continue;
                 }
                 let story = story(&start, machines, processes_per_replica);
-                let end = census(story.rsplit(' ').next().unwrap(), machines, processes_per_replica);
+                let end = membership(story.rsplit(' ').next().unwrap(), machines, processes_per_replica);
                 assert!(end.is_whole().is_ok(), "{machines}: {story}");
                 assert!(story.split(' ').all(|step| step.contains(char::is_uppercase)), "{machines}: {story}");
             }
@@ -141,8 +142,8 @@ fn a_resize_ends_with_twins_and_never_stops_the_last_replica_wherever_the_old_re
 /// Found by the simulation.
 #[test]
 fn a_shard_is_not_whole_while_a_leader_has_yet_to_miss_a_member() {
-    let mut census = census("AABB", "mmmm", 2);
-    assert!(census.is_whole().is_ok());
-    census.standings[3] = Standing::Idle;
-    assert!(census.is_whole().is_err());
+    let mut membership = membership("AABB", "mmmm", 2);
+    assert!(membership.is_whole().is_ok());
+    membership.statuses[3] = WorkerStatus::Idle;
+    assert!(membership.is_whole().is_err());
 }

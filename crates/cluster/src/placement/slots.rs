@@ -10,18 +10,18 @@ use std::time::Duration;
 pub(crate) const REPLICAS: usize = 2;
 
 #[derive(Clone, Debug)]
-pub struct Seats {
+pub struct Slots {
     pub(super) processes_per_replica: usize,
     /// Workers of this rank and beyond are being drained.
     pub(super) staying: usize,
-    pub(super) census_every: Duration,
+    pub(super) poll_every: Duration,
     /// By rank. Empty if any workers may sit together.
     sides: Vec<usize>,
 }
 
-impl Seats {
+impl Slots {
     /// `machines` has each worker's, by rank.
-    pub fn new(machines: &[&str], staying: usize, processes_per_replica: usize, census_every: Duration) -> Self {
+    pub fn new(machines: &[&str], staying: usize, processes_per_replica: usize, poll_every: Duration) -> Self {
         let (mut side_of, mut sizes) = (HashMap::new(), [0; REPLICAS]);
         let mut choose_side = |machine| {
             let side = usize::from(sizes[1] < sizes[0]);
@@ -34,7 +34,7 @@ impl Seats {
         if side_of.len() == machines.len() || sizes.iter().any(|&size| size < processes_per_replica) {
             sides.clear();
         }
-        Self { processes_per_replica, staying, census_every, sides }
+        Self { processes_per_replica, staying, poll_every, sides }
     }
 
     pub(super) fn are_on_one_side(&self, worker: usize, other: usize) -> bool {

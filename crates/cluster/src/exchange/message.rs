@@ -1,0 +1,89 @@
+//! A parcel as it travels and is kept: encoded once, and torn into pages that hold up no connection for long.
+
+use std::collections::{BTreeMap, HashMap};
+
+use bytes::Bytes;
+use deltaflow_dataflow::Parcel;
+use deltaflow_model::CommitTime;
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::nonce;
+
+const FRAGMENT_BYTES: usize = 1 << 20;
+
+/// Usually a whole parcel.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OutboxMessage {
+    pub(crate) from: usize,
+    pub(crate) time: CommitTime,
+    pub(super) kind: MessageKind,
+    pub(super) bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum MessageKind {
+    Whole,
+    Fragment(Fragment),
+    /// The sender's tables have got to this time, and so many of its views are keeping up with them.
+    Heartbeat {
+        punctual_views: usize,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Fragment {
+    /// Twins' parcels differ, so their pages must not be mixed.
+    parcel: u64,
+    number: usize,
+    of: usize,
+}
+
+/// The parcels of which only some pages have come.
+#[derive(Default)]
+pub(super) struct Reassembly(HashMap<(CommitTime, u64), BTreeMap<usize, Bytes>>);
+
+impl OutboxMessage {
+    pub(super) fn heartbeat(from: usize, time: CommitTime, punctual_views: usize) -> Self {
+        Self { from, time, kind: MessageKind::Heartbeat { punctual_views }, bytes: Bytes::new() }
+    }
+}
+
+impl Reassembly {
+    /// All the pages of the letter's parcel, if they have now come and its time is `needed_from` or later.
+    pub(super) fn join(&mut self, message: OutboxMessage, needed_from: CommitTime) -> Option<Vec<Bytes>> {
+        self.0.retain(|&(time, _), _| time >= needed_from);
+        let OutboxMessage { time, kind, bytes, .. } = Some(message).filter(|message| message.time >= needed_from)?;
+        let Fragment { parcel, number, of } = match kind {
+            MessageKind::Whole => return Some(vec![bytes]),
+            MessageKind::Fragment(fragment) => fragment,
+            MessageKind::Heartbeat { .. } => return None,
+        };
+        let fragments = self.0.entry((time, parcel)).or_default();
+        fragments.insert(number, bytes);
+        (fragments.len() == of).then_some(())?;
+        self.0.remove(&(time, parcel)).map(|fragments| fragments.into_values().collect())
+    }
+}
+
+pub(super) fn write(parcel: &Parcel) -> Vec<OutboxMessage> {
+    let bytes = postcard::to_stdvec(parcel).expect("an exchange message is plain data");
+    split(parcel.from, parcel.time, &bytes.into_boxed_slice().into())
+}
+
+pub(super) fn split(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<OutboxMessage> {
+    let (of, id) = (bytes.len().div_ceil(FRAGMENT_BYTES), nonce());
+    let message = |(number, fragment)| OutboxMessage {
+        from,
+        time,
+        kind: if of == 1 { MessageKind::Whole } else { MessageKind::Fragment(Fragment { parcel: id, number, of }) },
+        bytes: bytes.slice_ref(fragment),
+    };
+    bytes.chunks(FRAGMENT_BYTES).enumerate().map(message).collect()
+}
+
+/// One that can't be read is as good as lost, and the twin's may do.
+pub(super) fn open(fragments: &[Bytes]) -> Option<Parcel> {
+    let parcel =
+        if let [only] = fragments { postcard::from_bytes(only) } else { postcard::from_bytes(&fragments.concat()) };
+    parcel.inspect_err(|error| tracing::error!("cannot read an exchange message from another shard: {error}")).ok()
+}

@@ -1,0 +1,113 @@
+//! The letters that other shards may yet ask for: in a queue for each, and in sacks for checkpoints.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use deltaflow_model::CommitTime;
+use serde::{Deserialize, Serialize};
+
+use super::{OutboxMessage, TooOld};
+
+const CHUNK_BYTES: usize = 4 << 20;
+
+pub(super) struct ExchangeOutbox {
+    /// By shard.
+    queues: Vec<Queue>,
+    chunks: Vec<Arc<OutboxChunk>>,
+    open: OutboxChunk,
+}
+
+/// Some letters, each with the shard that it is for. It never changes once it is shared, so it is written to disk once.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct OutboxChunk {
+    messages: Vec<(usize, OutboxMessage)>,
+    bytes: usize,
+}
+
+/// What a checkpoint holds of an outbox.
+#[derive(Default)]
+pub(crate) struct OutboxSnapshot {
+    /// By shard.
+    pub(crate) released: Vec<CommitTime>,
+    pub(crate) chunks: Vec<Arc<OutboxChunk>>,
+}
+
+#[derive(Clone, Default)]
+struct Queue {
+    /// As they were written, which is only roughly by time.
+    messages: VecDeque<OutboxMessage>,
+    /// How many have left the front.
+    gone: usize,
+    released: CommitTime,
+}
+
+/// A reader's place in a queue.
+pub(super) struct OutboxCursor {
+    to: usize,
+    after: CommitTime,
+    next: usize,
+}
+
+impl ExchangeOutbox {
+    pub(super) fn new(shards: usize) -> Self {
+        Self { queues: vec![Queue::default(); shards], chunks: Vec::new(), open: OutboxChunk::default() }
+    }
+
+    pub(super) fn restore(&mut self, OutboxSnapshot { released, chunks }: OutboxSnapshot) {
+        released.into_iter().enumerate().for_each(|(to, through)| self.release(to, through));
+        for (to, message) in chunks.iter().flat_map(|chunk| &chunk.messages) {
+            let queue = &mut self.queues[*to];
+            queue.messages.extend((message.time > queue.released).then(|| message.clone()));
+        }
+        self.chunks.extend(chunks);
+    }
+
+    /// A twin that is catching up writes letters that have been released already. They are queued all the same, until
+    /// the next release, so that a reader who is further behind than was thought never misses one without being told.
+    pub(super) fn extend(&mut self, to: usize, messages: Vec<OutboxMessage>) {
+        for message in messages {
+            self.open.bytes += message.bytes.len() + size_of::<OutboxMessage>();
+            self.open.messages.push((to, message.clone()));
+            self.queues[to].messages.push_back(message);
+            if self.open.bytes >= CHUNK_BYTES {
+                self.seal();
+            }
+        }
+    }
+
+    pub(super) fn release(&mut self, to: usize, through: CommitTime) {
+        let queue = &mut self.queues[to];
+        queue.released = queue.released.max(through);
+        while queue.messages.pop_front_if(|message| message.time <= queue.released).is_some() {
+            queue.gone += 1;
+        }
+    }
+
+    pub(super) fn kept(&mut self) -> OutboxSnapshot {
+        self.seal();
+        OutboxSnapshot {
+            released: self.queues.iter().map(|queue| queue.released).collect(),
+            chunks: self.chunks.clone(),
+        }
+    }
+
+    pub(super) fn cursor(&self, to: usize, after: CommitTime) -> Result<OutboxCursor, TooOld> {
+        let queue = &self.queues[to];
+        if after < queue.released { Err(TooOld) } else { Ok(OutboxCursor { to, after, next: queue.gone }) }
+    }
+
+    pub(super) fn next(&self, cursor: &mut OutboxCursor) -> Result<Option<OutboxMessage>, TooOld> {
+        let queue = &self.queues[cursor.to];
+        if cursor.next < queue.gone {
+            *cursor = self.cursor(cursor.to, cursor.after)?;
+        }
+        let mut unread = queue.messages.range(cursor.next - queue.gone..).inspect(|_| cursor.next += 1);
+        Ok(unread.find(|message| message.time > cursor.after).cloned())
+    }
+
+    fn seal(&mut self) {
+        let is_wanted = |(to, message): &(usize, OutboxMessage)| message.time > self.queues[*to].released;
+        self.chunks.push(Arc::new(std::mem::take(&mut self.open)));
+        self.chunks.retain(|chunk| chunk.messages.iter().rev().any(is_wanted));
+    }
+}

@@ -1,0 +1,50 @@
+use bytes::Bytes;
+
+use super::message::split;
+use super::*;
+
+fn times(outbox: &ExchangeOutbox, after: u64) -> Result<Vec<u64>, TooOld> {
+    let mut cursor = outbox.cursor(1, CommitTime(after))?;
+    Ok(std::iter::from_fn(|| outbox.next(&mut cursor).unwrap()).map(|message| message.time.0).collect())
+}
+
+#[test]
+fn two_replicas_fragments_are_never_mixed_in_whatever_order_they_come() {
+    let [ours, theirs] = [1, 2].map(|byte| split(0, CommitTime(5), &Bytes::from(vec![byte; 2_500_000])));
+    let mut reassembly = Reassembly::default();
+    for message in [&ours[2], &theirs[1], &ours[0], &ours[0], &theirs[2]] {
+        assert_eq!(reassembly.join(message.clone(), CommitTime(5)), None);
+    }
+    assert!(reassembly.join(ours[1].clone(), CommitTime(5)).unwrap().concat() == vec![1; 2_500_000]);
+    assert_eq!(reassembly.join(theirs[0].clone(), CommitTime(6)), None, "it is no longer needed");
+}
+
+#[test]
+fn a_restored_outbox_has_all_that_was_not_released_and_says_so_of_the_rest() {
+    let mut outbox = ExchangeOutbox::new(2);
+    outbox.extend(1, [10, 30, 20].map(|time| OutboxMessage::heartbeat(0, CommitTime(time), 0)).into());
+    outbox.kept();
+    outbox.extend(1, vec![OutboxMessage::heartbeat(0, CommitTime(40), 0)]);
+    outbox.release(1, CommitTime(20));
+
+    let mut restored = ExchangeOutbox::new(2);
+    restored.restore(outbox.kept());
+    for outbox in [&outbox, &restored] {
+        assert_eq!(times(outbox, 20).unwrap(), [30, 40]);
+        assert_eq!(times(outbox, 30).unwrap(), [40]);
+        assert!(times(outbox, 19).is_err());
+    }
+    outbox.release(1, CommitTime(40));
+    assert!(outbox.kept().chunks.is_empty());
+}
+
+#[test]
+fn an_owner_knows_of_an_outage_and_counts_only_recent_word_of_the_others_views() {
+    let exchange =
+        ExchangeEndpoint::new(Place { sharding: deltaflow_plan::Sharding { leaves: 3, mergers: 0 }, shard: 0 });
+    for (from, time, views) in [(1, 9000, 5), (2, 2000, 7), (1, 8000, 1)] {
+        exchange.deliver(OutboxMessage::heartbeat(from, CommitTime(time), views));
+    }
+    assert_eq!(exchange.applied_elsewhere(), CommitTime(2000));
+    assert_eq!(exchange.punctual_views_elsewhere(CommitTime(6000)), 5);
+}

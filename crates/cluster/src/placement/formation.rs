@@ -1,0 +1,183 @@
+//! Gathers a replica's processes, as its founder or as one who is invited.
+
+use std::time::Duration;
+
+use deltaflow_dataflow::Shape;
+use deltaflow_model::{Code, Error};
+use deltaflow_wire::Replies;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+
+use super::protocol::{MemberReport, ReplicaConfig, WorkerProtocol, WorkerRequest, WorkerResponse};
+use super::recovery::{self, SkippedCheckpoints};
+use super::{LeaderActions, WorkerNode, mesh};
+use crate::WorkerAddress;
+use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
+use crate::exchange_client::{self, MessagesLost};
+use crate::replica::{Condition, Process, Replica, Restored, STATS_EVERY, rebuild, restore};
+use crate::stats::Usage;
+
+/// How long a worker that has resigned founds no replica. A spare, if there is one, takes its place in a fraction of that.
+const REST_AFTER_RESIGNING: Duration = Duration::from_secs(10);
+/// How long the other replica has to say how it is doing. One that takes longer is in no state to serve a view.
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Why a replica is no more.
+enum Ending {
+    CannotRestore(String),
+    Failed(Error),
+}
+
+/// Founds a replica and leads it for as long as it lasts.
+pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheckpoints) -> Error {
+    let shard = node.shard();
+    if members.iter().any(|&member| member >= shard.len()) {
+        return Error::new(Code::Cancelled, "workers have been removed");
+    }
+    // The readings may still be those of a replica that this worker assisted.
+    *node.health.lock() = Default::default();
+    let (replica, mut runner) = Replica::new(&node.host, node.health.clone());
+    node.leading.send_replace(Some((replica.clone(), members.clone())));
+    let incarnation = Incarnation::new(members.len(), node.topology.borrow().threads);
+    let start_from = recovery::choose_start(node, incarnation, &shard, &members, skipped).await;
+    let config = ReplicaConfig { incarnation, shard, members, start_from };
+    match &config.start_from {
+        Some(CheckpointChoice { checkpoint, sources }) => {
+            tracing::info!(members = ?config.members, ?sources, "forming a replica from {checkpoint}");
+        }
+        None => tracing::info!(members = ?config.members, "forming a replica from the log's tables"),
+    }
+
+    let parts_saved = runner.parts_saved.clone();
+    let mut member_streams: FuturesUnordered<_> =
+        (1..incarnation.processes).map(|process| invite(node, &config, process, &parts_saved)).collect();
+    let others = || other_replicas(node).boxed();
+    let leading = async {
+        match take_place(node, &config, 0).await {
+            Ok((shape, restored)) => {
+                Ending::Failed(runner.lead(&node.host, incarnation, shape, restored, Some(&others)).await)
+            }
+            Err(ending) => ending,
+        }
+    };
+    let ending = tokio::select! {
+        ending = leading => ending,
+        Some(ending) = member_streams.next() => ending,
+        MessagesLost { shard, after } = exchange_client::collect(&replica.exchange, &node.topology) => {
+            skipped.messages_lost_after = Some(after);
+            if config.start_from.is_none() && let Err(error) = rebuild(&node.host, replica.exchange.build().await).await {
+                return error;
+            }
+            return Error::new(Code::HistoryGone, format!("shard {shard} no longer has its exchange messages after {after}"));
+        }
+    };
+    match ending {
+        Ending::Failed(error) if error.code == Code::Overloaded => {
+            // The worker keeps its seat meanwhile, so that the others pass it over when they look for a founder.
+            tracing::warn!("{error}");
+            drop((member_streams, runner, replica));
+            node.step_down();
+            sleep(REST_AFTER_RESIGNING).await;
+            error
+        }
+        Ending::Failed(error) => error,
+        Ending::CannotRestore(reason) => {
+            skipped.unusable.extend(config.start_from.as_ref().map(|choice| choice.checkpoint));
+            Error::new(Code::Unavailable, format!("skipping a checkpoint: {reason}"))
+        }
+    }
+}
+
+/// The condition of each other replica of the shard whose leader answers in time.
+async fn other_replicas(node: &WorkerNode) -> Vec<Condition> {
+    let ask = async |worker: WorkerAddress| match timeout(
+        CONDITION_TIMEOUT,
+        node.peer(&worker).call(&WorkerRequest::Condition),
+    )
+    .await
+    {
+        Ok(Ok(WorkerResponse::Condition(condition))) => Some(condition),
+        _ => None,
+    };
+    let others = node.shard().into_iter().filter(|worker| worker.name != node.name);
+    futures::future::join_all(others.map(ask)).await.into_iter().flatten().collect()
+}
+
+/// Serves as `process` of another's replica, until it fails or the founder hangs up.
+pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usize, replies: Replies<WorkerProtocol>) {
+    let Some(_slot) = node.slot_assignment.take_slot() else { return };
+    tracing::info!(members = ?config.members, process, "joining a replica");
+    *node.health.lock() = Default::default();
+    let tell = async |reports| replies.send(&WorkerResponse::MemberReport(reports)).await.is_ok();
+    let (shape, Restored { part, ledger, .. }) = match take_place(node, &config, process).await {
+        Ok(place) => place,
+        Err(Ending::CannotRestore(reason)) => {
+            tell(MemberReport::CannotRestore(reason)).await;
+            return;
+        }
+        Err(Ending::Failed(error)) => return tracing::warn!("cannot join the replica: {error}"),
+    };
+    let (process, saver) =
+        Process::start(&node.host, config.incarnation, shape, part.workers, ledger, &node.health, drop);
+    let (on_saved, mut saved) = mpsc::channel(1);
+    tokio::select! {
+        error = process.assist(saver, on_saved) => tracing::warn!("the replica has ended: {error}"),
+        () = async { while saved.recv().await.is_some() && tell(MemberReport::PartSaved).await {} } => {}
+        () = async { while tell(MemberReport::Usage(usage(node))).await { sleep(STATS_EVERY).await } } => {}
+    }
+}
+
+fn usage(node: &WorkerNode) -> Usage {
+    node.host.usage(&node.health.lock().workers)
+}
+
+/// Lasts as long as the member does.
+async fn invite(node: &WorkerNode, config: &ReplicaConfig, process: usize, parts_saved: &Semaphore) -> Ending {
+    let worker = config.member(process);
+    let name = &worker.name;
+    let lost = |how: String| Ending::Failed(Error::new(Code::Unavailable, format!("lost {name}: {how}")));
+    let mut reports = match node.peer(worker).stream(&WorkerRequest::Join { config: config.clone(), process }).await {
+        Ok(reports) => reports,
+        Err(error) => return lost(error.to_string()),
+    };
+    loop {
+        match reports.next().await {
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::PartSaved))) => parts_saved.add_permits(1),
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::Usage(usage)))) => {
+                drop(node.health.lock().members.insert(process, usage))
+            }
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::CannotRestore(reason)))) => {
+                return Ending::CannotRestore(reason);
+            }
+            Ok(_) => return lost("it left, or is in another replica".into()),
+            Err(error) => return lost(error.to_string()),
+        }
+    }
+}
+
+/// Loads this process's state, and then connects it to the others, which waits for them to have loaded theirs.
+async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -> Result<(Shape, Restored), Ending> {
+    let restored = match &config.start_from {
+        None => Restored::default(),
+        Some(CheckpointChoice { checkpoint, sources }) => {
+            let pieces = |part: PartId| recovery::pieces(node, &config.shard[sources[part.process]], part);
+            let restored = restore(&node.host, *checkpoint, config.incarnation, process, &node.health, pieces).await;
+            restored.map_err(|error| Ending::CannotRestore(format!("{checkpoint}, held by {sources:?}: {error}")))?
+        }
+    };
+    let peers = mesh::connect(node, config, process).await.map_err(|error| {
+        Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the replica's processes: {error}")))
+    })?;
+    Ok((
+        Shape {
+            place: node.host.place,
+            threads: config.incarnation.threads,
+            memory: node.host.memory.clone(),
+            process,
+            peers,
+        },
+        restored,
+    ))
+}
