@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::Parser;
-use deltaflow_dataflow::{Memory, WorkerStats};
+use deltaflow_dataflow::{MemoryBudget, WorkerStats};
 use deltaflow_marrow::Schema;
 use deltaflow_model::CommitTime;
 use deltaflow_plan::{Graph, Item, Migration, Node, NodeId, Planner, Route, Sharding};
@@ -80,7 +80,7 @@ fn main() {
     let catalog = bind(&sql, !options.no_hints);
     let sharding = Sharding { leaves: options.leaves, mergers: options.mergers };
     let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
-    let memory = Memory::new(options.memory.0 as usize, std::env::temp_dir());
+    let memory = MemoryBudget::new(options.memory.0 as usize, std::env::temp_dir());
     let mut rig = Shards::start(sharding, options.workers, &memory, &graph, &tables, &views);
 
     let batches = batches.take_while(|batch| batch.due_ms < START.0 + 1000 * seconds);

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{Command, Engine, Inbox, Memory, Opening, Report, Shape, WorkerStats};
+use deltaflow_dataflow::{Command, Engine, EngineReport, Inbox, MemoryBudget, Opening, Shape, WorkerStats};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, ViewId};
 use deltaflow_plan::{Graph, NodeId, Place, Sharding, ViewPlan};
 use rustix::time::{ClockId, clock_gettime};
@@ -13,7 +13,7 @@ use crate::script::START;
 
 pub(crate) struct Shards {
     engines: Vec<Engine>,
-    reports: mpsc::Receiver<Report>,
+    reports: mpsc::Receiver<EngineReport>,
     views: usize,
     post: Arc<Post>,
     /// What the engines' threads had used when the measurement began.
@@ -32,7 +32,7 @@ impl Shards {
     pub(crate) fn start(
         sharding: Sharding,
         workers: usize,
-        memory: &Arc<Memory>,
+        memory: &Arc<MemoryBudget>,
         graph: &Graph,
         tables: &[NodeId],
         views: &[(ViewId, ViewPlan)],
@@ -42,13 +42,15 @@ impl Shards {
             let shape = Shape { place: Place { sharding, shard }, memory: memory.clone(), ..Shape::alone(workers) };
             let (sender, post) = (sender.clone(), post.clone());
             Engine::start(shape, Vec::new(), move |report| match report {
-                Report::Parcel { to, parcel } => {
+                EngineReport::Message { to, message: parcel } => {
                     let bytes = postcard::to_stdvec(&parcel).expect("it encodes");
                     post.parcels.fetch_add(1, Ordering::Relaxed);
                     post.bytes.fetch_add(bytes.len(), Ordering::Relaxed);
                     post.inboxes.wait()[to].put(postcard::from_bytes(&bytes).expect("it decodes"));
                 }
-                Report::Completed { .. } | Report::Failed(_) | Report::ViewsFailed(_) => drop(sender.send(report)),
+                EngineReport::Completed { .. } | EngineReport::Failed(_) | EngineReport::ViewsFailed(_) => {
+                    drop(sender.send(report))
+                }
                 _ => {}
             })
         };
@@ -96,13 +98,13 @@ impl Shards {
         let mut awaited = self.views;
         while awaited > 0 {
             match self.reports.recv().expect("the engines are running") {
-                Report::Completed { time, views } => {
+                EngineReport::Completed { time, views } => {
                     awaited -= views.len();
                     let sums = views.iter().map(|(id, changes)| changes.rows.checksum().wrapping_mul(id.0 * 2 + 1));
                     self.checksum = sums.fold(self.checksum, |all, sum| all.wrapping_add(sum.wrapping_mul(time.0 | 1)));
                 }
-                Report::Failed(why) => panic!("{why}"),
-                Report::ViewsFailed(views) => panic!("{views:?}"),
+                EngineReport::Failed(why) => panic!("{why}"),
+                EngineReport::ViewsFailed(views) => panic!("{views:?}"),
                 _ => {}
             }
         }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_model::CommitTime;
 use deltaflow_plan::Build;
-use deltaflow_wire::{Error, Replies};
+use deltaflow_wire::{Replies, WireError};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -113,7 +113,7 @@ pub(crate) async fn hand_over(
 }
 
 impl ShardFetcher {
-    async fn fetch_from(self: Arc<Self>, leader: Arc<ReplicaLeader>) -> Result<(), Error> {
+    async fn fetch_from(self: Arc<Self>, leader: Arc<ReplicaLeader>) -> Result<(), WireError> {
         let (build, after) = (self.exchange.build().await, self.exchange.wanted_after().await);
         let mut responses =
             leader.client.stream(&WorkerRequest::Collect { to: self.exchange.place().shard, build, after }).await?;

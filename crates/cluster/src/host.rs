@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::{Memory, WorkerStats};
+use deltaflow_dataflow::{MemoryBudget, WorkerStats};
 use deltaflow_log::{Log, SequencerLink};
 use deltaflow_plan::Place;
 
@@ -24,7 +24,7 @@ pub struct Host {
     pub(crate) link: SequencerLink,
     pub(crate) folder: Arc<CheckpointFolder>,
     pub(crate) checkpoint_every: Duration,
-    pub(crate) memory: Arc<Memory>,
+    pub(crate) memory: Arc<MemoryBudget>,
     spill_folder: PathBuf,
 }
 
@@ -36,7 +36,7 @@ impl Host {
             tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
         }
         let (folder, memory) =
-            (CheckpointFolder::new(data.join("checkpoints")), Memory::new(memory_bytes, spill_folder.clone()));
+            (CheckpointFolder::new(data.join("checkpoints")), MemoryBudget::new(memory_bytes, spill_folder.clone()));
         Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
     }
 

@@ -53,7 +53,7 @@ impl Leaders {
         shard: usize,
         listen: impl Fn(Arc<ReplicaLeader>) -> F,
     ) where
-        F: Future<Output = Result<(), deltaflow_wire::Error>> + Send + 'static,
+        F: Future<Output = Result<(), deltaflow_wire::WireError>> + Send + 'static,
     {
         let seek_every = SEEK_EVERY * topology.borrow().sharding.shards().div_ceil(SHARDS_PER_SEEK_STEP) as u32;
         let (mut listening, mut rank) = (JoinSet::new(), 0);

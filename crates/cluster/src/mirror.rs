@@ -105,7 +105,7 @@ impl Mirror {
     }
 }
 
-async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_wire::Error> {
+async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_wire::WireError> {
     let mut messages = leader.client.stream(&WorkerRequest::Follow(feed.positions())).await?;
     let mut encoded = Vec::new();
     loop {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::{Changes, Command, Engine, Memory, Opening, Report, Shape};
+use deltaflow_dataflow::{Changes, Command, Engine, EngineReport, MemoryBudget, Opening, Shape};
 use deltaflow_log::{Replay, Write};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::{Catalog, Migration, Planner};
@@ -36,7 +36,7 @@ pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, 
     let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
     run.send(Command::Install { graph, tables, views });
     loop {
-        if let Report::Completed { mut views, .. } = run.next_report().await?
+        if let EngineReport::Completed { mut views, .. } = run.next_report().await?
             && let Some((_, Changes { rows, errors })) = views.pop()
         {
             return Ok(Content { time, rows, errors });
@@ -47,8 +47,8 @@ pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, 
 struct Recomputation {
     /// Until it is dropped.
     engine: Option<Engine>,
-    memory: Arc<Memory>,
-    reports: mpsc::UnboundedReceiver<Report>,
+    memory: Arc<MemoryBudget>,
+    reports: mpsc::UnboundedReceiver<EngineReport>,
     /// Tables are filled at made-up times, long before any row expires.
     sent: CommitTime,
     applied: CommitTime,
@@ -56,7 +56,8 @@ struct Recomputation {
 
 impl Recomputation {
     fn start() -> Self {
-        let (memory, (sender, reports)) = (Memory::new(MEMORY_BYTES, std::env::temp_dir()), mpsc::unbounded_channel());
+        let (memory, (sender, reports)) =
+            (MemoryBudget::new(MEMORY_BYTES, std::env::temp_dir()), mpsc::unbounded_channel());
         let shape = Shape { memory: memory.clone(), ..Shape::alone(1) };
         let engine = Some(Engine::start(shape, Vec::new(), move |report| drop(sender.send(report))));
         Self { engine, memory, reports, sent: CommitTime::default(), applied: CommitTime::default() }
@@ -70,18 +71,18 @@ impl Recomputation {
         self.sent = self.sent.next();
         self.send(Command::Tick { time: self.sent, batches });
         while self.applied.0 + STEPS_IN_FLIGHT < self.sent.0 {
-            if let Report::Applied(time) = self.next_report().await? {
+            if let EngineReport::Applied(time) = self.next_report().await? {
                 self.applied = time;
             }
         }
         Ok(())
     }
 
-    async fn next_report(&mut self) -> Result<Report> {
+    async fn next_report(&mut self) -> Result<EngineReport> {
         while self.memory.used_bytes() <= MAX_BYTES {
             match tokio::time::timeout(Duration::from_millis(100), self.reports.recv()).await {
-                Ok(Some(Report::Failed(reason))) => return Err(Error::new(Code::Damaged, reason)),
-                Ok(Some(Report::ViewsFailed(views))) => {
+                Ok(Some(EngineReport::Failed(reason))) => return Err(Error::new(Code::Damaged, reason)),
+                Ok(Some(EngineReport::ViewsFailed(views))) => {
                     let reasons = String::from_iter(views.into_iter().map(|(_, reason)| reason).take(1));
                     return Err(Error::new(
                         Code::TooLarge,

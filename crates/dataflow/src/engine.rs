@@ -15,26 +15,28 @@ use timely::communication::allocator::zero_copy::initialize::{CommsGuard, initia
 use timely::communication::allocator::{AllocatorBuilder, ProcessBuilder};
 use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 
-use crate::collector::Event;
-use crate::peer::Peer;
+use crate::collector::CollectorEvent;
+use crate::peer::PeerStream;
 use crate::worker::{self, Leader, Order};
-use crate::{Command, Held, Heritage, Inbox, Memory, Opening, Report, WorkerState, WorkerStats, collector};
+use crate::{
+    Command, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, WorkerState, WorkerStats, collector,
+};
 
 /// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
 ///
 /// No queue in here is bounded. The caller bounds them all, by how many ticks it lets be in flight.
 pub struct Engine {
-    shared: Arc<Shared>,
+    shared: Arc<EngineContext>,
     /// If the first worker is in this process.
     orders: Option<Orders>,
     /// To the collector, likewise.
-    events: Option<Arc<mpsc::Sender<Vec<Event>>>>,
+    events: Option<Arc<mpsc::Sender<Vec<CollectorEvent>>>>,
     workers: usize,
     tables: BTreeMap<TableId, Table>,
     /// The nodes in a checkpoint of another size, until the first install.
-    inherited: Option<BTreeSet<NodeId>>,
+    rescaled_nodes: Option<BTreeSet<NodeId>>,
     /// From the last [`Command::Hold`].
-    held: (Held, Opening),
+    held: (HeldNodes, Opening),
     threads: Option<WorkerGuards<()>>,
     collector: Option<JoinHandle<()>>,
     sockets: Vec<TcpStream>,
@@ -46,19 +48,19 @@ pub struct Shape {
     pub place: Place,
     /// How many workers each process has.
     pub threads: usize,
-    pub memory: Arc<Memory>,
+    pub memory: Arc<MemoryBudget>,
     pub process: usize,
     /// A connection to each process of the replica, and `None` in place of this one.
     pub peers: Vec<Option<Duplex>>,
 }
 
 /// What the engine's threads have in common.
-pub(crate) struct Shared {
+pub(crate) struct EngineContext {
     pub(crate) place: Place,
     pub(crate) stopping: AtomicBool,
-    pub(crate) memory: Arc<Memory>,
+    pub(crate) memory: Arc<MemoryBudget>,
     stats: Mutex<BTreeMap<usize, WorkerStats>>,
-    pub(crate) report: Box<dyn Fn(Report) + Send + Sync>,
+    pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,
 }
 
 /// The way to the first worker, who hands each of the others its own.
@@ -71,16 +73,20 @@ pub(crate) struct Orders {
 impl Shape {
     /// A replica of one process, which keeps everything in memory.
     pub fn alone(threads: usize) -> Self {
-        Self { place: Place::default(), threads, memory: Memory::unbounded(), process: 0, peers: vec![None] }
+        Self { place: Place::default(), threads, memory: MemoryBudget::unbounded(), process: 0, peers: vec![None] }
     }
 }
 
 impl Engine {
     /// `restored` is empty, or has a state for each worker of this process, from the checkpoint that every process of
     /// the replica restores. `report` is called on the engine's threads, and must not keep them.
-    pub fn start(shape: Shape, restored: Vec<WorkerState>, report: impl Fn(Report) + Send + Sync + 'static) -> Self {
+    pub fn start(
+        shape: Shape,
+        restored: Vec<WorkerState>,
+        report: impl Fn(EngineReport) + Send + Sync + 'static,
+    ) -> Self {
         assert!(restored.is_empty() || restored.len() == shape.threads, "each worker restores, or none does");
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(EngineContext {
             place: shape.place,
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
@@ -94,15 +100,15 @@ impl Engine {
             workers,
             events: None,
             tables: BTreeMap::new(),
-            inherited: restored.first().and_then(|state| state.heritage.as_ref()).map(Heritage::nodes),
-            held: (Held::default(), Opening::Content),
+            rescaled_nodes: restored.first().and_then(|state| state.rescaling.as_ref()).map(RescalingState::nodes),
+            held: (HeldNodes::default(), Opening::Content),
             threads: None,
             collector: None,
             sockets: Vec::new(),
             network: None,
         };
         let allocators = engine.connect(shape).unwrap_or_else(|error| {
-            (engine.shared.report)(Report::Failed(format!(
+            (engine.shared.report)(EngineReport::Failed(format!(
                 "cannot use the connections to the replica's peers: {error}"
             )));
             Vec::new()
@@ -127,7 +133,7 @@ impl Engine {
     /// Only the replica's first process takes commands.
     pub fn send(&mut self, command: Command) {
         let orders = match command {
-            Command::Tick { time, batches } => self.deal(time, batches),
+            Command::Tick { time, batches } => self.route_batches(time, batches),
             Command::Install { graph, tables, mut views } => {
                 for &table in &tables {
                     let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
@@ -140,7 +146,7 @@ impl Engine {
                 let held = held.nodes.clone();
                 let heirs =
                     |saved: BTreeSet<_>| graph.heirs().into_iter().filter(move |(node, _)| saved.contains(node));
-                let heirs = self.inherited.take().into_iter().flat_map(heirs).collect();
+                let heirs = self.rescaled_nodes.take().into_iter().flat_map(heirs).collect();
                 vec![Order::Install { graph: Arc::new(graph), tables, views, held, opening, heirs }; self.workers]
             }
             Command::Hold { held, opening } => return self.held = (held, opening),
@@ -164,7 +170,7 @@ impl Engine {
     }
 
     /// Gives each worker its rows of each table, in the order in which they were sent. Other replicas' rows are left out.
-    fn deal(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<Order> {
+    fn route_batches(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<Order> {
         let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
         let mut shares = vec![BTreeMap::new(); self.workers];
         for (id, batches) in batches.into_iter().map(signed).into_group_map() {
@@ -188,7 +194,7 @@ impl Engine {
             socket.set_nodelay(true)?;
             self.sockets.push(socket.try_clone()?);
         }
-        let peers = peers.into_iter().map(|peer| peer.map(Peer)).collect();
+        let peers = peers.into_iter().map(|peer| peer.map(PeerStream)).collect();
         let (allocators, network) = initialize_networking_from_sockets(local, peers, process, threads, hooks)?;
         self.network = Some(network);
         Ok(allocators.into_iter().map(AllocatorBuilder::Tcp).collect())
@@ -221,7 +227,7 @@ impl Orders {
     }
 }
 
-impl Shared {
+impl EngineContext {
     pub(crate) fn publish(&self, stats: WorkerStats) {
         lock(&self.stats).insert(stats.worker, stats);
     }
@@ -231,7 +237,7 @@ impl Shared {
         if let Err(panic) = catch_unwind(AssertUnwindSafe(body))
             && !self.stopping.swap(true, Ordering::Relaxed)
         {
-            (self.report)(Report::Failed(containment::describe(&*panic).into()));
+            (self.report)(EngineReport::Failed(containment::describe(&*panic).into()));
         }
     }
 }

@@ -10,21 +10,21 @@
 
 mod arrangement;
 mod collector;
-mod crossing;
 mod engine;
 mod operators;
 mod peer;
 mod protocol;
+mod shard_exchange;
 mod wiring;
 mod worker;
 
-pub use arrangement::{Contents, Lease, Memory, Page, Run, Sheaf};
-pub use crossing::{Inbox, Parcel};
+pub use arrangement::{Contents, Lease, MemoryBudget, Page, PageBlock, Run};
 pub use engine::{Engine, Shape};
 pub use protocol::{
-    Changes, Command, Held, NodeStats, Opening, Report, STATE_VERSION, TraceId, WorkerState, WorkerStats,
+    Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, STATE_VERSION, TraceId, WorkerState, WorkerStats,
 };
-pub use worker::Heritage;
+pub use shard_exchange::{ExchangeMessage, Inbox};
+pub use worker::RescalingState;
 
 /// About how many rows an operator handles before the worker may turn to another: enough to spread the fixed cost of
 /// a chunk thin, and few enough to stay in cache. It is a [weight](deltaflow_model::weight), so for wide rows it is 2 MiB.

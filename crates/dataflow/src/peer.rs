@@ -6,9 +6,9 @@ use std::net::Shutdown;
 use deltaflow_wire::Duplex;
 use timely::communication::allocator::zero_copy::stream::Stream;
 
-pub(crate) struct Peer(pub(crate) Duplex);
+pub(crate) struct PeerStream(pub(crate) Duplex);
 
-impl Stream for Peer {
+impl Stream for PeerStream {
     fn try_clone(&self) -> Result<Self> {
         self.0.try_clone().map(Self)
     }
@@ -22,13 +22,13 @@ impl Stream for Peer {
     }
 }
 
-impl Read for Peer {
+impl Read for PeerStream {
     fn read(&mut self, into: &mut [u8]) -> Result<usize> {
         self.0.read(into)
     }
 }
 
-impl Write for Peer {
+impl Write for PeerStream {
     fn write(&mut self, bytes: &[u8]) -> Result<usize> {
         self.0.write(bytes)
     }

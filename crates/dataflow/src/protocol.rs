@@ -7,7 +7,7 @@ use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
 use deltaflow_plan::{Graph, NodeId, ViewPlan};
 use serde::{Deserialize, Serialize};
 
-use crate::{Heritage, Parcel, Run};
+use crate::{ExchangeMessage, RescalingState, Run};
 
 /// Commands take effect in order. The first is a tick, and each of the others is as of the last tick before it.
 pub enum Command {
@@ -23,7 +23,7 @@ pub enum Command {
     Install { graph: Graph, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
     /// From the next install on, runs these nodes too, and no longer those that were held before. Those that aren't running
     /// begin to send rows between shards as `opening` says, which must be as for the views of that install.
-    Hold { held: Held, opening: Opening },
+    Hold { held: HeldNodes, opening: Opening },
     /// Frees whatever only these used.
     Drop { tables: Vec<TableId>, views: Vec<ViewId> },
     /// Has each worker report the state of the tables and of `views`, once it has got there and without stopping.
@@ -32,7 +32,7 @@ pub enum Command {
 
 /// Nodes that run although no view reads them yet, because other shards are running them.
 #[derive(Clone, Debug, Default)]
-pub struct Held {
+pub struct HeldNodes {
     /// The nodes and all that they read, in the form that [`Sharding::apply`](deltaflow_plan::Sharding::apply) gives them.
     pub graph: Graph,
     /// The nodes to run.
@@ -55,7 +55,7 @@ impl Opening {
 }
 
 /// Only a view's [front](deltaflow_plan::Sharding::owner_of) reports it as completed.
-pub enum Report {
+pub enum EngineReport {
     /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
     /// order. One time may be spread over several reports, since a slow view holds back no other.
     Completed { time: CommitTime, views: Vec<(ViewId, Changes)> },
@@ -66,9 +66,9 @@ pub enum Report {
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
     /// Each twin of the shard `to` needs this in its [`Inbox`](crate::Inbox), or what this shard's twin sends in its place.
-    Parcel { to: usize, parcel: Parcel },
+    Message { to: usize, message: ExchangeMessage },
     /// No parcel of an earlier time has yet to be reported, or is still needed. A shard with no others never says so.
-    Crossed { sent_before: CommitTime, received_before: CommitTime },
+    Exchanged { sent_before: CommitTime, received_before: CommitTime },
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
     Checkpoint { time: CommitTime, worker: usize, state: WorkerState },
     /// A worker will not report its part, since a node was dropped before it got that far.
@@ -88,11 +88,11 @@ pub struct Changes {
 /// Changes whenever a [`WorkerState`] that was saved before would be misread.
 pub const STATE_VERSION: u32 = 6;
 
-/// All that one worker holds. In a shard of another size, see [`WorkerState::inherit`].
+/// All that one worker holds. In a shard of another size, see [`WorkerState::rescale`].
 #[derive(Clone, Default)]
 pub struct WorkerState {
     pub traces: Vec<(TraceId, Vec<Arc<Run>>)>,
-    pub heritage: Option<Heritage>,
+    pub rescaling: Option<RescalingState>,
 }
 
 /// One of a node's arrangements.

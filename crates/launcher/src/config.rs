@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use deltaflow_quorum::{Layout, Witness, Witnesses};
+use deltaflow_quorum::{ClusterLayout, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -129,11 +129,11 @@ impl ClusterConfig {
     }
 
     /// The part of the roster that the cluster's log records, and that every node must agree on.
-    pub fn layout(&self) -> Layout {
+    pub fn layout(&self) -> ClusterLayout {
         let listed = |addresses: &[Address]| Vec::from_iter(addresses.iter().map(Address::first));
         let mut witnesses = listed(self.addresses(self.witness_role()));
         witnesses.truncate(Witnesses::COUNT);
-        Layout {
+        ClusterLayout {
             shards: self.shards(),
             root_shards: self.root_shards.unwrap_or(0),
             stores: listed(&self.stores),
@@ -144,7 +144,7 @@ impl ClusterConfig {
     }
 
     /// Fails, with the keys that differ and what to do, unless this roster has the `recorded` layout.
-    pub fn check_layout(&self, recorded: &Layout) -> Result<()> {
+    pub fn check_layout(&self, recorded: &ClusterLayout) -> Result<()> {
         let outcome = self.layout().check_against(recorded);
         outcome.map_err(|error| anyhow!("{}\nhint: {}", error.message, error.hint.unwrap_or_default()))
     }
@@ -193,7 +193,7 @@ impl ClusterConfig {
 pub const WITNESS_FOLDER: &str = "witness";
 
 /// The layout that the log states, if the node whose folder is `data` is a witness and holds a tick.
-pub fn layout_on_disk(data: &Path) -> Option<Layout> {
+pub fn layout_on_disk(data: &Path) -> Option<ClusterLayout> {
     Witness::layout_in(&data.join(WITNESS_FOLDER))
 }
 

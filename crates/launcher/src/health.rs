@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_quorum::{Layout, Witnesses};
+use deltaflow_quorum::{ClusterLayout, Witnesses};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -47,7 +47,7 @@ enum HealthRequest {
 enum HealthResponse {
     CaughtUp(CaughtUp),
     /// Only a witness that holds a tick knows it.
-    Layout(Option<Layout>),
+    Layout(Option<ClusterLayout>),
     /// Any number of these may come before the answer.
     Progress(String),
 }
@@ -61,7 +61,7 @@ pub async fn serve<F>(
     node: NodeName,
     check: impl Fn() -> F + Send + Sync + 'static,
     progress: Option<DescribeProgress>,
-    layout: impl Fn() -> Option<Layout> + Send + Sync + 'static,
+    layout: impl Fn() -> Option<ClusterLayout> + Send + Sync + 'static,
 ) where
     F: Future<Output = CaughtUp> + Send + 'static,
 {
@@ -88,7 +88,7 @@ pub async fn serve<F>(
 }
 
 /// The layout that the cluster's log states, according to the first witness that can tell.
-pub async fn ask_for_layout(config: &ClusterConfig) -> Option<Layout> {
+pub async fn ask_for_layout(config: &ClusterConfig) -> Option<ClusterLayout> {
     let witnesses = (0..Witnesses::COUNT).map(|number| NodeName { role: config.witness_role(), number });
     let mut answers: FuturesUnordered<_> =
         witnesses.map(|witness| call(config, witness, HealthRequest::Layout, drop)).collect();

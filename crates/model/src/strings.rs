@@ -27,7 +27,7 @@ const INLINE: usize = 15;
 /// In place of the length, in the view of a string that lies in the heap.
 const IN_HEAP: u8 = u8::MAX;
 /// A few strings are copied, rather than keep alive a heap that is more than this many times their size.
-const MOST_WASTE: usize = 4;
+const MAX_WASTE: usize = 4;
 /// Most long strings are shorter than this.
 const BLOCK: usize = 96;
 
@@ -201,7 +201,7 @@ impl Strings {
         match (&self.heap, source) {
             _ if bytes == 0 => {}
             (Heap::Shared(own), Heap::Shared(theirs)) if Arc::ptr_eq(own, theirs) => {}
-            (own, Heap::Shared(theirs)) if own.is_empty() && bytes * MOST_WASTE >= theirs.len() => {
+            (own, Heap::Shared(theirs)) if own.is_empty() && bytes * MAX_WASTE >= theirs.len() => {
                 self.heap = source.clone();
             }
             _ if bytes >= source.len() => {
@@ -225,14 +225,14 @@ impl Heap {
     /// If it must grow, it is by as much as `expected` strings would need, going by the first so many.
     #[inline]
     fn with_room_for(&mut self, bytes: usize, strings: usize, expected: usize) -> &mut Vec<u8> {
-        const MOST_GUESSED_BYTES: usize = 1 << 20;
+        const MAX_GUESSED_BYTES: usize = 1 << 20;
         if let Self::Shared(shared) = self {
             *self = Self::Growing(Arc::unwrap_or_clone(std::mem::take(shared)));
         }
         let Self::Growing(heap) = self else { unreachable!("it was just made so") };
         if heap.capacity() - heap.len() < bytes {
             let guess = (heap.len() + bytes) / strings.max(1) * expected.saturating_sub(strings);
-            heap.reserve(bytes + guess.min(MOST_GUESSED_BYTES));
+            heap.reserve(bytes + guess.min(MAX_GUESSED_BYTES));
         }
         heap
     }

@@ -53,11 +53,11 @@ fn text_of_every_kind_is_packed_exactly_and_in_less_room() {
         (|row| format!("https://{}.example.org/catalogue/item-{}", ["shop", "news"][row % 2], row * 7919), 14),
         (|row| "a rather long and very common name".repeat(row % 3), 1),
     ];
-    for (text, most_bytes) in kinds {
+    for (text, max_bytes) in kinds {
         let chunk = Chunk::new(vec![(0..2000).map(text).collect::<Strings>().into()], vec![1; 2000]);
         let packed: Packed = postcard::from_bytes(&postcard::to_stdvec(&chunk).unwrap()).unwrap();
         assert_eq!((packed.unpack(), packed.get(0, 1001)), (chunk, text(1001).as_str().into()));
-        assert!(packed.heap_bytes() <= 2000 * most_bytes, "{} bytes for {}", packed.heap_bytes(), text(1001));
+        assert!(packed.heap_bytes() <= 2000 * max_bytes, "{} bytes for {}", packed.heap_bytes(), text(1001));
     }
 }
 

@@ -19,7 +19,7 @@ use crate::Witnesses;
 const TOLERANCE: Duration = Duration::from_secs(1);
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 /// A slower answer says too little about when the clock was read.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 /// Each witness's last known time, and when that was by our steady clock.
 type Samples = [Option<(CommitTime, Instant)>; Witnesses::COUNT];
@@ -42,7 +42,7 @@ impl Clock for MedianClock {
     fn now(&self) -> Option<CommitTime> {
         let samples = *self.samples.lock();
         let readings = samples.into_iter().flatten().map(|(time, at)| time.saturating_add(at.elapsed()));
-        vouch(self.ours.now(), &readings.sorted().collect_vec())
+        checked_time(self.ours.now(), &readings.sorted().collect_vec())
     }
 }
 
@@ -50,7 +50,7 @@ async fn keep_sampling(witnesses: Witnesses, witness: usize, samples: Arc<Mutex<
     loop {
         let asked = Instant::now();
         if let Some(time) = witnesses.clock_of(witness).await
-            && asked.elapsed() < LONGEST_ROUND_TRIP
+            && asked.elapsed() < MAX_ROUND_TRIP
         {
             samples.lock()[witness] = Some((time, Instant::now()));
         }
@@ -59,7 +59,7 @@ async fn keep_sampling(witnesses: Witnesses, witness: usize, samples: Arc<Mutex<
 }
 
 /// Our own time if the witnesses bear it out, since it runs more smoothly than their samples. Otherwise, theirs.
-fn vouch(ours: Option<CommitTime>, sorted_readings: &[CommitTime]) -> Option<CommitTime> {
+fn checked_time(ours: Option<CommitTime>, sorted_readings: &[CommitTime]) -> Option<CommitTime> {
     let agree = |one: CommitTime, other: CommitTime| Duration::from_millis(one.0.abs_diff(other.0)) <= TOLERANCE;
     let median = match *sorted_readings {
         [_, median, _] => median,
@@ -78,7 +78,8 @@ mod tests {
     const FAST: u64 = NOON + 32_400_000;
 
     fn time(ours: u64, readings: &[u64]) -> Option<u64> {
-        vouch(Some(CommitTime(ours)), &readings.iter().map(|&ms| CommitTime(ms)).collect_vec()).map(|time| time.0)
+        checked_time(Some(CommitTime(ours)), &readings.iter().map(|&ms| CommitTime(ms)).collect_vec())
+            .map(|time| time.0)
     }
 
     #[test]

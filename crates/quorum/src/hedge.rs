@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 /// A healthy store returns a segment in a millisecond or two.
-const LEAST_DELAY: Duration = Duration::from_millis(25);
-const MOST_DELAY: Duration = Duration::from_millis(500);
+const MIN_DELAY: Duration = Duration::from_millis(25);
+const MAX_DELAY: Duration = Duration::from_millis(500);
 
 /// How long to wait before asking another server. When they are all slow, it is from too much asking, and asking each of
 /// them everything would make that worse.
@@ -20,14 +20,14 @@ pub(crate) struct Hedging {
 
 impl Hedging {
     pub(crate) fn delay(&self) -> Duration {
-        (*self.usual.lock() * 3).clamp(LEAST_DELAY, MOST_DELAY)
+        (*self.usual.lock() * 3).clamp(MIN_DELAY, MAX_DELAY)
     }
 
     /// Only attempts that succeed are counted, so one server that is stuck doesn't lengthen the delay.
     pub(crate) async fn time<T, E>(&self, attempt: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         let (began, outcome) = (Instant::now(), attempt.await?);
         let mut usual = self.usual.lock();
-        *usual = (*usual * 15 + began.elapsed().min(MOST_DELAY)) / 16;
+        *usual = (*usual * 15 + began.elapsed().min(MAX_DELAY)) / 16;
         Ok(outcome)
     }
 }

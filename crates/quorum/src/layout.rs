@@ -16,7 +16,7 @@ const FORMAT: Format = Format::new("tick with its layout", 1);
 
 /// What all the nodes of a cluster must agree on. The fields have the names of the configuration file's keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Layout {
+pub struct ClusterLayout {
     /// Among how many shards the work is divided.
     pub shards: usize,
     /// How many of the shards hold no tables.
@@ -36,10 +36,10 @@ pub struct TicksWithLayout<T> {
     /// The store that keeps the ticks.
     pub ticks: T,
     /// The layout in this node's configuration.
-    pub layout: Layout,
+    pub layout: ClusterLayout,
 }
 
-impl Layout {
+impl ClusterLayout {
     /// The id with which the nodes of this cluster greet each other, so that nodes whose layouts differ never cooperate.
     pub fn cluster_id(&self, name: &str) -> ClusterId {
         ClusterId::named(name).qualified(&FORMAT.encode(self))
@@ -103,7 +103,7 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
 }
 
 /// The witnesses have checked the bytes, so a tick that can't be decoded was written by another release.
-fn decode(stored: &[u8]) -> Result<(Layout, Bytes)> {
+fn decode(stored: &[u8]) -> Result<(ClusterLayout, Bytes)> {
     FORMAT.decode(stored).map_err(|error| {
         Error::new(Code::UnknownVersion, format!("cannot read the cluster's log: {error}"))
             .with_hint("Take a backup with the release that wrote it, and restore that into a new cluster.")
@@ -145,12 +145,12 @@ mod tests {
     async fn a_tick_is_given_only_to_a_node_with_the_layout_that_it_states() {
         let stores = Vec::from(["a:1", "b:1", "c:1"].map(String::from));
         let layout =
-            Layout { shards: 2, root_shards: 0, witnesses: stores.clone(), stores, bucket: None, etcd: vec![] };
+            ClusterLayout { shards: 2, root_shards: 0, witnesses: stores.clone(), stores, bucket: None, etcd: vec![] };
         let right = TicksWithLayout { ticks: InMemory::default(), layout: layout.clone() };
         right.append(0, "first".into()).await.unwrap();
         assert_eq!(right.read(0).await.unwrap(), ["first"]);
 
-        let wrong = TicksWithLayout { ticks: right.ticks.clone(), layout: Layout { shards: 3, ..layout } };
+        let wrong = TicksWithLayout { ticks: right.ticks.clone(), layout: ClusterLayout { shards: 3, ..layout } };
         let refusal = wrong.read(0).await.unwrap_err();
         assert!(refusal.message.ends_with("`shards` is 3, but the cluster was created with 2"), "{refusal}");
         assert_ne!(wrong.layout.cluster_id("test"), right.layout.cluster_id("test"));

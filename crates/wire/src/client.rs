@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::dial::Peer;
 use crate::link::{Exchange, Frame, Link, Outbox};
 use crate::server::MAX_IN_FLIGHT;
-use crate::{ClusterId, Error, Protocol};
+use crate::{ClusterId, Protocol, WireError};
 
 /// A client on demand hangs up once it has had no call to make for this long, or up to twice that.
 const LINGER: Duration = Duration::from_secs(3);
@@ -35,7 +35,7 @@ pub struct Client<P: Protocol> {
 }
 
 /// `None` until the first attempt to connect has an outcome.
-type State<P> = Option<Result<Arc<Session<P>>, Error>>;
+type State<P> = Option<Result<Arc<Session<P>>, WireError>>;
 
 impl<P: Protocol> Client<P> {
     /// Starts dialling `host:port`, on the current Tokio runtime.
@@ -73,13 +73,13 @@ impl<P: Protocol> Client<P> {
     }
 
     /// The first response to a request. Dropping the future cancels the server's handler.
-    pub async fn call(&self, request: &P::Request) -> Result<P::Response, Error> {
+    pub async fn call(&self, request: &P::Request) -> Result<P::Response, WireError> {
         let _demand = self.demand.as_ref().map(Demand::raise);
         self.session().await?.call(request).await
     }
 
     /// All the responses to a request, in order. Dropping them cancels the server's handler.
-    pub async fn stream(&self, request: &P::Request) -> Result<Responses<P>, Error> {
+    pub async fn stream(&self, request: &P::Request) -> Result<Responses<P>, WireError> {
         if self.demand.is_none() {
             self.session().await?;
         }
@@ -88,9 +88,9 @@ impl<P: Protocol> Client<P> {
         Ok(Responses { link, _protocol: PhantomData })
     }
 
-    async fn session(&self) -> Result<Arc<Session<P>>, Error> {
+    async fn session(&self) -> Result<Arc<Session<P>>, WireError> {
         let mut state = self.state.clone();
-        state.wait_for(Option::is_some).await.ok().and_then(|state| state.clone()).unwrap_or(Err(Error::Closed))
+        state.wait_for(Option::is_some).await.ok().and_then(|state| state.clone()).unwrap_or(Err(WireError::Closed))
     }
 }
 
@@ -108,7 +108,7 @@ pub struct Responses<P: Protocol> {
 
 impl<P: Protocol> Responses<P> {
     /// `None` when the handler has returned. Cancel safe.
-    pub async fn next(&mut self) -> Result<Option<P::Response>, Error> {
+    pub async fn next(&mut self) -> Result<Option<P::Response>, WireError> {
         loop {
             match self.link.receive().await? {
                 Frame::Heartbeat => {}
@@ -159,9 +159,9 @@ async fn connect_on_demand<P: Protocol>(
 }
 
 async fn stay_connected<P: Protocol>(peer: Arc<Peer>, state: watch::Sender<State<P>>) {
-    let fail = |error: Error| {
-        let is_news = !matches!(&*state.borrow(), Some(Err(last)) if discriminant(last) == discriminant(&error));
-        if is_news {
+    let fail = |error: WireError| {
+        let is_new_kind = !matches!(&*state.borrow(), Some(Err(last)) if discriminant(last) == discriminant(&error));
+        if is_new_kind {
             tracing::warn!("out of touch with {}: {error}", peer.address);
         }
         state.send_replace(Some(Err(error)));
@@ -189,7 +189,7 @@ impl<P: Protocol> Session<P> {
         Self { outbox, room: Semaphore::new(MAX_IN_FLIGHT), next_exchange: 0.into(), waiting: Mutex::default() }
     }
 
-    async fn call(&self, request: &P::Request) -> Result<P::Response, Error> {
+    async fn call(&self, request: &P::Request) -> Result<P::Response, WireError> {
         let _room = self.room.acquire().await;
         let exchange = self.next_exchange.fetch_add(1, Ordering::Relaxed);
         let (answer, answered) = oneshot::channel();
@@ -198,13 +198,13 @@ impl<P: Protocol> Session<P> {
         self.outbox.send(exchange, request).await?;
         tokio::select! {
             biased;
-            response = answered => response.map_err(|_| Error::Unanswered),
-            () = self.outbox.closed() => Err(Error::Closed),
+            response = answered => response.map_err(|_| WireError::Unanswered),
+            () = self.outbox.closed() => Err(WireError::Closed),
         }
     }
 
     /// Hands responses to their callers until the link fails.
-    async fn deliver(&self, link: &mut Link) -> Error {
+    async fn deliver(&self, link: &mut Link) -> WireError {
         loop {
             match link.receive().await {
                 Ok(Frame::Heartbeat) => {}

@@ -8,10 +8,10 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::link::Link;
 use crate::transport::connect;
-use crate::{ClusterId, Error, Format};
+use crate::{ClusterId, Format, WireError};
 
 const REDIAL: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Peer {
@@ -22,13 +22,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub(crate) async fn dial(&self) -> Result<Link, Error> {
-        let socket = timeout(PATIENCE, connect(&self.address)).await.map_err(|_| Error::Silent)??;
+    pub(crate) async fn dial(&self) -> Result<Link, WireError> {
+        let socket = timeout(CONNECT_TIMEOUT, connect(&self.address)).await.map_err(|_| WireError::Silent)??;
         Link::greet(socket.secure(Some(&self.address)).await?, self.format, self.cluster, self.silence).await
     }
 
     /// Attempts overlap, because TCP waits a whole second before it repeats a lost opening packet.
-    pub(crate) async fn dial_until_answered(&self, mut on_failure: impl FnMut(Error)) -> Link {
+    pub(crate) async fn dial_until_answered(&self, mut on_failure: impl FnMut(WireError)) -> Link {
         let mut attempts = FuturesUnordered::new();
         let mut redial = interval(REDIAL);
         redial.set_missed_tick_behavior(MissedTickBehavior::Delay);

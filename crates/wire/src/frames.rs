@@ -13,22 +13,22 @@ use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio_util::codec::Decoder;
 
-use crate::{Error, FormatError};
+use crate::{FormatError, WireError};
 
 const HEADER_BYTES: usize = size_of::<u64>();
 
 pub(crate) struct Frames {
-    pub(crate) longest_bytes: usize,
+    pub(crate) max_bytes: usize,
 }
 
 impl Decoder for Frames {
     type Item = Bytes;
-    type Error = Error;
+    type Error = WireError;
 
-    fn decode(&mut self, buffer: &mut BytesMut) -> Result<Option<Bytes>, Error> {
+    fn decode(&mut self, buffer: &mut BytesMut) -> Result<Option<Bytes>, WireError> {
         let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(None) };
         let (length, complement) = (header.get_u32(), header.get_u32());
-        if length != !complement || length as usize > self.longest_bytes {
+        if length != !complement || length as usize > self.max_bytes {
             return Err(FormatError::Damaged.into());
         }
         let end = HEADER_BYTES + length as usize;

@@ -22,7 +22,7 @@ pub fn messages<P: Protocol>(bytes: &[u8]) {
 
 /// What a socket might deliver.
 pub fn frames(bytes: &[u8]) {
-    let (mut buffer, mut frames) = (BytesMut::from(bytes), Frames { longest_bytes: 1 << 20 });
+    let (mut buffer, mut frames) = (BytesMut::from(bytes), Frames { max_bytes: 1 << 20 });
     while let Ok(Some(frame)) = frames.decode(&mut buffer) {
         verify(&frame).or_else(|_| verify(&close(frame.to_vec()))).ok();
     }

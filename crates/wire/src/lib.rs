@@ -55,7 +55,7 @@ impl ClusterId {
 
 /// Why a conversation failed. A request that met any of these may or may not have been carried out.
 #[derive(Clone, Debug, thiserror::Error)]
-pub enum Error {
+pub enum WireError {
     #[error("{0}")]
     Io(Arc<io::Error>),
     #[error("the peer has gone silent")]
@@ -65,7 +65,7 @@ pub enum Error {
     #[error("the peer gave no answer")]
     Unanswered,
     #[error("the peer belongs to another cluster, or its configuration differs from this node's")]
-    Stranger,
+    ClusterMismatch,
     #[error("no secure link could be set up: {0}")]
     Untrusted(Arc<io::Error>),
     #[error("a message of {0} bytes is too long to send")]
@@ -74,7 +74,7 @@ pub enum Error {
     Format(#[from] FormatError),
 }
 
-impl From<io::Error> for Error {
+impl From<io::Error> for WireError {
     fn from(error: io::Error) -> Self {
         Self::Io(Arc::new(error))
     }

@@ -16,9 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::envelope::{append, checked, close, parse};
 use crate::frames::{Frames, write};
-use crate::{ClusterId, Error, Format, FormatError, Socket};
+use crate::{ClusterId, Format, FormatError, Socket, WireError};
 
-const HEARTBEATS_A_SILENCE: u32 = 5;
+const HEARTBEATS_PER_TIMEOUT: u32 = 5;
 /// Callers hedge rather than wait this out, so it can be long enough for a busy peer.
 pub(crate) const SILENCE: Duration = Duration::from_millis(750);
 const MAX_GREETING_BYTES: usize = 1 << 10;
@@ -58,22 +58,26 @@ impl Link {
         format: Format,
         cluster: ClusterId,
         silence: Duration,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self, WireError> {
         let mut writer = BufWriter::new(writer);
         write(&mut writer, &format.encode(&cluster)).await?;
         writer.flush().await?;
 
         let (outbox, queue) = mpsc::channel(QUEUED_FRAMES);
         let mut link = Self {
-            frames: FramedRead::new(reader, Frames { longest_bytes: MAX_GREETING_BYTES }),
+            frames: FramedRead::new(reader, Frames { max_bytes: MAX_GREETING_BYTES }),
             outbox: Outbox(outbox),
             silence: SILENCE,
-            _writer: AbortOnDropHandle::new(tokio::spawn(write_queued(writer, queue, silence / HEARTBEATS_A_SILENCE))),
+            _writer: AbortOnDropHandle::new(tokio::spawn(write_queued(
+                writer,
+                queue,
+                silence / HEARTBEATS_PER_TIMEOUT,
+            ))),
         };
         if format.decode::<ClusterId>(&link.read().await?)? != cluster {
-            return Err(Error::Stranger);
+            return Err(WireError::ClusterMismatch);
         }
-        link.frames.decoder_mut().longest_bytes = MAX_FRAME_BYTES;
+        link.frames.decoder_mut().max_bytes = MAX_FRAME_BYTES;
         Ok(Self { silence, ..link })
     }
 
@@ -82,16 +86,16 @@ impl Link {
     }
 
     /// Cancel safe.
-    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> Result<Frame<T>, Error> {
+    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> Result<Frame<T>, WireError> {
         Ok(parse(checked(&self.read().await?).ok_or(FormatError::Damaged)?)?)
     }
 
-    async fn read(&mut self) -> Result<Bytes, Error> {
+    async fn read(&mut self) -> Result<Bytes, WireError> {
         loop {
             let buffered = self.frames.read_buffer().len();
             match timeout(self.silence, self.frames.next()).await {
-                Ok(frame) => return frame.ok_or(Error::Closed)?,
-                Err(_) if self.frames.read_buffer().len() == buffered => return Err(Error::Silent),
+                Ok(frame) => return frame.ok_or(WireError::Closed)?,
+                Err(_) if self.frames.read_buffer().len() == buffered => return Err(WireError::Silent),
                 Err(_) => {} // A long frame is still arriving.
             }
         }
@@ -103,11 +107,11 @@ impl Link {
 pub(crate) struct Outbox(mpsc::Sender<Bytes>);
 
 impl Outbox {
-    pub(crate) async fn send<T: Serialize>(&self, exchange: Exchange, message: &T) -> Result<(), Error> {
-        let room = self.0.reserve().await.map_err(|_| Error::Closed)?;
+    pub(crate) async fn send<T: Serialize>(&self, exchange: Exchange, message: &T) -> Result<(), WireError> {
+        let room = self.0.reserve().await.map_err(|_| WireError::Closed)?;
         let frame = Frame::Message(exchange, message).encode();
         if frame.len() > MAX_FRAME_BYTES {
-            return Err(Error::TooLong(frame.len()));
+            return Err(WireError::TooLong(frame.len()));
         }
         room.send(frame);
         Ok(())

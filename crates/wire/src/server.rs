@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 
 use crate::link::{Exchange, Frame, Link, Outbox};
-use crate::{Accept, ClusterId, Error, Protocol, Socket};
+use crate::{Accept, ClusterId, Protocol, Socket, WireError};
 
 /// With this many of a link's requests running, the server stops reading it.
 pub(crate) const MAX_IN_FLIGHT: usize = 1024;
@@ -31,8 +31,8 @@ where
             Ok((socket, peer)) => {
                 let handle = handle.clone();
                 links.spawn(async move {
-                    match converse(socket, cluster, &*handle).await {
-                        Err(error @ (Error::Stranger | Error::Untrusted(_) | Error::Format(_))) => {
+                    match serve_link(socket, cluster, &*handle).await {
+                        Err(error @ (WireError::ClusterMismatch | WireError::Untrusted(_) | WireError::Format(_))) => {
                             tracing::warn!("refused {peer}: {error}")
                         }
                         Err(error) => tracing::debug!("lost {peer}: {error}"),
@@ -57,16 +57,16 @@ pub struct Replies<P: Protocol> {
 
 impl<P: Protocol> Replies<P> {
     /// Waits while the caller is slow to read.
-    pub async fn send(&self, response: &P::Response) -> Result<(), Error> {
+    pub async fn send(&self, response: &P::Response) -> Result<(), WireError> {
         self.outbox.send(self.exchange, response).await
     }
 }
 
-async fn converse<P: Protocol, F: Future<Output: Send> + Send + 'static>(
+async fn serve_link<P: Protocol, F: Future<Output: Send> + Send + 'static>(
     socket: Socket,
     cluster: ClusterId,
     handle: &impl Fn(P::Request, Replies<P>) -> F,
-) -> Result<std::convert::Infallible, Error> {
+) -> Result<std::convert::Infallible, WireError> {
     let mut link = Link::greet(socket.secure(None).await?, P::FORMAT, cluster, P::SILENCE).await?;
     let mut tasks = JoinSet::new();
     let mut running = HashMap::new();

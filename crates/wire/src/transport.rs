@@ -10,10 +10,10 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_util::either::Either;
 
-use crate::{Error, tls};
+use crate::{WireError, tls};
 
 /// Generous, since after an outage every node shakes hands with all its peers at once.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 static DIAL: OnceLock<Box<Dial>> = OnceLock::new();
 
@@ -45,7 +45,7 @@ pub(crate) async fn connect(address: &str) -> io::Result<Socket> {
 
 impl Socket {
     /// With TLS, if this process has an identity. `callee` is the address that we dialled, if we did.
-    pub(crate) async fn secure(self, callee: Option<&str>) -> Result<Self, Error> {
+    pub(crate) async fn secure(self, callee: Option<&str>) -> Result<Self, WireError> {
         let stream = tokio::io::join(self.reader, self.writer);
         let handshake = async {
             match callee {
@@ -53,7 +53,7 @@ impl Socket {
                 None => tls::answer(stream).await,
             }
         };
-        match timeout(HANDSHAKE_PATIENCE, handshake).await.map_err(|_| Error::Silent)? {
+        match timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| WireError::Silent)? {
             Ok(Either::Left(plain)) => {
                 let (reader, writer) = plain.into_inner();
                 Ok(Self { reader, writer })
@@ -62,7 +62,7 @@ impl Socket {
                 let (reader, writer) = tokio::io::split(secured);
                 Ok(Self { reader: Box::new(reader), writer: Box::new(writer) })
             }
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(Error::Untrusted(error.into())),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(WireError::Untrusted(error.into())),
             Err(error) => Err(error.into()),
         }
     }

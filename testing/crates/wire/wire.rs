@@ -3,7 +3,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::task::AbortOnDropHandle;
 
-use deltaflow_wire::{Client, ClusterId, Error, Format, FormatError, Protocol, Replies, serve, verify};
+use deltaflow_wire::{Client, ClusterId, Format, FormatError, Protocol, Replies, WireError, serve, verify};
 
 /// Asked for `n`, counts down from `n` to 1.
 struct Countdown<const VERSION: u16>;
@@ -29,7 +29,7 @@ fn count_down(listener: TcpListener) -> AbortOnDropHandle<()> {
         for number in (1..=from).rev() {
             replies.send(&number).await?;
         }
-        Ok::<_, Error>(())
+        Ok::<_, WireError>(())
     })))
 }
 
@@ -39,7 +39,7 @@ async fn each_call_gets_its_own_answer() {
     let _server = count_down(listener);
     let client = &Client::<Countdown<1>>::new(address, ours());
     join_all((0..3000).map(async |call| assert_eq!(client.call(&(call % 3 + 1)).await.unwrap(), call % 3 + 1))).await;
-    assert!(matches!(client.call(&0).await, Err(Error::Unanswered)));
+    assert!(matches!(client.call(&0).await, Err(WireError::Unanswered)));
 }
 
 #[tokio::test]
@@ -72,7 +72,7 @@ async fn a_stream_arrives_in_order_and_ends() {
 async fn a_frozen_peer_fails_calls_until_it_wakes() {
     let (listener, address) = listen().await;
     let client = Client::<Countdown<1>>::new(address, ours());
-    assert!(matches!(client.call(&1).await, Err(Error::Silent)));
+    assert!(matches!(client.call(&1).await, Err(WireError::Silent)));
     let _server = count_down(listener);
     client.connected().await;
     assert_eq!(client.call(&1).await.unwrap(), 1);
@@ -97,7 +97,7 @@ async fn strangers_and_other_versions_are_told_why() {
     let (listener, address) = listen().await;
     let _server = count_down(listener);
     let stranger = Client::<Countdown<1>>::new(&address, ClusterId::named("theirs"));
-    assert!(matches!(stranger.call(&1).await, Err(Error::Stranger)));
+    assert!(matches!(stranger.call(&1).await, Err(WireError::ClusterMismatch)));
     assert_eq!(
         Client::<Countdown<2>>::new(&address, ours()).call(&1).await.unwrap_err().to_string(),
         "this countdown has format version 1, but this release of DeltaFlow knows only version 2"

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_dataflow::{Memory, Run, STATE_VERSION, Sheaf, WorkerState};
+use deltaflow_dataflow::{MemoryBudget, PageBlock, Run, STATE_VERSION, WorkerState};
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
 use deltaflow_plan::{Build, Place};
@@ -36,7 +36,7 @@ pub(crate) struct PartLoader {
 struct Assembly {
     /// The first has the next piece.
     lanes: VecDeque<DecoderLane>,
-    memory: Arc<Memory>,
+    memory: Arc<MemoryBudget>,
     folder: Arc<CheckpointFolder>,
     ledger: CheckpointLedger,
 }
@@ -65,7 +65,7 @@ impl PartLoader {
     /// came from this node's own `folder`, it isn't written anywhere either.
     pub(crate) async fn finish(
         self,
-        memory: Arc<Memory>,
+        memory: Arc<MemoryBudget>,
         folder: Arc<CheckpointFolder>,
     ) -> io::Result<(CheckpointPart, CheckpointLedger)> {
         let Self { manifest, mut pieces } = self;
@@ -90,7 +90,7 @@ impl Assembly {
         for stored_traces in manifest.workers {
             let mut runs = |runs: Vec<Stored>| runs.iter().map(|run| self.run(run)).collect::<io::Result<_>>();
             let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, runs(stored)?)));
-            workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()?, heritage: None });
+            workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()?, rescaling: None });
         }
         let head = manifest.head.map(|head| self.head(head)).transpose()?;
         Ok((CheckpointPart { workers, head }, self.ledger))
@@ -114,7 +114,9 @@ impl Assembly {
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
         let mut run = Run::new(&self.memory);
         for &extent in stored {
-            let CheckpointPiece::Pages(Sheaf { pages, contents, .. }) = self.piece()? else { return Err(cut_short()) };
+            let CheckpointPiece::Pages(PageBlock { pages, contents, .. }) = self.piece()? else {
+                return Err(cut_short());
+            };
             pages.iter().for_each(|page| run.push_page(Arc::clone(page)));
             if let Some(lease) = self.folder.leases.renew(extent) {
                 contents.refer_to(&lease);

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{Sheaf, TraceId};
+use deltaflow_dataflow::{PageBlock, TraceId};
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::{Build, Place};
@@ -61,7 +61,7 @@ pub(super) struct FileId(pub(super) u64);
 /// The unit that is checksummed, sent to another node, and decoded on a thread of its own.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CheckpointPiece {
-    Pages(Sheaf),
+    Pages(PageBlock),
     Updates(Vec<Arc<Update>>),
     Messages(Arc<OutboxChunk>),
 }

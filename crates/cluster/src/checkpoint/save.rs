@@ -11,7 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::{Arc, Weak};
 
-use deltaflow_dataflow::{Contents, Lease, Page, Run, STATE_VERSION, Sheaf, TraceId, WorkerState};
+use deltaflow_dataflow::{Contents, Lease, Page, PageBlock, Run, STATE_VERSION, TraceId, WorkerState};
 use deltaflow_model::{ViewId, ranges_within};
 use itertools::Itertools;
 
@@ -158,8 +158,8 @@ impl Saving<'_> {
     }
 
     fn pages(&mut self, pages: &[Arc<Page>], class: FileClass) -> io::Result<Extent> {
-        let sheaf = Sheaf::new(pages.to_vec());
-        let (contents, extent) = (sheaf.contents.clone(), self.append(class, &CheckpointPiece::Pages(sheaf))?);
+        let block = PageBlock::new(pages.to_vec());
+        let (contents, extent) = (block.contents.clone(), self.append(class, &CheckpointPiece::Pages(block))?);
         let lease = self.folder.leases.grant(&self.open_files[&class].file, extent);
         self.new.note_pages(pages, extent, Arc::clone(&lease));
         self.page_blocks.push((contents, lease));

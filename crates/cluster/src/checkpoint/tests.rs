@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use deltaflow_dataflow::{Command, Engine, Memory, Page, Report, Run, Shape, Sheaf, TraceId};
+use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Page, PageBlock, Run, Shape, TraceId};
 use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
 use deltaflow_plan::{Graph, Node};
 use tempfile::TempDir;
@@ -48,11 +48,11 @@ impl Bench {
 
     async fn load(&self, id: PartId) -> io::Result<History> {
         let loading = PartLoader::begin(self.folder.read(id).await?, id).await?;
-        Ok(loading.finish(Memory::unbounded(), self.folder.clone()).await?.0.head.unwrap().views.remove(0).1)
+        Ok(loading.finish(MemoryBudget::unbounded(), self.folder.clone()).await?.0.head.unwrap().views.remove(0).1)
     }
 
     fn save_pages(&mut self, time: u64, trace: TraceId, pages: &[Arc<Page>]) -> PartId {
-        let (mut run, id) = (Run::new(&Memory::unbounded()), part(time, REPLICA, 0));
+        let (mut run, id) = (Run::new(&MemoryBudget::unbounded()), part(time, REPLICA, 0));
         pages.iter().for_each(|page| run.push_page(page.clone()));
         let workers = vec![WorkerState { traces: vec![(trace, vec![Arc::new(run)])], ..WorkerState::default() }];
         self.ledger.save(&self.folder, id, CheckpointPart { workers, head: None }).unwrap();
@@ -116,13 +116,13 @@ fn pages() -> (TraceId, Vec<Arc<Page>>) {
     engine.send(Command::Tick { time: CommitTime(2), batches });
     engine.send(Command::Checkpoint { views: Vec::new() });
     let state =
-        reports.iter().find_map(|it| if let Report::Checkpoint { state, .. } = it { Some(state) } else { None });
+        reports.iter().find_map(|it| if let EngineReport::Checkpoint { state, .. } = it { Some(state) } else { None });
     let (trace, runs) = state.unwrap().traces.remove(0);
     (trace, runs.iter().flat_map(|run| run.pages()).cloned().collect())
 }
 
 fn encoded(pages: &[Arc<Page>]) -> Vec<u8> {
-    postcard::to_stdvec(&Sheaf::new(pages.to_vec())).unwrap()
+    postcard::to_stdvec(&PageBlock::new(pages.to_vec())).unwrap()
 }
 
 #[tokio::test]
@@ -137,7 +137,7 @@ async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_agai
         first_bytes.get_or_insert(written);
 
         let loading = PartLoader::begin(bench.folder.read(id).await.unwrap(), id).await.unwrap();
-        let (loaded, ledger) = loading.finish(Memory::unbounded(), bench.folder.clone()).await.unwrap();
+        let (loaded, ledger) = loading.finish(MemoryBudget::unbounded(), bench.folder.clone()).await.unwrap();
         let loaded = loaded.workers[0].traces[0].1[0].pages().to_vec();
         assert!(encoded(&loaded) == encoded(&pages));
         if time == 2 {
@@ -151,7 +151,7 @@ async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_agai
 async fn cold_pages_are_read_from_the_checkpoint_even_after_it_is_swept() {
     let (mut bench, (trace, pages)) = (Bench::new(), pages());
     let saved = bench.save_pages(1, trace, &pages);
-    let memory = Memory::new(100_000, "/no/such/folder".into());
+    let memory = MemoryBudget::new(100_000, "/no/such/folder".into());
     let loading = PartLoader::begin(bench.folder.read(saved).await.unwrap(), saved).await.unwrap();
     let (loaded, ledger) = loading.finish(memory.clone(), bench.folder.clone()).await.unwrap();
     let run = loaded.workers[0].traces[0].1[0].clone();
@@ -174,7 +174,7 @@ async fn pages_that_nobody_needs_are_punched_out_but_not_from_under_a_reader() {
     pages.truncate(pages.len() / 5 * 3);
     (2..5).for_each(|time| _ = bench.save_pages(time, trace, &pages));
     let loading = PartLoader::begin(pieces, first).await.unwrap();
-    let (loaded, ledger) = loading.finish(Memory::unbounded(), bench.folder.clone()).await.unwrap();
+    let (loaded, ledger) = loading.finish(MemoryBudget::unbounded(), bench.folder.clone()).await.unwrap();
     assert!(encoded(loaded.workers[0].traces[0].1[0].pages()) == expected);
 
     drop((loaded, ledger));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use deltaflow_dataflow::Parcel;
+use deltaflow_dataflow::ExchangeMessage;
 use deltaflow_model::CommitTime;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,7 @@ impl Reassembly {
     }
 }
 
-pub(super) fn write(parcel: &Parcel) -> Vec<OutboxMessage> {
+pub(super) fn write(parcel: &ExchangeMessage) -> Vec<OutboxMessage> {
     let bytes = postcard::to_stdvec(parcel).expect("an exchange message is plain data");
     split(parcel.from, parcel.time, &bytes.into_boxed_slice().into())
 }
@@ -82,7 +82,7 @@ pub(super) fn split(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<OutboxM
 }
 
 /// One that can't be read is as good as lost, and the twin's may do.
-pub(super) fn open(fragments: &[Bytes]) -> Option<Parcel> {
+pub(super) fn open(fragments: &[Bytes]) -> Option<ExchangeMessage> {
     let parcel =
         if let [only] = fragments { postcard::from_bytes(only) } else { postcard::from_bytes(&fragments.concat()) };
     parcel.inspect_err(|error| tracing::error!("cannot read an exchange message from another shard: {error}")).ok()

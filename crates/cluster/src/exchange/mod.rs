@@ -11,7 +11,7 @@ mod outbox;
 
 use std::sync::Arc;
 
-use deltaflow_dataflow::{Inbox, Parcel};
+use deltaflow_dataflow::{ExchangeMessage, Inbox};
 use deltaflow_model::CommitTime;
 use deltaflow_plan::{Build, Place};
 use futures::Stream;
@@ -137,7 +137,7 @@ impl ExchangeEndpoint {
         }));
     }
 
-    pub(crate) fn send(&self, to: usize, parcel: &Parcel) {
+    pub(crate) fn send(&self, to: usize, parcel: &ExchangeMessage) {
         self.enqueue(to, message::write(parcel));
     }
 

@@ -74,7 +74,7 @@ async fn send_feed(
     replica: Replica,
     known: Positions,
     replies: &Replies<WorkerProtocol>,
-) -> Result<(), deltaflow_wire::Error> {
+) -> Result<(), deltaflow_wire::WireError> {
     let mut follower = Follower::new(&replica.feed, known);
     while let Some(message) = follower.next().await {
         let mut rest = message.encode().await;

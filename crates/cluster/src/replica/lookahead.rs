@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_dataflow::Held;
+use deltaflow_dataflow::HeldNodes;
 use deltaflow_log::{Position, Write};
 use deltaflow_plan::{Catalog, Graph, Migration, NodeId, Planner, Sharding, ViewPlan};
 
@@ -42,14 +42,14 @@ impl Lookahead {
     }
 
     /// Has `planner` follow the part of the catalog at `position` that lasts until the head.
-    pub(super) fn follow(&mut self, planner: &mut Planner, position: &Position) -> (Migration, Held) {
+    pub(super) fn follow(&mut self, planner: &mut Planner, position: &Position) -> (Migration, HeldNodes) {
         let is_replaying = position.next < self.head.next;
         let surviving = is_replaying.then(|| position.catalog.surviving_in(&self.head.catalog)).flatten();
         self.is_leaving_out = surviving.is_some() || self.awaits_purge(&position.catalog);
         let migration = planner.follow(surviving.as_ref().unwrap_or(&position.catalog));
         if surviving.is_none() || self.sharding == Sharding::WHOLE {
             self.all_plans = Planner::default();
-            return (migration, Held::default());
+            return (migration, HeldNodes::default());
         }
         (migration, self.held(planner, &position.catalog))
     }
@@ -72,7 +72,7 @@ impl Lookahead {
     /// only changes. So all replicas must start it at the same tick. Suppose that view A starts it at tick 1, view B comes to
     /// share it at tick 2, and A is dropped at tick 3. A replica that leaves out A must still start the operator at tick 1, or
     /// it would take the others' changes at tick 2 for their whole input, and B would be wrong.
-    fn held(&mut self, surviving: &Planner, catalog: &Catalog) -> Held {
+    fn held(&mut self, surviving: &Planner, catalog: &Catalog) -> HeldNodes {
         // Only an operator that is needed at the head, and that no surviving view has started yet, can be one of these.
         let at_head = self.crossings_at_head.get_or_insert_with(|| {
             let mut planner = surviving.clone();
@@ -81,13 +81,13 @@ impl Lookahead {
         });
         let yet_to_start = &*at_head - &crossings(surviving, self.sharding).1;
         if yet_to_start.is_empty() {
-            return Held::default();
+            return HeldNodes::default();
         }
 
         // Of those, hold the ones that a replica that left out nothing would be running now.
         self.all_plans.follow(catalog);
         let (graph, running) = crossings(&self.all_plans, self.sharding);
-        Held { graph, nodes: Vec::from_iter(&running & &yet_to_start) }
+        HeldNodes { graph, nodes: Vec::from_iter(&running & &yet_to_start) }
     }
 }
 

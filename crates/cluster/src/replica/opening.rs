@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use deltaflow_dataflow::{Command, Held, Opening, WorkerState};
+use deltaflow_dataflow::{Command, HeldNodes, Opening, WorkerState};
 use deltaflow_log::{Base, Clock, Position, Progress, SystemClock, Writer};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::{Build, Planner};
@@ -67,7 +67,7 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<PieceStream>>>(
         return Ok(parts.remove(0).1);
     }
     let states = parts.iter_mut().flat_map(|(process, old)| (*process * threads..).zip(old.part.workers.drain(..)));
-    let workers = WorkerState::inherit(states.collect(), processes * threads, replica.threads);
+    let workers = WorkerState::rescale(states.collect(), processes * threads, replica.threads);
     let Restored { part, progress, .. } = parts.into_iter().next().map(|(_, first)| first).unwrap_or_default();
     Ok(Restored { part: CheckpointPart { workers, ..part }, ledger: CheckpointLedger::default(), progress })
 }
@@ -140,7 +140,7 @@ pub(super) async fn open(
 }
 
 /// Plans what exists at `position` and lasts until the head of the log. Fails if `build` is no longer the latest.
-async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) -> Result<(Opened, Held)> {
+async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) -> Result<(Opened, HeldNodes)> {
     let head = build::head(writer).await;
     if head.catalog.build() != build {
         return Err(build::superseded());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{Command, Engine, Inbox, Report, Shape, WorkerState};
+use deltaflow_dataflow::{Command, Engine, EngineReport, Inbox, Shape, WorkerState};
 use deltaflow_model::{Code, CommitTime, Error};
 use tokio::sync::mpsc;
 
@@ -44,16 +44,16 @@ impl Process {
         restored: Vec<WorkerState>,
         ledger: CheckpointLedger,
         health: &SharedHealth,
-        publish: impl Fn(Report) + Send + Sync + 'static,
+        publish: impl Fn(EngineReport) + Send + Sync + 'static,
     ) -> (Self, Saver) {
         let (fail, failure) = mpsc::channel(1);
         // There is always room, since a checkpoint is asked for only when every process is done with the last.
         let (hand_in, states) = mpsc::channel(shape.threads);
         let (folder, process, every) = (host.folder.clone(), shape.process, host.checkpoint_every);
         let engine = Engine::start(shape, restored, move |report| match report {
-            Report::Failed(reason) => drop(fail.try_send(reason)),
-            Report::Checkpoint { time, worker, state } => drop(hand_in.try_send((time, Some((worker, state))))),
-            Report::CheckpointAbandoned { time } => drop(hand_in.try_send((time, None))),
+            EngineReport::Failed(reason) => drop(fail.try_send(reason)),
+            EngineReport::Checkpoint { time, worker, state } => drop(hand_in.try_send((time, Some((worker, state))))),
+            EngineReport::CheckpointAbandoned { time } => drop(hand_in.try_send((time, None))),
             report => publish(report),
         });
         let saver = Saver { states, ledger, folder, incarnation, process, health: health.clone(), every };

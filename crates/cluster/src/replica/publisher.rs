@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::{Changes, Command, Opening, Report};
+use deltaflow_dataflow::{Changes, Command, EngineReport, Opening};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::{Catalog, Migration};
 use parking_lot::Mutex;
@@ -35,26 +35,28 @@ enum ReportSink {
 
 impl Publisher {
     /// Also returns the function that takes the reports.
-    pub(super) fn new(feed: Feed, exchange: ExchangeEndpoint) -> (Self, impl Fn(Report) + Send + Sync + 'static) {
+    pub(super) fn new(feed: Feed, exchange: ExchangeEndpoint) -> (Self, impl Fn(EngineReport) + Send + Sync + 'static) {
         let (note_applied, applied) = watch::channel(CommitTime::default());
         let (sinks, failed) = (Arc::default(), Arc::default());
         let publisher = Self { feed: feed.clone(), exchange: exchange.clone(), applied, sinks, failed };
         let (sinks, failed) = (publisher.sinks.clone(), publisher.failed.clone());
         let publish = move |report| match report {
-            Report::Applied(time) => {
+            EngineReport::Applied(time) => {
                 let period = |time: CommitTime| u128::from(time.0) / HEARTBEAT_EVERY.as_millis();
                 if period(note_applied.send_replace(time)) < period(time) && !exchange.place().is_whole() {
                     let is_punctual = |complete: &&CommitTime| complete.saturating_add(HEARTBEAT_EVERY) >= time;
                     exchange.send_heartbeats(time, feed.positions().values().filter(is_punctual).count());
                 }
             }
-            Report::Completed { time, views } => {
+            EngineReport::Completed { time, views } => {
                 views.into_iter().for_each(|(view, changes)| deliver(&sinks, view, time, changes));
                 feed.pulse();
             }
-            Report::ViewsFailed(views) => failed.lock().extend(views),
-            Report::Parcel { to, parcel } => exchange.send(to, &parcel),
-            Report::Crossed { sent_before, received_before } => exchange.note_progress(sent_before, received_before),
+            EngineReport::ViewsFailed(views) => failed.lock().extend(views),
+            EngineReport::Message { to, message: parcel } => exchange.send(to, &parcel),
+            EngineReport::Exchanged { sent_before, received_before } => {
+                exchange.note_progress(sent_before, received_before)
+            }
             _ => unreachable!("the process keeps all other reports"),
         };
         (publisher, publish)

@@ -14,9 +14,9 @@ use differential_dataflow::trace::implementations::spine_fueled::{Merger, SpineB
 use timely::progress::frontier::AntichainRef;
 
 use super::Size;
-use super::format::Format;
+use super::format::RunFormat;
 use super::merge::Merge;
-use super::merger;
+use super::merge_thread;
 use super::run::Run;
 use super::trace::Moment;
 use super::waste::is_worth_merging;
@@ -24,37 +24,38 @@ use super::waste::is_worth_merging;
 /// The spine counts sizes in so many rows, since it visits a level for each power of two at every insertion.
 const ROWS_IN_UNIT: usize = 32;
 /// Runs are merged early if that is rid of one row for so many that it rewrites.
-const PRICE: usize = 4;
+const MAX_REWRITES_PER_DEAD_ROW: usize = 4;
 /// A merge of less weight takes about a millisecond, and its rows are still in the worker's cache.
-const LEAST_WEIGHT_ASIDE: usize = 16_384;
+const MIN_BACKGROUND_WEIGHT: usize = 16_384;
 /// With more runs than this the merger is not keeping up, and the worker lends a hand.
-const MOST_RUNS: usize = 64;
+const MAX_RUNS: usize = 64;
 
 #[derive(Clone)]
-pub(super) struct Batch(Rc<RefCell<Pile>>);
+pub(super) struct RunBatch(Rc<RefCell<RunList>>);
 
-pub(super) struct Pile {
+pub(super) struct RunList {
     /// Oldest first.
     pub(super) runs: Vec<Arc<Run>>,
     pub(super) size: Size,
     /// Each with the runs that it will replace.
     merging: Vec<(Range<usize>, Arc<Merge>)>,
-    format: Arc<Format>,
+    format: Arc<RunFormat>,
     /// A schedule's changes that were due before this may be left out.
     since: CommitTime,
     /// Why a merge failed. The runs are then left as they were, which is still exact, and are merged no more.
     pub(super) failure: Option<String>,
 }
 
-impl Batch {
-    pub(super) fn new(run: Arc<Run>, format: &Arc<Format>) -> Self {
+impl RunBatch {
+    pub(super) fn new(run: Arc<Run>, format: &Arc<RunFormat>) -> Self {
         let (size, format) = (run.size(), Arc::clone(format));
-        Pile { runs: vec![run], size, merging: Vec::new(), format, since: CommitTime::default(), failure: None }.into()
+        RunList { runs: vec![run], size, merging: Vec::new(), format, since: CommitTime::default(), failure: None }
+            .into()
     }
 
     /// Its runs, once those of any merge that is over have been replaced.
     #[inline]
-    pub(super) fn pile(&self) -> Ref<'_, Pile> {
+    pub(super) fn run_list(&self) -> Ref<'_, RunList> {
         if self.0.borrow().merging.iter().any(|(_, merge)| merge.is_over()) {
             self.0.borrow_mut().settle();
         }
@@ -62,15 +63,15 @@ impl Batch {
     }
 }
 
-impl From<Pile> for Batch {
-    fn from(pile: Pile) -> Self {
-        Self(Rc::new(RefCell::new(pile)))
+impl From<RunList> for RunBatch {
+    fn from(run_list: RunList) -> Self {
+        Self(Rc::new(RefCell::new(run_list)))
     }
 }
 
-impl SpineBatch for Batch {
+impl SpineBatch for RunBatch {
     type Time = Moment;
-    type Merger = Joined;
+    type Merger = JoinedBatches;
 
     /// The spine passes over a batch of length zero, so this one would never be let go of.
     fn len(&self) -> usize {
@@ -78,7 +79,7 @@ impl SpineBatch for Batch {
     }
 }
 
-impl Pile {
+impl RunList {
     pub(super) fn is_merging(&self) -> bool {
         !self.merging.is_empty()
     }
@@ -92,11 +93,12 @@ impl Pile {
 
     fn merge_if_due(&mut self) {
         let Self { runs, format, since, .. } = self;
-        let is_due = || runs.len() >= format.fan_in || is_worth_merging(format, runs, *since, PRICE);
+        let is_due =
+            || runs.len() >= format.fan_in || is_worth_merging(format, runs, *since, MAX_REWRITES_PER_DEAD_ROW);
         if self.merging.is_empty() && self.failure.is_none() && runs.len() > 1 && is_due() {
             let merge = Arc::new(Merge::new(format, runs, *since));
             self.merging.push((0..runs.len(), Arc::clone(&merge)));
-            if merge.weight < LEAST_WEIGHT_ASIDE { self.finish(0) } else { merger::hand_over(&merge) }
+            if merge.weight < MIN_BACKGROUND_WEIGHT { self.finish(0) } else { merge_thread::hand_over(&merge) }
         }
     }
 
@@ -113,20 +115,20 @@ impl Pile {
 }
 
 /// Two batches, on their way to the next level as one.
-pub(super) struct Joined(CommitTime, Option<Pile>);
+pub(super) struct JoinedBatches(CommitTime, Option<RunList>);
 
-impl Merger<Batch> for Joined {
-    fn new(_: &Batch, _: &Batch, since: AntichainRef<Moment>) -> Self {
+impl Merger<RunBatch> for JoinedBatches {
+    fn new(_: &RunBatch, _: &RunBatch, since: AntichainRef<Moment>) -> Self {
         Self(CommitTime(since.first().map_or(0, |&(time, _)| time)), None)
     }
 
     /// This leaves the fuel as it is, which the spine takes to mean that the work is done.
-    fn work(&mut self, older: &Batch, newer: &Batch, _: &mut isize) {
-        let (older, newer) = (older.pile(), newer.pile());
+    fn work(&mut self, older: &RunBatch, newer: &RunBatch, _: &mut isize) {
+        let (older, newer) = (older.run_list(), newer.run_list());
         let after_older = |(runs, merge): &(Range<usize>, Arc<Merge>)| {
             (older.runs.len() + runs.start..older.runs.len() + runs.end, Arc::clone(merge))
         };
-        let pile = self.1.insert(Pile {
+        let run_list = self.1.insert(RunList {
             runs: [&older.runs[..], &newer.runs].concat(),
             size: older.size + newer.size,
             merging: older.merging.iter().cloned().chain(newer.merging.iter().map(after_older)).collect(),
@@ -134,13 +136,13 @@ impl Merger<Batch> for Joined {
             since: self.0,
             failure: older.failure.clone().or_else(|| newer.failure.clone()),
         });
-        while pile.runs.len() > MOST_RUNS && pile.is_merging() {
-            pile.finish(pile.merging.len() - 1);
+        while run_list.runs.len() > MAX_RUNS && run_list.is_merging() {
+            run_list.finish(run_list.merging.len() - 1);
         }
-        pile.merge_if_due();
+        run_list.merge_if_due();
     }
 
-    fn done(self) -> Option<Batch> {
-        self.1.filter(|pile| !pile.runs.is_empty()).map(Batch::from)
+    fn done(self) -> Option<RunBatch> {
+        self.1.filter(|run_list| !run_list.runs.is_empty()).map(RunBatch::from)
     }
 }

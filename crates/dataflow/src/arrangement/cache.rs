@@ -3,11 +3,11 @@
 //! Most sums have few groups, or a few hot ones, which change at every tick. In runs, each change would be sorted,
 //! packed, merged and searched for again. Here it costs one probe. See `journal/hot-state.md`.
 //!
-//! Invariant: whoever holds a [`Reader`](super::Reader) finds every change in the trace.
+//! Invariant: whoever holds a [`ArrangementReader`](super::ArrangementReader) finds every change in the trace.
 
 use deltaflow_model::{Chunk, Diff, RowOrder};
 
-use super::format::{Format, Sorted};
+use super::format::{RunFormat, Sorted};
 use super::rank::ranks;
 use super::snapshot::Snapshot;
 
@@ -17,7 +17,7 @@ const VACANT: u32 = u32::MAX;
 pub(super) struct Cache {
     /// One for each key. Its diff is 1, or 0 if the key has no row.
     rows: Chunk,
-    entries: Vec<Entry>,
+    entries: Vec<CacheEntry>,
     /// Positions in `rows`, by open addressing. It is never more than half full.
     table: Vec<u32>,
     /// Whether every key that the trace has is here, so that there is no need to look there for the others.
@@ -25,16 +25,16 @@ pub(super) struct Cache {
     unwritten: Vec<u32>,
 }
 
-struct Entry {
+struct CacheEntry {
     hash: u64,
-    /// Its place among the keys of the latest [`Held`], if it is one of them.
+    /// Its place among the keys of the latest [`CachedRows`], if it is one of them.
     place: u32,
     is_in_trace: bool,
     is_unwritten: bool,
 }
 
 /// What an arrangement holds under some keys.
-pub(crate) struct Held {
+pub(crate) struct CachedRows {
     /// One for each key. Its diff is 1, or 0 if the key has no row, and then only the key's columns mean anything.
     pub(crate) rows: Chunk,
     /// For each row that was asked about, the place in `rows` of its key.
@@ -43,18 +43,18 @@ pub(crate) struct Held {
 }
 
 impl Cache {
-    pub(super) fn new(format: &Format, has_all: bool) -> Self {
+    pub(super) fn new(format: &RunFormat, has_all: bool) -> Self {
         let rows = Chunk::empty(&format.layouts);
         Self { rows, entries: Vec::new(), table: Vec::new(), has_all, unwritten: Vec::new() }
     }
 
     /// What is held under the keys of `asked`. Those that aren't here yet are brought in from the `trace`.
-    pub(super) fn fetch(&mut self, format: &Format, asked: &Chunk, trace: impl FnOnce() -> Snapshot) -> Held {
+    pub(super) fn fetch(&mut self, format: &RunFormat, asked: &Chunk, trace: impl FnOnce() -> Snapshot) -> CachedRows {
         let known = self.rows.len();
         let mut places = self.slots_of(format, asked);
         if self.rows.len() > known && !self.has_all {
-            let strangers = self.rows.slice(known..self.rows.len()).with_diffs(vec![1; self.rows.len() - known]);
-            let found = trace().lookup(&format.groups(format.sort(&strangers))).rows;
+            let missing = self.rows.slice(known..self.rows.len()).with_diffs(vec![1; self.rows.len() - known]);
+            let found = trace().lookup(&format.groups(format.sort(&missing))).rows;
             let slots = self.slots_of(format, &found);
             slots.iter().for_each(|&slot| self.entries[slot as usize].is_in_trace = true);
             self.rows.overwrite(&slots, &found, format.value_columns());
@@ -68,17 +68,17 @@ impl Cache {
             }
             *place = entry.place;
         }
-        Held { rows: self.rows.gather(&slots), places, slots }
+        CachedRows { rows: self.rows.gather(&slots), places, slots }
     }
 
-    pub(super) fn replace(&mut self, format: &Format, held: &Held, rows: &Chunk) {
+    pub(super) fn replace(&mut self, format: &RunFormat, held: &CachedRows, rows: &Chunk) {
         self.rows.overwrite(&held.slots, rows, format.value_columns());
-        let is_news = |slot: &&u32| !std::mem::replace(&mut self.entries[**slot as usize].is_unwritten, true);
-        self.unwritten.extend(held.slots.iter().filter(is_news));
+        let is_newly_changed = |slot: &&u32| !std::mem::replace(&mut self.entries[**slot as usize].is_unwritten, true);
+        self.unwritten.extend(held.slots.iter().filter(is_newly_changed));
     }
 
     /// The changes that the trace lacks, as a run holds them.
-    pub(super) fn take_unwritten(&mut self, format: &Format) -> Sorted {
+    pub(super) fn take_unwritten(&mut self, format: &RunFormat) -> Sorted {
         let (mut slots, mut diffs) = (std::mem::take(&mut self.unwritten), Vec::new());
         slots.retain(|&slot| {
             let (entry, is_there) = (&mut self.entries[slot as usize], self.rows.diffs()[slot as usize] > 0);
@@ -100,7 +100,7 @@ impl Cache {
     }
 
     /// The position of each row's key, which is added if it isn't here.
-    fn slots_of(&mut self, format: &Format, asked: &Chunk) -> Vec<u32> {
+    fn slots_of(&mut self, format: &RunFormat, asked: &Chunk) -> Vec<u32> {
         let (known, hashes) = (self.rows.len(), asked.hashes(format.key.iter().copied()));
         self.make_room(known + asked.len());
         let [with_known, with_asked] =
@@ -120,7 +120,7 @@ impl Cache {
                 at = (at + 1) & mask;
             }
             self.table[at] = self.entries.len() as u32;
-            self.entries.push(Entry { hash, place: VACANT, is_in_trace: false, is_unwritten: false });
+            self.entries.push(CacheEntry { hash, place: VACANT, is_in_trace: false, is_unwritten: false });
             added.push(row);
             self.table[at]
         });

@@ -18,23 +18,23 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::sheaf::Lease;
+use super::page_block::Lease;
 
 const BLOCK_BYTES: u64 = 4096;
 const FILE_BYTES: u64 = 1 << 30;
-const MOST_UNUSED_BYTES: u64 = 128 << 20;
+const MAX_UNUSED_BYTES: u64 = 128 << 20;
 
 #[derive(Debug)]
-pub(super) struct Disk {
+pub(super) struct SpillDisk {
     folder: PathBuf,
     /// The file that is being filled, and its end.
     open: Mutex<Option<(Arc<File>, u64)>>,
-    chores: Arc<Mutex<Chores>>,
+    cleanup: Arc<Mutex<PendingCleanup>>,
 }
 
 /// What takes too long for a worker to do.
 #[derive(Debug, Default)]
-struct Chores {
+struct PendingCleanup {
     /// Files that have been written to or read through, and so are in the system's cache.
     unsynced: Vec<Arc<File>>,
     /// Likewise, the blocks of single pages.
@@ -55,13 +55,13 @@ pub(super) struct Spilled {
 
 #[derive(Debug)]
 enum Owner {
-    Disk(Arc<Mutex<Chores>>),
+    Disk(Arc<Mutex<PendingCleanup>>),
     Checkpoint { _lease: Arc<Lease> },
 }
 
-impl Disk {
+impl SpillDisk {
     pub(super) fn new(folder: PathBuf) -> Self {
-        Self { folder, open: Mutex::new(None), chores: Arc::default() }
+        Self { folder, open: Mutex::new(None), cleanup: Arc::default() }
     }
 
     pub(super) fn write(&self, mut rows: Vec<u8>) -> Option<Spilled> {
@@ -69,7 +69,7 @@ impl Disk {
         // To write part of a block, the system would first read it.
         rows.resize(bytes.next_multiple_of(BLOCK_BYTES as usize), 0);
         let (file, offset) = self.reserve(rows.len() as u64)?;
-        let spilled = Spilled { file, offset, bytes, checksum, owner: Owner::Disk(Arc::clone(&self.chores)) };
+        let spilled = Spilled { file, offset, bytes, checksum, owner: Owner::Disk(Arc::clone(&self.cleanup)) };
         spilled.file.write_all_at(&rows, offset).ok()?;
         self.uncache(&spilled);
         Some(spilled)
@@ -77,7 +77,7 @@ impl Disk {
 
     /// Sees that the system soon drops what it has cached of the file that holds `spilled`.
     pub(super) fn uncache(&self, spilled: &Spilled) {
-        let unsynced = &mut self.chores.lock().unsynced;
+        let unsynced = &mut self.cleanup.lock().unsynced;
         if !unsynced.iter().rev().any(|file| Arc::ptr_eq(file, &spilled.file)) {
             unsynced.push(Arc::clone(&spilled.file));
         }
@@ -86,16 +86,16 @@ impl Disk {
     /// Gives back to the system the memory and the blocks that the files no longer need. Nothing is lost if it won't
     /// have them.
     pub(super) fn tidy(&self) {
-        let unsynced = std::mem::take(&mut self.chores.lock().unsynced);
+        let unsynced = std::mem::take(&mut self.cleanup.lock().unsynced);
         for file in unsynced {
             let _ = file.sync_data();
             let _ = fadvise(&file, 0, None, Advice::DontNeed);
         }
-        let cached = std::mem::take(&mut self.chores.lock().cached);
+        let cached = std::mem::take(&mut self.cleanup.lock().cached);
         for (file, Range { start, end }) in cached {
             let _ = fadvise(&file, start, NonZero::new(end - start), Advice::DontNeed);
         }
-        let mut unused = self.chores.lock().take_surplus();
+        let mut unused = self.cleanup.lock().take_surplus();
         unused.sort_by_key(|(file, blocks)| (Arc::as_ptr(file), blocks.start));
         let holes = unused.into_iter().coalesce(|this, next| {
             let adjoins = Arc::ptr_eq(&this.0, &next.0) && this.1.end == next.1.start;
@@ -107,7 +107,7 @@ impl Disk {
     }
 
     fn reserve(&self, bytes: u64) -> Option<(Arc<File>, u64)> {
-        if let Some(place) = self.chores.lock().unused.get_mut(&bytes).and_then(Vec::pop) {
+        if let Some(place) = self.cleanup.lock().unused.get_mut(&bytes).and_then(Vec::pop) {
             return Some(place);
         }
         let mut open = self.open.lock();
@@ -121,17 +121,16 @@ impl Disk {
     }
 }
 
-impl Chores {
+impl PendingCleanup {
     /// Some of the unused blocks, if there are too many: so few that punching them takes but a moment.
     fn take_surplus(&mut self) -> Vec<(Arc<File>, Range<u64>)> {
-        const MOST_HOLES: usize = 1024;
+        const MAX_HOLES: usize = 1024;
         let bytes = |size: u64, places: &Vec<_>| size * places.len() as u64;
-        let is_too_much =
-            self.unused.iter().map(|(&size, places)| bytes(size, places)).sum::<u64>() > MOST_UNUSED_BYTES;
+        let is_too_much = self.unused.iter().map(|(&size, places)| bytes(size, places)).sum::<u64>() > MAX_UNUSED_BYTES;
         let largest = self.unused.iter_mut().filter(|_| is_too_much).max_by_key(|(size, places)| bytes(**size, places));
         let Some((&size, places)) = largest else { return Vec::new() };
         places
-            .drain(places.len().saturating_sub(MOST_HOLES)..)
+            .drain(places.len().saturating_sub(MAX_HOLES)..)
             .map(|(file, start)| (file, start..start + size))
             .collect()
     }
@@ -144,12 +143,12 @@ impl Spilled {
     }
 
     /// If the disk has lost the rows, the worker fails, and its replica starts again from a checkpoint that is sound.
-    pub(super) fn read(&self, disk: &Disk) -> Vec<u8> {
+    pub(super) fn read(&self, disk: &SpillDisk) -> Vec<u8> {
         let mut rows = vec![0; self.bytes];
         if let Err(error) = self.file.read_exact_at(&mut rows, self.offset) {
             escalate(format!("spilled state cannot be read back: {error}"));
         }
-        disk.chores.lock().cached.push((Arc::clone(&self.file), self.blocks()));
+        disk.cleanup.lock().cached.push((Arc::clone(&self.file), self.blocks()));
         if xxh3_64(&rows) != self.checksum {
             escalate("spilled state was damaged on disk");
         }
@@ -167,8 +166,8 @@ impl Spilled {
 
 impl Drop for Spilled {
     fn drop(&mut self) {
-        if let (Owner::Disk(chores), Range { start, end }) = (&self.owner, self.blocks()) {
-            chores.lock().unused.entry(end - start).or_default().push((Arc::clone(&self.file), start));
+        if let (Owner::Disk(cleanup), Range { start, end }) = (&self.owner, self.blocks()) {
+            cleanup.lock().unused.entry(end - start).or_default().push((Arc::clone(&self.file), start));
         }
     }
 }

@@ -11,12 +11,12 @@ use std::ops::Range;
 
 use deltaflow_model::{Chunk, Column, Diff, Layout, Packed, RowOrder, SortKey, Value, diffs};
 
-use super::contenders::Contenders;
-use super::rank::{Rank, ranks};
-use super::sort::{Order, sort};
+use super::candidates::TopKCandidates;
+use super::rank::{KeyRank, ranks};
+use super::sort::{SortedPositions, sort};
 
 #[derive(Debug)]
-pub(crate) struct Format {
+pub(crate) struct RunFormat {
     pub(crate) layouts: Vec<Layout>,
     pub(crate) key: Vec<usize>,
     /// A total order that begins with the key's columns.
@@ -24,17 +24,17 @@ pub(crate) struct Format {
     /// Whether the key is a commit time, and a row may be forgotten once that has passed.
     pub(super) is_schedule: bool,
     /// If rows are kept only while they may come first.
-    pub(crate) contenders: Option<Contenders>,
+    pub(crate) candidates: Option<TopKCandidates>,
     /// Whether, after each insertion, no key has more than one row.
     pub(super) is_unique: bool,
     /// How many runs are merged at once, where few rows cancel. Each run makes every lookup slower.
     pub(super) fan_in: usize,
 }
 
-/// Consolidated rows in the order of a [`Format`].
+/// Consolidated rows in the order of a [`RunFormat`].
 #[derive(Clone)]
 pub(crate) struct Sorted {
-    pub(crate) ranks: Vec<Rank>,
+    pub(crate) ranks: Vec<KeyRank>,
     pub(crate) rows: Chunk,
 }
 
@@ -43,12 +43,12 @@ pub(crate) struct Groups {
     pub(crate) rows: Chunk,
     pub(crate) key: Vec<usize>,
     /// For each group.
-    pub(crate) ranks: Vec<Rank>,
+    pub(crate) ranks: Vec<KeyRank>,
     /// Where each group begins, and where the last one ends.
     starts: Vec<u32>,
 }
 
-impl Format {
+impl RunFormat {
     /// Under each key, rows are ordered by `order` and then by their other columns.
     pub(crate) fn new(layouts: &[Layout], key: &[usize], order: &[SortKey]) -> Self {
         let leading: Vec<_> = key.iter().map(|&column| SortKey::ascending(column)).chain(order.to_vec()).collect();
@@ -58,7 +58,7 @@ impl Format {
             key: key.to_vec(),
             order,
             is_schedule: false,
-            contenders: None,
+            candidates: None,
             is_unique: false,
             fan_in: 4,
         }
@@ -74,8 +74,8 @@ impl Format {
         Self { fan_in: 8, ..self }
     }
 
-    pub(crate) fn only(self, contenders: Contenders) -> Self {
-        Self { contenders: Some(contenders), ..self }
+    pub(crate) fn only(self, candidates: TopKCandidates) -> Self {
+        Self { candidates: Some(candidates), ..self }
     }
 
     /// For rows of these `layouts`, each followed by the commit time at which it is due.
@@ -117,7 +117,7 @@ impl Format {
     }
 
     /// Sorts and consolidates by `groups`, each of which stands for one key.
-    pub(super) fn sort_by_group(&self, rows: &Chunk, groups: &[Rank]) -> Sorted {
+    pub(super) fn sort_by_group(&self, rows: &Chunk, groups: &[KeyRank]) -> Sorted {
         add_up(rows, groups, sort(rows, groups, &self.order[self.key_terms().len()..], true), false)
     }
 
@@ -138,7 +138,7 @@ impl Format {
     }
 
     /// What one run would hold in place of these `rows`, which come from several, oldest first.
-    pub(super) fn merge(&self, rows: &Chunk, ranks: &[Rank]) -> Sorted {
+    pub(super) fn merge(&self, rows: &Chunk, ranks: &[KeyRank]) -> Sorted {
         if !self.is_unique {
             return self.sort_ranked(rows, ranks);
         }
@@ -157,7 +157,7 @@ impl Format {
     }
 
     /// A value of a page's `row`, which has this `rank`.
-    pub(super) fn value(&self, rank: Rank, rows: &Packed, column: usize, row: usize) -> Value {
+    pub(super) fn value(&self, rank: KeyRank, rows: &Packed, column: usize, row: usize) -> Value {
         match rows.get(column, row) {
             Value::Word(_) if self.word_key() == Some(column) => Value::Word(rank),
             value => value,
@@ -169,7 +169,7 @@ impl Format {
         self.key.is_empty() || self.word_key().is_some_and(|key| rows.column(key).nulls().is_none())
     }
 
-    fn sort_ranked(&self, rows: &Chunk, ranks: &[Rank]) -> Sorted {
+    fn sort_ranked(&self, rows: &Chunk, ranks: &[KeyRank]) -> Sorted {
         if self.rank_is_key(rows) {
             return self.sort_by_group(rows, ranks);
         }
@@ -177,7 +177,7 @@ impl Format {
     }
 
     /// The first of each key's sorted `rows`.
-    fn group_starts(&self, ranks: &[Rank], rows: &Chunk) -> Vec<u32> {
+    fn group_starts(&self, ranks: &[KeyRank], rows: &Chunk) -> Vec<u32> {
         let key = (!self.rank_is_key(rows)).then(|| RowOrder::new(rows, rows, self.key_terms()));
         let (mut starts, mut len) = (vec![0; rows.len() + 1], rows.len().min(1));
         for (row, pair) in (1..).zip(ranks.windows(2)) {
@@ -204,8 +204,8 @@ pub(super) fn with_words(rows: &Chunk, column: usize, words: Vec<i64>) -> Chunk 
 
 /// The last of each set of rows that tie, with the sum of their diffs. Where that is zero it is left out, unless
 /// `replaces` and it is no retraction.
-fn add_up(rows: &Chunk, ranks: &[Rank], order: Order, replaces: bool) -> Sorted {
-    let (Order { rows: mut picked, is_last }, diffs) = (order, rows.diffs());
+fn add_up(rows: &Chunk, ranks: &[KeyRank], order: SortedPositions, replaces: bool) -> Sorted {
+    let (SortedPositions { rows: mut picked, is_last }, diffs) = (order, rows.diffs());
     let (mut sums, mut sum, mut len) = (vec![0; picked.len()], 0 as Diff, 0);
     for (at, is_last) in is_last.into_iter().enumerate() {
         let diff = diffs[picked[at] as usize];
@@ -219,7 +219,7 @@ fn add_up(rows: &Chunk, ranks: &[Rank], order: Order, replaces: bool) -> Sorted 
     Sorted { ranks: gather(ranks, &picks.rows), rows: picks.gather(rows) }
 }
 
-fn gather(ranks: &[Rank], rows: &[u32]) -> Vec<Rank> {
+fn gather(ranks: &[KeyRank], rows: &[u32]) -> Vec<KeyRank> {
     rows.iter().map(|&row| ranks[row as usize]).collect()
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use deltaflow_model::PackedWords;
 use serde::{Deserialize, Serialize};
 
-use super::rank::Rank;
+use super::rank::KeyRank;
 
 const SLOTS_PER_RANK: u64 = 6;
 /// Ranks that lie no further apart than this get a slot for each value, and then the bitmap says all.
@@ -19,7 +19,7 @@ const SLOTS_PER_BLOCK: u64 = 48;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Index {
-    pub(super) sieve: Sieve,
+    pub(super) filter: RankFilter,
     /// For each distinct rank, how far it lies into its block; or nothing, if a slot is one rank.
     offsets: PackedWords,
     /// For each distinct rank and for the end, how many rows before it repeat a rank. Often these are all zero.
@@ -28,9 +28,9 @@ pub(super) struct Index {
 
 /// The part of an index that rules most ranks out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Sieve {
-    pub(super) first: Rank,
-    pub(super) last: Rank,
+pub(super) struct RankFilter {
+    pub(super) first: KeyRank,
+    pub(super) last: KeyRank,
     /// A slot spans two to the power of this many ranks.
     shift: u32,
     /// Followed by an empty one. In each, a bit for each occupied slot, and above those, how many ranks come before.
@@ -39,7 +39,7 @@ pub(super) struct Sieve {
 
 impl Index {
     /// From the rank of each row, of which there is at least one and fewer than 2^16.
-    pub(super) fn new(ranks: &[Rank]) -> Self {
+    pub(super) fn new(ranks: &[KeyRank]) -> Self {
         // Every row is written down and only the first of a rank is kept, which has no branch to mispredict.
         let (mut starts, mut distinct) = (vec![0; ranks.len() + 1], 1);
         for (row, pair) in (1..).zip(ranks.windows(2)) {
@@ -51,12 +51,12 @@ impl Index {
         let (first, last) = (ranks[0], ranks[ranks.len() - 1]);
         let gap = last.abs_diff(first) / distinct as u64;
         let shift = if gap <= WIDEST_DENSE_GAP { 0 } else { (gap / SLOTS_PER_RANK).ilog2() };
-        let mut blocks = vec![0; Place::new(last.abs_diff(first), shift).block + 2];
+        let mut blocks = vec![0; SlotAddress::new(last.abs_diff(first), shift).block + 2];
         let mut offsets = vec![0; distinct];
         for (offset, &row) in offsets.iter_mut().zip(&starts) {
-            let place = Place::new(ranks[row as usize].wrapping_sub(first) as u64, shift);
-            blocks[place.block] = (blocks[place.block] | place.bit) + (1 << SLOTS_PER_BLOCK);
-            *offset = place.offset as i64;
+            let address = SlotAddress::new(ranks[row as usize].wrapping_sub(first) as u64, shift);
+            blocks[address.block] = (blocks[address.block] | address.bit) + (1 << SLOTS_PER_BLOCK);
+            *offset = address.offset as i64;
         }
         let mut before = 0;
         for block in &mut blocks {
@@ -64,7 +64,7 @@ impl Index {
         }
         starts.iter_mut().zip(0..).for_each(|(start, ordinal)| *start -= ordinal);
         Self {
-            sieve: Sieve { first, last, shift, blocks: blocks.into() },
+            filter: RankFilter { first, last, shift, blocks: blocks.into() },
             offsets: PackedWords::new(if shift == 0 { &[] } else { &offsets }),
             repeats: PackedWords::new(if distinct == ranks.len() { &[] } else { &starts[..=distinct] }),
         }
@@ -72,42 +72,42 @@ impl Index {
 
     /// Loads what [`find`](Self::find) will need. It has no branches, so in a loop the cache misses overlap.
     #[inline]
-    pub(super) fn warm(&self, rank: Rank) -> i64 {
-        let ordinal = self.sieve.first_candidate(&self.sieve.place(rank));
+    pub(super) fn warm(&self, rank: KeyRank) -> i64 {
+        let ordinal = self.filter.first_candidate(&self.filter.address(rank));
         self.offsets.get(ordinal) ^ self.repeats.get(ordinal)
     }
 
     /// The rows of `rank`, which must not be past the last. If there are none, the range says where they would be.
     #[inline]
-    pub(super) fn find(&self, rank: Rank) -> Range<usize> {
-        if rank < self.sieve.first {
+    pub(super) fn find(&self, rank: KeyRank) -> Range<usize> {
+        if rank < self.filter.first {
             return 0..0;
         }
-        let place = self.sieve.place(rank);
-        let mut ordinal = self.sieve.first_candidate(&place);
-        let is_here = if self.sieve.shift == 0 {
-            self.sieve.blocks[place.block] & place.bit != 0
+        let address = self.filter.address(rank);
+        let mut ordinal = self.filter.first_candidate(&address);
+        let is_here = if self.filter.shift == 0 {
+            self.filter.blocks[address.block] & address.bit != 0
         } else {
-            let end = ranks_before(self.sieve.blocks[place.block + 1]);
+            let end = ranks_before(self.filter.blocks[address.block + 1]);
             let offset = |ordinal| self.offsets.get(ordinal) as u64;
-            ordinal = gallop(ordinal..end, |ordinal| offset(ordinal) < place.offset);
-            ordinal < end && offset(ordinal) == place.offset
+            ordinal = gallop(ordinal..end, |ordinal| offset(ordinal) < address.offset);
+            ordinal < end && offset(ordinal) == address.offset
         };
         self.start_of(ordinal)..self.start_of(ordinal + usize::from(is_here))
     }
 
-    pub(super) fn rank_of(&self, row: usize) -> Rank {
+    pub(super) fn rank_of(&self, row: usize) -> KeyRank {
         let mut rank = Vec::new();
         self.unpack(row..row + 1, &mut rank);
         rank[0]
     }
 
     /// Appends the rank of each of `rows`, of which there is at least one.
-    pub(super) fn unpack(&self, rows: Range<usize>, into: &mut Vec<Rank>) {
+    pub(super) fn unpack(&self, rows: Range<usize>, into: &mut Vec<KeyRank>) {
         if self.repeats.is_zero() {
             return self.unpack_distinct(rows, into);
         }
-        let distinct = ranks_before(self.sieve.blocks[self.sieve.blocks.len() - 1]);
+        let distinct = ranks_before(self.filter.blocks[self.filter.blocks.len() - 1]);
         let [first, end] = [rows.start, rows.end - 1].map(|row| bisect(0..distinct, |at| self.start_of(at) <= row));
         let mut ranks = Vec::with_capacity(end - first + 1);
         self.unpack_distinct(first - 1..end, &mut ranks);
@@ -123,11 +123,11 @@ impl Index {
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.sieve.blocks) + self.offsets.heap_bytes() + self.repeats.heap_bytes()
+        size_of_val(&*self.filter.blocks) + self.offsets.heap_bytes() + self.repeats.heap_bytes()
     }
 
-    fn unpack_distinct(&self, ordinals: Range<usize>, into: &mut Vec<Rank>) {
-        let Sieve { first, shift, blocks, .. } = &self.sieve;
+    fn unpack_distinct(&self, ordinals: Range<usize>, into: &mut Vec<KeyRank>) {
+        let RankFilter { first, shift, blocks, .. } = &self.filter;
         let first_block = blocks.partition_point(|&block| ranks_before(block) <= ordinals.start) - 1;
         let start = into.len();
         self.offsets.unpack(ordinals.clone(), into);
@@ -140,7 +140,7 @@ impl Index {
                 let mut bits = blocks[block];
                 (ranks_before(bits)..ordinal).for_each(|_| bits &= bits - 1);
                 for rank in ranks.iter_mut() {
-                    (*rank, bits) = (base + Rank::from(bits.trailing_zeros()), bits & (bits - 1));
+                    (*rank, bits) = (base + KeyRank::from(bits.trailing_zeros()), bits & (bits - 1));
                 }
             } else {
                 ranks.iter_mut().for_each(|offset| *offset = offset.wrapping_add(base));
@@ -158,34 +158,34 @@ impl Index {
     }
 }
 
-impl Sieve {
+impl RankFilter {
     /// Whether `rank`, which must be from the first to the last, is worth looking for.
     #[inline]
-    pub(super) fn may_hold(&self, rank: Rank) -> bool {
-        let place = self.place(rank);
-        self.blocks[place.block] & place.bit != 0
+    pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
+        let address = self.address(rank);
+        self.blocks[address.block] & address.bit != 0
     }
 
     #[inline]
-    fn place(&self, rank: Rank) -> Place {
-        Place::new(rank.wrapping_sub(self.first) as u64, self.shift)
+    fn address(&self, rank: KeyRank) -> SlotAddress {
+        SlotAddress::new(rank.wrapping_sub(self.first) as u64, self.shift)
     }
 
-    /// Each occupied slot before `place` holds at least one rank.
+    /// Each occupied slot before `address` holds at least one rank.
     #[inline]
-    fn first_candidate(&self, place: &Place) -> usize {
-        let block = self.blocks[place.block];
-        ranks_before(block) + (block & (place.bit - 1)).count_ones() as usize
+    fn first_candidate(&self, address: &SlotAddress) -> usize {
+        let block = self.blocks[address.block];
+        ranks_before(block) + (block & (address.bit - 1)).count_ones() as usize
     }
 }
 
-struct Place {
+struct SlotAddress {
     block: usize,
     bit: u64,
     offset: u64,
 }
 
-impl Place {
+impl SlotAddress {
     #[inline]
     fn new(distance: u64, shift: u32) -> Self {
         let slot = distance >> shift;

@@ -5,42 +5,42 @@ use std::cmp::Ordering;
 use deltaflow_model::{Chunk, CommitTime, Packed, SortKey, Value};
 use serde::{Deserialize, Serialize};
 
-use super::format::Format;
-use super::rank::Rank;
+use super::format::RunFormat;
+use super::rank::KeyRank;
 
-/// A rank, and values for the first few terms of a [`Format`]'s order. It ties with every row that begins so.
+/// A rank, and values for the first few terms of a [`RunFormat`]'s order. It ties with every row that begins so.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub(super) rank: Rank,
+pub(crate) struct RowMark {
+    pub(super) rank: KeyRank,
     pub(super) values: Vec<Value>,
 }
 
-impl Mark {
+impl RowMark {
     /// Where `row` stands under the first `terms` terms of the order.
-    pub(crate) fn of_row(format: &Format, rank: Rank, rows: &Chunk, row: usize, terms: usize) -> Self {
+    pub(crate) fn of_row(format: &RunFormat, rank: KeyRank, rows: &Chunk, row: usize, terms: usize) -> Self {
         let values = format.order[..terms].iter().map(|term| rows.column(term.column).get(row).to_value());
         Self { rank, values: values.collect() }
     }
 
-    /// Where the rows due at `time` stand in a [schedule](Format::schedule).
+    /// Where the rows due at `time` stand in a [schedule](RunFormat::schedule).
     pub(crate) fn of_time(time: CommitTime) -> Self {
-        Self { rank: time.0.try_into().unwrap_or(Rank::MAX), values: Vec::new() }
+        Self { rank: time.0.try_into().unwrap_or(KeyRank::MAX), values: Vec::new() }
     }
 
-    pub(super) fn of_packed_row(format: &Format, rank: Rank, rows: &Packed, row: usize) -> Self {
+    pub(super) fn of_packed_row(format: &RunFormat, rank: KeyRank, rows: &Packed, row: usize) -> Self {
         let values = format.stored_order().iter().map(|term| format.value(rank, rows, term.column, row));
         Self { rank, values: values.collect() }
     }
 
     /// How a mark that has every term compares with this one.
-    pub(super) fn compare_mark(&self, format: &Format, whole: &Self) -> Ordering {
+    pub(super) fn compare_mark(&self, format: &RunFormat, whole: &Self) -> Ordering {
         let terms = format.order.iter().zip(&whole.values).zip(&self.values);
         let orders = terms.map(|((term, left), right)| compare(term, left, right));
         whole.rank.cmp(&self.rank).then_with(|| first_difference(orders))
     }
 
     /// How a row of this mark's rank compares with it.
-    pub(super) fn compare_row(&self, format: &Format, rows: &Packed, row: usize) -> Ordering {
+    pub(super) fn compare_row(&self, format: &RunFormat, rows: &Packed, row: usize) -> Ordering {
         let terms = format.order.iter().zip(&self.values);
         let value = |term: &SortKey| format.value(self.rank, rows, term.column, row);
         first_difference(terms.map(|(term, marked)| compare(term, &value(term), marked)))

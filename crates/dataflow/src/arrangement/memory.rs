@@ -12,19 +12,19 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::disk::Disk;
+use super::disk::SpillDisk;
 use super::page::Page;
-use super::share::{Look, SLACK, least_for_rows};
+use super::share::{MemorySample, SLACK, min_row_bytes};
 
 /// The page to evict is the least recently used of so many, drawn at random. So using a page takes no lock.
 const CANDIDATES: usize = 16;
-const KEEPER_REST: Duration = Duration::from_millis(50);
+const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// Writing no more between syncs keeps each burst short, for the sake of the log's own syncs on the same disk.
 const BURST_BYTES: usize = 8 << 20;
 
 /// The memory that all the runs of a process share.
 #[derive(Debug)]
-pub struct Memory {
+pub struct MemoryBudget {
     budget_bytes: usize,
     /// What the keeper holds the arrangements to.
     share_bytes: AtomicUsize,
@@ -36,23 +36,23 @@ pub struct Memory {
     clock: AtomicU64,
     /// Pages whose rows are in memory, and some that are gone.
     evictable: Mutex<Vec<Weak<Page>>>,
-    disk: Disk,
-    keeper: Once,
+    disk: SpillDisk,
+    eviction_thread: Once,
 }
 
-impl Memory {
+impl MemoryBudget {
     /// What doesn't fit in `budget_bytes` goes to `folder`, which must exist.
     pub fn new(budget_bytes: usize, folder: PathBuf) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
-            share_bytes: AtomicUsize::new(least_for_rows(budget_bytes)),
+            share_bytes: AtomicUsize::new(min_row_bytes(budget_bytes)),
             used_bytes: AtomicUsize::new(0),
             loose_bytes: AtomicUsize::new(0),
             has_run_short: false.into(),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
-            disk: Disk::new(folder),
-            keeper: Once::new(),
+            disk: SpillDisk::new(folder),
+            eviction_thread: Once::new(),
         })
     }
 
@@ -69,7 +69,7 @@ impl Memory {
         self.used_bytes.load(Relaxed)
     }
 
-    pub(super) fn disk(&self) -> &Disk {
+    pub(super) fn disk(&self) -> &SpillDisk {
         &self.disk
     }
 
@@ -87,7 +87,7 @@ impl Memory {
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
         let share = self.share_bytes.load(Relaxed);
         if used > share {
-            self.keeper.call_once(|| start_keeper(Arc::downgrade(self)));
+            self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
             self.evict_down_to(share + self.budget_bytes / SLACK, 2 * bytes);
         }
         if self.is_worth_evicting(page.row_bytes()) {
@@ -131,9 +131,9 @@ impl Memory {
     fn review_share(&self) {
         let (budget, used) = (self.budget_bytes, self.used_bytes());
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
-        let look = Look { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
-        self.share_bytes.store(look.next_share(self.share_bytes.load(Relaxed)), Relaxed);
-        if look.excess() > 0 {
+        let sample = MemorySample { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
+        self.share_bytes.store(sample.next_share(self.share_bytes.load(Relaxed)), Relaxed);
+        if sample.excess() > 0 {
             // The program's allocator would give back only whole huge pages, which is faster, but pages die one here,
             // one there.
             mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
@@ -148,10 +148,10 @@ impl Memory {
     }
 
     /// Evicts until no more than `target_bytes` are used, and says whether it stopped short because it had freed
-    /// `most_bytes`.
-    fn evict_down_to(&self, target_bytes: usize, most_bytes: usize) -> bool {
+    /// `max_bytes`.
+    fn evict_down_to(&self, target_bytes: usize, max_bytes: usize) -> bool {
         let (mut freed, mut failures) = (0, 0);
-        while self.used_bytes() > target_bytes && freed < most_bytes && failures < 3 {
+        while self.used_bytes() > target_bytes && freed < max_bytes && failures < 3 {
             let Some(page) = self.take_coldest() else { break };
             self.has_run_short.store(true, Relaxed);
             if let Some(bytes) = page.evict(&self.disk) {
@@ -162,7 +162,7 @@ impl Memory {
                 failures += 1;
             }
         }
-        freed >= most_bytes
+        freed >= max_bytes
     }
 
     fn take_coldest(&self) -> Option<Arc<Page>> {
@@ -180,12 +180,12 @@ impl Memory {
 
 /// Memory that can't be left to the disk, counted until this is dropped. Room is made for it when the next page comes.
 pub(super) struct Charge {
-    memory: Arc<Memory>,
+    memory: Arc<MemoryBudget>,
     bytes: usize,
 }
 
 impl Charge {
-    pub(super) fn new(memory: &Arc<Memory>) -> Self {
+    pub(super) fn new(memory: &Arc<MemoryBudget>) -> Self {
         Self { memory: Arc::clone(memory), bytes: 0 }
     }
 
@@ -210,17 +210,17 @@ fn resident_bytes() -> Option<usize> {
 }
 
 /// If no thread can be had, the budget is still kept, by those who need the room.
-fn start_keeper(memory: Weak<Memory>) {
+fn start_eviction_thread(memory: Weak<MemoryBudget>) {
     let keep = move || {
         let mut next_review = Instant::now();
         while let Some(memory) = memory.upgrade() {
             if Instant::now() >= next_review {
-                next_review = Instant::now() + KEEPER_REST;
+                next_review = Instant::now() + EVICTION_INTERVAL;
                 memory.review_share();
             }
             if !memory.keep() {
                 drop(memory);
-                std::thread::sleep(KEEPER_REST);
+                std::thread::sleep(EVICTION_INTERVAL);
             }
         }
     };

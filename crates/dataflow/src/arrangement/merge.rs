@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use deltaflow_model::CommitTime;
 use deltaflow_model::containment::{contain, escalate};
 
-use super::cursor::Cursor;
-use super::format::Format;
-use super::memory::Memory;
+use super::cursor::MergeCursor;
+use super::format::RunFormat;
+use super::memory::MemoryBudget;
 use super::page::PAGE_ROWS;
 use super::run::Run;
 use super::waste::forgotten_rows;
@@ -19,31 +19,31 @@ use super::waste::forgotten_rows;
 pub(super) struct Merge {
     /// The [weight](deltaflow_model::weight) of the runs that go in.
     pub(super) weight: usize,
-    pub(super) memory: Arc<Memory>,
-    format: Arc<Format>,
+    pub(super) memory: Arc<MemoryBudget>,
+    format: Arc<RunFormat>,
     since: CommitTime,
-    progress: Mutex<Progress>,
+    progress: Mutex<MergeProgress>,
     is_done: AtomicBool,
     /// Why the runs cannot be merged, such as that the copies of a row add up to too many.
     failure: OnceLock<String>,
 }
 
-struct Progress {
-    unmerged: Cursor,
+struct MergeProgress {
+    unmerged: MergeCursor,
     merged: Run,
 }
 
 impl Merge {
     /// Of `runs`, oldest first. A schedule's changes that were due before `since` are left out, and so are
     /// contenders that can no longer win.
-    pub(super) fn new(format: &Arc<Format>, runs: &[Arc<Run>], since: CommitTime) -> Self {
-        let unmerged = Cursor::new(format, runs, |run| forgotten_rows(format, run, since)..run.len());
+    pub(super) fn new(format: &Arc<RunFormat>, runs: &[Arc<Run>], since: CommitTime) -> Self {
+        let unmerged = MergeCursor::new(format, runs, |run| forgotten_rows(format, run, since)..run.len());
         Self {
             weight: runs.iter().map(|run| run.weight()).sum(),
             memory: Arc::clone(runs[0].memory()),
             format: Arc::clone(format),
             since,
-            progress: Mutex::new(Progress { unmerged, merged: Run::new(runs[0].memory()) }),
+            progress: Mutex::new(MergeProgress { unmerged, merged: Run::new(runs[0].memory()) }),
             is_done: false.into(),
             failure: OnceLock::new(),
         }
@@ -61,12 +61,12 @@ impl Merge {
         }
     }
 
-    fn merge_piece(&self, Progress { unmerged, merged }: &mut Progress) {
+    fn merge_piece(&self, MergeProgress { unmerged, merged }: &mut MergeProgress) {
         if unmerged.is_done() {
             self.is_done.store(true, Ordering::Relaxed);
-        } else if let Some(contenders) = self.format.contenders {
+        } else if let Some(candidates) = self.format.candidates {
             let rows = self.format.sort(&unmerged.next().expect("some rows are left"));
-            merged.push_rows(&self.format, &contenders.thin(&self.format, rows, self.since));
+            merged.push_rows(&self.format, &candidates.thin(&self.format, rows, self.since));
         } else if let Some(page) = unmerged.pass_until_page(4 * PAGE_ROWS) {
             // Rows that arrive nearly in order, as serial numbers and due times do, are taken over page by page.
             merged.push_page(page);
@@ -98,7 +98,7 @@ impl Merge {
     }
 
     /// A disk that has failed a merge on another thread fails its worker too.
-    fn progress(&self) -> MutexGuard<'_, Progress> {
+    fn progress(&self) -> MutexGuard<'_, MergeProgress> {
         self.progress.lock().unwrap_or_else(|_| escalate("spilled state could not be read for a merge"))
     }
 }

@@ -5,7 +5,7 @@
 
 mod batch;
 mod cache;
-mod contenders;
+mod candidates;
 mod cursor;
 mod disk;
 mod format;
@@ -13,13 +13,13 @@ mod index;
 mod mark;
 mod memory;
 mod merge;
-mod merger;
+mod merge_thread;
 mod nearby;
 mod page;
+mod page_block;
 mod rank;
 mod run;
 mod share;
-mod sheaf;
 mod snapshot;
 mod sort;
 mod trace;
@@ -31,33 +31,33 @@ use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use self::cache::{Cache, Held};
-pub(crate) use self::contenders::Contenders;
-pub(crate) use self::format::{Format, Groups, Picks, Sorted};
-pub(crate) use self::mark::Mark;
+use self::cache::{Cache, CachedRows};
+pub(crate) use self::candidates::TopKCandidates;
+pub(crate) use self::format::{Groups, Picks, RunFormat, Sorted};
+pub(crate) use self::mark::RowMark;
 use self::memory::Charge;
-pub use self::memory::Memory;
-pub(crate) use self::merger::merger_busy;
+pub use self::memory::MemoryBudget;
+pub(crate) use self::merge_thread::merge_thread_busy;
 pub use self::page::Page;
+pub use self::page_block::{Contents, Lease, PageBlock};
 pub use self::run::Run;
-pub use self::sheaf::{Contents, Lease, Sheaf};
 pub(crate) use self::snapshot::{Found, Snapshot};
-pub(crate) use self::trace::Reader;
+pub(crate) use self::trace::ArrangementReader;
 use self::trace::Trace;
 use crate::PIECE_WEIGHT;
 
 /// So many deferred chunks make a run, however small they are.
-const MOST_DEFERRED: usize = 32;
+const MAX_DEFERRED: usize = 32;
 
 /// The writing end. Clones are the same arrangement.
 #[derive(Clone)]
 pub(crate) struct Arrangement {
-    format: Arc<Format>,
-    memory: Arc<Memory>,
-    head: Rc<RefCell<Head>>,
+    format: Arc<RunFormat>,
+    memory: Arc<MemoryBudget>,
+    writer: Rc<RefCell<WriterState>>,
 }
 
-struct Head {
+struct WriterState {
     trace: Trace,
     cache: Cache,
     deferred: Vec<Chunk>,
@@ -88,16 +88,17 @@ impl Size {
 
 impl Arrangement {
     /// An arrangement that holds `runs`, oldest first, as of `time`.
-    pub(crate) fn new(format: Format, memory: &Arc<Memory>, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
+    pub(crate) fn new(format: RunFormat, memory: &Arc<MemoryBudget>, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
         let (format, cache_charge) = (Arc::new(format), Charge::new(memory));
         let (mut trace, cache) = (Trace::new(&format), Cache::new(&format, runs.is_empty()));
         runs.into_iter().for_each(|run| trace.append(time, run));
         let (deferred, deferred_size, released_before) = Default::default();
-        let head = Head { trace, cache, deferred, deferred_size, changed_at: time, cache_charge, released_before };
-        Self { format, memory: Arc::clone(memory), head: Rc::new(RefCell::new(head)) }
+        let writer =
+            WriterState { trace, cache, deferred, deferred_size, changed_at: time, cache_charge, released_before };
+        Self { format, memory: Arc::clone(memory), writer: Rc::new(RefCell::new(writer)) }
     }
 
-    pub(crate) fn format(&self) -> &Arc<Format> {
+    pub(crate) fn format(&self) -> &Arc<RunFormat> {
         &self.format
     }
 
@@ -112,13 +113,13 @@ impl Arrangement {
         // A checkpoint may be what writes these, outside any operator's turn, where their sums must not overflow. So
         // diffs that are large enough for that are written now: 2^32 smaller ones would be needed.
         let has_large_diff = changes.diffs().iter().any(|diff| diff.unsigned_abs() >= 1 << 31);
-        let mut head = self.head.borrow_mut();
-        head.changed_at = time;
-        head.deferred_size += Size { rows: changes.len(), bytes: changes.heap_bytes(), ..Size::default() };
-        head.deferred.extend(Some(changes).filter(|changes| !changes.is_empty()));
+        let mut writer = self.writer.borrow_mut();
+        writer.changed_at = time;
+        writer.deferred_size += Size { rows: changes.len(), bytes: changes.heap_bytes(), ..Size::default() };
+        writer.deferred.extend(Some(changes).filter(|changes| !changes.is_empty()));
         let is_enough =
-            head.deferred.len() >= MOST_DEFERRED || head.deferred_size.bytes > self.memory.cache_bytes() / 4;
-        drop(head);
+            writer.deferred.len() >= MAX_DEFERRED || writer.deferred_size.bytes > self.memory.cache_bytes() / 4;
+        drop(writer);
         if is_enough || has_large_diff || self.is_read() {
             self.write_back();
         }
@@ -126,30 +127,30 @@ impl Arrangement {
 
     /// The row under the key of each of `rows`, where a key has at most one. This and [`replace`](Self::replace) go
     /// through a cache, so a writer that uses them uses nothing else.
-    pub(crate) fn held_under(&self, rows: &Chunk) -> Held {
-        let Head { cache, trace, .. } = &mut *self.head.borrow_mut();
+    pub(crate) fn held_under(&self, rows: &Chunk) -> CachedRows {
+        let WriterState { cache, trace, .. } = &mut *self.writer.borrow_mut();
         cache.fetch(&self.format, rows, || trace.latest())
     }
 
     /// Puts `rows` in the places of those that were just found to be `held`. A diff of 0 leaves a key with none.
-    pub(crate) fn replace(&self, time: CommitTime, held: &Held, rows: &Chunk) {
-        let mut head = self.head.borrow_mut();
-        head.cache.replace(&self.format, held, rows);
-        head.changed_at = time;
-        let bytes = head.cache.bytes();
+    pub(crate) fn replace(&self, time: CommitTime, held: &CachedRows, rows: &Chunk) {
+        let mut writer = self.writer.borrow_mut();
+        writer.cache.replace(&self.format, held, rows);
+        writer.changed_at = time;
+        let bytes = writer.cache.bytes();
         let is_full = bytes > self.memory.cache_bytes();
-        head.cache_charge.set(if is_full { 0 } else { bytes });
-        drop(head);
+        writer.cache_charge.set(if is_full { 0 } else { bytes });
+        drop(writer);
         if is_full || self.is_read() {
             self.write_back();
         }
         if is_full {
-            self.head.borrow_mut().cache = Cache::new(&self.format, false);
+            self.writer.borrow_mut().cache = Cache::new(&self.format, false);
         }
     }
 
     pub(crate) fn is_read(&self) -> bool {
-        self.head.borrow().trace.is_read()
+        self.writer.borrow().trace.is_read()
     }
 
     /// Sorts `changes`, inserts them, and gives them back consolidated.
@@ -167,23 +168,23 @@ impl Arrangement {
 
     /// All but the changes that are cached or deferred.
     pub(crate) fn written(&self) -> Snapshot {
-        self.head.borrow().trace.latest()
+        self.writer.borrow().trace.latest()
     }
 
     /// A reader of the times after `time`. Nothing later may have been inserted yet.
-    pub(crate) fn reader(&self, time: CommitTime) -> Reader {
+    pub(crate) fn reader(&self, time: CommitTime) -> ArrangementReader {
         self.write_back();
-        self.head.borrow().trace.reader(time)
+        self.writer.borrow().trace.reader(time)
     }
 
     pub(crate) fn size(&self) -> Size {
-        let Head { trace, cache, deferred_size, .. } = &*self.head.borrow();
+        let WriterState { trace, cache, deferred_size, .. } = &*self.writer.borrow();
         trace.size() + *deferred_size + Size { rows: cache.unwritten_rows(), bytes: cache.bytes(), ..Size::default() }
     }
 
     /// Why some of its runs could not be merged, if that has happened. It can still be read, but would grow without end.
     pub(crate) fn merge_failure(&self) -> Option<String> {
-        self.head.borrow().trace.merge_failure()
+        self.writer.borrow().trace.merge_failure()
     }
 
     /// About how many of its bytes are only on disk.
@@ -193,28 +194,29 @@ impl Arrangement {
 
     /// Lets a schedule be rid of the changes that were due before `time`, and contenders of those that expired before it.
     pub(crate) fn forget_before(&self, time: CommitTime) {
-        self.head.borrow_mut().released_before = time;
+        self.writer.borrow_mut().released_before = time;
     }
 
     /// Has all of a large arrangement merged if much of it is dead. Left to itself the spine merges its largest batch
     /// only when the rest is as large, and never once a table has gone quiet.
     pub(crate) fn tidy(&self) {
-        const PRICE: usize = 2;
-        let Head { trace, released_before, .. } = &mut *self.head.borrow_mut();
+        const MAX_REWRITES_PER_DEAD_ROW: usize = 2;
+        let WriterState { trace, released_before, .. } = &mut *self.writer.borrow_mut();
         if trace.size().rows >= 8 * PIECE_WEIGHT && !trace.is_merging_most() {
             trace.forget_before(*released_before);
-            if waste::is_worth_merging(&self.format, &trace.latest().runs, *released_before, PRICE) {
+            if waste::is_worth_merging(&self.format, &trace.latest().runs, *released_before, MAX_REWRITES_PER_DEAD_ROW)
+            {
                 while trace.exert() {}
             }
         }
     }
 
     fn write_back(&self) {
-        let mut head = self.head.borrow_mut();
-        let (time, deferred) = (head.changed_at, std::mem::take(&mut head.deferred));
-        head.deferred_size = Size::default();
-        let cached = (head.cache.unwritten_rows() > 0).then(|| head.cache.take_unwritten(&self.format));
-        drop(head);
+        let mut writer = self.writer.borrow_mut();
+        let (time, deferred) = (writer.changed_at, std::mem::take(&mut writer.deferred));
+        writer.deferred_size = Size::default();
+        let cached = (writer.cache.unwritten_rows() > 0).then(|| writer.cache.take_unwritten(&self.format));
+        drop(writer);
         cached.inspect(|rows| self.write(time, rows));
         if !deferred.is_empty() {
             self.apply(time, &Chunk::concat(&deferred));
@@ -225,7 +227,7 @@ impl Arrangement {
         if !rows.rows.is_empty() {
             let mut run = Run::new(&self.memory);
             run.push_rows(&self.format, rows);
-            self.head.borrow_mut().trace.append(time, Arc::new(run));
+            self.writer.borrow_mut().trace.append(time, Arc::new(run));
         }
     }
 }

@@ -9,18 +9,18 @@ use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Packed};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, Spilled};
+use super::disk::{SpillDisk, Spilled};
 use super::index::Index;
-use super::mark::Mark;
-use super::memory::Memory;
-use super::rank::Rank;
+use super::mark::RowMark;
+use super::memory::MemoryBudget;
+use super::rank::KeyRank;
 
 pub(super) const PAGE_ROWS: usize = 2048;
 /// Wide rows are divided into pages of between this size and twice it, so that reading one row back from disk stays cheap.
 const PAGE_BYTES: usize = PAGE_ROWS * NARROW_ROW_BYTES;
 /// A page's last row is never spilled. With this many rows to a page, that is at most a sixteenth of the state.
-const FEWEST_ROWS: usize = 16;
-/// However few rows it has, a page of twice this size is divided. It holds `FEWEST_ROWS` of 1 MiB each.
+const MIN_ROWS: usize = 16;
+/// However few rows it has, a page of twice this size is divided. It holds `MIN_ROWS` of 1 MiB each.
 const LARGE_PAGE_BYTES: usize = 16 << 20;
 
 /// The unit in which a [`Run`](super::Run) is merged, spilled and saved. Many runs may have it, one after another.
@@ -28,17 +28,17 @@ const LARGE_PAGE_BYTES: usize = 16 << 20;
 pub struct Page {
     pub(super) index: Index,
     /// The last row, so that a search can pass the page by without reading it.
-    pub(super) last: Mark,
+    pub(super) last: RowMark,
     pub(super) len: usize,
     /// How many of the rows have a negative diff, and how many have none.
     pub(super) retractions: usize,
     pub(super) replacements: usize,
-    /// A [`Sheaf`](super::Sheaf) encodes these apart.
+    /// A [`PageBlock`](super::PageBlock) encodes these apart.
     #[serde(skip)]
-    rows: Rows,
+    rows: PageRows,
     /// What it is charged to, once it is in a run.
     #[serde(skip)]
-    memory: OnceLock<Arc<Memory>>,
+    memory: OnceLock<Arc<MemoryBudget>>,
     /// By that memory's clock.
     #[serde(skip)]
     used_at: AtomicU64,
@@ -46,7 +46,7 @@ pub struct Page {
 
 /// In memory, on disk, or both.
 #[derive(Debug, Default)]
-struct Rows {
+struct PageRows {
     bytes: usize,
     /// Once unpacked.
     weight: usize,
@@ -56,7 +56,7 @@ struct Rows {
 
 impl Page {
     /// Of some of the `rows`, which are sorted: at least one, and no more than a page holds.
-    pub(super) fn new(ranks: &[Rank], rows: &Chunk, range: Range<usize>, last: Mark) -> Self {
+    pub(super) fn new(ranks: &[KeyRank], rows: &Chunk, range: Range<usize>, last: RowMark) -> Self {
         let diffs = rows.diffs()[range.clone()].iter();
         Self {
             index: Index::new(&ranks[range.clone()]),
@@ -76,7 +76,7 @@ impl Page {
     }
 
     /// Charges the page to `memory`, unless it was charged before.
-    pub(super) fn settle(self: &Arc<Self>, memory: &Arc<Memory>) {
+    pub(super) fn settle(self: &Arc<Self>, memory: &Arc<MemoryBudget>) {
         if self.memory.get().is_none() {
             self.memory.get_or_init(|| Arc::clone(memory));
             self.used_at.store(memory.clock(), Relaxed);
@@ -91,7 +91,7 @@ impl Page {
         self.used_at.store(memory.clock(), Relaxed);
         // A lookup may borrow a page twice, while the merger waits to find that it has been brought back.
         let held = RwLockReadGuard::try_map(self.rows.held.read_recursive(), Option::as_ref).ok();
-        held.unwrap_or_else(|| self.bring_back(memory))
+        held.unwrap_or_else(|| self.read_from_disk(memory))
     }
 
     /// Has the disk start on the rows, if only it has them, so that many reads can overlap.
@@ -118,7 +118,7 @@ impl Page {
 
     /// Leaves the rows to the `disk`, and says how many bytes that freed. It fails if they are being read, or the disk
     /// won't have them.
-    pub(super) fn evict(&self, disk: &Disk) -> Option<usize> {
+    pub(super) fn evict(&self, disk: &SpillDisk) -> Option<usize> {
         if self.rows.spilled.lock().is_none() {
             let encoded = encode(self.rows.held.try_read()?.as_ref()?);
             let spilled = disk.write(encoded)?;
@@ -160,17 +160,17 @@ impl Page {
     /// Into how many pages its rows should be divided: one, unless they are wide.
     pub(super) fn pages_needed(&self) -> usize {
         let bytes = self.rows.weight * NARROW_ROW_BYTES;
-        let wanted = (bytes / PAGE_BYTES).min(self.len / FEWEST_ROWS);
+        let wanted = (bytes / PAGE_BYTES).min(self.len / MIN_ROWS);
         wanted.max(bytes / LARGE_PAGE_BYTES).clamp(1, self.len)
     }
 
     #[inline]
-    fn memory(&self) -> &Arc<Memory> {
+    fn memory(&self) -> &Arc<MemoryBudget> {
         self.memory.get().expect("a page is read through its run")
     }
 
     #[cold]
-    fn bring_back(self: &Arc<Self>, memory: &Arc<Memory>) -> MappedRwLockReadGuard<'_, Packed> {
+    fn read_from_disk(self: &Arc<Self>, memory: &Arc<MemoryBudget>) -> MappedRwLockReadGuard<'_, Packed> {
         let mut held = self.rows.held.write();
         if held.is_none() {
             let encoded = self.rows.on_disk().read(memory.disk());
@@ -188,13 +188,13 @@ impl Drop for Page {
     }
 }
 
-impl Rows {
+impl PageRows {
     fn on_disk(&self) -> Arc<Spilled> {
         self.spilled.lock().clone().expect("rows that are not in memory are on disk")
     }
 }
 
-impl From<Packed> for Rows {
+impl From<Packed> for PageRows {
     fn from(rows: Packed) -> Self {
         Self {
             bytes: rows.heap_bytes(),

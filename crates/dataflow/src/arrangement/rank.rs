@@ -7,7 +7,7 @@
 use deltaflow_model::{Chunk, Layout};
 
 /// Depends on a key's values alone, so the two sides of a join agree on it.
-pub(crate) type Rank = i64;
+pub(crate) type KeyRank = i64;
 
 /// Each bit of a rank that is not needed to tell keys apart is a bit in every index.
 const MIXED_BITS: u32 = 42;
@@ -19,7 +19,7 @@ const SPREAD_BITS_WITH_TEXT: u32 = 32;
 
 /// A key of one word is its own rank. Any other has the sum of its words, spread by the high bits of its hash. (Rows
 /// are routed to workers by the low ones.)
-pub(super) fn ranks(rows: &Chunk, key: &[usize]) -> Vec<Rank> {
+pub(super) fn ranks(rows: &Chunk, key: &[usize]) -> Vec<KeyRank> {
     let words = key.iter().map(|&column| rows.column(column)).filter(|column| column.layout() == Layout::Word);
     let spread_bits = match (key, words.clone().count()) {
         ([], _) => return vec![0; rows.len()],
@@ -34,5 +34,5 @@ pub(super) fn ranks(rows: &Chunk, key: &[usize]) -> Vec<Rank> {
             *rank = rank.wrapping_add((word as u64) << STEP_BITS);
         }
     }
-    ranks.into_iter().map(|rank| (rank % (1 << MIXED_BITS)) as Rank).collect()
+    ranks.into_iter().map(|rank| (rank % (1 << MIXED_BITS)) as KeyRank).collect()
 }

@@ -9,27 +9,27 @@ use std::sync::Arc;
 use deltaflow_model::Chunk;
 
 use super::Size;
-use super::format::{Format, Sorted};
-use super::index::{Sieve, bisect, gallop};
-use super::mark::Mark;
-use super::memory::Memory;
+use super::format::{RunFormat, Sorted};
+use super::index::{RankFilter, bisect, gallop};
+use super::mark::RowMark;
+use super::memory::MemoryBudget;
 use super::page::{PAGE_ROWS, Page};
-use super::rank::Rank;
+use super::rank::KeyRank;
 
 /// Part of an arrangement. Once made it never changes, so other threads may read it, and it is saved only once.
 #[derive(Debug)]
 pub struct Run {
     pages: Vec<Arc<Page>>,
     /// For each page, its sieve and the position after its last row. Kept apart, so that a search stays in cache.
-    outlines: Vec<(Sieve, usize)>,
+    outlines: Vec<(RankFilter, usize)>,
     size: Size,
     /// The [weight](deltaflow_model::weight) of its rows.
     weight: usize,
-    memory: Arc<Memory>,
+    memory: Arc<MemoryBudget>,
 }
 
 impl Run {
-    pub fn new(memory: &Arc<Memory>) -> Self {
+    pub fn new(memory: &Arc<MemoryBudget>) -> Self {
         Self { pages: Vec::new(), outlines: Vec::new(), size: Size::default(), weight: 0, memory: Arc::clone(memory) }
     }
 
@@ -39,7 +39,7 @@ impl Run {
         let Page { len: rows, retractions, replacements, .. } = *page;
         self.size += Size { rows, retractions, replacements, bytes: page.index_bytes() + page.row_bytes() };
         self.weight += page.weight();
-        self.outlines.push((page.index.sieve.clone(), self.size.rows));
+        self.outlines.push((page.index.filter.clone(), self.size.rows));
         self.pages.push(page);
     }
 
@@ -69,7 +69,7 @@ impl Run {
         self.size
     }
 
-    pub(super) fn memory(&self) -> &Arc<Memory> {
+    pub(super) fn memory(&self) -> &Arc<MemoryBudget> {
         &self.memory
     }
 
@@ -108,11 +108,11 @@ impl Run {
     }
 
     /// Appends rows that come after all that are here, in pages of even size.
-    pub(super) fn push_rows(&mut self, format: &Format, sorted: &Sorted) {
+    pub(super) fn push_rows(&mut self, format: &RunFormat, sorted: &Sorted) {
         let stored = format.strip_key(&sorted.rows);
         let rows = sorted.rows.len();
         for Range { start, end } in divide(0..rows, rows.div_ceil(PAGE_ROWS)) {
-            let middle = start + chasm(&sorted.ranks[start..end]);
+            let middle = start + row_after_gap(&sorted.ranks[start..end]);
             for range in [start..middle, middle..end].into_iter().filter(|range| !range.is_empty()) {
                 self.push_range(format, sorted, &stored, range);
             }
@@ -121,9 +121,9 @@ impl Run {
 
     /// Appends some of the `sorted` rows as one page, or as several if it proves too large. The size is known only once
     /// the rows are packed, since a long string that many of them have is stored once.
-    fn push_range(&mut self, format: &Format, sorted: &Sorted, stored: &Chunk, range: Range<usize>) {
+    fn push_range(&mut self, format: &RunFormat, sorted: &Sorted, stored: &Chunk, range: Range<usize>) {
         let Sorted { ranks, rows } = sorted;
-        let last = Mark::of_row(format, ranks[range.end - 1], rows, range.end - 1, format.stored_order().len());
+        let last = RowMark::of_row(format, ranks[range.end - 1], rows, range.end - 1, format.stored_order().len());
         let page = Page::new(ranks, stored, range.clone(), last);
         match page.pages_needed() {
             1 => self.push_page(Arc::new(page)),
@@ -141,11 +141,11 @@ impl Run {
     #[inline]
     pub(super) fn locate<'a>(
         &'a self,
-        ranks: &[Rank],
+        ranks: &[KeyRank],
         scratch: &mut [(u32, u32)],
         mut found: impl FnMut(usize, &'a Arc<Page>, Range<usize>),
     ) {
-        let likely = self.sift(ranks, scratch).iter().map(|&(index, page)| (index as usize, page as usize));
+        let likely = self.filter_ranks(ranks, scratch).iter().map(|&(index, page)| (index as usize, page as usize));
         black_box(likely.clone().fold(0, |sum, (index, page)| sum ^ self.pages[page].index.warm(ranks[index])));
         for (index, first_page) in likely {
             for page in &self.pages[first_page..] {
@@ -153,7 +153,7 @@ impl Run {
                 if !rows.is_empty() {
                     found(index, page, rows);
                 }
-                if page.index.sieve.last > ranks[index] {
+                if page.index.filter.last > ranks[index] {
                     break;
                 }
             }
@@ -162,15 +162,15 @@ impl Run {
 
     /// The index of each of the rising `ranks` that may be here, and the first page that could hold it. There must be
     /// room for them all in `likely`.
-    fn sift<'a>(&self, ranks: &[Rank], likely: &'a mut [(u32, u32)]) -> &'a [(u32, u32)] {
+    fn filter_ranks<'a>(&self, ranks: &[KeyRank], likely: &'a mut [(u32, u32)]) -> &'a [(u32, u32)] {
         let (mut page, mut index, mut len) = (0, 0, 0);
         while let Some(&next) = ranks.get(index) {
             page = gallop(page..self.outlines.len(), |page| self.outlines[page].0.last < next);
-            let Some((sieve, _)) = self.outlines.get(page) else { break };
-            index = gallop(index..ranks.len(), |index| ranks[index] < sieve.first);
-            for &rank in ranks[index..].iter().take_while(|&&rank| rank <= sieve.last) {
+            let Some((filter, _)) = self.outlines.get(page) else { break };
+            index = gallop(index..ranks.len(), |index| ranks[index] < filter.first);
+            for &rank in ranks[index..].iter().take_while(|&&rank| rank <= filter.last) {
                 likely[len] = (index as u32, page as u32);
-                len += usize::from(sieve.may_hold(rank));
+                len += usize::from(filter.may_hold(rank));
                 index += 1;
             }
             page += 1;
@@ -181,9 +181,9 @@ impl Run {
     /// The first of `positions` whose row's comparison with `mark` is not `before`.
     pub(super) fn seek(
         &self,
-        format: &Format,
+        format: &RunFormat,
         positions: Range<usize>,
-        mark: &Mark,
+        mark: &RowMark,
         before: fn(Ordering) -> bool,
     ) -> usize {
         if positions.is_empty() {
@@ -207,31 +207,31 @@ impl Run {
     }
 
     /// The row at `position`.
-    pub(super) fn mark_at(&self, format: &Format, position: usize) -> Cow<'_, Mark> {
+    pub(super) fn mark_at(&self, format: &RunFormat, position: usize) -> Cow<'_, RowMark> {
         let index = self.page_of(position);
         let (page, row) = (&self.pages[index], position - self.start_of(index));
         if row + 1 == page.len {
             return Cow::Borrowed(&page.last);
         }
-        Cow::Owned(Mark::of_packed_row(format, page.index.rank_of(row), &page.rows(), row))
+        Cow::Owned(RowMark::of_packed_row(format, page.index.rank_of(row), &page.rows(), row))
     }
 
     /// The rank at `position`, unless that is the end. This reads no row.
-    pub(super) fn rank_at(&self, position: usize) -> Option<Rank> {
+    pub(super) fn rank_at(&self, position: usize) -> Option<KeyRank> {
         let index = self.page_of(position);
         Some(self.pages.get(index)?.index.rank_of(position - self.start_of(index)))
     }
 
     /// The span of the page that holds `position`.
-    pub(super) fn ranks_around(&self, position: usize) -> RangeInclusive<Rank> {
-        let (sieve, _) = &self.outlines[self.page_of(position)];
-        sieve.first..=sieve.last
+    pub(super) fn ranks_around(&self, position: usize) -> RangeInclusive<KeyRank> {
+        let (filter, _) = &self.outlines[self.page_of(position)];
+        filter.first..=filter.last
     }
 
     /// Whether the span of some page overlaps `ranks`.
-    pub(super) fn reaches_into(&self, ranks: &RangeInclusive<Rank>) -> bool {
-        let page = self.outlines.partition_point(|(sieve, _)| sieve.last < *ranks.start());
-        self.outlines.get(page).is_some_and(|(sieve, _)| sieve.first <= *ranks.end())
+    pub(super) fn reaches_into(&self, ranks: &RangeInclusive<KeyRank>) -> bool {
+        let page = self.outlines.partition_point(|(filter, _)| filter.last < *ranks.start());
+        self.outlines.get(page).is_some_and(|(filter, _)| filter.first <= *ranks.end())
     }
 
     /// The position after the last row of the page that holds `position`.
@@ -267,11 +267,11 @@ fn divide(range: Range<usize>, parts: usize) -> impl Iterator<Item = Range<usize
 
 /// The row after a gap that takes up most of the span of `ranks`, or else zero. New keys and expiring ones make such a
 /// gap, and a page across it would have all its ranks in a few slots.
-fn chasm(ranks: &[Rank]) -> usize {
-    const FEWEST_ROWS: usize = 256;
+fn row_after_gap(ranks: &[KeyRank]) -> usize {
+    const MIN_ROWS: usize = 256;
     let (first, last) = (ranks[0], ranks[ranks.len() - 1]);
     let after = ranks.partition_point(|&rank| rank <= first.midpoint(last));
     let span = last.abs_diff(first);
-    let is_wide = ranks.len() >= FEWEST_ROWS && span > 64 * ranks.len() as u64 && after < ranks.len();
+    let is_wide = ranks.len() >= MIN_ROWS && span > 64 * ranks.len() as u64 && after < ranks.len();
     if is_wide && ranks[after].abs_diff(ranks[after - 1]) > span / 8 * 7 { after } else { 0 }
 }

@@ -6,11 +6,11 @@
 /// This fraction of the budget is kept free, for bursts.
 pub(super) const SLACK: usize = 16;
 /// At each look the share shrinks by this fraction of the excess.
-const GIVE: usize = 8;
+const SHRINK_DIVISOR: usize = 8;
 
 /// All in bytes.
 #[derive(Clone, Copy)]
-pub(super) struct Look {
+pub(super) struct MemorySample {
     pub(super) budget: usize,
     pub(super) resident: usize,
     pub(super) used: usize,
@@ -18,7 +18,7 @@ pub(super) struct Look {
     pub(super) pinned: usize,
 }
 
-impl Look {
+impl MemorySample {
     pub(super) fn excess(self) -> usize {
         self.resident.saturating_sub(self.target())
     }
@@ -27,9 +27,9 @@ impl Look {
     pub(super) fn next_share(self, share: usize) -> usize {
         let next = match self.target().checked_sub(self.resident) {
             Some(room) => self.used + room,
-            None => share.min(self.used).saturating_sub(self.excess() / GIVE),
+            None => share.min(self.used).saturating_sub(self.excess() / SHRINK_DIVISOR),
         };
-        next.max(self.pinned + least_for_rows(self.budget))
+        next.max(self.pinned + min_row_bytes(self.budget))
     }
 
     fn target(self) -> usize {
@@ -39,7 +39,7 @@ impl Look {
 
 /// Rows get this much even if it overruns the budget. With less, pages go before a checkpoint has saved them, the
 /// engine falls behind, and its queues take what was spared.
-pub(super) fn least_for_rows(budget: usize) -> usize {
+pub(super) fn min_row_bytes(budget: usize) -> usize {
     const ENOUGH_BYTES: usize = 640 << 20;
     ENOUGH_BYTES.clamp(budget / 8, budget / 4)
 }
@@ -48,7 +48,7 @@ pub(super) fn least_for_rows(budget: usize) -> usize {
 mod tests {
     use super::*;
 
-    const ROOMY: Look = Look { budget: 1600, resident: 1200, used: 700, pinned: 100 };
+    const ROOMY: MemorySample = MemorySample { budget: 1600, resident: 1200, used: 700, pinned: 100 };
 
     #[test]
     fn state_may_grow_into_whatever_is_free() {
@@ -57,7 +57,7 @@ mod tests {
 
     #[test]
     fn a_lasting_excess_squeezes_state_by_degrees_but_leaves_room_for_rows() {
-        let tight = Look { resident: 1580, ..ROOMY };
+        let tight = MemorySample { resident: 1580, ..ROOMY };
         assert_eq!(tight.next_share(1000), 690);
         assert_eq!((0..1000).fold(1000, |share, _| tight.next_share(share)), 500);
     }

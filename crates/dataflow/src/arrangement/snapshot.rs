@@ -9,11 +9,11 @@ use std::sync::Arc;
 use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker, diffs};
 use itertools::Itertools;
 
-use super::cursor::Cursor;
-use super::format::{Format, Groups, with_words};
-use super::mark::Mark;
+use super::cursor::MergeCursor;
+use super::format::{Groups, RunFormat, with_words};
+use super::mark::RowMark;
 use super::page::Page;
-use super::rank::Rank;
+use super::rank::KeyRank;
 use super::run::Run;
 use crate::PIECE_WEIGHT;
 
@@ -23,7 +23,7 @@ const PAGES_AT_ONCE: usize = 32;
 /// The runs that sum to an arrangement's rows at one time. Holding it keeps them alive, but holds back no merge.
 #[derive(Clone)]
 pub(crate) struct Snapshot {
-    pub(super) format: Arc<Format>,
+    pub(super) format: Arc<RunFormat>,
     pub(crate) runs: Vec<Arc<Run>>,
 }
 
@@ -43,22 +43,22 @@ struct Hit<'a> {
 
 impl Snapshot {
     /// `runs` are oldest first.
-    pub(crate) fn new(format: Format, runs: Vec<Arc<Run>>) -> Self {
+    pub(crate) fn new(format: RunFormat, runs: Vec<Arc<Run>>) -> Self {
         Self { format: Arc::new(format), runs }
     }
 
-    pub(crate) fn format(&self) -> &Arc<Format> {
+    pub(crate) fn format(&self) -> &Arc<RunFormat> {
         &self.format
     }
 
     /// Reads every row.
-    pub(crate) fn scan(&self) -> Cursor {
-        Cursor::new(&self.format, &self.runs, |run| 0..run.len())
+    pub(crate) fn scan(&self) -> MergeCursor {
+        MergeCursor::new(&self.format, &self.runs, |run| 0..run.len())
     }
 
     /// Reads the rows from `first` through `last`.
-    pub(crate) fn between(&self, first: &Mark, last: &Mark) -> Cursor {
-        Cursor::new(&self.format, &self.runs, |run| {
+    pub(crate) fn between(&self, first: &RowMark, last: &RowMark) -> MergeCursor {
+        MergeCursor::new(&self.format, &self.runs, |run| {
             let start = run.seek(&self.format, 0..run.len(), first, Ordering::is_lt);
             start..run.seek(&self.format, start..run.len(), last, Ordering::is_le)
         })
@@ -66,7 +66,7 @@ impl Snapshot {
 
     /// No change of a schedule is due between `time` and this.
     pub(crate) fn first_due_after(&self, time: CommitTime) -> CommitTime {
-        let mark = Mark::of_time(time);
+        let mark = RowMark::of_time(time);
         let first = |run: &Arc<Run>| run.rank_at(run.seek(&self.format, 0..run.len(), &mark, Ordering::is_le));
         self.runs.iter().filter_map(first).min().map_or(CommitTime::END, |due| CommitTime(due as u64))
     }
@@ -105,7 +105,7 @@ impl Snapshot {
     /// Only these `columns` are sure to be filled in. They rise, and the key's are among them.
     pub(crate) fn lookup_in_pieces(self, groups: Rc<Groups>, columns: Rc<[usize]>) -> impl Iterator<Item = Found> {
         let mut waiting = vec![(0, groups.len())];
-        let mut large: Option<(u32, Cursor)> = None;
+        let mut large: Option<(u32, MergeCursor)> = None;
         std::iter::from_fn(move || {
             loop {
                 if let Some((group, cursor)) = &mut large
@@ -131,13 +131,13 @@ impl Snapshot {
     }
 
     /// The place of a group's key in this snapshot's order.
-    pub(crate) fn mark_of(&self, groups: &Groups, group: usize) -> Mark {
+    pub(crate) fn mark_of(&self, groups: &Groups, group: usize) -> RowMark {
         let value = |column: usize| {
             let position = self.format.key.iter().position(|&key| key == column).expect("a key's term names the key");
             groups.rows.column(groups.key[position]).get(groups.rows_of(group).start).to_value()
         };
         let values = self.format.key_terms().iter().map(|term| value(term.column)).collect();
-        Mark { rank: groups.ranks[group], values }
+        RowMark { rank: groups.ranks[group], values }
     }
 
     /// Some `columns`, the key's among them, of the rows under the keys of `groups`. Some of the rows may cancel.
@@ -207,8 +207,8 @@ impl Snapshot {
         let (held, wanted) = (found.rows.project(key), groups.rows.project(groups.key.clone()));
         let keys = RowOrder::by_columns(&held, &wanted, 0..held.width());
         let matches = |row: usize| keys.equal(row, groups.rows_of(found.groups[row] as usize).start);
-        let strangers = (0..found.rows.len()).filter(|&row| !matches(row));
-        let collided: Vec<u32> = strangers.map(|row| found.groups[row]).sorted().dedup().collect();
+        let mismatches = (0..found.rows.len()).filter(|&row| !matches(row));
+        let collided: Vec<u32> = mismatches.map(|row| found.groups[row]).sorted().dedup().collect();
         (if collided.is_empty() { found } else { found.filter(matches) }, collided)
     }
 
@@ -244,7 +244,8 @@ impl Snapshot {
     }
 
     fn in_order(&self, found: &Found) -> Found {
-        let sorted = self.format.sort_by_group(&found.rows, &found.groups.iter().map(|&g| Rank::from(g)).collect_vec());
+        let sorted =
+            self.format.sort_by_group(&found.rows, &found.groups.iter().map(|&g| KeyRank::from(g)).collect_vec());
         Found { rows: sorted.rows, groups: sorted.ranks.iter().map(|&group| group as u32).collect() }
     }
 }

@@ -7,16 +7,16 @@ use std::cmp::Ordering;
 
 use deltaflow_model::{Chunk, Layout, RowOrder, SortKey, bounds};
 
-use super::rank::Rank;
+use super::rank::KeyRank;
 
 /// Up to so many sorted stretches are merged. More are sorted afresh.
-const MOST_STRETCHES: usize = 16;
+const MAX_STRETCHES: usize = 16;
 /// With fewer bits than this to spare, or fewer rows, one more column would break too few ties to pay.
-const FEWEST_BITS: u32 = 8;
-const FEWEST_ROWS: usize = 16;
+const MIN_BITS: u32 = 8;
+const MIN_ROWS: usize = 16;
 
 /// Rows in order. Those that tie keep the order that they had.
-pub(super) struct Order {
+pub(super) struct SortedPositions {
     pub(super) rows: Vec<u32>,
     /// For each, whether the next one differs.
     pub(super) is_last: Vec<bool>,
@@ -30,7 +30,7 @@ struct Prefixes {
 }
 
 /// Sorts by `ranks` and then by `terms`. If `expects_ties`, the first term is worth looking at for every row.
-pub(super) fn sort(rows: &Chunk, ranks: &[Rank], mut terms: &[SortKey], expects_ties: bool) -> Order {
+pub(super) fn sort(rows: &Chunk, ranks: &[KeyRank], mut terms: &[SortKey], expects_ties: bool) -> SortedPositions {
     let mut prefixes = Prefixes::new(rows.positions().end);
     let has_ranks = prefixes.append(ranks, false);
     while let [term, rest @ ..] = terms
@@ -55,7 +55,7 @@ impl Prefixes {
     /// Says whether rows that tie from now on are equal in this column.
     fn append_column(&mut self, rows: &Chunk, term: &SortKey) -> bool {
         let column = rows.column(term.column);
-        if self.spare_bits < FEWEST_BITS || rows.len() < FEWEST_ROWS || column.nulls().is_some() {
+        if self.spare_bits < MIN_BITS || rows.len() < MIN_ROWS || column.nulls().is_some() {
             return false;
         }
         match column.layout() {
@@ -84,10 +84,10 @@ impl Prefixes {
         dropped == 0
     }
 
-    fn sort(self) -> Order {
+    fn sort(self) -> SortedPositions {
         let Self { mut numbers, position_bits, .. } = self;
         let mut descents = numbers.windows(2).filter(|pair| pair[0] > pair[1]);
-        match descents.next().map(|_| descents.nth(MOST_STRETCHES)) {
+        match descents.next().map(|_| descents.nth(MAX_STRETCHES)) {
             None => {}
             Some(None) => numbers.sort(),
             Some(Some(_)) => numbers.sort_unstable(),
@@ -96,13 +96,13 @@ impl Prefixes {
         for (is_last, pair) in is_last.iter_mut().zip(numbers.windows(2)) {
             *is_last = (pair[0] ^ pair[1]) >> position_bits != 0;
         }
-        Order { rows: numbers.iter().map(|number| (number % (1 << position_bits)) as u32).collect(), is_last }
+        SortedPositions { rows: numbers.iter().map(|number| (number % (1 << position_bits)) as u32).collect(), is_last }
     }
 }
 
-impl Order {
+impl SortedPositions {
     /// Sorts each set of rows that tie so far: by `ranks`, if those may still differ, and then by `order`.
-    fn break_ties(&mut self, ranks: Option<&[Rank]>, order: &RowOrder<'_>) {
+    fn break_ties(&mut self, ranks: Option<&[KeyRank]>, order: &RowOrder<'_>) {
         let mut end = 0;
         while let Some(untied) = self.is_last[end..].iter().position(|&is_last| !is_last) {
             let start = end + untied;

@@ -7,10 +7,10 @@ use super::*;
 
 const LAYOUTS: [Layout; 3] = [Layout::Bytes, Layout::Word, Layout::Word];
 
-type Rows = BTreeMap<Vec<Value>, Diff>;
+type ExpectedRows = BTreeMap<Vec<Value>, Diff>;
 
-fn tally(pieces: impl IntoIterator<Item = Chunk>) -> Rows {
-    let mut rows = Rows::new();
+fn tally(pieces: impl IntoIterator<Item = Chunk>) -> ExpectedRows {
+    let mut rows = ExpectedRows::new();
     for piece in pieces {
         for (row, &diff) in piece.diffs().iter().enumerate() {
             assert!(diff > 0, "a snapshot gave out a retraction");
@@ -29,13 +29,13 @@ fn random_row(random: &mut Rng) -> Vec<Value> {
 
 #[test]
 fn every_way_of_reading_agrees_with_a_plain_map_through_merges() {
-    assert_eq!(agree_with_a_plain_map(&Memory::unbounded()), 0);
+    assert_eq!(agree_with_a_plain_map(&MemoryBudget::unbounded()), 0);
 }
 
 #[test]
 fn state_beyond_the_budget_is_read_from_disk() {
     let folder = tempfile::tempdir().unwrap();
-    let memory = Memory::new(500_000, folder.path().into());
+    let memory = MemoryBudget::new(500_000, folder.path().into());
     assert!(agree_with_a_plain_map(&memory) > 300_000);
     // The keeper may have a page in hand.
     while memory.used_bytes() > 0 {
@@ -45,14 +45,15 @@ fn state_beyond_the_budget_is_read_from_disk() {
 
 #[test]
 fn state_stays_in_memory_if_the_disk_will_not_have_it() {
-    assert_eq!(agree_with_a_plain_map(&Memory::new(500_000, "/no/such/folder".into())), 0);
+    assert_eq!(agree_with_a_plain_map(&MemoryBudget::new(500_000, "/no/such/folder".into())), 0);
 }
 
 /// Says how many bytes ended up on disk.
-fn agree_with_a_plain_map(memory: &Arc<Memory>) -> usize {
+fn agree_with_a_plain_map(memory: &Arc<MemoryBudget>) -> usize {
     let mut random = Rng::with_seed(1);
-    let format = Format::new(&LAYOUTS, &[0], &[SortKey { column: 1, descending: true, nulls_first: true }]);
-    let (arrangement, mut expected) = (Arrangement::new(format, memory, CommitTime(0), Vec::new()), Rows::new());
+    let format = RunFormat::new(&LAYOUTS, &[0], &[SortKey { column: 1, descending: true, nulls_first: true }]);
+    let (arrangement, mut expected) =
+        (Arrangement::new(format, memory, CommitTime(0), Vec::new()), ExpectedRows::new());
     for time in (1..60).map(|tick| CommitTime(tick * 50)) {
         let mut changes: Vec<_> = (0..random.i64(0..4000)).map(|_| (random_row(&mut random), 1)).collect();
         changes.extend(expected.iter().filter(|_| random.u32(..200) < 1).map(|(row, _)| (row.clone(), -1)));
@@ -64,7 +65,7 @@ fn agree_with_a_plain_map(memory: &Arc<Memory>) -> usize {
             let (snapshot, format) = (arrangement.latest(), arrangement.format());
             assert_eq!(tally(snapshot.scan()), expected);
 
-            let probes: Rows = (0..300).map(|_| (random_row(&mut random), 1)).collect();
+            let probes: ExpectedRows = (0..300).map(|_| (random_row(&mut random), 1)).collect();
             let keys: Vec<_> = probes.keys().map(|row| row[0].clone()).collect();
             let mut wanted = expected.clone();
             wanted.retain(|row, _| keys.contains(&row[0]));
@@ -91,8 +92,8 @@ fn a_unique_key_has_its_last_row_whatever_came_before() {
     };
     for (keys, key) in [(1, one_word as fn(&mut Rng) -> Vec<Value>), (2, two_words)] {
         let (mut random, layouts) = (Rng::with_seed(2), vec![Layout::Word; keys + 1]);
-        let format = Format::new(&layouts, &(0..keys).collect::<Vec<_>>(), &[]).unique();
-        let arrangement = Arrangement::new(format, &Memory::unbounded(), CommitTime(0), Vec::new());
+        let format = RunFormat::new(&layouts, &(0..keys).collect::<Vec<_>>(), &[]).unique();
+        let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
         let (format, mut held) = (arrangement.format(), BTreeMap::<Vec<Value>, Vec<Value>>::new());
         for time in (1..80).map(CommitTime) {
             let (mut changes, mut before) = (Vec::new(), BTreeMap::new());
@@ -107,7 +108,7 @@ fn a_unique_key_has_its_last_row_whatever_came_before() {
             }
             let probes = before.keys().map(|key| ([&key[..], &[0.into()]].concat(), 1));
             let probes = format.groups(format.sort(&Chunk::from_rows(&layouts, probes)));
-            let expected: Rows = before.into_values().flatten().map(|row| (row, 1)).collect();
+            let expected: ExpectedRows = before.into_values().flatten().map(|row| (row, 1)).collect();
             assert_eq!(tally([arrangement.latest().lookup(&probes).rows]), expected);
             arrangement.apply(time, &Chunk::from_rows(&layouts, changes));
         }
@@ -118,7 +119,7 @@ fn a_unique_key_has_its_last_row_whatever_came_before() {
 #[test]
 fn rows_that_cancel_are_merged_away_without_further_input() {
     let arrangement =
-        Arrangement::new(Format::new(&[Layout::Word], &[0], &[]), &Memory::unbounded(), CommitTime(0), vec![]);
+        Arrangement::new(RunFormat::new(&[Layout::Word], &[0], &[]), &MemoryBudget::unbounded(), CommitTime(0), vec![]);
     arrangement.apply(CommitTime(1), &serial_numbers(0..300_000));
     arrangement.apply(CommitTime(2), &serial_numbers(0..200_000).negate());
     tidy_fully(&arrangement);
@@ -127,7 +128,7 @@ fn rows_that_cancel_are_merged_away_without_further_input() {
 
 fn tidy_fully(arrangement: &Arrangement) {
     arrangement.tidy();
-    while arrangement.head.borrow().trace.is_merging_most() {
+    while arrangement.writer.borrow().trace.is_merging_most() {
         std::thread::yield_now();
     }
 }
@@ -139,7 +140,7 @@ fn serial_numbers(keys: std::ops::Range<i64>) -> Chunk {
 #[test]
 fn old_keys_leave_early_and_the_pages_between_are_not_written_again() {
     let arrangement =
-        Arrangement::new(Format::new(&[Layout::Word], &[0], &[]), &Memory::unbounded(), CommitTime(0), vec![]);
+        Arrangement::new(RunFormat::new(&[Layout::Word], &[0], &[]), &MemoryBudget::unbounded(), CommitTime(0), vec![]);
     arrangement.apply(CommitTime(1), &serial_numbers(0..1_000_000));
     let middle = Arc::clone(&arrangement.latest().runs[0].pages()[250]);
     let turnover = [serial_numbers(0..100_000).negate(), serial_numbers(1_000_000..1_100_000)];
@@ -151,7 +152,7 @@ fn old_keys_leave_early_and_the_pages_between_are_not_written_again() {
 
 #[test]
 fn a_schedule_is_rid_of_what_it_has_released() {
-    let schedule = Arrangement::new(Format::schedule(&[]), &Memory::unbounded(), CommitTime(0), vec![]);
+    let schedule = Arrangement::new(RunFormat::schedule(&[]), &MemoryBudget::unbounded(), CommitTime(0), vec![]);
     schedule.apply(CommitTime(1), &serial_numbers(10..200_010));
     schedule.apply(CommitTime(2), &serial_numbers(200_010..201_010));
     schedule.forget_before(CommitTime(50_010));
@@ -161,15 +162,19 @@ fn a_schedule_is_rid_of_what_it_has_released() {
 
 #[test]
 fn a_reader_sees_its_own_time_until_it_lets_the_runs_merge() {
-    let arrangement =
-        Arrangement::new(Format::new(&[Layout::Word], &[0], &[]), &Memory::unbounded(), CommitTime(0), Vec::new());
+    let arrangement = Arrangement::new(
+        RunFormat::new(&[Layout::Word], &[0], &[]),
+        &MemoryBudget::unbounded(),
+        CommitTime(0),
+        Vec::new(),
+    );
     let mut reader = arrangement.reader(CommitTime(0));
     let replace = |tick: i64| {
         let rows = Chunk::new(vec![vec![tick, tick - 1].into()], vec![1, -i64::from(tick > 1)]);
         arrangement.apply(CommitTime(tick as u64), &rows);
     };
     (1..=100).for_each(replace);
-    assert_eq!(tally(reader.before(CommitTime(8)).scan()), Rows::from([(vec![7.into()], 1)]));
+    assert_eq!(tally(reader.before(CommitTime(8)).scan()), ExpectedRows::from([(vec![7.into()], 1)]));
     assert_eq!(arrangement.size().rows, 199);
 
     reader.advance_to(CommitTime::END);
@@ -179,7 +184,8 @@ fn a_reader_sees_its_own_time_until_it_lets_the_runs_merge() {
 #[test]
 fn content_is_merged_as_it_comes_though_a_reader_waits_for_it() {
     let (mut random, opening) = (Rng::with_seed(1), CommitTime(7));
-    let arrangement = Arrangement::new(Format::new(&LAYOUTS, &[0], &[]), &Memory::unbounded(), opening, Vec::new());
+    let arrangement =
+        Arrangement::new(RunFormat::new(&LAYOUTS, &[0], &[]), &MemoryBudget::unbounded(), opening, Vec::new());
     let reader = arrangement.reader(opening);
     for _ in 0..1000 {
         arrangement.apply(opening, &Chunk::from_rows(&LAYOUTS, (0..40).map(|_| (random_row(&mut random), 1))));
@@ -197,8 +203,8 @@ fn wide_rows(keys: impl Iterator<Item = i64>, width: usize) -> Chunk {
 fn pages_and_pieces_of_wide_rows_are_bounded_in_bytes() {
     const MIB: usize = 1 << 20;
     const ROWS: i64 = 3000;
-    let format = Format::new(&[Layout::Word, Layout::Bytes], &[0], &[]);
-    let arrangement = Arrangement::new(format, &Memory::unbounded(), CommitTime(0), Vec::new());
+    let format = RunFormat::new(&[Layout::Word, Layout::Bytes], &[0], &[]);
+    let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
     for part in 0..3 {
         arrangement.apply(CommitTime(1 + part as u64), &wide_rows((part..ROWS).step_by(3), 20_000));
     }
@@ -222,16 +228,20 @@ fn pages_and_pieces_of_wide_rows_are_bounded_in_bytes() {
 fn a_long_string_that_many_rows_share_does_not_make_their_pages_small() {
     let text = deltaflow_model::Column::repeat(Layout::Bytes, ValueRef::Bytes(&[b'x'; 100_000]), 2000);
     let rows = Chunk::new(vec![Vec::from_iter(0..2000).into(), text], vec![1; 2000]);
-    let format = Format::new(&rows.layouts(), &[0], &[]);
-    let arrangement = Arrangement::new(format, &Memory::unbounded(), CommitTime(0), Vec::new());
+    let format = RunFormat::new(&rows.layouts(), &[0], &[]);
+    let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
     arrangement.apply(CommitTime(1), &rows);
     assert_eq!(arrangement.latest().runs[0].pages().len(), 1);
 }
 
 #[test]
 fn a_merge_that_overflows_is_reported_and_leaves_its_runs_as_they_were() {
-    let arrangement =
-        Arrangement::new(Format::new(&[Layout::Word], &[0], &[]), &Memory::unbounded(), CommitTime(0), Vec::new());
+    let arrangement = Arrangement::new(
+        RunFormat::new(&[Layout::Word], &[0], &[]),
+        &MemoryBudget::unbounded(),
+        CommitTime(0),
+        Vec::new(),
+    );
     for time in 1..=200 {
         arrangement.apply(CommitTime(time), &Chunk::from_rows(&[Layout::Word], [([Value::Word(7)], 1 << 62)]));
     }

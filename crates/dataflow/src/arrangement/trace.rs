@@ -16,8 +16,8 @@ use timely::dataflow::operators::generic::OperatorInfo;
 use timely::progress::{Antichain, Stamp};
 
 use super::Size;
-use super::batch::{Batch, Pile};
-use super::format::Format;
+use super::batch::{RunBatch, RunList};
+use super::format::RunFormat;
 use super::run::Run;
 use super::snapshot::Snapshot;
 
@@ -25,17 +25,17 @@ use super::snapshot::Snapshot;
 pub(super) type Moment = (u64, u64);
 
 pub(super) struct Trace {
-    writer: TraceWriter<Spine<Batch>>,
+    writer: TraceWriter<Spine<RunBatch>>,
     /// Keeps the trace alive, and is always at its end.
-    own: Reader,
+    own: ArrangementReader,
     /// Set by the spine when it is asked to merge with no new input, to say whether it had anything to merge.
     exerted: Arc<AtomicBool>,
 }
 
 /// The right to read an arrangement from some time on. Until it advances or is dropped, later runs are not merged.
-pub(crate) struct Reader {
-    format: Arc<Format>,
-    agent: TraceAgent<Spine<Batch>>,
+pub(crate) struct ArrangementReader {
+    format: Arc<RunFormat>,
+    agent: TraceAgent<Spine<RunBatch>>,
     /// What the agent was last told.
     holds: Moment,
     /// Where the trace ends.
@@ -43,7 +43,7 @@ pub(crate) struct Reader {
 }
 
 impl Trace {
-    pub(super) fn new(format: &Arc<Format>) -> Self {
+    pub(super) fn new(format: &Arc<RunFormat>) -> Self {
         // It only labels log events, which are off.
         let operator = OperatorInfo::new(0, 0, Rc::from([]));
         let (mut spine, exerted) = (Spine::new(operator.clone(), None, None), Arc::new(AtomicBool::new(false)));
@@ -54,7 +54,11 @@ impl Trace {
             effort
         }));
         let (agent, writer) = TraceAgent::new(spine, operator, None);
-        Self { writer, own: Reader { format: Arc::clone(format), agent, holds: (0, 0), upper: Rc::default() }, exerted }
+        Self {
+            writer,
+            own: ArrangementReader { format: Arc::clone(format), agent, holds: (0, 0), upper: Rc::default() },
+            exerted,
+        }
     }
 
     /// Adds the changes of `time`, which is no earlier than any before.
@@ -64,7 +68,7 @@ impl Trace {
         let upper = (time.0, lower.max(start_of(time)).1 + 1);
         self.own.upper.set(upper);
         let [from, until, since] = [lower, upper, (0, 0)].map(Antichain::from_elem);
-        let batch = Batch::new(run, &self.own.format);
+        let batch = RunBatch::new(run, &self.own.format);
         self.writer.insert(Span::new(Description::new(from, until, since), Some(batch)), Stamp::new());
         self.own.hold(upper);
     }
@@ -74,11 +78,15 @@ impl Trace {
     }
 
     /// A reader of the times after `time`. Nothing later may have been appended yet.
-    pub(super) fn reader(&self, time: CommitTime) -> Reader {
-        let Reader { format, agent, holds, upper } = &self.own;
+    pub(super) fn reader(&self, time: CommitTime) -> ArrangementReader {
+        let ArrangementReader { format, agent, holds, upper } = &self.own;
         assert!(upper.get() <= start_of(time.next()), "a reader at {time} came after changes at {}", upper.get().0);
-        let mut reader =
-            Reader { format: Arc::clone(format), agent: agent.clone(), holds: *holds, upper: Rc::clone(upper) };
+        let mut reader = ArrangementReader {
+            format: Arc::clone(format),
+            agent: agent.clone(),
+            holds: *holds,
+            upper: Rc::clone(upper),
+        };
         // A new node's content is yet to come, at `time`. Held back, its thousands of runs would all merge at once.
         reader.hold(start_of(time.next()));
         reader
@@ -90,21 +98,21 @@ impl Trace {
 
     pub(super) fn size(&self) -> Size {
         let mut size = Size::default();
-        self.for_each_pile(|pile| size += pile.size);
+        self.for_each_run_list(|run_list| size += run_list.size);
         size
     }
 
     /// Why some of its runs could not be merged, if that has happened.
     pub(super) fn merge_failure(&self) -> Option<String> {
         let mut failure = None;
-        self.for_each_pile(|pile| failure = failure.take().or_else(|| pile.failure.clone()));
+        self.for_each_run_list(|run_list| failure = failure.take().or_else(|| run_list.failure.clone()));
         failure
     }
 
     /// Whether a merge that is under way could change its size by much.
     pub(super) fn is_merging_most(&self) -> bool {
         let mut merging_rows = 0;
-        self.for_each_pile(|pile| merging_rows += if pile.is_merging() { pile.size.rows } else { 0 });
+        self.for_each_run_list(|run_list| merging_rows += if run_list.is_merging() { run_list.size.rows } else { 0 });
         4 * merging_rows > self.size().rows
     }
 
@@ -119,13 +127,13 @@ impl Trace {
         self.exerted.load(Ordering::Relaxed)
     }
 
-    fn for_each_pile(&self, mut visit: impl FnMut(&Pile)) {
-        self.own.agent.map_spans(|span| span.inner.iter().for_each(|batch| visit(&batch.pile())));
+    fn for_each_run_list(&self, mut visit: impl FnMut(&RunList)) {
+        self.own.agent.map_spans(|span| span.inner.iter().for_each(|batch| visit(&batch.run_list())));
     }
 }
 
-impl Reader {
-    pub(crate) fn format(&self) -> &Arc<Format> {
+impl ArrangementReader {
+    pub(crate) fn format(&self) -> &Arc<RunFormat> {
         &self.format
     }
 
@@ -148,7 +156,7 @@ impl Reader {
         let mut runs = Vec::with_capacity(16);
         self.agent.map_spans(|span| {
             if let Some(batch) = span.inner.as_ref().filter(|_| span.upper().less_equal(&until)) {
-                runs.extend_from_slice(&batch.pile().runs);
+                runs.extend_from_slice(&batch.run_list().runs);
             }
         });
         Snapshot { format: Arc::clone(&self.format), runs }
@@ -158,7 +166,7 @@ impl Reader {
         self.holds = moment;
         let frontier = Antichain::from_elem(moment);
         // Only merges that forget by time look at the logical frontier.
-        if self.format.is_schedule || self.format.contenders.is_some() {
+        if self.format.is_schedule || self.format.candidates.is_some() {
             self.agent.set_logical_compaction(frontier.borrow());
         }
         self.agent.set_physical_compaction(frontier.borrow());

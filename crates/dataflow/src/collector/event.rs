@@ -4,11 +4,11 @@ use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
 use deltaflow_plan::{NodeId, Route};
 use serde::{Deserialize, Serialize};
 
-use crate::{Opening, Parcel};
+use crate::{ExchangeMessage, Opening};
 
 /// The first worker announces each order before any other's word of its effects can come.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Event {
+pub(crate) enum CollectorEvent {
     Tick(CommitTime),
     SinkAdded(SinkId),
     /// The rows of a node's [`Purpose::Export`] sink are to follow `route`, from the time `first` on.
@@ -25,7 +25,7 @@ pub(crate) enum Event {
         senders: usize,
         first: CommitTime,
     },
-    Installed(NewView),
+    Installed(InstalledView),
     Dropped {
         views: Vec<ViewId>,
         sinks: Vec<SinkId>,
@@ -44,11 +44,11 @@ pub(crate) enum Event {
     /// These views need an operator that has failed on some worker, each for this reason.
     ViewsFailed(Vec<(ViewId, String)>),
     /// From another shard.
-    Parcel(Parcel),
+    Message(ExchangeMessage),
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct NewView {
+pub(crate) struct InstalledView {
     pub(crate) id: ViewId,
     pub(crate) layouts: Vec<Layout>,
     pub(crate) opening: Opening,
@@ -65,7 +65,7 @@ pub(crate) struct NewView {
 pub(crate) struct SinkId {
     pub(crate) node: NodeId,
     /// How many of the node's columns say which member of a family a row belongs to.
-    pub(crate) member_width: usize,
+    pub(crate) instance_width: usize,
     pub(crate) purpose: Purpose,
 }
 
@@ -85,12 +85,12 @@ pub(crate) enum Purpose {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Watch {
     pub(crate) sink: SinkId,
-    pub(crate) member: Vec<Value>,
+    pub(crate) instance: Vec<Value>,
     pub(crate) holds_errors: bool,
 }
 
 impl SinkId {
     pub(crate) fn export(node: NodeId) -> Self {
-        Self { node, member_width: 0, purpose: Purpose::Export }
+        Self { node, instance_width: 0, purpose: Purpose::Export }
     }
 }

@@ -3,8 +3,8 @@
 //! This is where a family is split into its members. It has a thread of its own, so that the first worker has no more
 //! to do than the others.
 
-mod border;
 mod event;
+mod router;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
@@ -15,11 +15,11 @@ use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, CommitTime, Value, ValueRef, ViewId};
 use foldhash::HashMap;
 
-use self::border::{Border, Completed, Share};
-pub(crate) use self::event::{Event, NewView, Purpose, SinkId, Watch};
-use crate::Report;
-use crate::crossing::Strand;
-use crate::engine::{Orders, Shared};
+pub(crate) use self::event::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
+use self::router::{Completed, PartialChanges, Router};
+use crate::EngineReport;
+use crate::engine::{EngineContext, Orders};
+use crate::shard_exchange::ExchangeChannel;
 
 const TOO_WIDE: &str = "it changed by more at one time than memory has room for";
 
@@ -28,22 +28,22 @@ struct Collector {
     /// From the earliest that some view has yet to be reported at.
     ticks: BTreeSet<CommitTime>,
     applied: Option<CommitTime>,
-    sinks: HashMap<SinkId, Sink>,
+    sinks: HashMap<SinkId, SinkState>,
     /// Those of which this shard has a share.
-    views: HashMap<ViewId, View>,
+    views: HashMap<ViewId, ViewState>,
     /// The views that may have completed a tick since the last report.
-    stirred: BTreeSet<ViewId>,
-    border: Border,
+    dirty: BTreeSet<ViewId>,
+    router: Router,
     /// For each view, the exports that it can't do without.
     exports: HashMap<ViewId, Vec<SinkId>>,
     /// What one sink's incomplete changes may take.
-    most_bytes: usize,
+    max_bytes: usize,
     /// The views that have failed since the last report, and why.
     failed: Vec<(ViewId, String)>,
 }
 
 #[derive(Default)]
-struct Sink {
+struct SinkState {
     /// The least of the workers'.
     frontier: CommitTime,
     frontiers: Vec<CommitTime>,
@@ -51,76 +51,88 @@ struct Sink {
     incomplete_bytes: usize,
     /// Why it has lost changes, if it has. It must then never advance.
     failure: Option<String>,
-    readers: HashMap<Vec<Value>, Vec<Reader>>,
+    readers: HashMap<Vec<Value>, Vec<SinkReader>>,
 }
 
-struct Reader {
+struct SinkReader {
     view: ViewId,
     holds_errors: bool,
     /// Earlier changes are part of the view's content.
     from: CommitTime,
 }
 
-struct View {
+struct ViewState {
     watches: Vec<Watch>,
     /// The times before this have been reported.
     next: CommitTime,
-    unreported: BTreeMap<CommitTime, Share>,
+    unreported: BTreeMap<CommitTime, PartialChanges>,
 }
 
-pub(crate) fn run(events: &mpsc::Receiver<Vec<Event>>, workers: usize, orders: Orders, shared: &Shared) {
+pub(crate) fn run(
+    events: &mpsc::Receiver<Vec<CollectorEvent>>,
+    workers: usize,
+    orders: Orders,
+    shared: &EngineContext,
+) {
     /// Events come in bursts, and one report serves for a whole burst.
     const BURST: usize = 64;
-    let (ticks, applied, sinks, views, stirred, exports, failed) = Default::default();
-    let (border, most_bytes) =
-        (Border::new(shared.place, workers, orders), (shared.memory.budget_bytes() / 16).max(256 << 20));
-    let mut collector =
-        Collector { workers, ticks, applied, sinks, views, stirred, border, exports, most_bytes, failed };
-    let (report, mut patience) = (&*shared.report, None);
+    let (ticks, applied, sinks, views, dirty, exports, failed) = Default::default();
+    let (router, max_bytes) =
+        (Router::new(shared.place, workers, orders), (shared.memory.budget_bytes() / 16).max(256 << 20));
+    let mut collector = Collector { workers, ticks, applied, sinks, views, dirty, router, exports, max_bytes, failed };
+    let (report, mut timeout) = (&*shared.report, None);
     loop {
-        let first = match events.recv_timeout(patience.unwrap_or(Duration::MAX)) {
+        let first = match events.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
             Err(RecvTimeoutError::Disconnected) => return,
             first => first.ok(),
         };
-        first.into_iter().chain(events.try_iter().take(BURST)).flatten().for_each(|event| collector.absorb(event));
+        first.into_iter().chain(events.try_iter().take(BURST)).flatten().for_each(|event| collector.handle(event));
         collector.report_views(report);
-        patience = collector.border.let_out(report);
+        timeout = collector.router.dispatch(report);
         collector.report_tables(report);
-        collector.failed.append(&mut collector.border.failed);
+        collector.failed.append(&mut collector.router.failed);
         if !collector.failed.is_empty() {
-            report(Report::ViewsFailed(std::mem::take(&mut collector.failed)));
+            report(EngineReport::ViewsFailed(std::mem::take(&mut collector.failed)));
         }
     }
 }
 
 impl Collector {
-    fn absorb(&mut self, event: Event) {
+    fn handle(&mut self, event: CollectorEvent) {
         match event {
-            Event::Tick(time) => {
+            CollectorEvent::Tick(time) => {
                 let oldest =
-                    self.views.values().map(|view| view.next).chain(self.applied).chain(self.border.oldest()).min();
+                    self.views.values().map(|view| view.next).chain(self.applied).chain(self.router.oldest()).min();
                 self.ticks = self.ticks.split_off(&oldest.unwrap_or_default());
                 self.ticks.insert(time);
-                self.border.tick(time);
+                self.router.tick(time);
             }
-            Event::SinkAdded(sink) => {
-                self.sinks
-                    .insert(sink, Sink { frontiers: vec![CommitTime::default(); self.workers], ..Sink::default() });
+            CollectorEvent::SinkAdded(sink) => {
+                self.sinks.insert(
+                    sink,
+                    SinkState { frontiers: vec![CommitTime::default(); self.workers], ..SinkState::default() },
+                );
             }
-            Event::Exporting { node, route, round, first } => self.border.add_export(node, route, round, first),
-            Event::Importing { node, route, senders, first } => self.border.add_import(node, route, senders, first),
-            Event::Installed(view) => self.install(view),
-            Event::Dropped { views, sinks, crossings } => {
+            CollectorEvent::Exporting { node, route, round, first } => {
+                self.router.add_export(node, route, round, first)
+            }
+            CollectorEvent::Importing { node, route, senders, first } => {
+                self.router.add_import(node, route, senders, first)
+            }
+            CollectorEvent::Installed(view) => self.install(view),
+            CollectorEvent::Dropped { views, sinks, crossings } => {
                 views.into_iter().for_each(|view| self.remove(view));
                 sinks.iter().for_each(|sink| drop(self.sinks.remove(sink)));
-                crossings.into_iter().for_each(|node| self.border.remove(Strand::Node(node)));
+                crossings.into_iter().for_each(|node| self.router.remove(ExchangeChannel::Node(node)));
             }
-            Event::Parcel(parcel) => self.border.take(parcel),
-            Event::Rows { sink, time, rows } => self.work_for(sink, |collector| collector.hold(sink, time, rows)),
-            Event::Advanced { sink, worker, frontier } => {
+            CollectorEvent::Message(message) => self.router.take(message),
+            CollectorEvent::Rows { sink, time, rows } => {
+                self.work_for(sink, |collector| collector.hold(sink, time, rows))
+            }
+            CollectorEvent::Advanced { sink, worker, frontier } => {
                 self.work_for(sink, |collector| collector.advance(sink, worker, frontier));
             }
-            Event::ViewsFailed(views) => self.failed.extend(views),
+            CollectorEvent::ViewsFailed(views) => self.failed.extend(views),
         }
     }
 
@@ -138,42 +150,42 @@ impl Collector {
                 sink.readers.values().flatten().map(|reader| reader.view).collect()
             }
             Purpose::Export => {
-                self.border.export(id.node).clear();
+                self.router.export(id.node).clear();
                 self.exports.iter().filter(|(_, exports)| exports.contains(&id)).map(|(&view, _)| view).collect()
             }
         };
         self.failed.extend(views.into_iter().map(|view| (view, reason.clone())));
     }
 
-    fn install(&mut self, view: NewView) {
+    fn install(&mut self, view: InstalledView) {
         let now = *self.ticks.last().expect("the first command is a tick");
         let next = view.opening.first_time(now);
-        self.border.add_view(&view, next);
-        let NewView { id: view, watches, exports, .. } = view;
-        for Watch { sink, member, holds_errors } in &watches {
+        self.router.add_view(&view, next);
+        let InstalledView { id: view, watches, exports, .. } = view;
+        for Watch { sink, instance, holds_errors } in &watches {
             let from = if sink.purpose == Purpose::Changes { now.next() } else { now };
-            let readers = self.sink(*sink).readers.entry(member.clone()).or_default();
-            readers.push(Reader { view, holds_errors: *holds_errors, from });
+            let readers = self.sink(*sink).readers.entry(instance.clone()).or_default();
+            readers.push(SinkReader { view, holds_errors: *holds_errors, from });
         }
         let mut needed = watches.iter().map(|watch| &watch.sink).chain(&exports);
         self.failed.extend(needed.find_map(|sink| Some((view, self.sinks[sink].failure.clone()?))));
         self.exports.insert(view, exports);
         if !watches.is_empty() {
-            self.views.insert(view, View { watches, next, unreported: BTreeMap::new() });
+            self.views.insert(view, ViewState { watches, next, unreported: BTreeMap::new() });
         }
     }
 
     fn remove(&mut self, view: ViewId) {
-        self.stirred.remove(&view);
+        self.dirty.remove(&view);
         self.exports.remove(&view);
-        self.border.remove(Strand::View(view));
-        for Watch { sink, member, .. } in self.views.remove(&view).into_iter().flat_map(|view| view.watches) {
-            let members = &mut self.sink(sink).readers;
-            if members.get_mut(&member).is_some_and(|readers| {
+        self.router.remove(ExchangeChannel::View(view));
+        for Watch { sink, instance, .. } in self.views.remove(&view).into_iter().flat_map(|view| view.watches) {
+            let instances = &mut self.sink(sink).readers;
+            if instances.get_mut(&instance).is_some_and(|readers| {
                 readers.retain(|reader| reader.view != view);
                 readers.is_empty()
             }) {
-                members.remove(&member);
+                instances.remove(&instance);
             }
         }
     }
@@ -183,14 +195,14 @@ impl Collector {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| sink.failure.is_none()) else { return };
         if id.purpose == Purpose::Export {
             // A new view's large join sends a whole table across at one time, so this is allowed much more.
-            if self.border.export(id.node).add(time, rows).is_some_and(|bytes| bytes / 4 > self.most_bytes) {
+            if self.router.export(id.node).add(time, rows).is_some_and(|bytes| bytes / 4 > self.max_bytes) {
                 containment::fail(TOO_WIDE);
             }
             return;
         }
         sink.incomplete_bytes += rows.heap_bytes();
         sink.incomplete.entry(time).or_default().push(rows);
-        if sink.incomplete_bytes > self.most_bytes {
+        if sink.incomplete_bytes > self.max_bytes {
             containment::fail(TOO_WIDE);
         }
     }
@@ -206,13 +218,13 @@ impl Collector {
         if frontier == std::mem::replace(&mut sink.frontier, frontier) {
             return;
         } else if id.purpose == Purpose::Export {
-            return self.border.send_export(id.node, frontier, &self.ticks);
+            return self.router.send_export(id.node, frontier, &self.ticks);
         }
-        self.stirred.extend(sink.readers.values().flatten().map(|reader| reader.view));
+        self.dirty.extend(sink.readers.values().flatten().map(|reader| reader.view));
         for (time, rows) in sink.incomplete.extract_if(..frontier, |_, _| true) {
             sink.incomplete_bytes -= rows.iter().map(Chunk::heap_bytes).sum::<usize>();
-            for (member, rows) in split(&Chunk::concat(&rows).consolidate(), id.member_width) {
-                for reader in sink.readers.get(&member).into_iter().flatten().filter(|reader| reader.from <= time) {
+            for (instance, rows) in split(&Chunk::concat(&rows).consolidate(), id.instance_width) {
+                for reader in sink.readers.get(&instance).into_iter().flatten().filter(|reader| reader.from <= time) {
                     let view = self.views.get_mut(&reader.view).expect("a reader goes with its view");
                     let share = view.unreported.entry(time).or_default();
                     if reader.holds_errors {
@@ -228,50 +240,50 @@ impl Collector {
         }
     }
 
-    fn report_views(&mut self, report: &dyn Fn(Report)) {
+    fn report_views(&mut self, report: &dyn Fn(EngineReport)) {
         let mut completed = Completed::new();
-        for id in std::mem::take(&mut self.stirred) {
+        for id in std::mem::take(&mut self.dirty) {
             let view = self.views.get_mut(&id).expect("only views that exist are stirred");
             let frontier = view.frontier(&self.sinks);
             for &time in self.ticks.range((Included(view.next), Excluded(frontier.max(view.next)))) {
                 view.next = time.next();
-                self.border.add_share(id, time, view.unreported.remove(&time).unwrap_or_default(), &mut completed);
+                self.router.add_share(id, time, view.unreported.remove(&time).unwrap_or_default(), &mut completed);
             }
         }
-        self.border.let_in(&self.ticks, &mut completed);
-        completed.into_iter().for_each(|(time, views)| report(Report::Completed { time, views }));
+        self.router.deliver_arrivals(&self.ticks, &mut completed);
+        completed.into_iter().for_each(|(time, views)| report(EngineReport::Completed { time, views }));
     }
 
-    fn report_tables(&mut self, report: &dyn Fn(Report)) {
+    fn report_tables(&mut self, report: &dyn Fn(EngineReport)) {
         let tables = self.sinks.iter().filter(|(id, _)| id.purpose == Purpose::Pacing);
         let frontier = tables.map(|(_, sink)| sink.frontier).min().unwrap_or(CommitTime::END);
         if let Some(&applied) = self.ticks.range(..frontier).next_back()
             && Some(applied) > self.applied
         {
             self.applied = Some(applied);
-            report(Report::Applied(applied));
+            report(EngineReport::Applied(applied));
         }
     }
 
-    fn sink(&mut self, id: SinkId) -> &mut Sink {
+    fn sink(&mut self, id: SinkId) -> &mut SinkState {
         self.sinks.get_mut(&id).expect("a sink is announced before it is used")
     }
 }
 
-impl View {
-    fn frontier(&self, sinks: &HashMap<SinkId, Sink>) -> CommitTime {
+impl ViewState {
+    fn frontier(&self, sinks: &HashMap<SinkId, SinkState>) -> CommitTime {
         self.watches.iter().map(|watch| sinks[&watch.sink].frontier).min().expect("a view watches its rows")
     }
 }
 
 /// Each member that has rows, and those rows without the `width` columns that name it.
 fn split(rows: &Chunk, width: usize) -> Vec<(Vec<Value>, Chunk)> {
-    let (firsts, members) = rows.group(0..width);
+    let (firsts, instances) = rows.group(0..width);
     let mut shares = vec![Vec::new(); firsts.len()];
-    rows.positions().zip(members).for_each(|(row, member)| shares[member as usize].push(row));
+    rows.positions().zip(instances).for_each(|(row, instance)| shares[instance as usize].push(row));
     let rest = rows.project(width..rows.width());
-    let member = |row: u32| rows.row(row as usize).take(width).map(ValueRef::to_value).collect();
+    let instance = |row: u32| rows.row(row as usize).take(width).map(ValueRef::to_value).collect();
     let share =
         |positions: Vec<u32>| if positions.len() == rest.len() { rest.clone() } else { rest.gather(&positions) };
-    firsts.into_iter().map(member).zip(shares.into_iter().map(share)).collect()
+    firsts.into_iter().map(instance).zip(shares.into_iter().map(share)).collect()
 }

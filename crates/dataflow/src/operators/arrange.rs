@@ -2,12 +2,12 @@
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use super::{Operator, Pieces, first_input, one};
+use super::{PhysicalOperator, Pieces, first_input, one};
 use crate::arrangement::Arrangement;
 
-pub(super) struct Arrange(pub(super) Arrangement);
+pub(super) struct ArrangeOperator(pub(super) Arrangement);
 
-impl Operator for Arrange {
+impl PhysicalOperator for ArrangeOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         one(self.0.apply(time, &first_input(&changes)))
     }

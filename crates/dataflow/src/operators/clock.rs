@@ -4,24 +4,24 @@
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use super::{Operator, Pieces};
+use super::{PhysicalOperator, Pieces};
 use crate::arrangement::Arrangement;
 
 /// Its second input is the clock, which makes it step at every tick.
-pub(super) struct Clock {
+pub(super) struct ClockOperator {
     /// Without the time.
     rows: Arrangement,
     grain_ms: u64,
     shown: CommitTime,
 }
 
-impl Clock {
+impl ClockOperator {
     pub(super) fn new(rows: &Arrangement, grain_ms: u64, now: CommitTime) -> Self {
         Self { rows: rows.clone(), grain_ms, shown: reading(now, grain_ms) }
     }
 }
 
-impl Operator for Clock {
+impl PhysicalOperator for ClockOperator {
     fn step(&mut self, now: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let new = reading(now, self.grain_ms);
         let old = std::mem::replace(&mut self.shown, new);

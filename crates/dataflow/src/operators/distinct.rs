@@ -2,18 +2,18 @@
 
 use deltaflow_model::{Chunk, CommitTime, Layout};
 
-use super::sum::{self, Sum};
-use super::{Operator, Pieces, Preparation, first_input, one};
-use crate::arrangement::{Format, Picks};
+use super::sum::{self, SumOperator};
+use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
+use crate::arrangement::{Picks, RunFormat};
 
 /// Counts the copies of each row.
-pub(super) struct Distinct(pub(super) Sum);
+pub(super) struct DistinctOperator(pub(super) SumOperator);
 
-pub(super) fn format(layouts: &[Layout]) -> Format {
+pub(super) fn format(layouts: &[Layout]) -> RunFormat {
     sum::format(&[layouts, &[Layout::Word]].concat(), layouts.len())
 }
 
-impl Operator for Distinct {
+impl PhysicalOperator for DistinctOperator {
     fn step(&mut self, time: CommitTime, counts: Vec<Vec<Chunk>>) -> Pieces {
         let [old, new] = self.0.add(time, &first_input(&counts));
         let last = new.width() - 1;

@@ -12,56 +12,56 @@ use std::sync::Arc;
 use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder, diffs};
 use deltaflow_plan::JoinKind;
 
-use super::{Intake, Operator, Pieces, one};
+use super::{Intake, PhysicalOperator, Pieces, one};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Format, Found, Groups, Picks, Reader, Snapshot, Sorted};
+use crate::arrangement::{ArrangementReader, Found, Groups, Picks, RunFormat, Snapshot, Sorted};
 
-pub(super) struct Join {
-    left: Reader,
-    right: Reader,
+pub(super) struct JoinOperator {
+    left: ArrangementReader,
+    right: ArrangementReader,
     kind: JoinKind,
-    read: Read,
+    read: ColumnsRead,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Side {
+pub(super) enum JoinInput {
     Left,
     Right,
 }
 
 /// The columns of either side that are wanted, and its key. By rising position.
 #[derive(Clone)]
-pub(super) struct Read([Rc<[usize]>; 2]);
+pub(super) struct ColumnsRead([Rc<[usize]>; 2]);
 
-impl Join {
-    pub(super) fn new(left: Reader, right: Reader, kind: JoinKind) -> Self {
-        Self { read: Read::all([left.format(), right.format()]), left, right, kind }
+impl JoinOperator {
+    pub(super) fn new(left: ArrangementReader, right: ArrangementReader, kind: JoinKind) -> Self {
+        Self { read: ColumnsRead::all([left.format(), right.format()]), left, right, kind }
     }
 }
 
-impl Read {
-    pub(super) fn all(sides: [&Format; 2]) -> Self {
+impl ColumnsRead {
+    pub(super) fn all(sides: [&RunFormat; 2]) -> Self {
         Self(sides.map(|side| (0..side.layouts.len()).collect()))
     }
 }
 
-impl Operator for Join {
+impl PhysicalOperator for JoinOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let [left, right]: [Vec<Chunk>; 2] = changes.try_into().expect("a join has two inputs");
         let mut pieces: Vec<Pieces> = Vec::with_capacity(2);
-        for (side, changes) in [(Side::Left, left), (Side::Right, right)] {
+        for (side, changes) in [(JoinInput::Left, left), (JoinInput::Right, right)] {
             let (format, other) = match side {
                 _ if changes.is_empty() => continue,
-                Side::Left => (Arc::clone(self.left.format()), self.right.before(time.next())),
-                Side::Right => (Arc::clone(self.right.format()), self.left.before(time)),
+                JoinInput::Left => (Arc::clone(self.left.format()), self.right.before(time.next())),
+                JoinInput::Right => (Arc::clone(self.right.format()), self.left.before(time)),
             };
             let (kind, read) = (self.kind, self.read.clone());
             pieces.push(Box::new(changes.into_iter().flat_map(move |rows| {
                 // A node that a join can read emits its changes just as it inserts them.
                 let changes = format.groups(without_unseen(format.as_sorted(rows), &read.0[side as usize]));
                 match side {
-                    Side::Left => left_changed(changes, other.clone(), kind, read.clone()),
-                    Side::Right => right_changed(changes, other.clone(), kind, read.clone()),
+                    JoinInput::Left => left_changed(changes, other.clone(), kind, read.clone()),
+                    JoinInput::Right => right_changed(changes, other.clone(), kind, read.clone()),
                 }
             })));
         }
@@ -69,11 +69,11 @@ impl Operator for Join {
     }
 
     fn note_columns_read(&mut self, columns: &BTreeSet<usize>) {
-        let of = |side: &Format, first: usize| {
+        let of = |side: &RunFormat, first: usize| {
             let is_read = |column: &usize| side.key.contains(column) || columns.contains(&(first + column));
             (0..side.layouts.len()).filter(is_read).collect()
         };
-        self.read = Read([of(self.left.format(), 0), of(self.right.format(), self.left.format().layouts.len())]);
+        self.read = ColumnsRead([of(self.left.format(), 0), of(self.right.format(), self.left.format().layouts.len())]);
     }
 
     fn intake(&self) -> Intake {
@@ -87,11 +87,11 @@ impl Operator for Join {
 }
 
 pub(super) fn content(left: &Snapshot, right: Snapshot, kind: JoinKind) -> Pieces {
-    let (format, read) = (Arc::clone(left.format()), Read::all([left.format(), right.format()]));
+    let (format, read) = (Arc::clone(left.format()), ColumnsRead::all([left.format(), right.format()]));
     Box::new(left.scan().flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind, read.clone())))
 }
 
-pub(super) fn by_key(format: &Format, rows: &Chunk) -> Groups {
+pub(super) fn by_key(format: &RunFormat, rows: &Chunk) -> Groups {
     format.groups(format.sort(rows))
 }
 
@@ -114,9 +114,9 @@ fn without_unseen(changes: Sorted, read: &[usize]) -> Sorted {
     if seen.len() == rows.len() { changes } else { changes.gather(&seen) }
 }
 
-fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: Read) -> Pieces {
+fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
     if kind == JoinKind::Inner {
-        return pair_up(changes, Side::Left, right, read);
+        return pair_up(changes, JoinInput::Left, right, read);
     }
     let mut kept = Picks::with_capacity(changes.rows.len());
     for (group, matches) in right.count(&changes).into_iter().enumerate() {
@@ -127,9 +127,9 @@ fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: Read) ->
     one(if kept.len() == changes.rows.len() { changes.rows } else { kept.gather(&changes.rows) })
 }
 
-fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: Read) -> Pieces {
+fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
     let sign = match kind {
-        JoinKind::Inner => return pair_up(changes, Side::Right, left, read),
+        JoinKind::Inner => return pair_up(changes, JoinInput::Right, left, read),
         JoinKind::Semi => 1,
         JoinKind::Anti => -1,
     };
@@ -139,13 +139,15 @@ fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: Read) ->
         flips.push(rows.start, sign * diffs::sum(&changes.rows.diffs()[rows]));
     }
     let keys = flips.gather(&changes.rows.project(changes.key.clone()));
-    let by_all_columns = Format::new(&keys.layouts(), &(0..keys.width()).collect::<Vec<_>>(), &[]);
-    let (width, read) = (left.format().layouts.len(), Read([Rc::clone(&read.0[0]), Rc::from([])]));
-    Box::new(pair_up(by_key(&by_all_columns, &keys), Side::Right, left, read).map(move |pairs| pairs.project(0..width)))
+    let by_all_columns = RunFormat::new(&keys.layouts(), &(0..keys.width()).collect::<Vec<_>>(), &[]);
+    let (width, read) = (left.format().layouts.len(), ColumnsRead([Rc::clone(&read.0[0]), Rc::from([])]));
+    Box::new(
+        pair_up(by_key(&by_all_columns, &keys), JoinInput::Right, left, read).map(move |pairs| pairs.project(0..width)),
+    )
 }
 
 /// Each of the `changes` to one side, beside each row of the `other` with its key.
-pub(super) fn pair_up(changes: Groups, side: Side, other: Snapshot, read: Read) -> Pieces {
+pub(super) fn pair_up(changes: Groups, side: JoinInput, other: Snapshot, read: ColumnsRead) -> Pieces {
     let changes = Rc::new(changes);
     let pieces = other.lookup_in_pieces(Rc::clone(&changes), Rc::clone(&read.0[1 - side as usize]));
     let pairs =
@@ -156,9 +158,9 @@ pub(super) fn pair_up(changes: Groups, side: Side, other: Snapshot, read: Read) 
 /// Yields at least one piece, even an empty one, so that a long search for matches can't keep the worker.
 struct Pairs {
     changes: Rc<Groups>,
-    side: Side,
+    side: JoinInput,
     found: Found,
-    read: Read,
+    read: ColumnsRead,
     /// A row that was found, and how many of its group's changes it has been paired with.
     next: Option<(usize, usize)>,
 }
@@ -183,8 +185,8 @@ impl Iterator for Pairs {
 
         let (changed, found) = ((&self.changes.rows, changed), (&self.found.rows, found));
         let sides = match self.side {
-            Side::Left => [changed, found],
-            Side::Right => [found, changed],
+            JoinInput::Left => [changed, found],
+            JoinInput::Right => [found, changed],
         };
         let [left, right] = sides.each_ref().map(|(rows, at)| at.iter().map(|&row| rows.diffs()[row as usize]));
         let diffs: Vec<Diff> = left.zip(right).map(|(left, right)| diffs::multiply(left, right)).collect();

@@ -2,20 +2,20 @@
 
 use deltaflow_model::{Chunk, Column, CommitTime, Layout, Value};
 
-use super::{Intake, Operator, Pieces, first_input, one};
-use crate::arrangement::{Arrangement, Format};
+use super::{Intake, PhysicalOperator, Pieces, first_input, one};
+use crate::arrangement::{Arrangement, RunFormat};
 
-pub(super) struct List {
+pub(super) struct ListOperator {
     pub(super) lists: Arrangement,
     pub(super) entries: Arrangement,
 }
 
-pub(super) fn formats(layouts: &[Layout]) -> Vec<Format> {
-    let format = || Format::new(layouts, &Vec::from_iter(0..layouts.len() - 1), &[]);
+pub(super) fn formats(layouts: &[Layout]) -> Vec<RunFormat> {
+    let format = || RunFormat::new(layouts, &Vec::from_iter(0..layouts.len() - 1), &[]);
     vec![format().unique(), format()]
 }
 
-impl Operator for List {
+impl PhysicalOperator for ListOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let format = self.entries.format();
         let changes = format.sort(&first_input(&changes));

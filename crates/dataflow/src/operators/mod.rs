@@ -27,7 +27,7 @@ use deltaflow_model::{Chunk, CommitTime, Diff, ValueRef, containment, diffs};
 use deltaflow_plan::{Graph, Node, NodeId};
 
 pub(crate) use self::table::{Narrow, content as table_content};
-use crate::arrangement::{Arrangement, Format, Snapshot};
+use crate::arrangement::{Arrangement, RunFormat, Snapshot};
 
 /// Output that is only computed as it is asked for. A piece may be empty.
 pub(crate) type Pieces = Box<dyn Iterator<Item = Chunk>>;
@@ -35,7 +35,7 @@ pub(crate) type Pieces = Box<dyn Iterator<Item = Chunk>>;
 /// What is done to rows before they are routed to an operator.
 pub(crate) type Preparation = Box<dyn Fn(Chunk) -> Chunk>;
 
-pub(crate) trait Operator {
+pub(crate) trait PhysicalOperator {
     /// Takes in the `changes` to each input at `time`. Its state is up to date when this returns, whether or not the
     /// output is ever read.
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces;
@@ -71,21 +71,21 @@ pub(crate) enum Intake {
 }
 
 /// The arrangements that a node keeps. If a join can read the node, the first holds its rows.
-pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<Format> {
+pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<RunFormat> {
     let layouts = graph.layouts(id);
     match graph.node(id) {
         Node::Table(table) => table::formats(table),
-        Node::Temporal { .. } => vec![Format::schedule(layouts)],
+        Node::Temporal { .. } => vec![RunFormat::schedule(layouts)],
         Node::Clock { input, .. } => {
             let layouts = graph.layouts(*input);
-            vec![Format::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[]).seldom_read()]
+            vec![RunFormat::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[]).seldom_read()]
         }
-        Node::Arrange { key, .. } => vec![Format::new(layouts, key, &[])],
+        Node::Arrange { key, .. } => vec![RunFormat::new(layouts, key, &[])],
         Node::Distinct { .. } => vec![distinct::format(layouts)],
         Node::Sum { keys, .. } => vec![sum::format(layouts, *keys)],
         Node::List { .. } => list::formats(layouts),
         Node::Top { top, .. } => top::formats(layouts, top),
-        Node::Number { group, order, .. } => vec![Format::new(layouts, group, order)],
+        Node::Number { group, order, .. } => vec![RunFormat::new(layouts, group, order)],
         Node::Window { framing, .. } => vec![window::format(layouts, framing)],
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => Vec::new(),
@@ -100,24 +100,24 @@ pub(crate) fn build<'a>(
     id: NodeId,
     now: CommitTime,
     arrangements: impl Fn(NodeId) -> &'a [Arrangement],
-) -> Box<dyn Operator> {
+) -> Box<dyn PhysicalOperator> {
     let own = arrangements(id);
     match graph.node(id) {
-        Node::Table(table) => Box::new(table::Table::new(table, own, now)),
-        Node::Temporal { .. } => Box::new(temporal::Temporal::new(&own[0], now)),
-        Node::Clock { grain_ms, .. } => Box::new(clock::Clock::new(&own[0], *grain_ms, now)),
-        Node::Arrange { .. } => Box::new(arrange::Arrange(own[0].clone())),
-        Node::Distinct { .. } => Box::new(distinct::Distinct(sum::Sum(own[0].clone()))),
-        Node::Sum { .. } => Box::new(sum::Sum(own[0].clone())),
-        Node::List { .. } => Box::new(list::List { lists: own[0].clone(), entries: own[1].clone() }),
-        Node::Top { top, .. } => Box::new(top::Top::new(top, own)),
-        Node::Number { order, ranking, .. } => Box::new(number::Number::new(&own[0], order, *ranking)),
-        Node::Window { framing, .. } => Box::new(window::Window::new(framing, &own[0])),
-        Node::Series { count, .. } => Box::new(series::Series(*count)),
-        Node::Recursion { recursion, .. } => Box::new(recursion::Recursion::new(recursion, own)),
+        Node::Table(table) => Box::new(table::TableOperator::new(table, own, now)),
+        Node::Temporal { .. } => Box::new(temporal::TemporalOperator::new(&own[0], now)),
+        Node::Clock { grain_ms, .. } => Box::new(clock::ClockOperator::new(&own[0], *grain_ms, now)),
+        Node::Arrange { .. } => Box::new(arrange::ArrangeOperator(own[0].clone())),
+        Node::Distinct { .. } => Box::new(distinct::DistinctOperator(sum::SumOperator(own[0].clone()))),
+        Node::Sum { .. } => Box::new(sum::SumOperator(own[0].clone())),
+        Node::List { .. } => Box::new(list::ListOperator { lists: own[0].clone(), entries: own[1].clone() }),
+        Node::Top { top, .. } => Box::new(top::TopOperator::new(top, own)),
+        Node::Number { order, ranking, .. } => Box::new(number::NumberOperator::new(&own[0], order, *ranking)),
+        Node::Window { framing, .. } => Box::new(window::WindowOperator::new(framing, &own[0])),
+        Node::Series { count, .. } => Box::new(series::SeriesOperator(*count)),
+        Node::Recursion { recursion, .. } => Box::new(recursion::RecursionOperator::new(recursion, own)),
         Node::Join { left, right, kind } => {
             let [left, right] = [left, right].map(|&side| arrangements(side)[0].reader(now));
-            Box::new(join::Join::new(left, right, *kind))
+            Box::new(join::JoinOperator::new(left, right, *kind))
         }
         node @ (Node::Constant { .. }
         | Node::Map { .. }
@@ -125,7 +125,7 @@ pub(crate) fn build<'a>(
         | Node::Repeat { .. }
         | Node::Broadcast { .. }
         | Node::AtHome { .. }
-        | Node::Union(_)) => Box::new(rowwise::Rowwise::new(node)),
+        | Node::Union(_)) => Box::new(rowwise::RowwiseOperator::new(node)),
     }
 }
 
@@ -171,7 +171,7 @@ pub(crate) fn content(
         &Node::Series { input, count } => Box::new(of(input).flat_map(move |rows| series::expand(rows, count))),
         node @ (Node::Map { .. } | Node::Failures { .. } | Node::Repeat { .. } | Node::Union(_)) => {
             let inputs: Vec<Pieces> = node.inputs().into_iter().map(of).collect();
-            rowwise::Rowwise::new(node).pieces(inputs.into_iter().flatten())
+            rowwise::RowwiseOperator::new(node).pieces(inputs.into_iter().flatten())
         }
     }
 }

@@ -3,19 +3,19 @@
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
 use deltaflow_plan::Ranking;
 
-use super::ranking::Places;
-use super::{Operator, Pieces, check_expansion, first_input, one};
-use crate::arrangement::{Arrangement, Format, Groups};
+use super::ranking::PlaceCounter;
+use super::{PhysicalOperator, Pieces, check_expansion, first_input, one};
+use crate::arrangement::{Arrangement, Groups, RunFormat};
 
-pub(super) struct Number {
+pub(super) struct NumberOperator {
     /// That of the input: the output's, less the place.
-    unnumbered: Format,
+    unnumbered: RunFormat,
     order: Vec<SortKey>,
     ranking: Ranking,
     output: Arrangement,
 }
 
-impl Operator for Number {
+impl PhysicalOperator for NumberOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let format = &self.unnumbered;
         let changes = format.groups(format.sort(&first_input(&changes)));
@@ -26,10 +26,10 @@ impl Operator for Number {
     }
 }
 
-impl Number {
+impl NumberOperator {
     pub(super) fn new(output: &Arrangement, order: &[SortKey], ranking: Ranking) -> Self {
-        let Format { layouts, key, .. } = &**output.format();
-        let unnumbered = Format::new(&layouts[..layouts.len() - 1], key, order);
+        let RunFormat { layouts, key, .. } = &**output.format();
+        let unnumbered = RunFormat::new(&layouts[..layouts.len() - 1], key, order);
         Self { unnumbered, order: order.to_vec(), ranking, output: output.clone() }
     }
 
@@ -42,7 +42,7 @@ impl Number {
         let order = RowOrder::new(&groups.rows, &groups.rows, &self.order);
         let (mut rows, mut numbers, mut diffs) = (Vec::new(), Vec::new(), Vec::new());
         for group in 0..groups.len() {
-            let mut places = Places::new(self.ranking);
+            let mut places = PlaceCounter::new(self.ranking);
             for row in groups.rows_of(group) {
                 let copies = groups.rows.diffs()[row];
                 let place = places.next(copies, || order.equal(row - 1, row));

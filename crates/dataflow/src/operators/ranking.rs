@@ -4,13 +4,13 @@ use deltaflow_model::Diff;
 use deltaflow_plan::Ranking;
 
 #[derive(Clone, Copy)]
-pub(super) struct Places {
+pub(super) struct PlaceCounter {
     ranking: Ranking,
     rows: Diff,
     last_place: Diff,
 }
 
-impl Places {
+impl PlaceCounter {
     pub(super) fn new(ranking: Ranking) -> Self {
         Self { ranking, rows: 0, last_place: 0 }
     }

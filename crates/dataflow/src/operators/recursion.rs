@@ -16,19 +16,19 @@ use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, Type
 use deltaflow_plan as plan;
 use deltaflow_scalar::{Expr, Map};
 
-use super::join::{Read, Side, by_key, pair_up};
-use super::{Intake, Operator, Pieces, first_input, rowwise};
-use crate::arrangement::{Arrangement, Format, Picks, Snapshot};
+use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
+use super::{Intake, PhysicalOperator, Pieces, first_input, rowwise};
+use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
 
 /// Beyond either of these a recursion is taken to be endless, which is an error in its rows.
-const MOST_STEPS: i64 = 10_000;
-const MOST_WAYS: Diff = 1 << 31;
+const MAX_STEPS: i64 = 10_000;
+const MAX_WAYS: Diff = 1 << 31;
 
 /// What the ledger counts for a row at a depth: the ways to it, and the copies of it, and of the error, that were sent.
 const TALLIES: [i64; 3] = [0, 1, 2];
 
 #[derive(Clone)]
-pub(super) struct Recursion {
+pub(super) struct RecursionOperator {
     width: usize,
     all: bool,
     /// Makes a row and its depth into what `reached` holds.
@@ -45,7 +45,7 @@ pub(super) struct Recursion {
 
 /// The work for one time. It is done as its output is read, since a single change may lead anywhere.
 struct Descent {
-    recursion: Recursion,
+    recursion: RecursionOperator,
     time: CommitTime,
     /// Changes to `reached`, each beside an edge that leads from it.
     pairs: Pieces,
@@ -53,11 +53,11 @@ struct Descent {
     unsettled: BTreeMap<i64, Vec<Chunk>>,
 }
 
-pub(super) fn formats(input: &[Layout], recursion: &plan::Recursion) -> Vec<Format> {
+pub(super) fn formats(input: &[Layout], recursion: &plan::Recursion) -> Vec<RunFormat> {
     let (row, edge) = input[..input.len() - 1].split_at(recursion.step.project.len());
     let (width, keys) = (row.len(), recursion.key.len());
     let format =
-        |parts: &[&[Layout]], key: std::ops::Range<usize>| Format::new(&parts.concat(), &Vec::from_iter(key), &[]);
+        |parts: &[&[Layout]], key: std::ops::Range<usize>| RunFormat::new(&parts.concat(), &Vec::from_iter(key), &[]);
     vec![
         format(&[row, &[Layout::Word, Layout::Bytes]], 0..width).seldom_read(),
         format(&[row, &[Layout::Word; 2]], 0..width + usize::from(recursion.all)),
@@ -82,15 +82,15 @@ pub(super) fn input(state: &[Snapshot]) -> Pieces {
     Box::new(seeds.chain(edges))
 }
 
-impl Operator for Recursion {
+impl PhysicalOperator for RecursionOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let changes = first_input(&changes);
         let is_edge = changes.column(changes.width() - 1).words();
         let seeds = changes.project(0..self.width).filter(|row| is_edge[row] == 0);
         let edges = changes.project(self.width..changes.width() - 1).filter(|row| is_edge[row] != 0);
         let edges = by_key(self.edges.format(), &self.edges.apply(time, &edges));
-        let read = Read::all([self.reached.format(), self.edges.format()]);
-        let pairs = pair_up(edges, Side::Right, self.reached.latest(), read);
+        let read = ColumnsRead::all([self.reached.format(), self.edges.format()]);
+        let pairs = pair_up(edges, JoinInput::Right, self.reached.latest(), read);
         Box::new(Descent { recursion: self.clone(), time, pairs, unsettled: [(0, vec![seeds])].into() })
     }
 
@@ -103,7 +103,7 @@ impl Operator for Recursion {
     }
 }
 
-impl Recursion {
+impl RecursionOperator {
     pub(super) fn new(recursion: &plan::Recursion, arrangements: &[Arrangement]) -> Self {
         let [output, ledger, reached, edges] = std::array::from_fn(|index| arrangements[index].clone());
         let (mut step, depth) = (recursion.step.clone(), |column| Expr::Column(column, Type::Int8));
@@ -146,7 +146,7 @@ impl Descent {
 
     /// Decides which of some rows are reached at `depth`, now that all lesser depths are settled.
     fn settle(&mut self, depth: i64, changes: &Chunk) -> Chunk {
-        let Recursion { width, all, ref keying, ref ledger, ref reached, ref edges, .. } = self.recursion;
+        let RecursionOperator { width, all, ref keying, ref ledger, ref reached, ref edges, .. } = self.recursion;
         let tally = |rows: &Chunk, tally| followed_by(rows, [ValueRef::Word(depth), ValueRef::Word(tally)]);
         ledger.apply(self.time, &tally(changes, TALLIES[0]));
         let rows = by_key(ledger.format(), &tally(&changes.with_diffs(vec![1; changes.len()]), TALLIES[0]));
@@ -160,7 +160,7 @@ impl Descent {
             let [ways, old_copies, old_errors] =
                 TALLIES.map(|tally| entry(tally).map_or(0, |entry| found.rows.diffs()[entry]));
             let due = if all { ways } else { Diff::from(ways > 0 && depths[entries.start] == depth) };
-            let is_endless = due > MOST_WAYS || due > 0 && depth > MOST_STEPS;
+            let is_endless = due > MAX_WAYS || due > 0 && depth > MAX_STEPS;
             let change = [if is_endless { 0 } else { due } - old_copies, Diff::from(is_endless) - old_errors];
             copies.push(row, change[0]);
             errors.push(row, change[1]);
@@ -169,8 +169,8 @@ impl Descent {
         let [copies, errors] = [copies, errors].map(|picks| picks.gather(&rows.rows.project(0..width)));
         ledger.apply(self.time, &Chunk::concat(&[tally(&copies, TALLIES[1]), tally(&errors, TALLIES[2])]));
         let keyed = reached.apply(self.time, &keying.apply(&tally(&copies, TALLIES[1])).rows);
-        let read = Read::all([reached.format(), edges.format()]);
-        self.pairs = pair_up(by_key(reached.format(), &keyed), Side::Left, edges.latest(), read);
+        let read = ColumnsRead::all([reached.format(), edges.format()]);
+        self.pairs = pair_up(by_key(reached.format(), &keyed), JoinInput::Left, edges.latest(), read);
         self.put_off(&Chunk::new(found.rows.gather_columns(&deeper), vec![0; deeper.len()]), 0);
 
         let endless =

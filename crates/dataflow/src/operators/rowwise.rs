@@ -11,19 +11,19 @@ use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings, diffs};
 use deltaflow_plan::Node;
 use deltaflow_scalar::meter;
 
-use super::{Intake, Operator, Pieces};
+use super::{Intake, PhysicalOperator, Pieces};
 
-const PIECE_TAKES: Duration = Duration::from_millis(2);
+const TARGET_PIECE_DURATION: Duration = Duration::from_millis(2);
 /// A piece whose expressions come to more is given up, and begun again with fewer rows.
 const PIECE_BYTES: usize = 64 << 20;
 const FIRST_PIECE_ROWS: usize = 64;
 /// The rows that come next may be dearer than those that were timed.
-const MOST_GROWTH: usize = 4;
+const MAX_GROWTH: usize = 4;
 
 #[derive(Clone)]
-pub(super) struct Rowwise(Rc<(Node, Cell<usize>)>);
+pub(super) struct RowwiseOperator(Rc<(Node, Cell<usize>)>);
 
-impl Rowwise {
+impl RowwiseOperator {
     pub(super) fn new(node: &Node) -> Self {
         Self(Rc::new((node.clone(), Cell::new(FIRST_PIECE_ROWS))))
     }
@@ -38,12 +38,12 @@ impl Rowwise {
                 let room_bytes = if end - start > 1 { PIECE_BYTES } else { usize::MAX };
                 match meter::within(room_bytes, || apply(node, rows.slice(start..end))) {
                     Some(output) => break (end, output),
-                    None => piece_rows.set((end - start).div_ceil(MOST_GROWTH)),
+                    None => piece_rows.set((end - start).div_ceil(MAX_GROWTH)),
                 }
             };
-            let fits = ((end - start) as f64 * PIECE_TAKES.div_duration_f64(began.elapsed())) as usize;
+            let fits = ((end - start) as f64 * TARGET_PIECE_DURATION.div_duration_f64(began.elapsed())) as usize;
             if end < rows.len() || fits < end - start {
-                piece_rows.set(fits.clamp(1, MOST_GROWTH * piece_rows.get()));
+                piece_rows.set(fits.clamp(1, MAX_GROWTH * piece_rows.get()));
             }
             unfinished = (end < rows.len()).then_some((rows, end));
             Some(output)
@@ -51,7 +51,7 @@ impl Rowwise {
     }
 }
 
-impl Operator for Rowwise {
+impl PhysicalOperator for RowwiseOperator {
     fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         self.clone().pieces(changes.into_iter().flatten())
     }

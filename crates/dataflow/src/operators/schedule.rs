@@ -6,7 +6,7 @@
 use deltaflow_model::{Chunk, CommitTime};
 
 use super::Pieces;
-use crate::arrangement::{Arrangement, Mark, Snapshot};
+use crate::arrangement::{Arrangement, RowMark, Snapshot};
 
 pub(super) struct Schedule {
     changes: Arrangement,
@@ -52,6 +52,6 @@ pub(super) fn outstanding(schedule: &Snapshot, now: CommitTime) -> Pieces {
 }
 
 fn due(schedule: &Snapshot, first: CommitTime, last: CommitTime) -> Pieces {
-    let changes = schedule.between(&Mark::of_time(first), &Mark::of_time(last));
+    let changes = schedule.between(&RowMark::of_time(first), &RowMark::of_time(last));
     Box::new(changes.map(|changes| changes.project(0..changes.width() - 1)))
 }

@@ -2,13 +2,13 @@
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use super::{Intake, Operator, Pieces};
+use super::{Intake, PhysicalOperator, Pieces};
 use crate::PIECE_WEIGHT;
 
 /// Knows which column to count up to.
-pub(super) struct Series(pub(super) usize);
+pub(super) struct SeriesOperator(pub(super) usize);
 
-impl Operator for Series {
+impl PhysicalOperator for SeriesOperator {
     fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let count = self.0;
         Box::new(changes.into_iter().flatten().flat_map(move |rows| expand(rows, count)))

@@ -8,17 +8,17 @@
 
 use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, ValueRef, diffs};
 
-use super::{Operator, Pieces, Preparation, first_input, one};
-use crate::arrangement::{Arrangement, Format, Picks};
+use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
+use crate::arrangement::{Arrangement, Picks, RunFormat};
 
 /// Holds its output: each group's key, count and sums.
-pub(super) struct Sum(pub(super) Arrangement);
+pub(super) struct SumOperator(pub(super) Arrangement);
 
-pub(super) fn format(layouts: &[Layout], keys: usize) -> Format {
-    Format::new(layouts, &(0..keys).collect::<Vec<_>>(), &[]).unique()
+pub(super) fn format(layouts: &[Layout], keys: usize) -> RunFormat {
+    RunFormat::new(layouts, &(0..keys).collect::<Vec<_>>(), &[]).unique()
 }
 
-impl Operator for Sum {
+impl PhysicalOperator for SumOperator {
     fn step(&mut self, time: CommitTime, partial_sums: Vec<Vec<Chunk>>) -> Pieces {
         let [old, new] = self.add(time, &first_input(&partial_sums));
         let mut differs = vec![false; old.len()];
@@ -49,7 +49,7 @@ impl Operator for Sum {
     }
 }
 
-impl Sum {
+impl SumOperator {
     /// The row of each group among `partial_sums`, before and after. Its diff is 0 where the group has no row.
     pub(super) fn add(&self, time: CommitTime, partial_sums: &Chunk) -> [Chunk; 2] {
         let (keys, held) = (self.0.format().key.len(), self.0.held_under(partial_sums));

@@ -6,24 +6,24 @@ use deltaflow_model::{self as model, Chunk, CommitTime, Diff};
 use deltaflow_plan::Expiry;
 
 use super::schedule::{self, Schedule};
-use super::{Intake, Operator, Pieces, first_input, one};
-use crate::arrangement::{Arrangement, Format, Picks, Snapshot};
+use super::{Intake, PhysicalOperator, Pieces, first_input, one};
+use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
 
-pub(super) struct Table {
+pub(super) struct TableOperator {
     table: model::Table,
     /// Not needed if rows leave only by expiring, since `expiries` then holds each of them.
     rows: Option<Arrangement>,
     expiries: Option<(Expiry, Schedule)>,
 }
 
-pub(super) fn formats(table: &model::Table) -> Vec<Format> {
+pub(super) fn formats(table: &model::Table) -> Vec<RunFormat> {
     let layouts = table.layouts();
     let rows = match &table.key[..] {
         _ if is_only_a_schedule(table) => None,
-        [] => Some(Format::new(&layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[])),
-        key => Some(Format::new(&layouts, key, &[]).unique()),
+        [] => Some(RunFormat::new(&layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[])),
+        key => Some(RunFormat::new(&layouts, key, &[]).unique()),
     };
-    rows.into_iter().chain(table.retention.map(|_| Format::schedule(&layouts))).collect()
+    rows.into_iter().chain(table.retention.map(|_| RunFormat::schedule(&layouts))).collect()
 }
 
 pub(crate) fn content(table: &model::Table, state: &Snapshot, now: CommitTime) -> Pieces {
@@ -38,7 +38,7 @@ fn is_only_a_schedule(table: &model::Table) -> bool {
     table.only_grows() && table.retention.is_some()
 }
 
-impl Operator for Table {
+impl PhysicalOperator for TableOperator {
     fn step(&mut self, now: CommitTime, sent: Vec<Vec<Chunk>>) -> Pieces {
         let expired = self.expiries.as_mut().map(|(_, schedule)| schedule.release(now));
         let expired = expired.into_iter().flatten();
@@ -64,7 +64,7 @@ impl Operator for Table {
     }
 }
 
-impl Table {
+impl TableOperator {
     pub(super) fn new(table: &model::Table, arrangements: &[Arrangement], now: CommitTime) -> Self {
         let expiries = table.retention.map(|retention| {
             let column = table.event_time.expect("a table with a retention has an event time");
@@ -79,7 +79,7 @@ pub(crate) struct Narrow {
     pub(crate) width: usize,
 }
 
-impl Operator for Narrow {
+impl PhysicalOperator for Narrow {
     /// Deletes go first, since the last word on a key stands. Rows that have expired come too, and are ignored.
     fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let rows = first_input(&changes).project(0..self.width);

@@ -3,19 +3,19 @@
 use deltaflow_model::{Chunk, CommitTime, EventTime};
 
 use super::schedule::Schedule;
-use super::{Operator, Pieces};
+use super::{PhysicalOperator, Pieces};
 use crate::arrangement::{Arrangement, Picks};
 
 /// Its second input is the clock, which makes it step at every tick.
-pub(super) struct Temporal(Schedule);
+pub(super) struct TemporalOperator(Schedule);
 
-impl Temporal {
+impl TemporalOperator {
     pub(super) fn new(schedule: &Arrangement, now: CommitTime) -> Self {
         Self(Schedule::new(schedule, now))
     }
 }
 
-impl Operator for Temporal {
+impl PhysicalOperator for TemporalOperator {
     fn step(&mut self, now: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let due = self.0.release(now);
         if changes[0].is_empty() {

@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 use deltaflow_model::CommitTime;
 
 use super::{Harness, Meter, Outlet};
-use crate::operators::Operator;
+use crate::operators::PhysicalOperator;
 
 #[derive(Default)]
 pub(crate) struct Agenda {
@@ -74,7 +74,7 @@ impl Running {
         self.task.harness.borrow().waiting_bytes()
     }
 
-    pub(crate) fn operator(&self) -> RefMut<'_, dyn Operator> {
+    pub(crate) fn operator(&self) -> RefMut<'_, dyn PhysicalOperator> {
         RefMut::map(self.task.harness.borrow_mut(), |harness| &mut *harness.operator)
     }
 }

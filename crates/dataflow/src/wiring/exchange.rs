@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use super::Outlet;
 use super::switchboard::{ExchangeId, Outbox};
 use crate::PIECE_WEIGHT;
-use crate::operators::{Intake, Operator, Pieces, Preparation};
+use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
 /// Rows may be very long, and what is held here is charged to nobody.
-const MOST_HELD_BYTES: usize = 16 << 20;
+const MAX_HELD_BYTES: usize = 16 << 20;
 /// What is sent at once weighs no more: 32 MiB of wide rows, or more narrow ones than a worker has in an ordinary tick.
 const MESSAGE_WEIGHT: usize = 16 * PIECE_WEIGHT;
 
@@ -58,7 +58,7 @@ impl Sender {
     }
 }
 
-impl Operator for Sender {
+impl PhysicalOperator for Sender {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let changes = &changes[0];
         for group in ranges_within(MESSAGE_WEIGHT, changes.iter().map(Chunk::heap_weight)) {
@@ -91,7 +91,7 @@ impl Receiver {
         self.held_rows += share.rows.len();
         self.held_bytes += share.sent.heap_bytes() * share.rows.len() / share.sent.len().max(1);
         self.held.push((time, share));
-        if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= MOST_HELD_BYTES {
+        if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= MAX_HELD_BYTES {
             self.pass_on();
         }
     }

@@ -1,4 +1,4 @@
-//! Feeds an [`Operator`], so that no operator has to know of frontiers or of taking turns.
+//! Feeds an [`PhysicalOperator`], so that no operator has to know of frontiers or of taking turns.
 //!
 //! Changes wait here by time. An operator that keeps or reads state gets times in order, and others get changes as
 //! they come. Output is drawn from the operator only for a slice of time before the worker moves on, so that a wide
@@ -15,13 +15,13 @@ use deltaflow_model::{Chunk, CommitTime};
 
 use super::waiting::Waiting;
 use super::{Meter, Outlet, Subscription};
-use crate::operators::{Intake, Operator, Pieces, Preparation};
+use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
 const SLICE: Duration = Duration::from_millis(2);
 const LITTLE_WEIGHT: usize = 512;
 
 pub(crate) struct Harness {
-    pub(super) operator: Box<dyn Operator>,
+    pub(super) operator: Box<dyn PhysicalOperator>,
     pub(super) inlets: Vec<Inlet>,
     ports: usize,
     /// The time as of which the operator was made. What comes at this time is its inputs' content, not a change.
@@ -53,7 +53,12 @@ impl Inlet {
 }
 
 impl Harness {
-    pub(crate) fn new(operator: Box<dyn Operator>, inlets: Vec<Inlet>, opening: CommitTime, meter: Rc<Meter>) -> Self {
+    pub(crate) fn new(
+        operator: Box<dyn PhysicalOperator>,
+        inlets: Vec<Inlet>,
+        opening: CommitTime,
+        meter: Rc<Meter>,
+    ) -> Self {
         let ports = inlets.iter().map(|inlet| inlet.port + 1).max().expect("an operator has an input");
         Self {
             operator,

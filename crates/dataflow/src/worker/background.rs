@@ -12,10 +12,10 @@ use deltaflow_model::containment::contain;
 use deltaflow_plan::{Graph, NodeId};
 
 use super::Installed;
-use crate::arrangement::{Reader, Snapshot};
+use crate::arrangement::{ArrangementReader, Snapshot};
 use crate::operators::Pieces;
 use crate::wiring::{Outlet, Subscription};
-use crate::{Report, TraceId, WorkerState};
+use crate::{EngineReport, TraceId, WorkerState};
 
 /// How long content is read for between two steps of the dataflows, which then take several times as long over it.
 /// A tick needs a few dozen steps.
@@ -35,7 +35,7 @@ pub(super) type Recipe = Box<dyn FnOnce(&Graph, &dyn Fn(NodeId) -> Snapshot, usi
 /// Collects snapshots of some arrangements, all as of one time.
 struct Gathering {
     time: CommitTime,
-    missing: Vec<(TraceId, Weak<Outlet>, Reader)>,
+    missing: Vec<(TraceId, Weak<Outlet>, ArrangementReader)>,
     gathered: BTreeMap<TraceId, Snapshot>,
 }
 
@@ -76,13 +76,13 @@ impl Background {
     }
 
     /// Works for a moment, and says whether it could do more at once.
-    pub(super) fn work(&mut self, graph: &Graph, worker: usize, report: &dyn Fn(Report)) -> bool {
+    pub(super) fn work(&mut self, graph: &Graph, worker: usize, report: &dyn Fn(EngineReport)) -> bool {
         self.checkpoints.retain_mut(|gathering| {
             let time = gathering.time;
             match gathering.advance() {
                 Progress::Waiting => return true,
-                Progress::Abandoned => report(Report::CheckpointAbandoned { time }),
-                Progress::Done => report(Report::Checkpoint { time, worker, state: gathering.take_state() }),
+                Progress::Abandoned => report(EngineReport::CheckpointAbandoned { time }),
+                Progress::Done => report(EngineReport::Checkpoint { time, worker, state: gathering.take_state() }),
             }
             false
         });
@@ -143,7 +143,7 @@ impl Gathering {
 
     fn take_state(&mut self) -> WorkerState {
         let snapshots = std::mem::take(&mut self.gathered).into_iter();
-        WorkerState { traces: snapshots.map(|(trace, snapshot)| (trace, snapshot.runs)).collect(), heritage: None }
+        WorkerState { traces: snapshots.map(|(trace, snapshot)| (trace, snapshot.runs)).collect(), rescaling: None }
     }
 }
 

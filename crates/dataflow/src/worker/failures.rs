@@ -7,7 +7,7 @@ use deltaflow_plan::{Node, NodeId};
 
 use super::Worker;
 use crate::arrangement::Arrangement;
-use crate::collector::{Event, Purpose, SinkId};
+use crate::collector::{CollectorEvent, Purpose, SinkId};
 
 impl Worker {
     /// Tells the collector of every view that needs a failed operator. It does so again at each call until they are
@@ -45,6 +45,6 @@ impl Worker {
             let reason = of_node.or_else(|| watched.iter().find_map(|sink| sinks.get(sink)))?;
             Some((view, String::clone(reason)))
         });
-        self.events.borrow_mut().push(Event::ViewsFailed(failures.collect()));
+        self.events.borrow_mut().push(CollectorEvent::ViewsFailed(failures.collect()));
     }
 }

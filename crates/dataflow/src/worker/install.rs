@@ -14,8 +14,8 @@ use super::background::Recipe;
 use super::sink::Sink;
 use super::{Heirs, Installed, Worker};
 use crate::arrangement::Arrangement;
-use crate::collector::{Event, NewView, Purpose, SinkId, Watch};
-use crate::operators::{self, Operator, Preparation};
+use crate::collector::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
+use crate::operators::{self, PhysicalOperator, Preparation};
 use crate::wiring::{Harness, Inlet, Meter, Outlet, Subscription};
 use crate::{Opening, TraceId};
 
@@ -37,7 +37,7 @@ impl Worker {
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));
         self.note_columns_read();
         self.restored.clear();
-        self.heritage = None;
+        self.rescaling = None;
     }
 
     /// `opening` says what is first sent between shards. A node with a `legacy` inherits its state by that route.
@@ -77,7 +77,7 @@ impl Worker {
         let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
         self.nodes.insert(id, Installed { running, arrangements, opening: now });
         if matches!(node, Node::Table(_)) && self.feed_table(id, sent) {
-            self.sink(SinkId { node: id, member_width: 0, purpose: Purpose::Pacing });
+            self.sink(SinkId { node: id, instance_width: 0, purpose: Purpose::Pacing });
         }
     }
 
@@ -108,7 +108,7 @@ impl Worker {
         &mut self,
         inputs: Vec<(usize, Rc<Subscription>)>,
         route: Option<&Route>,
-        operator: &dyn Operator,
+        operator: &dyn PhysicalOperator,
         meter: &Rc<Meter>,
     ) -> Vec<Inlet> {
         let place = self.place;
@@ -147,10 +147,10 @@ impl Worker {
             }
             let content = (opening == Opening::Content).then_some(Purpose::Content { install: self.installs });
             for purpose in [Purpose::Changes].into_iter().chain(content) {
-                let sink = SinkId { node: *node, member_width: member.len(), purpose };
+                let sink = SinkId { node: *node, instance_width: member.len(), purpose };
                 let layouts = self.graph.layouts(*node)[..member.len()].to_vec();
                 self.sink(sink).add(view, &layouts, member);
-                watches.push(Watch { sink, member: member.clone(), holds_errors: index > 0 });
+                watches.push(Watch { sink, instance: member.clone(), holds_errors: index > 0 });
             }
         }
         let layouts = self.graph.layouts(plan.rows.node)[plan.rows.member.len()..].to_vec();
@@ -158,7 +158,7 @@ impl Worker {
         let upstream = if self.place.is_whole() { Vec::new() } else { self.graph.reachable(plan.nodes()) };
         let exports = upstream.into_iter().map(SinkId::export).filter(|sink| self.sinks.contains_key(sink)).collect();
         self.views.insert(view, (plan, watches.iter().map(|watch| watch.sink).collect()));
-        self.announce(Event::Installed(NewView {
+        self.announce(CollectorEvent::Installed(InstalledView {
             id: view,
             layouts,
             opening,
@@ -175,7 +175,7 @@ impl Worker {
                 Purpose::Content { .. } => self.content(id.node),
                 _ => self.nodes[&id.node].outlet().subscribe(self.now.next()),
             };
-            self.announce(Event::SinkAdded(id));
+            self.announce(CollectorEvent::SinkAdded(id));
             let sink = Sink::launch(
                 &mut self.agenda,
                 id,

@@ -1,14 +1,14 @@
 //! Carries orders from the first worker to the others, and their events back.
 
 use super::{Leader, Order};
-use crate::collector::Event;
+use crate::collector::CollectorEvent;
 use crate::wiring::{Channel, Network};
 
 pub(super) struct Mailbox {
     /// In the first worker.
     leader: Option<Leader>,
     orders: Channel<Order>,
-    events: Channel<Vec<Event>>,
+    events: Channel<Vec<CollectorEvent>>,
 }
 
 impl Mailbox {
@@ -26,7 +26,7 @@ impl Mailbox {
     }
 
     /// Sends this worker's `events` on their way to the collector. The first worker sends the others' after its own.
-    pub(super) fn post(&mut self, mut events: Vec<Event>) {
+    pub(super) fn post(&mut self, mut events: Vec<CollectorEvent>) {
         events.extend(std::iter::from_fn(|| self.events.receive()).flatten());
         match &self.leader {
             _ if events.is_empty() => {}

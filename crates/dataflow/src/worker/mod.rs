@@ -3,12 +3,12 @@
 //! Invariant: every worker gets the same orders in the same order, and so builds the same dataflows.
 
 mod background;
-mod crossing;
 mod failures;
-mod heritage;
 mod install;
 mod mailbox;
+mod rescaling;
 mod shapes;
+mod shard_exchange;
 mod sink;
 mod stats;
 
@@ -25,16 +25,16 @@ use serde::{Deserialize, Serialize};
 use timely::communication::Allocator;
 
 use self::background::Background;
-pub(crate) use self::crossing::Arrival;
-pub use self::heritage::Heritage;
 use self::mailbox::Mailbox;
+pub use self::rescaling::RescalingState;
 use self::shapes::Relay;
+pub(crate) use self::shard_exchange::Arrival;
 use self::sink::Sink;
 use crate::arrangement::Arrangement;
-use crate::collector::{Event, Purpose, SinkId};
-use crate::engine::Shared;
+use crate::collector::{CollectorEvent, Purpose, SinkId};
+use crate::engine::EngineContext;
 use crate::wiring::{Agenda, Network, Outlet, Running, Switchboard};
-use crate::{Memory, Opening, Report, Run, TraceId, WorkerState};
+use crate::{EngineReport, MemoryBudget, Opening, Run, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
 const ROUNDS_EVERY: Duration = Duration::from_millis(800);
@@ -73,7 +73,7 @@ pub(crate) type Heirs = BTreeMap<NodeId, Route>;
 /// The first worker's ties to the outside.
 pub(crate) struct Leader {
     pub(crate) inbox: mpsc::Receiver<Vec<Order>>,
-    pub(crate) events: mpsc::Sender<Vec<Event>>,
+    pub(crate) events: mpsc::Sender<Vec<CollectorEvent>>,
 }
 
 struct Worker {
@@ -84,7 +84,7 @@ struct Worker {
     now: CommitTime,
     /// Sends an empty chunk at every tick.
     clock: Outlet,
-    memory: Arc<Memory>,
+    memory: Arc<MemoryBudget>,
     place: Place,
     /// Of all replicas.
     graph: Graph,
@@ -97,7 +97,7 @@ struct Worker {
     /// What other replicas send to a node.
     imports: BTreeMap<NodeId, Outlet>,
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
-    /// The nodes that run although no view reads them. See [`Held`](crate::Held).
+    /// The nodes that run although no view reads them. See [`HeldNodes`](crate::HeldNodes).
     held: Vec<NodeId>,
     sinks: BTreeMap<SinkId, Sink>,
     agenda: Agenda,
@@ -105,10 +105,10 @@ struct Worker {
     /// State from a checkpoint, until the first install claims it.
     restored: BTreeMap<TraceId, Vec<Arc<Run>>>,
     /// Likewise, if the checkpoint was taken with another number of workers.
-    heritage: Option<Heritage>,
+    rescaling: Option<RescalingState>,
     installs: u64,
     /// For the collector, until the mailbox takes them.
-    events: Rc<RefCell<Vec<Event>>>,
+    events: Rc<RefCell<Vec<CollectorEvent>>>,
     /// The updates that nodes took in before they were dropped.
     retired_updates: u64,
 }
@@ -120,7 +120,7 @@ struct Installed {
     opening: CommitTime,
 }
 
-pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &Shared) {
+pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &EngineContext) {
     let (index, mut network) = (allocator.index(), Network::new(allocator));
     let mut mailbox = Mailbox::new(&mut network, leader);
     let mut worker = Worker::new(index, Switchboard::new(index, network.channel()), shared, state);
@@ -143,7 +143,7 @@ pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerSta
 }
 
 impl Worker {
-    fn new(index: usize, switchboard: Switchboard, shared: &Shared, state: WorkerState) -> Self {
+    fn new(index: usize, switchboard: Switchboard, shared: &EngineContext, state: WorkerState) -> Self {
         Self {
             index,
             switchboard,
@@ -161,7 +161,7 @@ impl Worker {
             sinks: BTreeMap::new(),
             background: Background::default(),
             restored: state.traces.into_iter().collect(),
-            heritage: state.heritage,
+            rescaling: state.rescaling,
             installs: 0,
             events: Rc::default(),
             agenda: Agenda::default(),
@@ -170,7 +170,7 @@ impl Worker {
     }
 
     /// Says whether there is more to do at once.
-    fn work(&mut self, report: &dyn Fn(Report)) -> bool {
+    fn work(&mut self, report: &dyn Fn(EngineReport)) -> bool {
         self.switchboard.receive();
         self.agenda.sweep(self.now);
         self.switchboard.send();
@@ -198,7 +198,7 @@ impl Worker {
     fn tick(&mut self, time: CommitTime, mut rows: BTreeMap<TableId, Chunk>) {
         assert!(time >= self.clock.frontier(), "a tick at {time} came after one at {}", self.now);
         self.now = time;
-        self.announce(Event::Tick(time));
+        self.announce(CollectorEvent::Tick(time));
         self.clock.send(time, &Chunk::empty(&[]));
         self.clock.advance_to(time.next());
         for (table, (node, sent)) in &self.tables {
@@ -227,7 +227,7 @@ impl Worker {
         let exports = sinks.iter().filter(|sink| sink.purpose == Purpose::Export).map(|sink| sink.node);
         let imports = self.imports.extract_if(.., |&id, _| !self.graph.contains(id)).map(|(id, _)| id);
         let crossings = exports.chain(imports).collect();
-        self.announce(Event::Dropped { views, sinks, crossings });
+        self.announce(CollectorEvent::Dropped { views, sinks, crossings });
         for (_, node) in self.nodes.extract_if(.., |&id, _| !self.graph.contains(id)) {
             self.retired_updates += node.running.meter.updates.get();
         }
@@ -249,7 +249,7 @@ impl Worker {
     }
 
     /// Tells the collector of something that every worker does.
-    fn announce(&self, event: Event) {
+    fn announce(&self, event: CollectorEvent) {
         if self.index == 0 {
             self.events.borrow_mut().push(event);
         }

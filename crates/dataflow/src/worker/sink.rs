@@ -8,8 +8,8 @@ use std::rc::Rc;
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
 use foldhash::HashMap;
 
-use crate::collector::{Event, Purpose, SinkId};
-use crate::operators::{Intake, Operator, Pieces};
+use crate::collector::{CollectorEvent, Purpose, SinkId};
+use crate::operators::{Intake, PhysicalOperator, Pieces};
 use crate::wiring::{Agenda, Harness, Inlet, Running};
 
 /// Serves all the views that select from one node, however many they are.
@@ -29,7 +29,7 @@ struct Forward {
     id: SinkId,
     worker: usize,
     members: Rc<RefCell<Members>>,
-    events: Rc<RefCell<Vec<Event>>>,
+    events: Rc<RefCell<Vec<CollectorEvent>>>,
 }
 
 impl Sink {
@@ -38,7 +38,7 @@ impl Sink {
         id: SinkId,
         worker: usize,
         inlets: Vec<Inlet>,
-        events: Rc<RefCell<Vec<Event>>>,
+        events: Rc<RefCell<Vec<CollectorEvent>>>,
     ) -> Self {
         let members = Rc::default();
         let forward = Forward { id, worker, members: Rc::clone(&members), events };
@@ -67,15 +67,15 @@ impl Sink {
     }
 }
 
-impl Operator for Forward {
+impl PhysicalOperator for Forward {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let wanted = changes.into_iter().flatten().filter_map(|rows| self.wanted(rows));
-        self.events.borrow_mut().extend(wanted.map(|rows| Event::Rows { sink: self.id, time, rows }));
+        self.events.borrow_mut().extend(wanted.map(|rows| CollectorEvent::Rows { sink: self.id, time, rows }));
         Box::new(std::iter::empty())
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {
-        self.events.borrow_mut().push(Event::Advanced { sink: self.id, worker: self.worker, frontier });
+        self.events.borrow_mut().push(CollectorEvent::Advanced { sink: self.id, worker: self.worker, frontier });
     }
 
     fn intake(&self) -> Intake {
@@ -88,9 +88,9 @@ impl Forward {
         match &self.members.borrow().views_by_hash {
             _ if self.id.purpose == Purpose::Export => Some(rows).filter(|rows| !rows.is_empty()),
             wanted if wanted.is_empty() => None,
-            _ if self.id.member_width == 0 => Some(rows),
+            _ if self.id.instance_width == 0 => Some(rows),
             wanted => {
-                let hashes = rows.hashes(0..self.id.member_width);
+                let hashes = rows.hashes(0..self.id.instance_width);
                 Some(rows.filter(|row| wanted.contains_key(&hashes[row]))).filter(|rows| !rows.is_empty())
             }
         }

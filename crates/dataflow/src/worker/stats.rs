@@ -5,14 +5,14 @@ use deltaflow_plan::NodeId;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{Installed, Worker};
-use crate::arrangement::{Arrangement, Size, merger_busy};
+use crate::arrangement::{Arrangement, Size, merge_thread_busy};
 use crate::{NodeStats, WorkerStats};
 
 pub(super) fn gather(worker: &Worker) -> WorkerStats {
     let nodes: Vec<_> = worker.nodes.iter().map(|(&id, node)| node_stats(id, node, worker.now)).collect();
     WorkerStats {
         worker: worker.index,
-        busy: merger_busy() + clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
+        busy: merge_thread_busy() + clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
         updates: worker.retired_updates + nodes.iter().map(|node| node.updates).sum::<u64>(),
         nodes,
     }

@@ -12,12 +12,12 @@ use super::stride::Stride;
 /// Bytes that must follow the last row, since a word is read with one load of up to this many.
 const PADDING: usize = 16;
 /// The widest word that an eight-byte load covers, wherever in its first byte it begins.
-const WIDEST_NARROW: u8 = 57;
+const MAX_NARROW_BITS: u8 = 57;
 
 /// A list of words in as few bits each as their spread allows, any of which can be read on its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PackedWords {
-    field: Field,
+    field: BitField,
     rows: BitRows,
 }
 
@@ -30,7 +30,7 @@ pub(super) struct BitRows {
 
 /// Where one word lies in each row, and how to read it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Field {
+pub(super) struct BitField {
     base: i64,
     /// What all the distances from the base are multiples of: an hour, say, for times that are truncated to one.
     stride: u64,
@@ -39,17 +39,17 @@ pub(super) struct Field {
 }
 
 /// Takes lists of words, and then weaves them into rows.
-pub(super) struct Loom<'a> {
+pub(super) struct BitPacker<'a> {
     len: usize,
     row_bits: u32,
     /// Those that take any room.
-    threads: Vec<(Field, Stride, Cow<'a, [i64]>)>,
+    fields: Vec<(BitField, Stride, Cow<'a, [i64]>)>,
 }
 
 impl PackedWords {
     pub fn new(words: &[i64]) -> Self {
-        let mut loom = Loom::new(words.len());
-        Self { field: loom.add(words), rows: loom.weave(0) }
+        let mut packer = BitPacker::new(words.len());
+        Self { field: packer.add(words), rows: packer.pack(0) }
     }
 
     #[inline]
@@ -72,37 +72,37 @@ impl PackedWords {
     }
 }
 
-impl<'a> Loom<'a> {
+impl<'a> BitPacker<'a> {
     pub(super) fn new(len: usize) -> Self {
-        Self { len, row_bits: 0, threads: Vec::new() }
+        Self { len, row_bits: 0, fields: Vec::new() }
     }
 
     /// Gives each row one more word. If they are all the same, that takes no room.
-    pub(super) fn add(&mut self, words: impl Into<Cow<'a, [i64]>>) -> Field {
+    pub(super) fn add(&mut self, words: impl Into<Cow<'a, [i64]>>) -> BitField {
         let words = words.into();
         let (base, greatest) = bounds(&words);
         let stride = Stride::common(&words, base, greatest);
         let width = u64::BITS - stride.count(greatest.abs_diff(base)).leading_zeros();
-        let field = Field { base, stride: stride.size, first_bit: self.row_bits, width: width as u8 };
+        let field = BitField { base, stride: stride.size, first_bit: self.row_bits, width: width as u8 };
         self.row_bits += width;
         if width > 0 {
-            self.threads.push((field, stride, words));
+            self.fields.push((field, stride, words));
         }
         field
     }
 
     /// Neighbouring fields are first joined into words, since it is placing a word at an odd bit that costs.
-    pub(super) fn weave(self, least_bytes: usize) -> BitRows {
-        let Self { len, row_bits, threads } = self;
-        let bytes = (len * row_bits as usize).div_ceil(8).max(least_bytes);
+    pub(super) fn pack(self, min_bytes: usize) -> BitRows {
+        let Self { len, row_bits, fields } = self;
+        let bytes = (len * row_bits as usize).div_ceil(8).max(min_bytes);
         if bytes == 0 {
             return BitRows { row_bits, buffer: Bytes::from_static(&[0; PADDING]) };
         }
         let (mut buffer, mut joined) = (vec![0; bytes + PADDING], vec![0; len]);
-        let mut threads = threads.iter().peekable();
-        while let Some(first_bit) = threads.peek().map(|(field, ..)| field.first_bit) {
+        let mut fields = fields.iter().peekable();
+        while let Some(first_bit) = fields.peek().map(|(field, ..)| field.first_bit) {
             joined.fill(0);
-            while let Some((field, stride, words)) = threads.next_if(|(field, ..)| field.end_bit() - first_bit <= 64) {
+            while let Some((field, stride, words)) = fields.next_if(|(field, ..)| field.end_bit() - first_bit <= 64) {
                 let (base, shift) = (field.base, field.first_bit - first_bit);
                 let distances = joined.iter_mut().zip(words.iter().map(|word| word.wrapping_sub(base) as u64));
                 match stride.size {
@@ -118,16 +118,16 @@ impl<'a> Loom<'a> {
 
 impl BitRows {
     #[inline]
-    pub(super) fn get(&self, field: Field, row: usize) -> i64 {
-        if field.width > WIDEST_NARROW { self.read::<16>(field, row) } else { self.read::<8>(field, row) }
+    pub(super) fn get(&self, field: BitField, row: usize) -> i64 {
+        if field.width > MAX_NARROW_BITS { self.read::<16>(field, row) } else { self.read::<8>(field, row) }
     }
 
     #[inline]
-    pub(super) fn unpack(&self, field: Field, rows: impl Iterator<Item = usize>, into: &mut Vec<i64>) {
+    pub(super) fn unpack(&self, field: BitField, rows: impl Iterator<Item = usize>, into: &mut Vec<i64>) {
         let (buffer, row_bits) = (&self.buffer[..], self.row_bits);
         match field.width {
             0 => into.extend(rows.map(move |_| field.base)),
-            1..=WIDEST_NARROW => into.extend(rows.map(move |row| read::<8>(buffer, row_bits, field, row))),
+            1..=MAX_NARROW_BITS => into.extend(rows.map(move |row| read::<8>(buffer, row_bits, field, row))),
             _ => into.extend(rows.map(move |row| read::<16>(buffer, row_bits, field, row))),
         }
     }
@@ -144,19 +144,19 @@ impl BitRows {
     }
 
     /// Whether `field` can be read in each of `len` rows.
-    pub(super) fn holds(&self, len: usize, field: Field) -> bool {
+    pub(super) fn holds(&self, len: usize, field: BitField) -> bool {
         let is_in_row =
             field.width <= 64 && u64::from(field.first_bit) + u64::from(field.width) <= self.row_bits.into();
         is_in_row && len.saturating_mul(self.row_bits as usize).div_ceil(8) + PADDING <= self.buffer.len()
     }
 
     #[inline]
-    fn read<const BYTES: usize>(&self, field: Field, row: usize) -> i64 {
+    fn read<const BYTES: usize>(&self, field: BitField, row: usize) -> i64 {
         read::<BYTES>(&self.buffer, self.row_bits, field, row)
     }
 }
 
-impl Field {
+impl BitField {
     fn end_bit(self) -> u32 {
         self.first_bit + u32::from(self.width)
     }
@@ -174,7 +174,7 @@ pub fn bounds(words: &[i64]) -> (i64, i64) {
 }
 
 #[inline(always)]
-fn read<const BYTES: usize>(buffer: &[u8], row_bits: u32, field: Field, row: usize) -> i64 {
+fn read<const BYTES: usize>(buffer: &[u8], row_bits: u32, field: BitField, row: usize) -> i64 {
     let bit = row * row_bits as usize + field.first_bit as usize;
     let mut loaded = [0; 16];
     loaded[..BYTES].copy_from_slice(&buffer[bit / 8..bit / 8 + BYTES]);

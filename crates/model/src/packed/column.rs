@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::bits::{BitRows, Field, Loom};
+use super::bits::{BitField, BitPacker, BitRows};
 use super::dictionary;
 use super::texts::Texts;
 use crate::column::Values;
@@ -13,45 +13,45 @@ use crate::{Column, ColumnBuilder, Layout, Strings, Value};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct PackedColumn {
     values: Encoding,
-    nulls: Option<Box<Field>>,
+    nulls: Option<Box<BitField>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Encoding {
-    Words(Field),
+    Words(BitField),
     /// Positions in a list of the distinct strings, which are short.
-    Listed(Field, Box<Strings>),
+    Listed(BitField, Box<Strings>),
     /// Short strings that seldom repeat, as the halves of their [numbers](Strings::inline).
-    Halves(Box<[Field; 2]>),
+    Halves(Box<[BitField; 2]>),
     /// Positions in a list of the distinct strings, some of which are long.
-    Long(Field, Box<Texts>),
+    Long(BitField, Box<Texts>),
 }
 
 impl PackedColumn {
-    pub(super) fn new<'a>(column: &'a Column, rows: Range<usize>, loom: &mut Loom<'a>) -> Self {
+    pub(super) fn new<'a>(column: &'a Column, rows: Range<usize>, packer: &mut BitPacker<'a>) -> Self {
         let nulls = column.nulls().map(|nulls| &nulls[rows.clone()]).filter(|nulls| nulls.contains(&true));
         let values = match (column.values(), nulls) {
-            (Values::Words(words), None) => Encoding::Words(loom.add(&words[rows])),
+            (Values::Words(words), None) => Encoding::Words(packer.add(&words[rows])),
             (Values::Words(words), Some(nulls)) => {
                 // A null's zero may be far from every value, so one of them stands in for it.
                 let words = words[rows].iter().zip(nulls);
                 let stand_in = words.clone().find(|&(_, &null)| !null).map_or(0, |(&word, _)| word);
                 let words: Vec<i64> = words.map(|(&word, &null)| if null { stand_in } else { word }).collect();
-                Encoding::Words(loom.add(words))
+                Encoding::Words(packer.add(words))
             }
             (Values::Strings(strings), _) if !strings.are_inline(rows.clone()) => {
                 let (distinct, positions) = dictionary::of_long(strings, rows);
-                Encoding::Long(loom.add(positions), Box::new(Texts::new(&distinct)))
+                Encoding::Long(packer.add(positions), Box::new(Texts::new(&distinct)))
             }
             (Values::Strings(strings), _) => match dictionary::of_short(strings, rows.clone()) {
-                Some((distinct, positions)) => Encoding::Listed(loom.add(positions), Box::new(distinct)),
+                Some((distinct, positions)) => Encoding::Listed(packer.add(positions), Box::new(distinct)),
                 None => Encoding::Halves(Box::new([64, 0].map(|shift| {
                     let half = |row| (strings.inline(row).expect("the strings are short") >> shift) as i64;
-                    loom.add(rows.clone().map(half).collect::<Vec<_>>())
+                    packer.add(rows.clone().map(half).collect::<Vec<_>>())
                 }))),
             },
         };
-        let nulls = nulls.map(|nulls| loom.add(nulls.iter().map(|&null| i64::from(null)).collect::<Vec<_>>()).into());
+        let nulls = nulls.map(|nulls| packer.add(nulls.iter().map(|&null| i64::from(null)).collect::<Vec<_>>()).into());
         Self { values, nulls }
     }
 
@@ -113,15 +113,15 @@ impl PackedColumn {
     }
 
     /// Whether each of `len` rows can be read without going astray.
-    pub(super) fn is_sound(&self, packed: &BitRows, len: usize) -> bool {
-        let is_held = |field: &Field| packed.holds(len, *field);
+    pub(super) fn is_valid(&self, packed: &BitRows, len: usize) -> bool {
+        let is_held = |field: &BitField| packed.holds(len, *field);
         let is_below =
-            |field: &Field, end| is_held(field) && (0..len).all(|row| (packed.get(*field, row) as usize) < end);
+            |field: &BitField, end| is_held(field) && (0..len).all(|row| (packed.get(*field, row) as usize) < end);
         self.nulls.as_deref().is_none_or(is_held)
             && match &self.values {
                 Encoding::Words(words) => is_held(words),
                 Encoding::Listed(positions, list) => is_below(positions, list.len()),
-                Encoding::Long(positions, texts) => texts.is_sound() && is_below(positions, texts.len()),
+                Encoding::Long(positions, texts) => texts.is_valid() && is_below(positions, texts.len()),
                 Encoding::Halves(halves) => {
                     halves.iter().all(is_held) && (0..len).all(|row| Strings::is_inline(join(packed, **halves, row)))
                 }
@@ -130,6 +130,6 @@ impl PackedColumn {
 }
 
 #[inline]
-fn join(packed: &BitRows, [high, low]: [Field; 2], row: usize) -> u128 {
+fn join(packed: &BitRows, [high, low]: [BitField; 2], row: usize) -> u128 {
     u128::from(packed.get(high, row) as u64) << 64 | u128::from(packed.get(low, row) as u64)
 }

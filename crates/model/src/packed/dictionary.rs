@@ -9,12 +9,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Strings;
 
 /// Short strings are worth listing if each stands for this many rows, and long ones looking for if one in so many is found.
-const LEAST_REPEATS: usize = 8;
+const MIN_REPEATS: usize = 8;
 
 /// Returns the distinct strings among `rows`, which are all short, and for each row its position among them; or
 /// nothing, if too many differ.
 pub(super) fn of_short(strings: &Strings, rows: Range<usize>) -> Option<(Strings, Vec<i64>)> {
-    let most = Some(rows.len() / LEAST_REPEATS).filter(|&most| most > 0)?;
+    let limit = Some(rows.len() / MIN_REPEATS).filter(|&limit| limit > 0)?;
     let (mut distinct, mut known) = (Vec::new(), HashMap::<u128, i64>::new());
     // Most columns have a few values, which this finds at a fraction of the map's cost.
     let mut recent = [(u128::MAX, 0); 64];
@@ -29,7 +29,7 @@ pub(super) fn of_short(strings: &Strings, rows: Range<usize>) -> Option<(Strings
                 distinct.push(short);
                 distinct.len() as i64 - 1
             });
-            if distinct.len() > most {
+            if distinct.len() > limit {
                 return None;
             }
         }
@@ -52,7 +52,7 @@ pub(super) fn of_long(strings: &Strings, rows: Range<usize>) -> (Vec<&[u8]>, Vec
         let (string, mut position) = (strings.get(row), list.len());
         match positions.last() {
             Some(&previous) if strings.is_equal(row, strings, row - 1) => position = previous as usize,
-            _ if lookups >= TRIAL && found < lookups / LEAST_REPEATS => {}
+            _ if lookups >= TRIAL && found < lookups / MIN_REPEATS => {}
             _ => {
                 let hash = xxh3_64(string);
                 let (tag, earlier) = &mut known[(hash >> 32) as usize & mask];

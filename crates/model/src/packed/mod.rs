@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::bits::{BitRows, Field, Loom};
+use self::bits::{BitField, BitPacker, BitRows};
 pub use self::bits::{PackedWords, bounds};
 use self::column::PackedColumn;
 use crate::size::fixed_row_bytes;
@@ -22,14 +22,14 @@ use crate::{Chunk, ColumnBuilder, Diff, Layout, Value, weight};
 
 /// Equal values take no room, so a few bytes could stand for more rows than memory holds. The buffer is padded to rule
 /// that out.
-const MOST_VALUES_A_BYTE: usize = 4096;
+const MAX_VALUES_PER_BYTE: usize = 4096;
 
 /// An immutable, bit-packed [`Chunk`].
 #[derive(Clone, Debug)]
 pub struct Packed {
     len: usize,
     columns: Box<[PackedColumn]>,
-    diffs: Field,
+    diffs: BitField,
     rows: BitRows,
 }
 
@@ -46,10 +46,11 @@ impl Packed {
     }
 
     pub fn of_rows(chunk: &Chunk, rows: Range<usize>) -> Self {
-        let (len, mut loom) = (rows.len(), Loom::new(rows.len()));
-        let columns = chunk.columns().iter().map(|column| PackedColumn::new(column, rows.clone(), &mut loom)).collect();
-        let diffs = loom.add(&chunk.diffs()[rows]);
-        Self { len, columns, diffs, rows: loom.weave(least_bytes(len, chunk.width())) }
+        let (len, mut packer) = (rows.len(), BitPacker::new(rows.len()));
+        let columns =
+            chunk.columns().iter().map(|column| PackedColumn::new(column, rows.clone(), &mut packer)).collect();
+        let diffs = packer.add(&chunk.diffs()[rows]);
+        Self { len, columns, diffs, rows: packer.pack(min_bytes(len, chunk.width())) }
     }
 
     pub fn len(&self) -> usize {
@@ -96,15 +97,15 @@ impl Packed {
     }
 
     /// Whether every row can be read without going astray.
-    fn is_sound(&self) -> bool {
+    fn is_valid(&self) -> bool {
         let Self { len, columns, diffs, rows } = self;
-        let is_padded = least_bytes(*len, columns.len()) <= rows.bytes() && u32::try_from(*len).is_ok();
-        is_padded && rows.holds(*len, *diffs) && columns.iter().all(|column| column.is_sound(rows, *len))
+        let is_padded = min_bytes(*len, columns.len()) <= rows.bytes() && u32::try_from(*len).is_ok();
+        is_padded && rows.holds(*len, *diffs) && columns.iter().all(|column| column.is_valid(rows, *len))
     }
 }
 
-fn least_bytes(rows: usize, columns: usize) -> usize {
-    rows.saturating_mul(columns + 1) / MOST_VALUES_A_BYTE
+fn min_bytes(rows: usize, columns: usize) -> usize {
+    rows.saturating_mul(columns + 1) / MAX_VALUES_PER_BYTE
 }
 
 impl Unpacker {
@@ -137,6 +138,6 @@ impl<'de> Deserialize<'de> for Packed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (len, columns, diffs, rows) = Deserialize::deserialize(deserializer)?;
         let packed = Self { len, columns, diffs, rows };
-        packed.is_sound().then_some(packed).ok_or_else(|| serde::de::Error::custom("a packed chunk is malformed"))
+        packed.is_valid().then_some(packed).ok_or_else(|| serde::de::Error::custom("a packed chunk is malformed"))
     }
 }

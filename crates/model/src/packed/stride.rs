@@ -14,13 +14,13 @@ impl Stride {
     /// Guesses the whole span, and narrows the guess at each word that doesn't fit. Most columns rule any stride out
     /// within a word or two.
     pub(super) fn common(words: &[i64], base: i64, greatest: i64) -> Self {
-        const SMALLEST_WORTHWHILE: u64 = 256;
-        const FEWEST_WORDS: usize = 32;
+        const MIN_STRIDE: u64 = 256;
+        const MIN_WORDS: usize = 32;
         let span = greatest.abs_diff(base);
         let (mut size, mut distances) = (span, words.iter().map(|word| word.abs_diff(base)));
-        while size >= SMALLEST_WORTHWHILE && words.len() >= FEWEST_WORDS {
-            let (stride, most) = (Self::new(size), span / size);
-            match distances.find(|&distance| stride.count(distance) > most) {
+        while size >= MIN_STRIDE && words.len() >= MIN_WORDS {
+            let (stride, limit) = (Self::new(size), span / size);
+            match distances.find(|&distance| stride.count(distance) > limit) {
                 Some(misfit) => size = gcd(size, misfit),
                 None => return stride,
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::bits::{BitRows, Field, Loom};
+use super::bits::{BitField, BitPacker, BitRows};
 use crate::Strings;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub(super) struct Texts {
     len: usize,
     bytes: Bytes,
     /// For each string: the start and length of its borrowed beginning, and then those of its own rest.
-    fields: [Field; 4],
+    fields: [BitField; 4],
     places: BitRows,
 }
 
@@ -26,22 +26,22 @@ impl Texts {
         let mut bytes = Vec::with_capacity(strings.iter().map(|string| string.len()).sum());
         let mut places = [(); 4].map(|()| vec![0; strings.len()]);
         // Strings that are held whole, and where. Each is found by a hash of about its first half.
-        let mut lenders: [(&[u8], usize); 64] = [(&[], 0); 64];
+        let mut prefix_sources: [(&[u8], usize); 64] = [(&[], 0); 64];
         for (index, &string) in strings.iter().enumerate() {
             let half = string.len() / 8 * 4;
-            let lender = &mut lenders[xxh3_64(&string[..half]) as usize % 64];
-            let shared = Some(common_prefix(lender.0, string)).filter(|&shared| shared >= half).unwrap_or(0);
-            let place = [if shared > 0 { lender.1 } else { 0 }, shared, bytes.len(), string.len() - shared];
+            let source = &mut prefix_sources[xxh3_64(&string[..half]) as usize % 64];
+            let shared = Some(common_prefix(source.0, string)).filter(|&shared| shared >= half).unwrap_or(0);
+            let place = [if shared > 0 { source.1 } else { 0 }, shared, bytes.len(), string.len() - shared];
             places.iter_mut().zip(place).for_each(|(places, place)| places[index] = place as i64);
             if shared == 0 {
-                *lender = (string, bytes.len());
+                *source = (string, bytes.len());
             }
             bytes.extend_from_slice(&string[shared..]);
         }
-        let mut loom = Loom::new(strings.len());
-        let fields = places.map(|places| loom.add(places));
+        let mut packer = BitPacker::new(strings.len());
+        let fields = places.map(|places| packer.add(places));
         // A copy, since shrinking in place seldom gives the room back.
-        Self { len: strings.len(), bytes: Bytes::copy_from_slice(&bytes), fields, places: loom.weave(strings.len()) }
+        Self { len: strings.len(), bytes: Bytes::copy_from_slice(&bytes), fields, places: packer.pack(strings.len()) }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -72,7 +72,7 @@ impl Texts {
         self.bytes.len() + (0..self.len).map(|index| self.places.get(self.fields[1], index) as usize).sum::<usize>()
     }
 
-    pub(super) fn is_sound(&self) -> bool {
+    pub(super) fn is_valid(&self) -> bool {
         let is_held = self.len <= self.places.bytes() && self.fields.iter().all(|&f| self.places.holds(self.len, f));
         is_held && (0..self.len).flat_map(|index| self.parts(index)).all(|part| self.bytes.get(part).is_some())
     }

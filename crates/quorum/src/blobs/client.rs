@@ -19,12 +19,12 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use tokio::time::{sleep, timeout};
 
-use super::{COPIES, QUORUM, Request, Response, StoreProtocol, homes};
+use super::{BlobRequest, BlobResponse, COPIES, QUORUM, StoreProtocol, assigned_stores};
 use crate::hedge::{Hedging, hedged};
 use crate::unavailable;
 
 /// A store that is dead or paused fails a call much sooner. This is for one whose disk has stalled.
-const PATIENCE: Duration = Duration::from_secs(30);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const REDIALLED_WITHIN: Duration = Duration::from_millis(100);
 
 /// All of a cluster's stores, used as one.
@@ -47,24 +47,24 @@ impl Stores {
     }
 
     pub(super) async fn names_on(&self, store: usize, folder: &str) -> Result<Vec<BlobName>> {
-        match self.ask(store, &Request::List { folder: folder.into() }).await? {
-            Response::Names(names) => Ok(names),
+        match self.ask(store, &BlobRequest::List { folder: folder.into() }).await? {
+            BlobResponse::Names(names) => Ok(names),
             _ => Err(unavailable(format!("store {store} did not list its blobs"))),
         }
     }
 
     pub(super) async fn read_from(&self, store: usize, name: &BlobName) -> Result<Option<Bytes>> {
-        match self.ask(store, &Request::Get(name.clone())).await? {
-            Response::Found(bytes) => name.verify(&bytes).map(|()| Some(bytes)),
+        match self.ask(store, &BlobRequest::Get(name.clone())).await? {
+            BlobResponse::Found(bytes) => name.verify(&bytes).map(|()| Some(bytes)),
             _ => Ok(None),
         }
     }
 
     /// The store has checked the segment against its name, and each share has a checksum of its own.
     async fn shares_from(&self, store: usize, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
-        match self.ask(store, &Request::GetShares(segment.clone(), place)).await? {
-            Response::Shares(shares) if shares.iter().all(|share| verify(share).is_ok()) => Ok(Some(shares)),
-            Response::Missing => Ok(None),
+        match self.ask(store, &BlobRequest::GetShares(segment.clone(), place)).await? {
+            BlobResponse::Shares(shares) if shares.iter().all(|share| verify(share).is_ok()) => Ok(Some(shares)),
+            BlobResponse::Missing => Ok(None),
             _ => Err(unavailable(format!("store {store} sent a damaged share of {segment}"))),
         }
     }
@@ -73,7 +73,7 @@ impl Stores {
     where
         F: Future<Output = Result<Option<T>>>,
     {
-        let reads = homes(name, self.len()).map(|store| self.reads.time(from(store)));
+        let reads = assigned_stores(name, self.len()).map(|store| self.reads.time(from(store)));
         let mut answers = pin!(hedged(reads, self.reads.delay()));
         let (mut denials, mut failures) = (0, Vec::new());
         while let Some(answer) = answers.next().await {
@@ -83,13 +83,13 @@ impl Stores {
                 Err(error) => failures.push(error),
             }
         }
-        if denials >= QUORUM { Ok(None) } else { Err(sum_up(format!("cannot read {name}"), &failures)) }
+        if denials >= QUORUM { Ok(None) } else { Err(combine_errors(format!("cannot read {name}"), &failures)) }
     }
 
     /// Succeeds once enough of the stores that have `synced` a blob say that they still have it. One might have lost its
     /// disk and caught up before the next had any copy to give it.
-    async fn call_the_roll(&self, name: &BlobName, synced: Vec<usize>) -> Result<()> {
-        let request = Request::Confirm(name.clone());
+    async fn confirm_copies(&self, name: &BlobName, synced: Vec<usize>) -> Result<()> {
+        let request = BlobRequest::Confirm(name.clone());
         let answers: FuturesUnordered<_> = synced.into_iter().map(|store| self.ask(store, &request)).collect();
         match answers.filter(|answer| ready(answer.is_ok())).take(QUORUM).count().await {
             QUORUM => Ok(()),
@@ -99,7 +99,7 @@ impl Stores {
 
     /// A link to a store that lost its power looks alive until it is used, though the store may be back by then. If
     /// another is down, that must not count as two.
-    async fn ask_twice(&self, store: usize, request: &Request) -> Result<Response> {
+    async fn ask_twice(&self, store: usize, request: &BlobRequest) -> Result<BlobResponse> {
         match self.ask(store, request).await {
             Err(error) if error.code == Code::Unavailable => {
                 sleep(REDIALLED_WITHIN).await;
@@ -109,9 +109,9 @@ impl Stores {
         }
     }
 
-    async fn ask(&self, store: usize, request: &Request) -> Result<Response> {
+    async fn ask(&self, store: usize, request: &BlobRequest) -> Result<BlobResponse> {
         let client = &self.clients[store];
-        match timeout(PATIENCE, client.call(request)).await {
+        match timeout(CALL_TIMEOUT, client.call(request)).await {
             Ok(Ok(answer)) => answer,
             Ok(Err(error)) => Err(unavailable(format!("the store at {}: {error}", client.address()))),
             Err(_) => Err(unavailable(format!("the store at {} is too slow", client.address()))),
@@ -124,29 +124,29 @@ impl BlobStore for Stores {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
         // Each write is a task of its own, so that the third goes on after we return.
         let write = |store| {
-            let (stores, request) = (self.clone(), Request::Put(name.clone(), bytes.clone()));
+            let (stores, request) = (self.clone(), BlobRequest::Put(name.clone(), bytes.clone()));
             tokio::spawn(async move { stores.ask_twice(store, &request).await.map(|_| store) })
         };
-        let mut writes: FuturesUnordered<_> = homes(name, self.len()).map(write).collect();
-        let (mut synced, mut failures, mut roll_calls) = (Vec::new(), Vec::new(), FuturesUnordered::new());
+        let mut writes: FuturesUnordered<_> = assigned_stores(name, self.len()).map(write).collect();
+        let (mut synced, mut failures, mut confirmations) = (Vec::new(), Vec::new(), FuturesUnordered::new());
         loop {
             tokio::select! {
                 biased;
-                Some(outcome) = roll_calls.next() => match outcome {
+                Some(outcome) = confirmations.next() => match outcome {
                     Ok(()) => return Ok(()),
                     Err(error) => failures.push(error),
                 },
                 Some(Ok(outcome)) = writes.next() => match outcome {
                     Ok(store) => {
                         synced.push(store);
-                        roll_calls.extend((synced.len() >= QUORUM).then(|| self.call_the_roll(name, synced.clone())));
+                        confirmations.extend((synced.len() >= QUORUM).then(|| self.confirm_copies(name, synced.clone())));
                     }
                     Err(error) => failures.push(error),
                 },
                 else => break,
             }
         }
-        Err(sum_up(format!("cannot write {name} to {QUORUM} stores"), &failures))
+        Err(combine_errors(format!("cannot write {name} to {QUORUM} stores"), &failures))
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
@@ -167,14 +167,14 @@ impl BlobStore for Stores {
     }
 
     async fn delete(&self, names: &[BlobName]) -> Result<()> {
-        let request = Request::Delete(names.to_vec());
+        let request = BlobRequest::Delete(names.to_vec());
         join_all((0..self.len()).map(|store| self.ask(store, &request))).await;
         Ok(())
     }
 }
 
 /// Damage or a full disk is the verdict only if every store that failed says so. Otherwise, waiting may help.
-fn sum_up(message: String, failures: &[Error]) -> Error {
+fn combine_errors(message: String, failures: &[Error]) -> Error {
     let code = failures.iter().map(|failure| failure.code).all_equal_value().unwrap_or(Code::Unavailable);
     Error::new(code, message).with_detail(failures.iter().join("; "))
 }

@@ -26,7 +26,7 @@ const COPIES: usize = 3;
 const QUORUM: usize = 2;
 
 /// The stores that keep a blob, in the order to ask them. Any three may be chosen, so more stores share the load.
-fn homes(name: &BlobName, stores: usize) -> impl Iterator<Item = usize> + use<> {
+fn assigned_stores(name: &BlobName, stores: usize) -> impl Iterator<Item = usize> + use<> {
     (0..stores).k_smallest_by_key(COPIES, |&store| xxh3_64_with_seed(name.as_str().as_bytes(), store as u64))
 }
 
@@ -34,12 +34,12 @@ pub(crate) struct StoreProtocol;
 
 impl Protocol for StoreProtocol {
     const FORMAT: Format = Format::new("store protocol", 2);
-    type Request = Request;
-    type Response = Result<Response>;
+    type Request = BlobRequest;
+    type Response = Result<BlobResponse>;
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
+pub(crate) enum BlobRequest {
     Put(BlobName, Bytes),
     Get(BlobName),
     /// An empty `folder` means all of them.
@@ -53,7 +53,7 @@ pub(crate) enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Response {
+pub(crate) enum BlobResponse {
     Done,
     Found(Bytes),
     /// Only a store that has caught up says this.

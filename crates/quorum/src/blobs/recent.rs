@@ -11,8 +11,8 @@ use deltaflow_log::{BlobName, Shares};
 use deltaflow_model::Result;
 use deltaflow_plan::Place;
 
-const MOST_BYTES: usize = 48 << 20;
-const MOST_BLOBS: usize = 256;
+const MAX_BYTES: usize = 48 << 20;
+const MAX_BLOBS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Recent {
@@ -34,7 +34,7 @@ impl Recent {
         self.blobs.insert(name.clone(), Blob::new(Bytes::copy_from_slice(bytes)));
         self.order.push_back((name.clone(), bytes.len()));
         self.bytes += bytes.len();
-        while (self.bytes > MOST_BYTES || self.order.len() > MOST_BLOBS)
+        while (self.bytes > MAX_BYTES || self.order.len() > MAX_BLOBS)
             && let Some((oldest, bytes)) = self.order.pop_front()
         {
             self.blobs.remove(&oldest);

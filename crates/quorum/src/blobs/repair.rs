@@ -16,8 +16,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use super::store::Doubts;
-use super::{Store, homes};
+use super::store::SuspectedLosses;
+use super::{Store, assigned_stores};
 use crate::unavailable;
 
 const REPAIR_EVERY: Duration = Duration::from_secs(10);
@@ -67,14 +67,14 @@ impl Store {
     async fn repair_once(self: &Arc<Self>) -> Result<()> {
         let listed = self.copy_what_peers_list().await;
         // A bad copy is replaced even while another store is down.
-        let readable = self.mend_unreadable().await;
+        let readable = self.repair_unreadable().await;
         listed.and(readable)?;
         self.copy_what_the_log_needs().await
     }
 
     async fn copy_what_peers_list(self: &Arc<Self>) -> Result<()> {
         let _alone = self.repairing.lock().await;
-        let doubts = *self.doubts.borrow();
+        let losses = *self.losses.borrow();
         let others = (0..self.peers.len()).filter(|&peer| peer != self.number);
         let listings = join_all(others.map(async |peer| (peer, self.peers.names_on(peer, "").await))).await;
 
@@ -103,8 +103,8 @@ impl Store {
             outcome = outcome.and(copied);
         }
 
-        if outcome.is_ok() && doubts.remain() {
-            self.doubts.send_modify(|now| now.settled = doubts.raised);
+        if outcome.is_ok() && losses.remain() {
+            self.losses.send_modify(|now| now.settled = losses.raised);
             tracing::info!("caught up with the other stores, by copying {wanted} blobs");
         }
         outcome
@@ -138,7 +138,7 @@ impl Store {
     /// Reads each copy whose last read failed, and replaces one that fails again, as it would on a bad sector.
     ///
     /// It stops at the first that it can't mend, so that a disk which reads nothing is not sent every blob again.
-    async fn mend_unreadable(self: &Arc<Self>) -> Result<()> {
+    async fn repair_unreadable(self: &Arc<Self>) -> Result<()> {
         let names = self.unreadable.lock().clone();
         for name in names {
             if !self.inventory.lock().contains(&name) {
@@ -170,7 +170,7 @@ impl Store {
                 Err(error) => tracing::debug!("repair is incomplete: {error}"),
             }
             sleep(RETRY_AFTER).await;
-            timeout(REPAIR_EVERY, self.doubts.subscribe().wait_for(Doubts::remain)).await.ok();
+            timeout(REPAIR_EVERY, self.losses.subscribe().wait_for(SuspectedLosses::remain)).await.ok();
         }
     }
 
@@ -200,7 +200,8 @@ impl Store {
     }
 
     fn lacks(&self, name: &BlobName) -> bool {
-        !self.inventory.lock().contains(name) && homes(name, self.peers.len()).any(|home| home == self.number)
+        !self.inventory.lock().contains(name)
+            && assigned_stores(name, self.peers.len()).any(|store| store == self.number)
     }
 
     fn note_progress(&self, change: impl FnOnce(&mut RepairProgress)) {

@@ -15,11 +15,11 @@ use tokio::sync::{Semaphore, SetOnce, watch};
 
 use super::recent::{Blob, Recent};
 use super::repair::RepairProgress;
-use super::{Request, Response, StoreProtocol, Stores};
+use super::{BlobRequest, BlobResponse, StoreProtocol, Stores};
 use crate::unavailable;
 
 /// Each takes a thread while it syncs.
-const MOST_WRITES_AT_ONCE: usize = 48;
+const MAX_WRITES_AT_ONCE: usize = 48;
 
 pub struct Store {
     /// This store's place among `peers`.
@@ -32,7 +32,7 @@ pub struct Store {
     pub(super) unreadable: Mutex<BTreeSet<BlobName>>,
     pub(super) needed: tokio::sync::Mutex<NeededBlobs>,
     pub(super) progress: Mutex<RepairProgress>,
-    pub(super) doubts: watch::Sender<Doubts>,
+    pub(super) losses: watch::Sender<SuspectedLosses>,
     /// Set once every file has been read since the start.
     pub(super) scrubbed: SetOnce<()>,
     pub(super) repairing: tokio::sync::Mutex<()>,
@@ -42,13 +42,13 @@ pub struct Store {
 
 /// Reasons to think that the store lacks something: its start, and each copy found missing or damaged since.
 #[derive(Clone, Copy)]
-pub(super) struct Doubts {
+pub(super) struct SuspectedLosses {
     pub(super) raised: u64,
     /// Those that were raised before a whole repair began.
     pub(super) settled: u64,
 }
 
-impl Doubts {
+impl SuspectedLosses {
     pub(super) fn remain(&self) -> bool {
         self.settled < self.raised
     }
@@ -72,11 +72,11 @@ impl Store {
             unreadable: Mutex::default(),
             needed: needed.into(),
             progress: Mutex::default(),
-            doubts: watch::Sender::new(Doubts { raised: 1, settled: 0 }),
+            losses: watch::Sender::new(SuspectedLosses { raised: 1, settled: 0 }),
             scrubbed: SetOnce::new(),
             repairing: Default::default(),
             recent: Mutex::default(),
-            writes: Arc::new(Semaphore::new(MOST_WRITES_AT_ONCE)),
+            writes: Arc::new(Semaphore::new(MAX_WRITES_AT_ONCE)),
         }))
     }
 
@@ -90,36 +90,36 @@ impl Store {
         tokio::join!(serving, self.keep_repairing(), self.keep_scrubbing());
     }
 
-    async fn answer(self: &Arc<Self>, request: Request) -> Result<Response> {
+    async fn answer(self: &Arc<Self>, request: BlobRequest) -> Result<BlobResponse> {
         match request {
-            Request::Put(name, bytes) => {
+            BlobRequest::Put(name, bytes) => {
                 name.verify(&bytes)?;
                 // Before it is synced, so that the slowest of the three needn't turn readers away.
                 if name.holds_rows() {
                     self.recent.lock().insert(&name, &bytes);
                 }
-                self.write(name, bytes).await.map(|()| Response::Done)
+                self.write(name, bytes).await.map(|()| BlobResponse::Done)
             }
-            Request::Get(name) => {
-                Ok(self.find(&name).await?.map_or(Response::Missing, |blob| Response::Found(blob.bytes())))
+            BlobRequest::Get(name) => {
+                Ok(self.find(&name).await?.map_or(BlobResponse::Missing, |blob| BlobResponse::Found(blob.bytes())))
             }
-            Request::GetShares(name, place) => match self.find(&name).await? {
-                Some(segment) => segment.shares(&name, place).map(Response::Shares),
-                None => Ok(Response::Missing),
+            BlobRequest::GetShares(name, place) => match self.find(&name).await? {
+                Some(segment) => segment.shares(&name, place).map(BlobResponse::Shares),
+                None => Ok(BlobResponse::Missing),
             },
-            Request::Confirm(name) if self.inventory.lock().contains(&name) => Ok(Response::Done),
-            Request::Confirm(name) => Err(unavailable(format!("store {} no longer has {name}", self.number))),
-            Request::List { folder } => {
+            BlobRequest::Confirm(name) if self.inventory.lock().contains(&name) => Ok(BlobResponse::Done),
+            BlobRequest::Confirm(name) => Err(unavailable(format!("store {} no longer has {name}", self.number))),
+            BlobRequest::List { folder } => {
                 let is_inside =
                     |name: &&BlobName| folder.is_empty() || name.as_str().split('/').next() == Some(&folder);
-                Ok(Response::Names(self.inventory.lock().iter().filter(is_inside).cloned().collect()))
+                Ok(BlobResponse::Names(self.inventory.lock().iter().filter(is_inside).cloned().collect()))
             }
-            Request::Delete(names) => {
+            BlobRequest::Delete(names) => {
                 for name in &names {
                     self.inventory.lock().remove(name);
                     self.recent.lock().remove(name);
                 }
-                self.disk.delete(&names).await.map(|()| Response::Done)
+                self.disk.delete(&names).await.map(|()| BlobResponse::Done)
             }
         }
     }
@@ -128,7 +128,7 @@ impl Store {
         if let Some(blob) = self.recent.lock().get(name) {
             return Ok(Some(blob));
         }
-        let has_caught_up = || !self.doubts.borrow().remain();
+        let has_caught_up = || !self.losses.borrow().remain();
         let had_caught_up = has_caught_up();
         match self.read(name).await? {
             Some(bytes) => Ok(Some(Blob::new(bytes))),
@@ -167,7 +167,7 @@ impl Store {
             Ok(None) | Err(_) => {
                 if self.inventory.lock().remove(name) {
                     tracing::warn!("this store's copy of {name} is missing or damaged");
-                    self.doubts.send_modify(|doubts| doubts.raised += 1);
+                    self.losses.send_modify(|losses| losses.raised += 1);
                 }
             }
         }

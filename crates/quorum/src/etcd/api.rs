@@ -75,16 +75,16 @@ pub(super) struct Txn {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct TxnResponse {
-    pub(super) response_range: Range,
+    pub(super) response_range: RangeResponse,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub(super) struct Range {
+pub(super) struct RangeResponse {
     pub(super) kvs: Vec<KeyValue>,
 }
 
-impl Range {
+impl RangeResponse {
     pub(super) fn into_value(self) -> Option<Bytes> {
         self.kvs.into_iter().next().map(|pair| pair.value)
     }

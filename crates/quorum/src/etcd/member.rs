@@ -29,14 +29,14 @@ const PROGRAM: &str = "etcd";
 const TIMING: [&str; 4] =
     ["--heartbeat-interval=15", "--election-timeout=150", "--pre-vote=true", "--initial-election-tick-advance=false"];
 /// Forty ticks a second would otherwise fill etcd's history, and lengthen the log that a new member replays.
-const UPKEEP: [&str; 3] =
+const COMPACTION: [&str; 3] =
     ["--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=10000"];
 
-const CALL_PATIENCE: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long members that are running get to elect a leader, before we conclude that they need our vote.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time enough for the member before us to start etcd.
-const TURN: Duration = Duration::from_millis(500);
+const START_STAGGER: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// Each is `host:port`.
@@ -78,12 +78,12 @@ impl MemberAddress {
 
     async fn call<T: DeserializeOwned>(&self, method: &str, request: Value) -> Result<T> {
         let endpoint = endpoint_at(&client_url(&self.client));
-        let answer = timeout(CALL_PATIENCE, endpoint.call(method, &request)).await;
+        let answer = timeout(CALL_TIMEOUT, endpoint.call(method, &request)).await;
         answer.unwrap_or_else(|_| Err(unavailable(format!("etcd at {} has no quorum", self.client))))
     }
 
     async fn is_listening(&self) -> bool {
-        matches!(timeout(CALL_PATIENCE, TcpStream::connect(&self.peer)).await, Ok(Ok(_)))
+        matches!(timeout(CALL_TIMEOUT, TcpStream::connect(&self.peer)).await, Ok(Ok(_)))
     }
 }
 
@@ -94,7 +94,7 @@ impl Member {
     pub async fn prepare(&self, witnesses: &Witnesses, refound: bool) -> io::Result<Command> {
         // etcd keeps the certificate that it made for itself, unsynced, and won't start if a loss of power has torn it.
         fs::remove_dir_all(self.folder.join("fixtures")).ok();
-        let our_turn = Instant::now() + TURN * self.number as u32;
+        let our_turn = Instant::now() + START_STAGGER * self.number as u32;
         let mut is_first_try = true;
         loop {
             if self.others_have_quorum().await {
@@ -118,7 +118,7 @@ impl Member {
 
     async fn others_have_quorum(&self) -> bool {
         let began = Instant::now();
-        while began.elapsed() < ELECTION_PATIENCE
+        while began.elapsed() < ELECTION_TIMEOUT
             && !join_all(self.others().map(MemberAddress::is_listening)).await.contains(&false)
         {
             if join_all(self.others().map(MemberAddress::check)).await.iter().all(Result::is_ok) {
@@ -173,7 +173,7 @@ impl Member {
             format!("--initial-cluster-token={}", self.cluster_name),
         ]);
         // The strict check makes a new member wait until the others have been in touch for five seconds.
-        command.args(TIMING).args(UPKEEP).args(["--strict-reconfig-check=false", "--logger=zap"]);
+        command.args(TIMING).args(COMPACTION).args(["--strict-reconfig-check=false", "--logger=zap"]);
         match &self.tls {
             Some(MemberTls { authority, own }) => {
                 for side in ["--", "--peer-"] {

@@ -22,15 +22,15 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 pub use self::api::Endpoint;
-use self::api::{Range, Txn, base64, endpoint_at};
+use self::api::{RangeResponse, Txn, base64, endpoint_at};
 pub use self::member::{Member, MemberAddress, MemberTls, check_installed};
 use crate::hedge::hedged;
 use crate::unavailable;
 
 /// A follower drops what it forwarded to a leader that has died, so a request must be repeated, not just waited for.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_secs(1);
-const MOST_TICKS_PER_READ: usize = 1024;
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_TICKS_PER_READ: usize = 1024;
 
 /// Cheap to clone. It connects only when used.
 #[derive(Clone)]
@@ -80,7 +80,11 @@ impl Etcd {
         }
         let mut ranges = txn.responses.into_iter().map(|response| response.response_range);
         let head = parse_head(ranges.next().unwrap_or_default())?;
-        Ok(if head > index { Swap::Taken(ranges.next().and_then(Range::into_value)) } else { Swap::Behind(head) })
+        Ok(if head > index {
+            Swap::Taken(ranges.next().and_then(RangeResponse::into_value))
+        } else {
+            Swap::Behind(head)
+        })
     }
 
     pub(crate) async fn head(&self) -> Result<TickIndex> {
@@ -89,8 +93,9 @@ impl Etcd {
 
     /// Some consecutive ticks, or none if etcd lacks the one at `from`.
     pub(crate) async fn ticks_from(&self, from: TickIndex) -> Result<Vec<Bytes>> {
-        let end = self.tick_key(from + MOST_TICKS_PER_READ as TickIndex);
-        let range: Range = self.call("kv/range", &json!({"key": self.tick_key(from), "range_end": end})).await?;
+        let end = self.tick_key(from + MAX_TICKS_PER_READ as TickIndex);
+        let range: RangeResponse =
+            self.call("kv/range", &json!({"key": self.tick_key(from), "range_end": end})).await?;
         let consecutive = (from..).zip(range.kvs).take_while(|(index, pair)| pair.key == self.tick_key(*index));
         Ok(consecutive.map(|(_, pair)| pair.value).collect())
     }
@@ -110,7 +115,7 @@ impl Etcd {
             (member, outcome)
         };
         let members = (0..self.endpoints.len()).cycle().skip(self.favourite.load(Ordering::Relaxed));
-        let mut outcomes = pin!(hedged(members.map(attempt), HEDGE_AFTER).take_until(sleep(PATIENCE)));
+        let mut outcomes = pin!(hedged(members.map(attempt), HEDGE_AFTER).take_until(sleep(CALL_TIMEOUT)));
         let mut failure = unavailable("no member of etcd answered");
         while let Some((member, outcome)) = outcomes.next().await {
             match outcome {
@@ -133,7 +138,7 @@ impl Etcd {
     }
 }
 
-fn parse_head(range: Range) -> Result<TickIndex> {
+fn parse_head(range: RangeResponse) -> Result<TickIndex> {
     let Some(digits) = range.into_value() else { return Ok(0) };
     let head = str::from_utf8(&digits).ok().and_then(|digits| digits.parse().ok());
     head.ok_or_else(|| Error::new(Code::Damaged, "the head of the log in etcd is not a number"))

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use deltaflow_wire::{Format, FormatError};
 
-use super::ledger::{Entry, Ledger};
+use super::ledger::{LedgerEntry, TickLedger};
 
 pub(crate) const FORMAT: Format = Format::new("witness ledger", 1);
 const FILE_NAME: &str = "ledger";
@@ -22,23 +22,23 @@ pub(super) struct LedgerFile {
 }
 
 impl LedgerFile {
-    pub(super) fn open(folder: &Path) -> io::Result<(Self, Ledger)> {
+    pub(super) fn open(folder: &Path) -> io::Result<(Self, TickLedger)> {
         fs::create_dir_all(folder)?;
         File::open(folder.join(".."))?.sync_all()?;
         let ledger = match fs::read(folder.join(FILE_NAME)) {
             Ok(bytes) => replay(&bytes).map_err(io::Error::other)?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ledger::default(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => TickLedger::default(),
             Err(error) => return Err(error),
         };
         Ok((Self::create(folder, &ledger.entries())?, ledger))
     }
 
-    pub(super) fn is_mostly_trimmed(&self, ledger: &Ledger) -> bool {
+    pub(super) fn is_mostly_trimmed(&self, ledger: &TickLedger) -> bool {
         self.entries as u64 > 2 * (ledger.head() - ledger.first()) + SLACK_ENTRIES
     }
 
     /// Returns once they are synced. After an error the file must not be used again.
-    pub(super) fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
+    pub(super) fn append(&mut self, entries: &[LedgerEntry]) -> io::Result<()> {
         let mut bytes = Vec::new();
         for sealed in entries.iter().map(|entry| FORMAT.encode(entry)) {
             bytes.extend((sealed.len() as u32).to_le_bytes());
@@ -50,12 +50,12 @@ impl LedgerFile {
     }
 
     /// Puts these entries in place of all the others, atomically.
-    pub(super) fn rewrite(&mut self, entries: &[Entry]) -> io::Result<()> {
+    pub(super) fn rewrite(&mut self, entries: &[LedgerEntry]) -> io::Result<()> {
         *self = Self::create(&self.folder, entries)?;
         Ok(())
     }
 
-    fn create(folder: &Path, entries: &[Entry]) -> io::Result<Self> {
+    fn create(folder: &Path, entries: &[LedgerEntry]) -> io::Result<Self> {
         let draft = folder.join(FILE_NAME).with_extension("draft");
         let mut created = Self { folder: folder.into(), file: File::create(&draft)?, entries: 0 };
         created.append(entries)?;
@@ -66,12 +66,12 @@ impl LedgerFile {
 }
 
 /// The ledger in `folder`, if there is one that can be read. This changes nothing, so its witness may be running.
-pub(super) fn peek(folder: &Path) -> Option<Ledger> {
+pub(super) fn peek(folder: &Path) -> Option<TickLedger> {
     replay(&fs::read(folder.join(FILE_NAME)).ok()?).ok()
 }
 
-pub(crate) fn replay(mut bytes: &[u8]) -> Result<Ledger, FormatError> {
-    let mut ledger = Ledger::default();
+pub(crate) fn replay(mut bytes: &[u8]) -> Result<TickLedger, FormatError> {
+    let mut ledger = TickLedger::default();
     while let Some((length, rest)) = bytes.split_first_chunk()
         && let Some((sealed, rest)) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)
     {

@@ -27,7 +27,7 @@ pub use witnesses::Witnesses;
 use crate::etcd::{Etcd, Swap};
 
 /// Several of etcd's elections fit in this.
-const APPEND_PATIENCE: Duration = Duration::from_secs(2);
+const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Ticks {
     etcd: Etcd,
@@ -65,7 +65,7 @@ impl Ticks {
 #[async_trait]
 impl TickStore for Ticks {
     async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
-        Ok(match timeout(APPEND_PATIENCE, self.settle(index, &tick)).await {
+        Ok(match timeout(APPEND_TIMEOUT, self.settle(index, &tick)).await {
             Ok(Ok(Some(standing))) if standing == tick => Appended::Won,
             Ok(Ok(_)) => Appended::Lost,
             Ok(Err(error)) => {

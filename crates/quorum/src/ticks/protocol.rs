@@ -10,12 +10,12 @@ pub(crate) struct WitnessProtocol;
 
 impl Protocol for WitnessProtocol {
     const FORMAT: Format = Format::new("witness protocol", 1);
-    type Request = Request;
-    type Response = Statement;
+    type Request = WitnessRequest;
+    type Response = WitnessStatus;
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
+pub(crate) enum WitnessRequest {
     /// Answered at once.
     Status,
     /// Answered, with ticks, once the witness has the one at this index or has trimmed it.
@@ -29,7 +29,7 @@ pub(crate) enum Request {
 
 /// The answer to any request. It speaks only of what is synced to the witness's disk.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Statement {
+pub(crate) struct WitnessStatus {
     /// The ticks before this one have been trimmed.
     pub(super) first: TickIndex,
     pub(super) head: TickIndex,

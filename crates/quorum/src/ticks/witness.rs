@@ -17,17 +17,17 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Witnesses;
-use super::ledger::{Entry, Ledger};
+use super::ledger::{LedgerEntry, TickLedger};
 use super::ledger_file::{self, LedgerFile};
-use super::protocol::{Request, Statement, WitnessProtocol};
+use super::protocol::{WitnessProtocol, WitnessRequest, WitnessStatus};
 use crate::etcd::Etcd;
-use crate::{Layout, unavailable};
+use crate::{ClusterLayout, unavailable};
 
-const MOST_TICKS_PER_READ: usize = 1024;
+const MAX_TICKS_PER_READ: usize = 1024;
 /// If one witness dies just as another has missed an offer, readers wait this long.
 const COPY_EVERY: Duration = Duration::from_millis(100);
 const AUDIT_EVERY: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Witness {
     /// This witness's place among `witnesses`.
@@ -36,7 +36,7 @@ pub struct Witness {
     etcd: Etcd,
     clock: Arc<dyn Clock>,
     /// Changes only after the file has, and only under its lock.
-    ledger: watch::Sender<Ledger>,
+    ledger: watch::Sender<TickLedger>,
     file: Arc<Mutex<LedgerFile>>,
     has_caught_up: watch::Sender<bool>,
     /// The ticks held before this one are known to stand.
@@ -58,13 +58,13 @@ impl Witness {
     }
 
     /// The layout that this witness's latest tick states, if it holds any tick.
-    pub fn layout(&self) -> Option<Layout> {
-        Layout::of_tick(self.ledger.borrow().last()?)
+    pub fn layout(&self) -> Option<ClusterLayout> {
+        ClusterLayout::of_tick(self.ledger.borrow().last()?)
     }
 
     /// The layout that the latest tick in a witness's `folder` states, whether or not that witness is running.
-    pub fn layout_in(folder: &Path) -> Option<Layout> {
-        Layout::of_tick(ledger_file::peek(folder)?.last()?)
+    pub fn layout_in(folder: &Path) -> Option<ClusterLayout> {
+        ClusterLayout::of_tick(ledger_file::peek(folder)?.last()?)
     }
 
     /// Serves and keeps up with its peers, until dropped.
@@ -86,13 +86,13 @@ impl Witness {
     /// come to stand if a peer lost its disk and copied it.
     pub async fn catch_up(&self) -> Result<()> {
         self.recover().await?;
-        timeout(PATIENCE, self.audit()).await.map_err(|_| unavailable("the witness is still checking its ticks"))?
+        timeout(CALL_TIMEOUT, self.audit()).await.map_err(|_| unavailable("the witness is still checking its ticks"))?
     }
 
     async fn recover(&self) -> Result<()> {
-        let peers = join_all(self.peers().map(|peer| self.witnesses.ask(peer, &Request::Status)));
+        let peers = join_all(self.peers().map(|peer| self.witnesses.ask(peer, &WitnessRequest::Status)));
         let (peers, etcd_head) = tokio::join!(peers, self.etcd.head());
-        let mut heads: Vec<_> = peers.into_iter().flatten().map(|statement| statement.head).collect();
+        let mut heads: Vec<_> = peers.into_iter().flatten().map(|status| status.head).collect();
         let peers_head = heads.iter().copied().max().unwrap_or(0);
         heads.extend(etcd_head);
         if heads.len() < 2 {
@@ -101,7 +101,7 @@ impl Witness {
 
         // Our peers come first, since after forgetting etcd may hold ticks that never stood.
         let target = heads.into_iter().fold(0, TickIndex::max);
-        timeout(PATIENCE, self.reach(peers_head))
+        timeout(CALL_TIMEOUT, self.reach(peers_head))
             .await
             .map_err(|_| unavailable("the witness is still copying ticks"))?;
         while let from = self.head()
@@ -119,32 +119,34 @@ impl Witness {
         Ok(())
     }
 
-    async fn answer(&self, request: Request) -> Statement {
+    async fn answer(&self, request: WitnessRequest) -> WitnessStatus {
         let (mut ticks, mut is_behind) = (Vec::new(), false);
         match request {
-            Request::Status => {}
-            Request::CatchUp => is_behind = self.catch_up().await.is_err(),
-            Request::Read(from) => {
+            WitnessRequest::Status => {}
+            WitnessRequest::CatchUp => is_behind = self.catch_up().await.is_err(),
+            WitnessRequest::Read(from) => {
                 self.reach(from.saturating_add(1)).await;
-                ticks.extend(self.ledger.borrow().starting_at(from).take(MOST_TICKS_PER_READ).cloned());
+                ticks.extend(self.ledger.borrow().starting_at(from).take(MAX_TICKS_PER_READ).cloned());
             }
-            Request::Offer(index, tick) => {
+            WitnessRequest::Offer(index, tick) => {
                 self.has_caught_up.subscribe().wait_for(|has| *has).await.ok();
                 self.reach(index).await;
                 self.amend(|ledger| ledger.adopt(index, vec![tick])).await;
             }
-            Request::Trim(before) => self.amend(|ledger| ledger.trim(before)).await,
+            WitnessRequest::Trim(before) => self.amend(|ledger| ledger.trim(before)).await,
         }
         let has_caught_up = *self.has_caught_up.borrow() && !is_behind;
         let ledger = self.ledger.borrow();
-        Statement { first: ledger.first(), head: ledger.head(), has_caught_up, clock: self.clock.now(), ticks }
+        WitnessStatus { first: ledger.first(), head: ledger.head(), has_caught_up, clock: self.clock.now(), ticks }
     }
 
     /// Whatever a peer holds was chosen by etcd, so it is as good as an offer that came late.
     async fn keep_copying(&self, peer: usize) {
         loop {
             let from = self.head();
-            if let Some(Statement { first, head, ticks, .. }) = self.witnesses.ask(peer, &Request::Read(from)).await {
+            if let Some(WitnessStatus { first, head, ticks, .. }) =
+                self.witnesses.ask(peer, &WitnessRequest::Read(from)).await
+            {
                 self.amend(|ledger| ledger.trim(first)).await;
                 self.amend(|ledger| ledger.adopt(from, ticks)).await;
                 if self.head() < head {
@@ -177,7 +179,7 @@ impl Witness {
     }
 
     /// Syncs the entries that `decide` makes of the ledger, and only then shows them.
-    async fn amend(&self, decide: impl FnOnce(&Ledger) -> Vec<Entry>) {
+    async fn amend(&self, decide: impl FnOnce(&TickLedger) -> Vec<LedgerEntry>) {
         let mut file = self.file.clone().lock_owned().await;
         let entries = decide(&self.ledger.borrow());
         if entries.is_empty() {

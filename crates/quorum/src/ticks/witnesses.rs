@@ -12,12 +12,12 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use tokio::time::{sleep, timeout};
 
-use super::protocol::{Request, Statement, WitnessProtocol};
+use super::protocol::{WitnessProtocol, WitnessRequest, WitnessStatus};
 use crate::unavailable;
 
 /// Between tries of a witness that is out of touch or has yet to catch up.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Witnesses(Arc<[Client<WitnessProtocol>; Self::COUNT]>);
@@ -31,18 +31,18 @@ impl Witnesses {
 
     /// Whether two witnesses have yet to hear of any tick, which is so only of a new cluster.
     pub async fn know_no_ticks(&self) -> Result<bool> {
-        Ok(self.first_two(&Request::Status, |_| true).await?.iter().all(|statement| statement.head == 0))
+        Ok(self.first_two(&WitnessRequest::Status, |_| true).await?.iter().all(|status| status.head == 0))
     }
 
     /// Succeeds once the witnesses hold whatever etcd may have forgotten: two or more answer, and all of those have
     /// caught up. A third that is out of touch is not waited for, since its own node reports it.
     pub async fn catch_up(&self) -> Result<()> {
-        let statements = join_all((0..Self::COUNT).map(|witness| self.ask(witness, &Request::CatchUp))).await;
-        let statements: Vec<Statement> = statements.into_iter().flatten().collect();
-        if statements.len() < 2 {
+        let statuses = join_all((0..Self::COUNT).map(|witness| self.ask(witness, &WitnessRequest::CatchUp))).await;
+        let statuses: Vec<WitnessStatus> = statuses.into_iter().flatten().collect();
+        if statuses.len() < 2 {
             return Err(unavailable("cannot reach two of the log's three witnesses"));
         }
-        match statements.iter().all(|statement| statement.has_caught_up) {
+        match statuses.iter().all(|status| status.has_caught_up) {
             true => Ok(()),
             false => Err(unavailable("the witnesses are still comparing their ticks")),
         }
@@ -52,7 +52,7 @@ impl Witnesses {
     pub(super) async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
         loop {
             // Asking afresh lets a witness that was outvoted give its corrected answer.
-            if let Ok(outcome) = timeout(PATIENCE, self.read_once(from)).await {
+            if let Ok(outcome) = timeout(CALL_TIMEOUT, self.read_once(from)).await {
                 return outcome;
             }
         }
@@ -60,59 +60,67 @@ impl Witnesses {
 
     /// A tick that stands is held by two witnesses, and so by one of any two that have caught up.
     pub(super) async fn head(&self) -> Result<TickIndex> {
-        let [one, other] = self.first_two(&Request::Status, |statement| statement.has_caught_up).await?;
+        let [one, other] = self.first_two(&WitnessRequest::Status, |status| status.has_caught_up).await?;
         Ok(one.head.max(other.head))
     }
 
     /// Doesn't wait, since reading tells what came of it. A witness that misses an offer learns of it from the others.
     pub(super) fn offer(&self, index: TickIndex, tick: Bytes) {
         for client in self.0.iter() {
-            let (client, request) = (client.clone(), Request::Offer(index, tick.clone()));
-            tokio::spawn(async move { timeout(PATIENCE, client.call(&request)).await });
+            let (client, request) = (client.clone(), WitnessRequest::Offer(index, tick.clone()));
+            tokio::spawn(async move { timeout(CALL_TIMEOUT, client.call(&request)).await });
         }
     }
 
     pub(super) async fn trim(&self, before: TickIndex) -> Result<()> {
-        self.first_two(&Request::Trim(before), |_| true).await.map(drop)
+        self.first_two(&WitnessRequest::Trim(before), |_| true).await.map(drop)
     }
 
     pub(crate) async fn clock_of(&self, witness: usize) -> Option<CommitTime> {
-        self.ask(witness, &Request::Status).await?.clock
+        self.ask(witness, &WitnessRequest::Status).await?.clock
     }
 
-    pub(super) async fn ask(&self, witness: usize, request: &Request) -> Option<Statement> {
+    pub(super) async fn ask(&self, witness: usize, request: &WitnessRequest) -> Option<WitnessStatus> {
         self.0[witness].call(request).await.ok()
     }
 
     async fn read_once(&self, from: TickIndex) -> Result<Vec<Bytes>> {
-        let request = Request::Read(from);
-        let mut statements = self.ask_all(&request, |_| true);
-        let mut heard: Vec<Vec<Bytes>> = Vec::new();
-        while let Some(Statement { first, ticks, .. }) = statements.next().await {
+        let request = WitnessRequest::Read(from);
+        let mut statuses = self.ask_all(&request, |_| true);
+        let mut answers: Vec<Vec<Bytes>> = Vec::new();
+        while let Some(WitnessStatus { first, ticks, .. }) = statuses.next().await {
             if from < first {
                 return Err(Error::new(Code::HistoryGone, format!("tick {from} is gone: the log begins at {first}")));
             }
-            match heard.iter().map(|others| common_prefix(others, &ticks)).max() {
+            match answers.iter().map(|others| common_prefix(others, &ticks)).max() {
                 Some(agreed @ 1..) => return Ok(ticks[..agreed].to_vec()),
-                _ => heard.push(ticks),
+                _ => answers.push(ticks),
             }
         }
         tracing::error!("each witness holds a different tick {from}, so etcd has forgotten it twice");
         std::future::pending().await
     }
 
-    async fn first_two(&self, request: &Request, counts: fn(&Statement) -> bool) -> Result<[Statement; 2]> {
-        let statements = timeout(PATIENCE, self.ask_all(request, counts).take(2).collect::<Vec<_>>()).await;
-        let statements = statements.ok().and_then(|statements| statements.try_into().ok());
-        statements.ok_or_else(|| unavailable("cannot reach two of the log's three witnesses"))
+    async fn first_two(
+        &self,
+        request: &WitnessRequest,
+        counts: fn(&WitnessStatus) -> bool,
+    ) -> Result<[WitnessStatus; 2]> {
+        let statuses = timeout(CALL_TIMEOUT, self.ask_all(request, counts).take(2).collect::<Vec<_>>()).await;
+        let statuses = statuses.ok().and_then(|statuses| statuses.try_into().ok());
+        statuses.ok_or_else(|| unavailable("cannot reach two of the log's three witnesses"))
     }
 
     /// Asks each witness until it gives a statement that `counts`.
-    fn ask_all(&self, request: &Request, counts: fn(&Statement) -> bool) -> impl Stream<Item = Statement> + Unpin {
+    fn ask_all(
+        &self,
+        request: &WitnessRequest,
+        counts: fn(&WitnessStatus) -> bool,
+    ) -> impl Stream<Item = WitnessStatus> + Unpin {
         let insist = move |witness| async move {
             loop {
                 match self.ask(witness, request).await {
-                    Some(statement) if counts(&statement) => return statement,
+                    Some(status) if counts(&status) => return status,
                     _ => sleep(RETRY_AFTER).await,
                 }
             }

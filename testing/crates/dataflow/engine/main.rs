@@ -9,7 +9,7 @@ mod replica;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deltaflow_dataflow::{Command, Memory, Opening, Report};
+use deltaflow_dataflow::{Command, EngineReport, MemoryBudget, Opening};
 use deltaflow_model::{Chunk, CommitTime, Field, Op, SortKey, Table, TableId, Type, Value, ViewId};
 use deltaflow_plan::{Expiry, Graph, Input, JoinKind, Losers, Node, NodeId, Ranking, Route, Selection, Top, ViewPlan};
 use fastrand::Rng;
@@ -90,7 +90,7 @@ fn random_batch(random: &mut Rng, table: &Table, held: &Rows, now: CommitTime) -
 fn check(seed: u64, processes: usize, threads: usize) {
     let mut random = Rng::with_seed(seed);
     let folder = tempfile::tempdir().unwrap();
-    let memory = Memory::new(if seed.is_multiple_of(2) { 1 << 20 } else { usize::MAX }, folder.path().into());
+    let memory = MemoryBudget::new(if seed.is_multiple_of(2) { 1 << 20 } else { usize::MAX }, folder.path().into());
     let definitions = [table(0, &[], true), table(1, &[0], false), table(2, &[], false)];
     let (graph, tables, nodes) = plan(&definitions);
     let install = |views: &[ViewId], opening| {
@@ -158,7 +158,7 @@ fn several_processes_are_right_at_every_time() {
 
 #[test]
 fn a_replica_that_loses_a_process_fails_rather_than_completing() {
-    let mut replica = Replica::start(2, 1, &Memory::unbounded(), Vec::new());
+    let mut replica = Replica::start(2, 1, &MemoryBudget::unbounded(), Vec::new());
     let (graph, tables, _) = plan(&[table(0, &[], true), table(1, &[0], false), table(2, &[], false)]);
     replica.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
     replica.send(Command::Install { graph, tables, views: Vec::new() });
@@ -166,8 +166,8 @@ fn a_replica_that_loses_a_process_fails_rather_than_completing() {
     replica.send(Command::Tick { time: CommitTime(2), batches: Vec::new() });
     loop {
         match replica.next_report() {
-            Report::Failed(_) => break,
-            Report::Applied(time) => assert_eq!(time, CommitTime(1)),
+            EngineReport::Failed(_) => break,
+            EngineReport::Applied(time) => assert_eq!(time, CommitTime(1)),
             _ => panic!("nothing else was asked for"),
         }
     }
@@ -186,7 +186,7 @@ fn an_operator_that_panics_fails_the_views_that_need_it_and_no_others() {
         let views = views.iter().map(|&(id, node)| (ViewId(id), plan(node), Opening::Content)).collect();
         Command::Install { graph: graph.clone(), tables: vec![rows], views }
     };
-    let mut replica = Replica::start(2, 2, &Memory::unbounded(), Vec::new());
+    let mut replica = Replica::start(2, 2, &MemoryBudget::unbounded(), Vec::new());
     replica.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
     replica.send(install(&[(0, rows), (1, faulty), (2, reader)]));
     let row = ["a".into(), Value::Word(1), Value::Word(0), Value::Word(0)];
@@ -199,9 +199,9 @@ fn an_operator_that_panics_fails_the_views_that_need_it_and_no_others() {
     let mut complete = CommitTime(0);
     while failed.len() < 3 || complete < CommitTime(3) {
         match replica.next_report() {
-            Report::Failed(reason) => panic!("{reason}"),
-            Report::ViewsFailed(views) => failed.extend(views),
-            Report::Completed { time, views } if time > CommitTime(1) => {
+            EngineReport::Failed(reason) => panic!("{reason}"),
+            EngineReport::ViewsFailed(views) => failed.extend(views),
+            EngineReport::Completed { time, views } if time > CommitTime(1) => {
                 assert!(views.iter().all(|(view, _)| *view == ViewId(0)));
                 complete = time;
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 
-use deltaflow_dataflow::{Command, Engine, Memory, Report, Shape, WorkerState};
+use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Shape, WorkerState};
 use deltaflow_model::{CommitTime, ValueRef, ViewId};
 
 use crate::recompute::Rows;
@@ -12,11 +12,16 @@ use crate::recompute::Rows;
 pub(crate) struct Replica {
     engines: Vec<Engine>,
     workers: usize,
-    reports: mpsc::Receiver<Report>,
+    reports: mpsc::Receiver<EngineReport>,
 }
 
 impl Replica {
-    pub(crate) fn start(processes: usize, threads: usize, memory: &Arc<Memory>, restored: Vec<WorkerState>) -> Self {
+    pub(crate) fn start(
+        processes: usize,
+        threads: usize,
+        memory: &Arc<MemoryBudget>,
+        restored: Vec<WorkerState>,
+    ) -> Self {
         let mut peers: Vec<Vec<_>> = (0..processes).map(|_| (0..processes).map(|_| None).collect()).collect();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         for (caller, callee) in (0..processes).flat_map(|caller| (0..caller).map(move |callee| (caller, callee))) {
@@ -39,7 +44,7 @@ impl Replica {
         self.engines[0].send(command);
     }
 
-    pub(crate) fn next_report(&self) -> Report {
+    pub(crate) fn next_report(&self) -> EngineReport {
         self.reports.recv().unwrap()
     }
 
@@ -52,9 +57,9 @@ impl Replica {
         let mut awaited: BTreeSet<_> = contents.keys().copied().collect();
         while !awaited.is_empty() {
             let (time, views) = match self.next_report() {
-                Report::Completed { time, views } => (time, views),
-                Report::Failed(why) => panic!("{why}"),
-                Report::ViewsFailed(views) => panic!("{views:?}"),
+                EngineReport::Completed { time, views } => (time, views),
+                EngineReport::Failed(why) => panic!("{why}"),
+                EngineReport::ViewsFailed(views) => panic!("{views:?}"),
                 _ => continue,
             };
             for (view, changes) in views {
@@ -73,7 +78,7 @@ impl Replica {
         self.send(Command::Checkpoint { views });
         let mut states = BTreeMap::new();
         while states.len() < self.workers {
-            if let Report::Checkpoint { worker, state, .. } = self.next_report() {
+            if let EngineReport::Checkpoint { worker, state, .. } = self.next_report() {
                 states.insert(worker, state);
             }
         }

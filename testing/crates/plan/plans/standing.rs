@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, channel};
 
-use deltaflow_dataflow::{Changes, Command, Engine, Opening, Report, Shape};
+use deltaflow_dataflow::{Changes, Command, Engine, EngineReport, Opening, Shape};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, Value, ViewId};
 use deltaflow_plan::Relation;
 use itertools::Itertools;
@@ -146,7 +146,7 @@ fn random_rows(random: &mut StdRng, now: CommitTime) -> Vec<Vec<Value>> {
 struct Run {
     database: Database,
     engine: Engine,
-    reports: Receiver<Report>,
+    reports: Receiver<EngineReport>,
     time: CommitTime,
     contents: BTreeMap<ViewId, Changes>,
     next_query: u64,
@@ -193,12 +193,12 @@ impl Run {
     fn await_views(&mut self, mut count: usize) {
         while count > 0 {
             match self.reports.recv().unwrap() {
-                Report::Completed { time, views } => {
+                EngineReport::Completed { time, views } => {
                     count -= if time == self.time { views.len() } else { 0 };
                     views.into_iter().for_each(|(view, changes)| self.absorb(view, changes));
                 }
-                Report::Failed(why) => panic!("{why}"),
-                Report::ViewsFailed(views) => panic!("{views:?}"),
+                EngineReport::Failed(why) => panic!("{why}"),
+                EngineReport::ViewsFailed(views) => panic!("{views:?}"),
                 _ => {}
             }
         }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use deltaflow_dataflow::{Changes, Engine, Report, WorkerStats};
+use deltaflow_dataflow::{Changes, Engine, EngineReport, WorkerStats};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
 use deltaflow_plan::{
     Catalog, CatalogChange, Item, Migration, Node, Place, Planner, Sharding, choose_plans, choose_plans_for_crowds_of,
@@ -32,8 +32,8 @@ pub struct Rig {
     twins: Vec<Twin>,
     post: Post,
     /// Each with the twin that it is from.
-    reports: mpsc::Receiver<(usize, Report)>,
-    reporter: mpsc::Sender<(usize, Report)>,
+    reports: mpsc::Receiver<(usize, EngineReport)>,
+    reporter: mpsc::Sender<(usize, EngineReport)>,
     /// Stands in for the log.
     journal: Vec<Entry>,
     position: Position,
@@ -234,11 +234,11 @@ impl Rig {
         format!("at {}, views behind {:?}{}", self.time(), behind.collect_vec(), self.twins.iter().map(twin).join(""))
     }
 
-    fn hear(&mut self, from: usize, report: Report) {
+    fn hear(&mut self, from: usize, report: EngineReport) {
         const ASKED: &str = "each worker answers once for each checkpoint";
         let twin = &mut self.twins[from];
         match report {
-            Report::Completed { time, views } => {
+            EngineReport::Completed { time, views } => {
                 for (view, Changes { rows, errors }) in views {
                     assert!(twin.place.is_owner_of(view), "{view:?} was reported by {:?}", twin.place);
                     let (times, changes) =
@@ -251,17 +251,17 @@ impl Rig {
                     );
                 }
             }
-            Report::Applied(time) => twin.applied = time,
-            Report::Crossed { sent_before, .. } => twin.sent_before = sent_before,
-            Report::Parcel { to, parcel } => {
+            EngineReport::Applied(time) => twin.applied = time,
+            EngineReport::Exchanged { sent_before, .. } => twin.sent_before = sent_before,
+            EngineReport::Message { to, message: parcel } => {
                 self.post.send(from, to, self.twins.iter().positions(|twin| twin.place.shard == to), &parcel);
             }
-            Report::Checkpoint { worker, state, .. } => {
+            EngineReport::Checkpoint { worker, state, .. } => {
                 drop(twin.taking.as_mut().expect(ASKED).states.insert(worker, state))
             }
-            Report::CheckpointAbandoned { .. } => twin.taking.as_mut().expect(ASKED).abandoned += 1,
-            Report::ViewsFailed(views) => panic!("views failed: {views:?}"),
-            Report::Failed(reason) => panic!("the engine failed: {reason}"),
+            EngineReport::CheckpointAbandoned { .. } => twin.taking.as_mut().expect(ASKED).abandoned += 1,
+            EngineReport::ViewsFailed(views) => panic!("views failed: {views:?}"),
+            EngineReport::Failed(reason) => panic!("the engine failed: {reason}"),
         }
     }
 }

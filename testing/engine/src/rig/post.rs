@@ -1,6 +1,6 @@
 //! Carries parcels between shards as badly as a network may: in any order, and from both twins.
 
-use deltaflow_dataflow::Parcel;
+use deltaflow_dataflow::ExchangeMessage;
 use deltaflow_model::CommitTime;
 
 use crate::dice::Dice;
@@ -31,7 +31,7 @@ impl Post {
         from_twin: usize,
         to_shard: usize,
         twins: impl Iterator<Item = usize>,
-        parcel: &Parcel,
+        parcel: &ExchangeMessage,
     ) {
         let bytes = postcard::to_stdvec(parcel).expect("it encodes");
         let letter = Letter { from_twin, to_shard, time: parcel.time, bytes };
@@ -40,7 +40,7 @@ impl Post {
     }
 
     /// Any one parcel, and the twin that it has reached.
-    pub(super) fn next(&mut self) -> Option<(usize, Parcel)> {
+    pub(super) fn next(&mut self) -> Option<(usize, ExchangeMessage)> {
         let any = (!self.travelling.is_empty()).then(|| self.dice.roll(self.travelling.len()))?;
         let (twin, letter) = self.travelling.swap_remove(any);
         Some((twin, postcard::from_bytes(&letter.bytes).expect("it decodes")))

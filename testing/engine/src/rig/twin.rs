@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 
-use deltaflow_dataflow::{Command, Engine, Memory, Opening, Report, Run, Shape, Sheaf, WorkerState};
+use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Opening, PageBlock, Run, Shape, WorkerState};
 use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::{Migration, Place};
 use deltaflow_wire::Duplex;
@@ -61,10 +61,10 @@ impl Twin {
         size: Size,
         from: Option<Checkpoint>,
         name: usize,
-        reports: &mpsc::Sender<(usize, Report)>,
+        reports: &mpsc::Sender<(usize, EngineReport)>,
     ) -> Self {
         let Size { processes, threads, memory_bytes } = size;
-        let memory = Memory::new(memory_bytes, std::env::temp_dir());
+        let memory = MemoryBudget::new(memory_bytes, std::env::temp_dir());
         let saved = from.iter().flat_map(|checkpoint| checkpoint.states.values());
         let saved = saved.map(|state| through_bytes(state.clone(), &memory)).collect_vec();
         let start = |(process, peers)| {
@@ -73,7 +73,7 @@ impl Twin {
                 workers if workers == size.workers() => saved[process * threads..][..threads].to_vec(),
                 workers => {
                     let own = saved.iter().cloned().enumerate().skip(process).step_by(processes);
-                    WorkerState::inherit(own.collect(), workers, threads)
+                    WorkerState::rescale(own.collect(), workers, threads)
                 }
             };
             let (shape, reports) =
@@ -121,12 +121,12 @@ fn mesh(processes: usize) -> Vec<Vec<Option<Duplex>>> {
 }
 
 /// A state as it would come back from a disk.
-fn through_bytes(mut state: WorkerState, memory: &Arc<Memory>) -> WorkerState {
+fn through_bytes(mut state: WorkerState, memory: &Arc<MemoryBudget>) -> WorkerState {
     for run in state.traces.iter_mut().flat_map(|(_, runs)| runs) {
         let mut copy = Run::new(memory);
-        let bytes = postcard::to_stdvec(&Sheaf::new(run.pages().to_vec())).expect("it encodes");
-        let sheaf: Sheaf = postcard::from_bytes(&bytes).expect("it decodes");
-        sheaf.pages.into_iter().for_each(|page| copy.push_page(page));
+        let bytes = postcard::to_stdvec(&PageBlock::new(run.pages().to_vec())).expect("it encodes");
+        let block: PageBlock = postcard::from_bytes(&bytes).expect("it decodes");
+        block.pages.into_iter().for_each(|page| copy.push_page(page));
         *run = Arc::new(copy);
     }
     state

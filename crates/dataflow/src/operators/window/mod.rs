@@ -19,8 +19,8 @@ use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
 use deltaflow_plan::{Edge, Fold, Framed, Framing};
 
 use self::stretch::Stretch;
-use super::{Intake, Operator, Pieces, first_input, one};
-use crate::arrangement::{Arrangement, Format, Groups, Mark, Snapshot};
+use super::{Intake, PhysicalOperator, Pieces, first_input, one};
+use crate::arrangement::{Arrangement, Groups, RowMark, RunFormat, Snapshot};
 
 /// Reading a stretch costs about as much as computing this many rows along with others.
 const ROWS_PER_STRETCH: usize = 48;
@@ -30,15 +30,15 @@ const ROWS_PER_STRETCH: usize = 48;
 const BOOKKEEPING: [Layout; 2] = [Layout::Word; 2];
 const IS_END: [i64; 2] = [1, 2];
 
-pub(super) struct Window {
+pub(super) struct WindowOperator {
     framing: Framing,
-    input: Format,
+    input: RunFormat,
     state: Arrangement,
 }
 
-pub(super) fn format(output: &[Layout], framing: &Framing) -> Format {
+pub(super) fn format(output: &[Layout], framing: &Framing) -> RunFormat {
     let (input, values) = output.split_at(output.len() - framing.calls.len());
-    Format::new(&[input, &BOOKKEEPING, values].concat(), &framing.group, &framing.order)
+    RunFormat::new(&[input, &BOOKKEEPING, values].concat(), &framing.group, &framing.order)
 }
 
 pub(super) fn output(state: &Chunk, calls: usize) -> Chunk {
@@ -46,7 +46,7 @@ pub(super) fn output(state: &Chunk, calls: usize) -> Chunk {
     state.project((0..values - BOOKKEEPING.len()).chain(values..state.width()))
 }
 
-impl Operator for Window {
+impl PhysicalOperator for WindowOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let changes = self.input.groups(self.input.sort(&first_input(&changes)));
         let sizes = self.state.latest().updates(&changes);
@@ -73,12 +73,12 @@ impl Operator for Window {
     }
 }
 
-impl Window {
+impl WindowOperator {
     pub(super) fn new(framing: &Framing, state: &Arrangement) -> Self {
         let layouts = &state.format().layouts;
         let input = &layouts[..layouts.len() - BOOKKEEPING.len() - framing.calls.len()];
         Self {
-            input: Format::new(input, &framing.group, &framing.order),
+            input: RunFormat::new(input, &framing.group, &framing.order),
             framing: framing.clone(),
             state: state.clone(),
         }
@@ -94,17 +94,18 @@ impl Window {
     /// Takes the first few of `rows`, which are changes to one group, and says what they do to the state.
     fn revise_near(&self, state: &Snapshot, changes: &Groups, group: usize, rows: &mut Range<usize>) -> Chunk {
         let (key, width) = (state.mark_of(changes, group), self.input.layouts.len());
-        let first = Mark::of_row(&self.input, changes.ranks[group], &changes.rows, rows.start, width);
+        let first = RowMark::of_row(&self.input, changes.ranks[group], &changes.rows, rows.start, width);
         let mut reach = [if self.framing.calls.iter().any(needs_whole_group) { usize::MAX } else { 8 }; 2];
         loop {
-            let (old, cut) = state.around(&key, &first, reach);
+            let (old, is_truncated) = state.around(&key, &first, reach);
             let has_end = |side: usize| old.column(width + 1).words().iter().any(|bits| bits & IS_END[side] != 0);
-            let cut = [0, 1].map(|side| cut[side] && !has_end(side));
+            let is_truncated = [0, 1].map(|side| is_truncated[side] && !has_end(side));
             let order = RowOrder::new(&changes.rows, &old, &self.input.order);
-            let is_within = |&row: &usize| !cut[1] || !old.is_empty() && order.compare(row, old.len() - 1).is_le();
+            let is_within =
+                |&row: &usize| !is_truncated[1] || !old.is_empty() && order.compare(row, old.len() - 1).is_le();
             let taken = changes.rows.slice(rows.start..rows.start + rows.clone().take_while(is_within).count());
             let outcome =
-                if taken.is_empty() { Err(1) } else { self.changed(&old, &taken, cut).revision(&old, &taken) };
+                if taken.is_empty() { Err(1) } else { self.changed(&old, &taken, is_truncated).revision(&old, &taken) };
             match outcome {
                 Ok(revision) => {
                     rows.start += taken.len();
@@ -115,9 +116,9 @@ impl Window {
         }
     }
 
-    fn changed(&self, old: &Chunk, changes: &Chunk, cut: [bool; 2]) -> Stretch<'_> {
+    fn changed(&self, old: &Chunk, changes: &Chunk, is_truncated: [bool; 2]) -> Stretch<'_> {
         let rows = Chunk::concat(&[old.project(0..changes.width()), changes.clone()]);
-        Stretch::new(&self.framing, &self.input, &self.input.groups(self.input.sort(&rows)), cut)
+        Stretch::new(&self.framing, &self.input, &self.input.groups(self.input.sort(&rows)), is_truncated)
     }
 }
 

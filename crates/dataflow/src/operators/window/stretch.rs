@@ -7,12 +7,12 @@ use deltaflow_model::{Chunk, Column, RowOrder, SortKey, ValueRef};
 use deltaflow_plan::{Edge, Framed, Framing};
 
 use super::{BOOKKEEPING, IS_END, folds};
-use crate::arrangement::{Format, Groups};
+use crate::arrangement::{Groups, RunFormat};
 use crate::operators::check_expansion;
 
 pub(super) struct Stretch<'a> {
     framing: &'a Framing,
-    format: &'a Format,
+    format: &'a RunFormat,
     /// Each copy by itself.
     rows: Chunk,
     bookkeeping: [Vec<i64>; 2],
@@ -20,11 +20,11 @@ pub(super) struct Stretch<'a> {
     ties: Vec<usize>,
     /// For each call, each row's frame. One that runs past a cut stops there.
     frames: Vec<Vec<Range<usize>>>,
-    sharding: [bool; 2],
+    is_truncated: [bool; 2],
 }
 
 impl<'a> Stretch<'a> {
-    pub(super) fn new(framing: &'a Framing, format: &'a Format, sorted: &Groups, sharding: [bool; 2]) -> Self {
+    pub(super) fn new(framing: &'a Framing, format: &'a RunFormat, sorted: &Groups, is_truncated: [bool; 2]) -> Self {
         check_expansion(&sorted.rows);
         let (mut picks, mut copies, mut groups) = (Vec::new(), Vec::new(), Vec::new());
         for group in 0..sorted.len() {
@@ -40,7 +40,8 @@ impl<'a> Stretch<'a> {
         let (mut ends, mut ties, mut tie_starts) = (vec![0; rows.len()], Vec::new(), Vec::new());
         let order = RowOrder::new(&rows, &rows, &framing.order);
         for group in groups.iter().filter(|group| !group.is_empty()) {
-            for (side, row) in [group.start, group.end - 1].into_iter().enumerate().filter(|&(side, _)| !sharding[side])
+            for (side, row) in
+                [group.start, group.end - 1].into_iter().enumerate().filter(|&(side, _)| !is_truncated[side])
             {
                 ends[row] |= IS_END[side];
             }
@@ -52,7 +53,7 @@ impl<'a> Stretch<'a> {
         tie_starts.push(rows.len());
 
         let mut stretch =
-            Self { framing, format, rows, bookkeeping: [copies, ends], ties, frames: Vec::new(), sharding };
+            Self { framing, format, rows, bookkeeping: [copies, ends], ties, frames: Vec::new(), is_truncated };
         let frames = |call: &Framed| {
             let [starts, ends] = [(call.start, 0), (call.end, 1)]
                 .map(|(edge, side)| stretch.positions(edge, side, &groups, &tie_starts));
@@ -87,8 +88,8 @@ impl<'a> Stretch<'a> {
             (0..self.len()).take_while(|&row| passes(order.compare(row, change))).count()
         };
         let changed = before(0, Ordering::is_lt)..before(changes.len() - 1, Ordering::is_le);
-        let anchor = if self.sharding[0] { Some(self.anchor(changed.start).ok_or(0_usize)?) } else { None };
-        let end = if self.sharding[1] { self.last(changed.end).ok_or(1_usize)? + 1 } else { self.len() };
+        let anchor = if self.is_truncated[0] { Some(self.anchor(changed.start).ok_or(0_usize)?) } else { None };
+        let end = if self.is_truncated[1] { self.last(changed.end).ok_or(1_usize)? + 1 } else { self.len() };
 
         let start = anchor.map_or(0, |anchor| anchor + 1);
         let new = self.state(start..end, anchor.map(|anchor| old.slice(anchor..start)).as_ref());
@@ -97,7 +98,7 @@ impl<'a> Stretch<'a> {
             call.start == Edge::Unbounded
                 && self.value(&new, new.len() - 1, index) != self.value(&old, old.len() - 1, index)
         };
-        if self.sharding[1] && self.framing.calls.iter().enumerate().any(still_differs) {
+        if self.is_truncated[1] && self.framing.calls.iter().enumerate().any(still_differs) {
             return Err(1);
         }
         Ok(Chunk::concat(&[old.negate(), new]))

@@ -9,18 +9,18 @@ use std::collections::BinaryHeap;
 use deltaflow_model::{CommitTime, Value};
 use deltaflow_plan::Expiry;
 
-use super::format::{Format, Groups, Sorted};
+use super::format::{Groups, RunFormat, Sorted};
 use super::run::Run;
 
 const SAMPLES: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Contenders {
+pub(crate) struct TopKCandidates {
     pub(crate) places: u64,
     pub(crate) expiry: Expiry,
 }
 
-impl Contenders {
+impl TopKCandidates {
     /// The rising positions of those that are added, are still there at `now`, and are not outlasted among these.
     pub(crate) fn among(self, groups: &Groups, now: CommitTime) -> Vec<u32> {
         let (times, diffs) = (groups.rows.column(self.expiry.column).words(), groups.rows.diffs());
@@ -43,12 +43,12 @@ impl Contenders {
     }
 
     /// What a merge keeps, where no one will read at a time before `since`.
-    pub(super) fn thin(self, format: &Format, rows: Sorted, since: CommitTime) -> Sorted {
+    pub(super) fn thin(self, format: &RunFormat, rows: Sorted, since: CommitTime) -> Sorted {
         rows.gather(&self.among(&format.groups(rows.clone()), before(since)))
     }
 
     /// About how many rows of `run` such a merge would find expired, going by the last rows of some of its pages.
-    pub(super) fn expired_rows(self, format: &Format, run: &Run, since: CommitTime) -> usize {
+    pub(super) fn expired_rows(self, format: &RunFormat, run: &Run, since: CommitTime) -> usize {
         let term = format.order.iter().position(|term| term.column == self.expiry.column);
         let sample = run.pages().iter().step_by(run.pages().len().div_ceil(SAMPLES).max(1));
         let is_expired = |value: &Value| matches!(*value, Value::Word(time) if self.expiry.of(time) <= before(since));

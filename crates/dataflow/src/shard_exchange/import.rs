@@ -26,7 +26,7 @@ impl Import {
     }
 
     /// Adds a batch to each worker's `arrivals`, and says whether more are left.
-    pub(crate) fn unload(&mut self, arrivals: &mut [Vec<Arrival>]) -> bool {
+    pub(crate) fn deliver_batch(&mut self, arrivals: &mut [Vec<Arrival>]) -> bool {
         let mut room = BATCH_WEIGHT;
         while let Some((time, waiting)) = self.times.front_mut().filter(|_| room > 0) {
             let mut batch = Vec::new();

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use deltaflow_model::CommitTime;
 use foldhash::HashMap;
 
-use super::{Incoming, Load, Parcel, Strand};
-use crate::Report;
+use super::{ChannelPayload, ExchangeChannel, ExchangeMessage, Incoming};
+use crate::EngineReport;
 
 /// The most that a slow strand can cost the others, and it does so once: after that it is behind, and not waited for.
 const LINGER: Duration = Duration::from_millis(40);
@@ -18,9 +18,9 @@ const LINGER: Duration = Duration::from_millis(40);
 #[derive(Default)]
 pub(crate) struct Outgoing {
     shard: usize,
-    strands: HashMap<Strand, Sending>,
+    channels: HashMap<ExchangeChannel, Sending>,
     /// By time and round.
-    held: BTreeMap<(CommitTime, usize), Held>,
+    held: BTreeMap<(CommitTime, usize), PendingMessages>,
 }
 
 struct Sending {
@@ -29,11 +29,11 @@ struct Sending {
     next: CommitTime,
 }
 
-struct Held {
+struct PendingMessages {
     since: Instant,
     /// Just after the tick before. A strand that has yet to get there is behind.
     previous: CommitTime,
-    by_shard: BTreeMap<usize, Vec<(Strand, Load)>>,
+    by_shard: BTreeMap<usize, Vec<(ExchangeChannel, ChannelPayload)>>,
 }
 
 impl Outgoing {
@@ -41,44 +41,44 @@ impl Outgoing {
         Self { shard, ..Self::default() }
     }
 
-    pub(crate) fn open(&mut self, strand: Strand, round: usize, next: CommitTime) {
-        self.strands.insert(strand, Sending { round, next });
+    pub(crate) fn open(&mut self, channel: ExchangeChannel, round: usize, next: CommitTime) {
+        self.channels.insert(channel, Sending { round, next });
     }
 
-    pub(crate) fn close(&mut self, strand: Strand) {
-        self.strands.remove(&strand);
+    pub(crate) fn close(&mut self, channel: ExchangeChannel) {
+        self.channels.remove(&channel);
     }
 
-    /// Takes all of a strand's `loads` for its next `time`, each with its shard. This shard's own goes straight in.
+    /// Takes all of a strand's `payloads` for its next `time`, each with its shard. This shard's own goes straight in.
     pub(crate) fn send(
         &mut self,
-        strand: Strand,
+        channel: ExchangeChannel,
         time: CommitTime,
-        loads: impl IntoIterator<Item = (usize, Load)>,
+        payloads: impl IntoIterator<Item = (usize, ChannelPayload)>,
         own: &mut Incoming,
     ) {
-        let sending = self.strands.get_mut(&strand).expect("a strand is opened before it is used");
+        let sending = self.channels.get_mut(&channel).expect("a strand is opened before it is used");
         let previous = std::mem::replace(&mut sending.next, time.next());
-        for (shard, load) in loads {
+        for (shard, payload) in payloads {
             if shard == self.shard {
-                own.take_load(shard, time, strand, load);
+                own.take_payload(shard, time, channel, payload);
                 continue;
             }
-            let new = || Held { since: Instant::now(), previous, by_shard: BTreeMap::new() };
+            let new = || PendingMessages { since: Instant::now(), previous, by_shard: BTreeMap::new() };
             let held = self.held.entry((time, sending.round)).or_insert_with(new);
-            held.by_shard.entry(shard).or_default().push((strand, load));
+            held.by_shard.entry(shard).or_default().push((channel, payload));
         }
     }
 
     /// Reports the parcels that are ready, and says how soon others will be, at the latest.
-    pub(crate) fn dispatch(&mut self, report: &dyn Fn(Report)) -> Option<Duration> {
-        let is_ready = |&(time, round): &(CommitTime, usize), held: &mut Held| {
+    pub(crate) fn dispatch(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
+        let is_ready = |&(time, round): &(CommitTime, usize), held: &mut PendingMessages| {
             let is_awaited = |other: &Sending| other.round == round && (held.previous..=time).contains(&other.next);
-            held.since.elapsed() >= LINGER || !self.strands.values().any(is_awaited)
+            held.since.elapsed() >= LINGER || !self.channels.values().any(is_awaited)
         };
         for ((time, _), held) in self.held.extract_if(.., is_ready) {
-            for (to, loads) in held.by_shard {
-                report(Report::Parcel { to, parcel: Parcel { from: self.shard, time, loads } });
+            for (to, payloads) in held.by_shard {
+                report(EngineReport::Message { to, message: ExchangeMessage { from: self.shard, time, payloads } });
             }
         }
         self.held.values().map(|held| LINGER.saturating_sub(held.since.elapsed())).min()
@@ -86,10 +86,10 @@ impl Outgoing {
 
     /// The earliest time for which a parcel may yet be reported.
     pub(crate) fn oldest(&self) -> Option<CommitTime> {
-        self.strands.values().map(|sending| sending.next).chain(self.held.keys().next().map(|&(time, _)| time)).min()
+        self.channels.values().map(|sending| sending.next).chain(self.held.keys().next().map(|&(time, _)| time)).min()
     }
 
-    pub(crate) fn next(&self, strand: Strand) -> CommitTime {
-        self.strands[&strand].next
+    pub(crate) fn next(&self, channel: ExchangeChannel) -> CommitTime {
+        self.channels[&channel].next
     }
 }

@@ -16,7 +16,7 @@ use crate::{TraceId, WorkerState};
 
 /// The states of some of a replica's former `workers`. Each former worker has exactly one heir, and any will do.
 #[derive(Clone)]
-pub struct Heritage {
+pub struct RescalingState {
     workers: usize,
     states: Vec<(usize, WorkerState)>,
 }
@@ -24,14 +24,14 @@ pub struct Heritage {
 impl WorkerState {
     /// A state for each of a process's `threads`, given some of the `states` of a replica of so many `workers`, each with
     /// its worker's index. Between them, the new replica's processes must be given each state once, and the first some.
-    pub fn inherit(states: Vec<(usize, Self)>, workers: usize, threads: usize) -> Vec<Self> {
-        let mut heritages = vec![Heritage { workers, states: Vec::new() }; threads];
-        states.into_iter().enumerate().for_each(|(index, state)| heritages[index % threads].states.push(state));
-        heritages.into_iter().map(|heritage| Self { traces: Vec::new(), heritage: Some(heritage) }).collect()
+    pub fn rescale(states: Vec<(usize, Self)>, workers: usize, threads: usize) -> Vec<Self> {
+        let mut parts = vec![RescalingState { workers, states: Vec::new() }; threads];
+        states.into_iter().enumerate().for_each(|(index, state)| parts[index % threads].states.push(state));
+        parts.into_iter().map(|rescaling| Self { traces: Vec::new(), rescaling: Some(rescaling) }).collect()
     }
 }
 
-impl Heritage {
+impl RescalingState {
     /// The nodes that have state, which are the same for every former worker.
     pub(crate) fn nodes(&self) -> BTreeSet<NodeId> {
         self.states.iter().flat_map(|(_, state)| &state.traces).map(|(trace, _)| trace.node).collect()
@@ -41,7 +41,7 @@ impl Heritage {
 impl Worker {
     /// The way in for the node's former rows, which go where `route` says.
     pub(super) fn inherit(&mut self, id: NodeId, route: Route, meter: &Rc<Meter>) -> Inlet {
-        let Heritage { workers, states } = self.heritage.as_ref().expect("every worker inherits, or none does");
+        let RescalingState { workers, states } = self.rescaling.as_ref().expect("every worker inherits, or none does");
         let mut former: Vec<Pieces> = Vec::new();
         for (worker, state) in states {
             let formats = operators::formats(&self.graph, id).into_iter().enumerate();

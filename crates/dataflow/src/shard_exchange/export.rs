@@ -8,21 +8,21 @@ use std::collections::BTreeMap;
 use deltaflow_model::{Chunk, CommitTime, Packed};
 use deltaflow_plan::{Route, Sharding, Tier};
 
-use super::{BATCH_WEIGHT, Load};
+use super::{BATCH_WEIGHT, ChannelPayload};
 
 pub(crate) struct Export {
     sharding: Sharding,
     route: Route,
     to: Tier,
-    times: BTreeMap<CommitTime, Loading>,
+    times: BTreeMap<CommitTime, ExportBuffer>,
 }
 
 #[derive(Default)]
-struct Loading {
+struct ExportBuffer {
     undivided: Vec<Chunk>,
     undivided_weight: usize,
     /// By shard.
-    loads: BTreeMap<usize, Load>,
+    payloads: BTreeMap<usize, ChannelPayload>,
     bytes: usize,
 }
 
@@ -34,36 +34,36 @@ impl Export {
 
     /// Says how many bytes it now holds, or `None` if that has hardly changed.
     pub(crate) fn add(&mut self, time: CommitTime, rows: Chunk) -> Option<usize> {
-        let mut loading = self.times.remove(&time).unwrap_or_default();
-        loading.undivided_weight += rows.heap_weight();
-        loading.undivided.push(rows);
-        let is_enough = loading.undivided_weight >= BATCH_WEIGHT;
+        let mut buffer = self.times.remove(&time).unwrap_or_default();
+        buffer.undivided_weight += rows.heap_weight();
+        buffer.undivided.push(rows);
+        let is_enough = buffer.undivided_weight >= BATCH_WEIGHT;
         if is_enough {
-            self.divide(&mut loading);
+            self.divide(&mut buffer);
         }
-        self.times.insert(time, loading);
-        is_enough.then(|| self.times.values().map(|loading| loading.bytes).sum())
+        self.times.insert(time, buffer);
+        is_enough.then(|| self.times.values().map(|buffer| buffer.bytes).sum())
     }
 
     /// A load for each shard, now that all the rows of `time` have been added. Earlier times are forgotten.
-    pub(crate) fn finish(&mut self, time: CommitTime) -> impl Iterator<Item = (usize, Load)> + use<> {
+    pub(crate) fn finish(&mut self, time: CommitTime) -> impl Iterator<Item = (usize, ChannelPayload)> + use<> {
         self.times = self.times.split_off(&time);
-        let mut loading = self.times.remove(&time).unwrap_or_default();
-        self.divide(&mut loading);
-        self.sharding.shards_of(self.to).map(move |shard| (shard, loading.loads.remove(&shard).unwrap_or_default()))
+        let mut buffer = self.times.remove(&time).unwrap_or_default();
+        self.divide(&mut buffer);
+        self.sharding.shards_of(self.to).map(move |shard| (shard, buffer.payloads.remove(&shard).unwrap_or_default()))
     }
 
     pub(crate) fn clear(&mut self) {
         self.times.clear();
     }
 
-    fn divide(&self, loading: &mut Loading) {
-        if std::mem::take(&mut loading.undivided_weight) > 0 {
-            let rows = Chunk::concat(&std::mem::take(&mut loading.undivided));
+    fn divide(&self, buffer: &mut ExportBuffer) {
+        if std::mem::take(&mut buffer.undivided_weight) > 0 {
+            let rows = Chunk::concat(&std::mem::take(&mut buffer.undivided));
             for (shard, share) in self.sharding.divide(&rows, &self.route, self.to) {
                 let packed = Packed::new(&share);
-                loading.bytes += packed.heap_bytes();
-                loading.loads.entry(shard).or_default().rows.push(packed);
+                buffer.bytes += packed.heap_bytes();
+                buffer.payloads.entry(shard).or_default().rows.push(packed);
             }
         }
     }

@@ -10,16 +10,16 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId, diffs};
 use deltaflow_plan::{NodeId, Place, Route};
 use foldhash::HashMap;
 
-use super::NewView;
-use crate::crossing::{Export, Import, Incoming, Load, Outgoing, Strand, unpack};
+use super::InstalledView;
 use crate::engine::Orders;
+use crate::shard_exchange::{ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, unpack};
 use crate::worker::Order;
-use crate::{Changes, Parcel, Report};
+use crate::{Changes, EngineReport, ExchangeMessage};
 
 /// For each time, the views that are complete then.
 pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, Changes)>>;
 
-pub(super) struct Border {
+pub(super) struct Router {
     place: Place,
     workers: usize,
     orders: Orders,
@@ -28,33 +28,33 @@ pub(super) struct Border {
     exports: HashMap<NodeId, Export>,
     imports: HashMap<NodeId, Import>,
     /// Those that have rows to hand on.
-    unloading: BTreeSet<NodeId>,
+    delivering: BTreeSet<NodeId>,
     /// The views of which this shard is the front.
-    fronted: HashMap<ViewId, Fronted>,
+    owned: HashMap<ViewId, OwnedView>,
     now: CommitTime,
     /// As last reported.
-    crossed: (CommitTime, CommitTime),
+    exchanged: (CommitTime, CommitTime),
     /// The views whose shares could not be added up, and why, until the collector takes them.
     pub(super) failed: Vec<(ViewId, String)>,
 }
 
 /// One shard's changes to a view at one time. The rows are consolidated.
 #[derive(Default)]
-pub(super) struct Share {
+pub(super) struct PartialChanges {
     pub(super) rows: Option<Chunk>,
     pub(super) errors: Vec<Chunk>,
 }
 
-struct Fronted {
+struct OwnedView {
     no_rows: Chunk,
     has_the_only_share: bool,
     /// If so its changes at some time are lost, and no later time may be reported.
     has_failed: bool,
 }
 
-impl Border {
+impl Router {
     pub(super) fn new(place: Place, workers: usize, orders: Orders) -> Self {
-        let (incoming, exports, imports, unloading, fronted, now, crossed) = Default::default();
+        let (incoming, exports, imports, delivering, owned, now, exchanged) = Default::default();
         let outgoing = Outgoing::new(place.shard);
         Self {
             place,
@@ -64,10 +64,10 @@ impl Border {
             outgoing,
             exports,
             imports,
-            unloading,
-            fronted,
+            delivering,
+            owned,
             now,
-            crossed,
+            exchanged,
             failed: Vec::new(),
         }
     }
@@ -77,8 +77,8 @@ impl Border {
         self.incoming.tick(now);
     }
 
-    pub(super) fn take(&mut self, parcel: Parcel) {
-        self.incoming.take(parcel);
+    pub(super) fn take(&mut self, message: ExchangeMessage) {
+        self.incoming.take(message);
     }
 
     /// The earliest tick that is still of interest here.
@@ -88,40 +88,40 @@ impl Border {
 
     pub(super) fn add_export(&mut self, node: NodeId, route: Route, round: usize, first: CommitTime) {
         self.exports.insert(node, Export::new(self.place.sharding, route));
-        self.outgoing.open(Strand::Node(node), round, first);
+        self.outgoing.open(ExchangeChannel::Node(node), round, first);
     }
 
     pub(super) fn add_import(&mut self, node: NodeId, route: Route, senders: usize, first: CommitTime) {
         self.imports.insert(node, Import::new(node, route));
-        self.incoming.expect(Strand::Node(node), senders, first);
+        self.incoming.expect(ExchangeChannel::Node(node), senders, first);
     }
 
-    pub(super) fn add_view(&mut self, view: &NewView, first: CommitTime) {
-        let (strand, has_share, is_front) =
-            (Strand::View(view.id), !view.watches.is_empty(), self.place.is_owner_of(view.id));
-        let has_the_only_share = is_front && has_share && view.shares == 1;
-        if is_front {
-            self.fronted.insert(
+    pub(super) fn add_view(&mut self, view: &InstalledView, first: CommitTime) {
+        let (channel, has_share, is_owner) =
+            (ExchangeChannel::View(view.id), !view.watches.is_empty(), self.place.is_owner_of(view.id));
+        let has_the_only_share = is_owner && has_share && view.shares == 1;
+        if is_owner {
+            self.owned.insert(
                 view.id,
-                Fronted { no_rows: Chunk::empty(&view.layouts), has_the_only_share, has_failed: false },
+                OwnedView { no_rows: Chunk::empty(&view.layouts), has_the_only_share, has_failed: false },
             );
         }
-        if is_front && !has_the_only_share {
-            self.incoming.expect(strand, view.shares, first);
+        if is_owner && !has_the_only_share {
+            self.incoming.expect(channel, view.shares, first);
         }
         if has_share && !has_the_only_share {
-            self.outgoing.open(strand, view.round, first);
+            self.outgoing.open(channel, view.round, first);
         }
     }
 
     /// Forgets it in both directions.
-    pub(super) fn remove(&mut self, strand: Strand) {
-        match strand {
-            Strand::Node(node) => drop((self.exports.remove(&node), self.imports.remove(&node))),
-            Strand::View(view) => drop(self.fronted.remove(&view)),
+    pub(super) fn remove(&mut self, channel: ExchangeChannel) {
+        match channel {
+            ExchangeChannel::Node(node) => drop((self.exports.remove(&node), self.imports.remove(&node))),
+            ExchangeChannel::View(view) => drop(self.owned.remove(&view)),
         }
-        self.incoming.forget(strand);
-        self.outgoing.close(strand);
+        self.incoming.forget(channel);
+        self.outgoing.close(channel);
     }
 
     pub(super) fn export(&mut self, node: NodeId) -> &mut Export {
@@ -130,78 +130,92 @@ impl Border {
 
     /// Sends what has been added to the export for `node`, at each tick before `frontier`.
     pub(super) fn send_export(&mut self, node: NodeId, frontier: CommitTime, ticks: &BTreeSet<CommitTime>) {
-        let first = self.outgoing.next(Strand::Node(node));
+        let first = self.outgoing.next(ExchangeChannel::Node(node));
         for &time in ticks.range(first..frontier.max(first)) {
-            let loads = self.export(node).finish(time);
-            self.outgoing.send(Strand::Node(node), time, loads, &mut self.incoming);
+            let payloads = self.export(node).finish(time);
+            self.outgoing.send(ExchangeChannel::Node(node), time, payloads, &mut self.incoming);
         }
     }
 
     /// Takes this shard's `share` of a view at its next `time`.
-    pub(super) fn add_share(&mut self, view: ViewId, time: CommitTime, share: Share, completed: &mut Completed) {
-        if self.fronted.get(&view).is_some_and(|fronted| fronted.has_the_only_share) {
+    pub(super) fn add_share(
+        &mut self,
+        view: ViewId,
+        time: CommitTime,
+        share: PartialChanges,
+        completed: &mut Completed,
+    ) {
+        if self.owned.get(&view).is_some_and(|owned| owned.has_the_only_share) {
             return self.complete(view, time, || share, completed);
         }
         let [rows, errors] =
             [share.rows.as_slice(), &share.errors].map(|parts| parts.iter().map(Packed::new).collect());
-        let load = (self.place.sharding.owner_of(view), Load { rows, errors });
-        self.outgoing.send(Strand::View(view), time, [load], &mut self.incoming);
+        let payload = (self.place.sharding.owner_of(view), ChannelPayload { rows, errors });
+        self.outgoing.send(ExchangeChannel::View(view), time, [payload], &mut self.incoming);
     }
 
     /// Hands on some of what has wholly arrived.
-    pub(super) fn let_in(&mut self, ticks: &BTreeSet<CommitTime>, completed: &mut Completed) {
-        for (strand, time, Load { rows, errors }) in self.incoming.let_through(ticks) {
-            match strand {
-                Strand::View(view) => {
-                    let sum = || Share {
+    pub(super) fn deliver_arrivals(&mut self, ticks: &BTreeSet<CommitTime>, completed: &mut Completed) {
+        for (channel, time, ChannelPayload { rows, errors }) in self.incoming.take_complete(ticks) {
+            match channel {
+                ExchangeChannel::View(view) => {
+                    let sum = || PartialChanges {
                         rows: unpack(&rows).map(|rows| rows.consolidate()),
                         errors: errors.iter().map(Packed::unpack).collect(),
                     };
                     self.complete(view, time, sum, completed);
                 }
-                Strand::Node(node) => {
+                ExchangeChannel::Node(node) => {
                     self.imports.get_mut(&node).expect("only what is expected is let through").add(time, rows);
-                    self.unloading.insert(node);
+                    self.delivering.insert(node);
                 }
             }
         }
-        if !self.unloading.is_empty() {
+        if !self.delivering.is_empty() {
             let mut arrivals = vec![Vec::new(); self.workers];
-            self.unloading.retain(|node| self.imports.get_mut(node).is_some_and(|import| import.unload(&mut arrivals)));
+            self.delivering
+                .retain(|node| self.imports.get_mut(node).is_some_and(|import| import.deliver_batch(&mut arrivals)));
             self.orders.give(arrivals.into_iter().map(Order::Arrived).collect());
         }
     }
 
     /// Notes that a view of which this shard is the front is complete at `time`, with the `sum` of all shards' shares.
-    fn complete(&mut self, view: ViewId, time: CommitTime, sum: impl FnOnce() -> Share, completed: &mut Completed) {
-        let fronted = self.fronted.get_mut(&view).expect("only a view's front adds it up");
-        if fronted.has_failed {
+    fn complete(
+        &mut self,
+        view: ViewId,
+        time: CommitTime,
+        sum: impl FnOnce() -> PartialChanges,
+        completed: &mut Completed,
+    ) {
+        let owned = self.owned.get_mut(&view).expect("only a view's front adds it up");
+        if owned.has_failed {
             return;
         }
-        match contain(|| fronted.changes(sum())) {
+        match contain(|| owned.changes(sum())) {
             Ok(changes) => completed.entry(time).or_default().push((view, changes)),
             Err(reason) => {
-                fronted.has_failed = true;
+                owned.has_failed = true;
                 self.failed.push((view, reason));
             }
         }
     }
 
     /// Reports the parcels that are ready, and says how soon there will be more to let in or out.
-    pub(super) fn let_out(&mut self, report: &dyn Fn(Report)) -> Option<Duration> {
+    pub(super) fn dispatch(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
         let soon = self.outgoing.dispatch(report);
         // A view may yet be installed at the last tick.
         let before = |oldest: Option<CommitTime>| oldest.map_or(self.now, |oldest| oldest.min(self.now));
-        let crossed @ (sent_before, received_before) = (before(self.outgoing.oldest()), before(self.incoming.oldest()));
-        if crossed != std::mem::replace(&mut self.crossed, crossed) && !self.place.is_whole() {
-            report(Report::Crossed { sent_before, received_before });
+        let exchanged @ (sent_before, received_before) =
+            (before(self.outgoing.oldest()), before(self.incoming.oldest()));
+        if exchanged != std::mem::replace(&mut self.exchanged, exchanged) && !self.place.is_whole() {
+            report(EngineReport::Exchanged { sent_before, received_before });
         }
-        if self.unloading.is_empty() { soon } else { Some(Duration::ZERO) }
+        if self.delivering.is_empty() { soon } else { Some(Duration::ZERO) }
     }
 }
 
-impl Fronted {
-    fn changes(&self, Share { rows, errors }: Share) -> Changes {
+impl OwnedView {
+    fn changes(&self, PartialChanges { rows, errors }: PartialChanges) -> Changes {
         let rows = rows.unwrap_or_else(|| self.no_rows.clone());
         // Whoever gets these may count them, or drop columns and consolidate them again, with no fear of overflow.
         diffs::volume(rows.diffs());

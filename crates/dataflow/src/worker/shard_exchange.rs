@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::Worker;
 use super::sink::Sink;
 use crate::Opening;
-use crate::collector::{Event, SinkId};
-use crate::operators::Operator;
+use crate::collector::{CollectorEvent, SinkId};
+use crate::operators::PhysicalOperator;
 use crate::wiring::{Inlet, Outlet};
 
 /// Some of one worker's input to a node at one time.
@@ -24,7 +24,7 @@ pub(crate) struct Arrival {
 
 impl Worker {
     /// Sends this worker's share of the node's input, as its `operator` would prepare it, if this shard has a share.
-    pub(super) fn export(&mut self, node: NodeId, operator: &dyn Operator, opening: Opening) {
+    pub(super) fn export(&mut self, node: NodeId, operator: &dyn PhysicalOperator, opening: Opening) {
         let Some((input, route)) = self.graph.crossing(node).filter(|(input, _)| self.nodes.contains_key(input)) else {
             return;
         };
@@ -32,8 +32,8 @@ impl Worker {
         let mut inputs = vec![self.nodes[&input].outlet().subscribe(self.now.next())];
         inputs.extend((opening == Opening::Content).then(|| self.content(input)));
         let inlets = inputs.into_iter().map(|rows| Inlet::new(0, rows, Some(operator.preparation()))).collect();
-        self.announce(Event::SinkAdded(id));
-        self.announce(Event::Exporting { node, route, round, first: opening.first_time(self.now) });
+        self.announce(CollectorEvent::SinkAdded(id));
+        self.announce(CollectorEvent::Exporting { node, route, round, first: opening.first_time(self.now) });
         let sink = Sink::launch(&mut self.agenda, id, self.index, inlets, Rc::clone(&self.events));
         self.sinks.insert(id, sink);
     }
@@ -43,7 +43,12 @@ impl Worker {
         let (outlet, first) = (Outlet::default(), opening.first_time(self.now));
         let inlet = Inlet::new(0, outlet.subscribe(first), None);
         self.imports.insert(node, outlet);
-        self.announce(Event::Importing { node, route, senders: self.place.sharding.shards_of(input).len(), first });
+        self.announce(CollectorEvent::Importing {
+            node,
+            route,
+            senders: self.place.sharding.shards_of(input).len(),
+            first,
+        });
         inlet
     }
 

@@ -27,25 +27,25 @@ pub(crate) use self::import::Import;
 pub(crate) use self::incoming::Incoming;
 pub(crate) use self::outgoing::Outgoing;
 use crate::PIECE_WEIGHT;
-use crate::collector::Event;
+use crate::collector::CollectorEvent;
 
 /// The weight of the rows of a strand that are dealt with before the others get a turn.
 const BATCH_WEIGHT: usize = 4 * PIECE_WEIGHT;
 
 /// Some of what one shard has for another at one time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct ExchangeMessage {
     pub from: usize,
     pub time: CommitTime,
-    loads: Vec<(Strand, Load)>,
+    payloads: Vec<(ExchangeChannel, ChannelPayload)>,
 }
 
 /// Takes parcels for an engine, on any thread, and drops them once the engine is gone.
 #[derive(Clone, Default)]
-pub struct Inbox(pub(crate) Weak<mpsc::Sender<Vec<Event>>>);
+pub struct Inbox(pub(crate) Weak<mpsc::Sender<Vec<CollectorEvent>>>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) enum Strand {
+pub(crate) enum ExchangeChannel {
     /// The input of a node.
     Node(NodeId),
     /// A view's changes, on the way to its front.
@@ -54,15 +54,15 @@ pub(crate) enum Strand {
 
 /// It stays packed until it is used, so the one that comes second, from the other twin, costs little.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Load {
+pub(crate) struct ChannelPayload {
     pub(crate) rows: Vec<Packed>,
     /// Only a view has any.
     pub(crate) errors: Vec<Packed>,
 }
 
 impl Inbox {
-    pub fn put(&self, parcel: Parcel) {
-        self.0.upgrade().inspect(|events| drop(events.send(vec![Event::Parcel(parcel)])));
+    pub fn put(&self, message: ExchangeMessage) {
+        self.0.upgrade().inspect(|events| drop(events.send(vec![CollectorEvent::Message(message)])));
     }
 }
 

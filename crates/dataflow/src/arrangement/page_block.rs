@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::disk::Spilled;
 use super::page::Page;
 
-pub struct Sheaf {
+pub struct PageBlock {
     pub pages: Vec<Arc<Page>>,
     pub contents: Contents,
     /// For each page, all but its rows, and then those. Empty in a sheaf that was decoded.
@@ -21,10 +21,10 @@ pub struct Sheaf {
 
 /// Where each page's rows are in a sheaf's encoding. It doesn't keep the pages alive.
 #[derive(Clone, Default)]
-pub struct Contents(Vec<Entry>);
+pub struct Contents(Vec<PageExtent>);
 
 #[derive(Clone)]
-struct Entry {
+struct PageExtent {
     page: Weak<Page>,
     /// How far before the end of the encoding they begin, since what comes ahead of a sheaf is not known here.
     from_end: usize,
@@ -40,7 +40,7 @@ pub struct Lease {
     pub end: u64,
 }
 
-impl Sheaf {
+impl PageBlock {
     /// Saving rows is no use of them, so it neither brings them back into memory nor keeps them there.
     pub fn new(pages: Vec<Arc<Page>>) -> Self {
         pages.iter().for_each(|page| page.prefetch());
@@ -49,7 +49,7 @@ impl Sheaf {
         for page in &pages {
             let rows = page.encoded_rows();
             bytes = postcard::to_io(&(page, rows.len()), bytes).expect("a page is plain data");
-            entries.push(Entry::new(page, bytes.len(), &rows));
+            entries.push(PageExtent::new(page, bytes.len(), &rows));
             bytes.extend(rows);
         }
         entries.iter_mut().for_each(|entry| entry.from_end = bytes.len() - entry.from_end);
@@ -63,7 +63,7 @@ impl Sheaf {
             let rows;
             (rows, rest) = after.split_at_checked(row_bytes)?;
             let page = Arc::new(page.with_rows(postcard::from_bytes(rows).ok()?));
-            entries.push(Entry::new(&page, after.len(), rows));
+            entries.push(PageExtent::new(&page, after.len(), rows));
             pages.push(page);
         }
         Some(Self { pages, contents: Contents(entries), bytes: Vec::new() })
@@ -73,7 +73,7 @@ impl Sheaf {
 impl Contents {
     /// Has the pages read their rows from the `lease` from now on, whenever those are not in memory.
     pub fn refer_to(&self, lease: &Arc<Lease>) {
-        for &Entry { ref page, from_end, bytes, checksum } in &self.0 {
+        for &PageExtent { ref page, from_end, bytes, checksum } in &self.0 {
             if let Some(page) = page.upgrade() {
                 page.move_to(Spilled::leased(lease, lease.end - from_end as u64, bytes, checksum));
             }
@@ -81,19 +81,19 @@ impl Contents {
     }
 }
 
-impl Entry {
+impl PageExtent {
     fn new(page: &Arc<Page>, from_end: usize, rows: &[u8]) -> Self {
         Self { page: Arc::downgrade(page), from_end, bytes: rows.len(), checksum: xxh3_64(rows) }
     }
 }
 
-impl Serialize for Sheaf {
+impl Serialize for PageBlock {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(&self.bytes)
     }
 }
 
-impl<'de> Deserialize<'de> for Sheaf {
+impl<'de> Deserialize<'de> for PageBlock {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::decode(Deserialize::deserialize(deserializer)?)
             .ok_or_else(|| serde::de::Error::custom("a page is malformed"))
