@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_gateway::BatchFormat;
+use deltaflow_codec::decode::BatchFormat;
 use deltaflow_marrow::{Schema, rehearsal};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId};
 use deltaflow_plan::{Catalog, Edit, Item, choose_plans};

@@ -11,30 +11,30 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use deltaflow_model::{Code, Error, Result};
 
-use crate::access::Portion;
+use crate::access::AccountCharge;
 
 const SPARE_FOR_EACH_BYTE: usize = 8;
 
 #[derive(Clone)]
-pub(crate) struct Budget {
+pub(crate) struct ByteBudget {
     limit_bytes: usize,
     spent_bytes: Arc<AtomicUsize>,
 }
 
 /// The right to hold some bytes, until it is dropped.
 pub(crate) struct Allowance {
-    budget: Budget,
+    budget: ByteBudget,
     bytes: usize,
     /// Of all the input that its token has here.
-    portion: Option<Portion>,
+    portion: Option<AccountCharge>,
 }
 
-impl Budget {
+impl ByteBudget {
     pub(crate) fn new(limit_bytes: usize) -> Self {
         Self { limit_bytes, spent_bytes: Arc::default() }
     }
 
-    pub(crate) fn empty_allowance(&self, portion: Option<Portion>) -> Allowance {
+    pub(crate) fn empty_allowance(&self, portion: Option<AccountCharge>) -> Allowance {
         Allowance { budget: self.clone(), bytes: 0, portion }
     }
 
@@ -49,8 +49,8 @@ impl Allowance {
     }
 
     pub(crate) fn grow(&mut self, bytes: usize) -> Result<()> {
-        let Budget { limit_bytes, spent_bytes } = &self.budget;
-        let others = self.portion.as_ref().map_or(0, Portion::others);
+        let ByteBudget { limit_bytes, spent_bytes } = &self.budget;
+        let others = self.portion.as_ref().map_or(0, AccountCharge::others);
         let spare_bytes =
             (others + self.bytes + bytes).saturating_mul(SPARE_FOR_EACH_BYTE).min(limit_bytes / 4).max(others);
         let spend = |spent: usize| spent.checked_add(bytes).filter(|&total| total + spare_bytes <= *limit_bytes);
@@ -76,7 +76,7 @@ mod tests {
 
     #[test]
     fn a_refused_allowance_takes_nothing_and_a_dropped_one_gives_all_back() {
-        let budget = Budget::new(100);
+        let budget = ByteBudget::new(100);
         let (mut first, mut second) = (budget.empty_allowance(None), budget.empty_allowance(None));
         first.grow(60).unwrap();
         assert_eq!(second.grow(16).unwrap_err().code, Code::Overloaded);
@@ -87,9 +87,9 @@ mod tests {
 
     #[test]
     fn one_token_leaves_half_however_it_divides_its_requests() {
-        let (budget, token) = (Budget::new(1000), Arc::default());
+        let (budget, token) = (ByteBudget::new(1000), Arc::default());
         let take = |bytes| {
-            let mut allowance = budget.empty_allowance(Some(Portion::empty(&token)));
+            let mut allowance = budget.empty_allowance(Some(AccountCharge::empty(&token)));
             allowance.grow(bytes).ok().map(|()| allowance)
         };
         let _held: Vec<Allowance> =
@@ -99,7 +99,7 @@ mod tests {
 
     #[test]
     fn large_requests_leave_room_for_small_ones() {
-        let budget = Budget::new(1000);
+        let budget = ByteBudget::new(1000);
         let take = |bytes| {
             Some(budget.empty_allowance(None)).and_then(|mut allowance| allowance.grow(bytes).ok().map(|()| allowance))
         };

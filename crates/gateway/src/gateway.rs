@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use deltaflow_cluster::Replicas;
+use deltaflow_cluster::{Replicas, no_replica};
+use deltaflow_connectors::{ConnectorContext, RowCounters};
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result};
 
-use crate::access::Gatekeeper;
-use crate::budget::Budget;
+use crate::access::Authenticator;
+use crate::budget::ByteBudget;
 use crate::follow::Snapshots;
-use crate::intake::Intake;
-use crate::{Listener, http, kafka, postgres};
+use crate::intake::IntakeStats;
+use crate::{Listener, http, postgres};
 
 /// For bodies that are arriving, and rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
@@ -29,11 +30,11 @@ pub struct Gateway(Arc<Parts>);
 pub struct Parts {
     pub(crate) writer: Writer,
     pub(crate) replicas: Replicas,
-    pub(crate) gatekeeper: Gatekeeper,
-    pub(crate) budget: Budget,
+    pub(crate) authenticator: Authenticator,
+    pub(crate) budget: ByteBudget,
     pub(crate) snapshots: Snapshots,
     pub(crate) counters: Counters,
-    pub(crate) intake: Intake,
+    pub(crate) intake: IntakeStats,
     /// Held by the one `VERIFY` that may run at a time.
     pub(crate) verifying: tokio::sync::Mutex<()>,
     pub(crate) neighbours: Option<Box<dyn Neighbours>>,
@@ -46,13 +47,13 @@ pub trait Neighbours: Send + Sync {
     fn gateways(&self) -> Vec<String>;
 
     /// The name of each node but the workers, and whether it has caught up; if not, why not.
-    async fn call_the_roll(&self) -> Vec<(String, Result<(), String>)>;
+    async fn check_nodes(&self) -> Vec<(String, Result<(), String>)>;
 }
 
 #[derive(Default)]
 pub(crate) struct Counters {
-    pub rows_accepted: AtomicU64,
-    pub rows_refused: AtomicU64,
+    /// Shared with the sources that run on this node, whose rows count too.
+    pub rows: Arc<RowCounters>,
     pub batches_deferred: AtomicU64,
     pub subscribers: AtomicU64,
     pub subscribers_dropped: AtomicU64,
@@ -70,11 +71,11 @@ impl Gateway {
         Self(Arc::new(Parts {
             writer,
             replicas,
-            gatekeeper: Gatekeeper::new(token),
-            budget: Budget::new(IN_FLIGHT_BYTES),
+            authenticator: Authenticator::new(token),
+            budget: ByteBudget::new(IN_FLIGHT_BYTES),
             snapshots: Snapshots::default(),
             counters: Counters::default(),
-            intake: Intake::default(),
+            intake: IntakeStats::default(),
             verifying: tokio::sync::Mutex::default(),
             neighbours,
         }))
@@ -83,14 +84,20 @@ impl Gateway {
     /// Serves both protocols, and takes its share of the sources and sinks, until it is dropped, which also closes every connection.
     pub async fn serve(self, http: Listener, postgres: Listener) -> Infallible {
         let address = http.address().map(|address| address.to_string()).unwrap_or_default();
-        let (http, postgres) = (http::serve(self.clone(), http), postgres::serve(self.clone(), postgres));
-        tokio::join!(http, postgres, kafka::serve(self.clone(), address), self.watch_access()).0
+        let context = ConnectorContext {
+            writer: self.writer.clone(),
+            replicas: self.replicas.clone(),
+            rows: self.counters.rows.clone(),
+        };
+        let http = http::serve(self.clone(), http);
+        let postgres = postgres::serve(self.clone(), postgres);
+        tokio::join!(http, postgres, deltaflow_connectors::serve(context, address), self.watch_access()).0
     }
 
-    /// See [`Neighbours::call_the_roll`].
-    pub(crate) async fn call_the_roll(&self) -> Vec<(String, Result<(), String>)> {
+    /// See [`Neighbours::check_nodes`].
+    pub(crate) async fn check_nodes(&self) -> Vec<(String, Result<(), String>)> {
         match &self.neighbours {
-            Some(neighbours) => neighbours.call_the_roll().await,
+            Some(neighbours) => neighbours.check_nodes().await,
             None => Vec::new(),
         }
     }
@@ -111,9 +118,4 @@ impl Deref for Gateway {
     fn deref(&self) -> &Parts {
         &self.0
     }
-}
-
-pub(crate) fn no_replica() -> Error {
-    Error::new(Code::Unavailable, "this node hears from no workers that have caught up with the log")
-        .with_hint("Try again shortly, or try another node.")
 }

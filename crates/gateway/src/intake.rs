@@ -16,21 +16,21 @@ use serde_json::json;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(40);
 const ROWS_AT_ONCE: usize = 16;
-const MOST_SAMPLED_ROWS: usize = 2000;
+const MAX_SAMPLED_ROWS: usize = 2000;
 /// In fewer, any value might look common.
-const FEWEST_SAMPLED_ROWS: usize = 100;
-const LONGEST_VALUE_BYTES: usize = 256;
-const MOST_REFUSALS: usize = 200;
+const MIN_SAMPLED_ROWS: usize = 100;
+const MAX_VALUE_BYTES: usize = 256;
+const MAX_REFUSALS: usize = 200;
 
 #[derive(Default)]
-pub(crate) struct Intake {
-    tables: Mutex<HashMap<TableId, Arrivals>>,
+pub(crate) struct IntakeStats {
+    tables: Mutex<HashMap<TableId, TableSample>>,
     /// The most recent last.
     refusals: Mutex<VecDeque<Refusals>>,
 }
 
 #[derive(Default)]
-struct Arrivals {
+struct TableSample {
     rows: u64,
     sample: VecDeque<Vec<Value>>,
     sampled_at: Option<Instant>,
@@ -49,7 +49,7 @@ struct Refusals {
     time: CommitTime,
 }
 
-impl Intake {
+impl IntakeStats {
     pub(crate) fn arrived(&self, table: TableId, rows: &Chunk) {
         let mut tables = self.tables.lock();
         let arrivals = tables.entry(table).or_default();
@@ -58,7 +58,7 @@ impl Intake {
             arrivals.sampled_at = Some(Instant::now());
             let picked = (0..rows.len()).step_by(rows.len().div_ceil(ROWS_AT_ONCE).max(1));
             arrivals.sample.extend(picked.map(|row| rows.row(row).map(unless_long).collect()));
-            arrivals.sample.drain(..arrivals.sample.len().saturating_sub(MOST_SAMPLED_ROWS));
+            arrivals.sample.drain(..arrivals.sample.len().saturating_sub(MAX_SAMPLED_ROWS));
         }
     }
 
@@ -88,7 +88,7 @@ impl Intake {
             message: shortened(&error.message),
             time,
         });
-        if refusals.len() > MOST_REFUSALS {
+        if refusals.len() > MAX_REFUSALS {
             refusals.pop_front();
         }
     }
@@ -97,7 +97,7 @@ impl Intake {
         self.tables.lock().retain(|&table, _| catalog.table(table).is_some());
         let table = |table: &Table| {
             let (rows, sample) = self.tables.lock().get(&table.id).map(|it| (it.rows, it.sample.clone()))?;
-            let columns = table.fields.iter().enumerate().filter(|_| sample.len() >= FEWEST_SAMPLED_ROWS);
+            let columns = table.fields.iter().enumerate().filter(|_| sample.len() >= MIN_SAMPLED_ROWS);
             let commonest = columns.filter_map(|(at, field)| commonest(field, sample.iter().map(|row| row.get(at))));
             Some(json!({ "name": table.name, "rows": rows, "commonest": Vec::from_iter(commonest) }))
         };
@@ -118,7 +118,7 @@ fn commonest<'a>(field: &Field, sample: impl ExactSizeIterator<Item = Option<&'a
 }
 
 fn unless_long(value: ValueRef<'_>) -> Value {
-    if matches!(value, ValueRef::Bytes(bytes) if bytes.len() > LONGEST_VALUE_BYTES) {
+    if matches!(value, ValueRef::Bytes(bytes) if bytes.len() > MAX_VALUE_BYTES) {
         Value::Null
     } else {
         value.to_value()
@@ -126,5 +126,5 @@ fn unless_long(value: ValueRef<'_>) -> Value {
 }
 
 fn shortened(text: &str) -> String {
-    text.chars().take(LONGEST_VALUE_BYTES).collect()
+    text.chars().take(MAX_VALUE_BYTES).collect()
 }

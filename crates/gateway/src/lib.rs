@@ -5,8 +5,6 @@
 //!            ├─ session ─┬─ commit ───▶ log
 //!  postgres ─┤           └─ read ◀───── replicas
 //!            └─ follow ◀─────────────── replicas
-//!  kafka ────┬─ source ───────────────▶ log
-//!            └─ sink ◀───────────────── replicas
 //! ```
 //!
 //! Invariant: a gateway keeps nothing that matters. Any gateway serves any client, and one that can't reach the log
@@ -14,25 +12,20 @@
 
 mod access;
 mod budget;
-mod decode;
+mod decoding;
 mod follow;
-#[cfg(feature = "fuzz")]
-pub mod fuzz;
 mod gateway;
 mod http;
 mod intake;
-mod json;
-mod kafka;
 mod listener;
 mod offload;
 mod postgres;
 mod read;
 mod session;
-mod strangers;
 mod tls;
+mod unauthenticated;
 mod verify;
 
-pub use decode::{Decoded, Format as BatchFormat};
 pub use gateway::{Gateway, Neighbours};
 pub use listener::Listener;
 pub use tls::Tls;

@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::Tls;
-use crate::strangers::{Stranger, Strangers};
+use crate::unauthenticated::{UnauthenticatedConnection, UnauthenticatedConnections};
 
 /// After an outage every producer reconnects at once, and one that overflows this queue waits a second to try again.
 const BACKLOG: u32 = 8192;
@@ -31,14 +31,14 @@ const RESERVED_FILES: usize = 1024;
 
 /// How many of a listener's clients may be connected without having shown a token. Each can make us hold its headers
 /// and the buffers of TLS, which is a little over 100 kB.
-const MOST_STRANGERS: usize = 1024;
+const MAX_UNAUTHENTICATED: usize = 1024;
 
 /// How many clients may be connected at once, to all listeners together.
-static SEATS: LazyLock<usize> = LazyLock::new(|| {
+static MAX_CONNECTIONS: LazyLock<usize> = LazyLock::new(|| {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into()) as usize;
     files - RESERVED_FILES.min(files / 4)
 });
-static FREE_SEATS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*SEATS));
+static FREE_CONNECTION_SLOTS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*MAX_CONNECTIONS));
 
 pub struct Listener {
     socket: TcpListener,
@@ -59,23 +59,23 @@ impl Listener {
         self.socket.local_addr()
     }
 
-    /// Gives each connection a task of its own. `converse` drops the [`Stranger`] once it knows who the client is.
-    pub(crate) async fn serve<F>(self, converse: impl Fn(TcpStream, Stranger) -> F) -> Infallible
+    /// Gives each connection a task of its own. `converse` drops the [`UnauthenticatedConnection`] once it knows who the client is.
+    pub(crate) async fn serve<F>(self, converse: impl Fn(TcpStream, UnauthenticatedConnection) -> F) -> Infallible
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let mut connections = JoinSet::new();
-        let strangers = Strangers::new(MOST_STRANGERS.min(*SEATS / 4));
+        let unauthenticated = UnauthenticatedConnections::new(MAX_UNAUTHENTICATED.min(*MAX_CONNECTIONS / 4));
         loop {
-            let accept = async { (FREE_SEATS.acquire().await, self.socket.accept().await) };
+            let accept = async { (FREE_CONNECTION_SLOTS.acquire().await, self.socket.accept().await) };
             tokio::select! {
                 Some(_) = connections.join_next() => {}
-                (seat, accepted) = accept => match accepted {
+                (connection_permit, accepted) = accept => match accepted {
                     Ok((stream, peer)) => {
                         tune(&stream).unwrap_or_else(|error| tracing::debug!(%error, "cannot tune a connection"));
-                        let (stranger, evicted) = strangers.admit(peer.ip()).await;
-                        let conversation = converse(stream, stranger);
-                        connections.spawn(evicted.run_until_cancelled_owned(conversation).map(move |_| drop(seat)));
+                        let (unauthenticated, evicted) = unauthenticated.admit(peer.ip()).await;
+                        let conversation = converse(stream, unauthenticated);
+                        connections.spawn(evicted.run_until_cancelled_owned(conversation).map(move |_| drop(connection_permit)));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
@@ -89,7 +89,7 @@ impl Listener {
 
 /// Whether clients should give up their connections between requests, so that those who are waiting get a turn.
 pub(crate) fn is_crowded() -> bool {
-    FREE_SEATS.available_permits() < *SEATS / 8
+    FREE_CONNECTION_SLOTS.available_permits() < *MAX_CONNECTIONS / 8
 }
 
 fn tune(stream: &TcpStream) -> io::Result<()> {

@@ -7,8 +7,8 @@ pub(crate) const QUICK_ROWS: usize = 4096;
 
 /// Bounds the cores and the scratch memory that clients' requests can take from the workers.
 static PERMITS: Semaphore = Semaphore::const_new(8);
-static PERMITS_ASIDE: Semaphore = Semaphore::const_new(8);
-static PERMITS_TO_DECODE: Semaphore = Semaphore::const_new(8);
+static UNTRUSTED_PERMITS: Semaphore = Semaphore::const_new(8);
+static DECODING_PERMITS: Semaphore = Semaphore::const_new(8);
 
 /// Does `work` on a thread that may block.
 pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -16,13 +16,13 @@ pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send +
 }
 
 /// The same, for work that may have been made never to end, and so must take none of the others' permits.
-pub(crate) async fn offload_aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    with_permit(&PERMITS_ASIDE, work).await
+pub(crate) async fn offload_untrusted<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    with_permit(&UNTRUSTED_PERMITS, work).await
 }
 
 /// The same, for decoding input. That may take seconds, for which no read or subscription should wait.
 pub(crate) async fn offload_decoding<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    with_permit(&PERMITS_TO_DECODE, work).await
+    with_permit(&DECODING_PERMITS, work).await
 }
 
 async fn with_permit<T: Send + 'static>(permits: &'static Semaphore, work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -55,7 +55,7 @@ mod tests {
         let _shut = gate.write().unwrap();
         for _ in 0..100 {
             let gate = gate.clone();
-            offload_aside(move || drop(gate.read())).now_or_never();
+            offload_untrusted(move || drop(gate.read())).now_or_never();
         }
         assert_eq!(offload(|| 1).await, 1);
     }

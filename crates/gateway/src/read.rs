@@ -3,21 +3,15 @@
 //! Invariant: every read is given a `head` that was learnt from the log after its request came. It resolves names in
 //! that catalog and answers at that time or later, so no gateway is ever behind what another has said.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use deltaflow_cluster::Content;
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Layout, Result, SortKey, Type, Value};
 use deltaflow_plan::{Catalog, Item, Relation, View};
 use deltaflow_scalar::MAX_PRECISION;
 
+use crate::Gateway;
 use crate::access::Rights;
-use crate::gateway::{Gateway, no_replica};
 use crate::offload::{QUICK_ROWS, offload_if};
-
-/// Long enough to sit out a twin's taking over, or a short restart.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Rows in their order, as of one complete time. A row's diff is how many times it is listed.
 pub(crate) struct Answer {
@@ -28,7 +22,7 @@ pub(crate) struct Answer {
 
 impl Gateway {
     pub(crate) async fn read_view(&self, head: &Position, view: &View, as_of: Option<CommitTime>) -> Result<Answer> {
-        let content = self.while_replicas_live(async {
+        let content = self.replicas.while_live(async {
             let feed = self.replicas.view(view.id, head.time).await?;
             match as_of {
                 Some(time) => feed.read_as_of(declared(time, head)?).await,
@@ -43,8 +37,8 @@ impl Gateway {
     }
 
     pub(crate) async fn query(&self, head: &Position, relation: Relation, rights: &Rights) -> Result<Content> {
-        let most_bytes = rights.limits().map(|limits| limits.query_bytes);
-        unbroken(self.while_replicas_live(self.replicas.query(relation, head.time, most_bytes)).await?)
+        let max_bytes = rights.limits().map(|limits| limits.query_bytes);
+        unbroken(self.replicas.while_live(self.replicas.query(relation, head.time, max_bytes)).await?)
     }
 
     /// Whether a read may have failed only because a view was replaced after `head`, and so is worth making again.
@@ -56,18 +50,6 @@ impl Gateway {
         };
         matches!(error.code, Code::UndefinedTable | Code::ViewSuspended)
             && self.writer.head().await.is_ok_and(|later| is_replaced(&later.catalog))
-    }
-
-    /// A view may take long to catch up, and a query to run. So a wait is given up only when nobody is working on it.
-    pub(crate) async fn while_replicas_live<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut wait = std::pin::pin!(wait);
-        loop {
-            match tokio::time::timeout(PATIENCE, &mut wait).await {
-                Ok(outcome) => return outcome,
-                Err(_) if self.replicas.is_ready() => {}
-                Err(_) => return Err(no_replica()),
-            }
-        }
     }
 }
 
@@ -94,15 +76,6 @@ impl Answer {
 /// A computed numeric may have a known scale, but to clients it is a plain `numeric`, as it is in PostgreSQL.
 pub(crate) fn outward(ty: Type) -> Type {
     if matches!(ty, Type::Numeric(Some((MAX_PRECISION, _)))) { Type::Numeric(None) } else { ty }
-}
-
-pub(crate) fn materialized_view<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Arc<View>> {
-    match catalog.get(name) {
-        Some(Item::View(view)) if view.materialized => Ok(view),
-        Some(_) => Err(Error::new(Code::WrongObjectType, format!("\"{name}\" is not a materialized view"))
-            .with_hint("Read it with a SELECT, or make a materialized view of it.")),
-        None => Err(Error::new(Code::UndefinedTable, format!("view \"{name}\" does not exist"))),
-    }
 }
 
 /// A time beyond the head is a mistake, such as microseconds for milliseconds, and waiting for it would hide that.

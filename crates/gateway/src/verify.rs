@@ -13,7 +13,7 @@ use crate::Gateway;
 use crate::offload::offload;
 use crate::read::Answer;
 
-const MOST_EXAMPLES: usize = 20;
+const MAX_EXAMPLES: usize = 20;
 
 impl Gateway {
     pub(crate) async fn verify(&self, head: Position, id: ViewId) -> Result<Answer> {
@@ -24,7 +24,7 @@ impl Gateway {
         let replay = self.writer.replay(tables.map(|table| table.id).collect()).await?;
         let at_least = self.writer.head().await?.time;
         let held =
-            self.while_replicas_live(async { self.replicas.view(id, head.time).await?.read(at_least).await }).await?;
+            self.replicas.while_live(async { self.replicas.view(id, head.time).await?.read(at_least).await }).await?;
         let (time, expected) = (held.time, recompute(replay, head.catalog, id, held.time).await?);
 
         let row = offload(move || {
@@ -55,7 +55,7 @@ fn examples(view: &View, Changes { rows, errors }: &Changes) -> String {
     let row =
         |at| (rows.diffs()[at], format!("({})", Vec::from_iter(rows.row(at).zip(&view.fields).map(print)).join(", ")));
     let errors = errors.iter().map(|(diff, error)| (*diff, format!("error: {error}")));
-    for (diff, what) in errors.chain((0..rows.len()).map(row)).take(MOST_EXAMPLES) {
+    for (diff, what) in errors.chain((0..rows.len()).map(row)).take(MAX_EXAMPLES) {
         let fault = if diff > 0 { "too many" } else { "too few" };
         writeln!(lines, "{} {fault}: {what}", diff.abs()).expect("a string takes any text");
     }

@@ -12,14 +12,14 @@ mod sql;
 mod stored;
 mod values;
 
-use deltaflow_gateway::fuzz as gateway;
+use deltaflow_codec::fuzz as codec;
 
 pub type Target = fn(&[u8]);
 
 pub const TARGETS: [(&str, Target); 16] = [
-    ("ndjson", |body| sql::each_table(|table, op| gateway::ndjson(body, table, op))),
-    ("csv", |body| sql::each_table(|table, op| gateway::csv(body, table, op))),
-    ("arrow", |body| sql::each_table(|table, op| gateway::arrow(body, table, op))),
+    ("ndjson", |body| sql::each_table(|table, op| codec::ndjson(body, table, op))),
+    ("csv", |body| sql::each_table(|table, op| codec::csv(body, table, op))),
+    ("arrow", |body| sql::each_table(|table, op| codec::arrow(body, table, op))),
     ("sql", sql::script),
     ("sql-repeats", sql::repeats),
     ("text-values", values::text),

@@ -16,7 +16,7 @@ impl Neighbours for ConfiguredNeighbours {
         self.0.gateways.iter().map(Address::first).collect()
     }
 
-    async fn call_the_roll(&self) -> Vec<(String, Result<(), String>)> {
+    async fn check_nodes(&self) -> Vec<(String, Result<(), String>)> {
         let others = Vec::from_iter(self.0.nodes().map(|(name, _)| name).filter(|name| name.role != NodeRole::Worker));
         let answers =
             others.into_iter().map(async |name| (name.to_string(), health::ask_within(&self.0, name, PATIENCE).await));

@@ -12,10 +12,10 @@ use deltaflow_scalar::meter;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::Caller;
+use super::Principal;
 use crate::Gateway;
 use crate::budget::Allowance;
-use crate::offload::{offload, offload_aside};
+use crate::offload::{offload, offload_untrusted};
 
 /// How many of one token's statements may be parsed or bound at once.
 const PERMITS: usize = 2;
@@ -38,51 +38,53 @@ struct Account {
 }
 
 /// A part of one of an account's totals, until it is dropped.
-pub(crate) struct Portion {
+pub(crate) struct AccountCharge {
     total: Arc<AtomicUsize>,
     amount: usize,
 }
 
 /// The right to one connection.
-pub(crate) struct Seat {
+pub(crate) struct ConnectionPermit {
     token: Arc<Token>,
-    _portion: Portion,
+    _portion: AccountCharge,
 }
 
 impl Gateway {
     /// Counts a connection against its token's limit.
-    pub(crate) fn seat(&self, token: &Arc<Token>) -> Result<Seat> {
-        let limit = self.rights(&Caller::Holder(token.clone()))?.limits().map_or(u32::MAX, |it| it.connections);
-        let Some(portion) = Portion::within(&self.gatekeeper.accounts.of(token).connections, 1, limit as usize) else {
+    pub(crate) fn connection_permit(&self, token: &Arc<Token>) -> Result<ConnectionPermit> {
+        let limit = self.rights(&Principal::Holder(token.clone()))?.limits().map_or(u32::MAX, |it| it.connections);
+        let Some(portion) =
+            AccountCharge::within(&self.authenticator.accounts.of(token).connections, 1, limit as usize)
+        else {
             let message = format!("token \"{}\" has as many connections as its role allows: {limit}", token.name);
             return Err(Error::new(Code::Overloaded, message).with_hint("Close one, or raise its CONNECTION LIMIT."));
         };
-        Ok(Seat { token: token.clone(), _portion: portion })
+        Ok(ConnectionPermit { token: token.clone(), _portion: portion })
     }
 
     /// An empty allowance of the room for input.
-    pub(crate) fn allowance(&self, caller: &Caller) -> Allowance {
-        let portion = |token| Portion::empty(&self.gatekeeper.accounts.of(token).input_bytes);
+    pub(crate) fn allowance(&self, caller: &Principal) -> Allowance {
+        let portion = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).input_bytes);
         self.budget.empty_allowance(caller.limited().map(portion))
     }
 
     /// Waits until the caller's token may decode one more input. The turn ends when the permit is dropped.
-    pub(crate) async fn turn_to_decode(&self, caller: &Caller) -> Option<OwnedSemaphorePermit> {
-        let permits = self.gatekeeper.accounts.of(caller.limited()?).decoding_permits.clone();
+    pub(crate) async fn decoding_permit(&self, caller: &Principal) -> Option<OwnedSemaphorePermit> {
+        let permits = self.authenticator.accounts.of(caller.limited()?).decoding_permits.clone();
         Some(permits.acquire_owned().await.expect("the semaphore is never closed"))
     }
 
     /// An empty allowance of the room for rows that are being sent to subscribers.
-    pub(crate) fn snapshot_allowance(&self, caller: &Caller) -> Allowance {
-        let portion = |token| Portion::empty(&self.gatekeeper.accounts.of(token).snapshot_bytes);
+    pub(crate) fn snapshot_allowance(&self, caller: &Principal) -> Allowance {
+        let portion = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).snapshot_bytes);
         self.snapshots.budget.empty_allowance(caller.limited().map(portion))
     }
 
     /// The right to keep a statement, or its parameters or its answer, of this size.
-    pub(crate) fn keep(&self, caller: &Caller, bytes: usize) -> Result<Option<Portion>> {
+    pub(crate) fn keep(&self, caller: &Principal, bytes: usize) -> Result<Option<AccountCharge>> {
         let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else { return Ok(None) };
         let portion =
-            Portion::within(&self.gatekeeper.accounts.of(token).sql_bytes, bytes, limits.query_bytes as usize);
+            AccountCharge::within(&self.authenticator.accounts.of(token).sql_bytes, bytes, limits.query_bytes as usize);
         portion.map(Some).ok_or_else(|| {
             beyond(limits, "this token's statements and portals")
                 .with_hint("Send less at once, close what you have prepared, or have the MEMORY LIMIT raised.")
@@ -90,7 +92,7 @@ impl Gateway {
     }
 
     /// Parses or binds. That takes whatever the text's author likes, so a role's does not queue with anyone's batches.
-    pub(crate) async fn interpret<T, F>(&self, caller: &Caller, work: F) -> Result<T>
+    pub(crate) async fn interpret<T, F>(&self, caller: &Principal, work: F) -> Result<T>
     where
         T: Send + 'static,
         F: FnOnce() -> Result<T> + Send + 'static,
@@ -98,8 +100,8 @@ impl Gateway {
         let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else {
             return offload(work).await;
         };
-        let permit = self.gatekeeper.accounts.of(token).permits.clone().acquire_owned().await;
-        let outcome = offload_aside(move || (meter::within(limits.query_bytes as usize, work), permit).0).await;
+        let permit = self.authenticator.accounts.of(token).permits.clone().acquire_owned().await;
+        let outcome = offload_untrusted(move || (meter::within(limits.query_bytes as usize, work), permit).0).await;
         outcome.unwrap_or_else(|| Err(beyond(limits, "the statement's constants")))
     }
 }
@@ -129,7 +131,7 @@ impl Accounts {
     }
 }
 
-impl Portion {
+impl AccountCharge {
     pub(crate) fn empty(total: &Arc<AtomicUsize>) -> Self {
         Self { total: total.clone(), amount: 0 }
     }
@@ -150,15 +152,15 @@ impl Portion {
     }
 }
 
-impl Drop for Portion {
+impl Drop for AccountCharge {
     fn drop(&mut self) {
         self.total.fetch_sub(self.amount, Relaxed);
     }
 }
 
-impl Seat {
-    pub(crate) fn holder(&self) -> Caller {
-        Caller::Holder(self.token.clone())
+impl ConnectionPermit {
+    pub(crate) fn holder(&self) -> Principal {
+        Principal::Holder(self.token.clone())
     }
 
     pub(crate) fn is_for(&self, token: &Arc<Token>) -> bool {

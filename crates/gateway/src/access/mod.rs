@@ -1,6 +1,6 @@
 //! Who is calling, and what they may do, for either protocol. `docs/operations/security.md` has the threats that this answers.
 //!
-//! Invariant: a [`Caller`] says only what was proved. Its [`Rights`] are looked up afresh for each act, in the latest
+//! Invariant: a [`Principal`] says only what was proved. Its [`Rights`] are looked up afresh for each act, in the latest
 //! catalog, so whoever learns the head of the log first obeys every revocation that has been acknowledged.
 
 mod accounts;
@@ -16,13 +16,13 @@ use deltaflow_plan::{ADMIN, MONITOR, Token, Verifier};
 use tokio::sync::watch;
 
 use self::accounts::Accounts;
-pub(crate) use self::accounts::{Portion, Seat};
+pub(crate) use self::accounts::{AccountCharge, ConnectionPermit};
 pub(crate) use self::rights::Rights;
 pub(crate) use self::statements::privileges;
 use crate::Gateway;
 
 #[derive(Clone)]
-pub(crate) enum Caller {
+pub(crate) enum Principal {
     /// Of a server that has no token.
     Anyone,
     /// It has the server's own token.
@@ -31,7 +31,7 @@ pub(crate) enum Caller {
 }
 
 /// What a gateway needs, besides the catalog, to let callers in.
-pub(crate) struct Gatekeeper {
+pub(crate) struct Authenticator {
     /// Of the server's own token.
     pub owner: Option<Verifier>,
     accounts: Accounts,
@@ -39,7 +39,7 @@ pub(crate) struct Gatekeeper {
     changes: watch::Sender<()>,
 }
 
-impl Caller {
+impl Principal {
     /// Its token, if that is held to a role's limits.
     pub(crate) fn limited(&self) -> Option<&Token> {
         match self {
@@ -49,7 +49,7 @@ impl Caller {
     }
 }
 
-impl Gatekeeper {
+impl Authenticator {
     pub(crate) fn new(token: Option<&str>) -> Self {
         let owner = token.map(|token| secret::verifier(secret::OWNER, token));
         Self { owner, accounts: Accounts::default(), changes: watch::Sender::new(()) }
@@ -59,21 +59,21 @@ impl Gatekeeper {
 impl Gateway {
     /// Whether it lets in whoever comes. A gateway that was started without its token must not open a locked cluster.
     pub(crate) fn is_open(&self) -> bool {
-        self.gatekeeper.owner.is_none() && self.writer.latest().catalog.access().tokens().is_empty()
+        self.authenticator.owner.is_none() && self.writer.latest().catalog.access().tokens().is_empty()
     }
 
-    pub(crate) async fn identify(&self, presented: &[u8]) -> Result<Caller> {
+    pub(crate) async fn identify(&self, presented: &[u8]) -> Result<Principal> {
         if self.is_open() {
-            return Ok(Caller::Anyone);
+            return Ok(Principal::Anyone);
         }
         let digest = secret::digest(presented);
-        if self.gatekeeper.owner.as_ref().is_some_and(|owner| secret::matches(owner, &digest)) {
-            return Ok(Caller::Owner);
+        if self.authenticator.owner.as_ref().is_some_and(|owner| secret::matches(owner, &digest)) {
+            return Ok(Principal::Owner);
         }
         let name = secret::name(presented).ok_or_else(unauthorized)?;
         let find = |position: Position| {
             let token = position.catalog.access().tokens().get(name)?;
-            secret::matches(&token.verifier, &digest).then(|| Caller::Holder(token.clone()))
+            secret::matches(&token.verifier, &digest).then(|| Principal::Holder(token.clone()))
         };
         match find(self.writer.latest()) {
             Some(caller) => Ok(caller),
@@ -82,11 +82,11 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn rights(&self, caller: &Caller) -> Result<Rights> {
+    pub(crate) fn rights(&self, caller: &Principal) -> Result<Rights> {
         let token = match caller {
-            Caller::Anyone => return if self.is_open() { Ok(Rights::All) } else { Err(unauthorized()) },
-            Caller::Owner => return Ok(Rights::All),
-            Caller::Holder(token) => token,
+            Principal::Anyone => return if self.is_open() { Ok(Rights::All) } else { Err(unauthorized()) },
+            Principal::Owner => return Ok(Rights::All),
+            Principal::Holder(token) => token,
         };
         let catalog = self.writer.latest().catalog;
         if catalog.access().tokens().get(&token.name) != Some(token) {
@@ -100,17 +100,17 @@ impl Gateway {
     }
 
     /// The head of the log, and the caller's rights there or later.
-    pub(crate) async fn head_for(&self, caller: &Caller) -> Result<(Position, Rights)> {
+    pub(crate) async fn head_for(&self, caller: &Principal) -> Result<(Position, Rights)> {
         Ok((self.writer.head().await?, self.rights(caller)?))
     }
 
     /// Marked whenever anyone's rights may have changed.
     pub(crate) fn access_changes(&self) -> watch::Receiver<()> {
-        self.gatekeeper.changes.subscribe()
+        self.authenticator.changes.subscribe()
     }
 
     /// Resolves once the caller's token is revoked.
-    pub(crate) fn revocation(&self, caller: &Caller) -> impl Future<Output = Error> + use<> {
+    pub(crate) fn revocation(&self, caller: &Principal) -> impl Future<Output = Error> + use<> {
         let (gateway, caller, mut changes) = (self.clone(), caller.clone(), self.access_changes());
         async move {
             loop {
@@ -128,9 +128,9 @@ impl Gateway {
         loop {
             let access = positions.borrow_and_update().catalog.access().clone();
             if !Arc::ptr_eq(&access, &known) {
-                self.gatekeeper.accounts.close_revoked(&access);
+                self.authenticator.accounts.close_revoked(&access);
                 known = access;
-                self.gatekeeper.changes.send_replace(());
+                self.authenticator.changes.send_replace(());
             }
             positions.changed().await.expect("the writer follows the log while it is held");
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_plan::{Catalog, Limits, Privilege, Role, View};
 
-use super::Caller;
+use super::Principal;
 
 #[derive(Clone)]
 pub(crate) enum Rights {
@@ -59,8 +59,8 @@ impl Rights {
     }
 
     /// Whoever could use another's producer could spend its sequences, and so have its batches refused.
-    pub(crate) fn check_producer(&self, caller: &Caller, producer: &str) -> Result<()> {
-        let (Self::Granted(_) | Self::Monitor, Caller::Holder(token)) = (self, caller) else { return Ok(()) };
+    pub(crate) fn check_producer(&self, caller: &Principal, producer: &str) -> Result<()> {
+        let (Self::Granted(_) | Self::Monitor, Principal::Holder(token)) = (self, caller) else { return Ok(()) };
         if producer.split('/').next() == Some(&token.name) {
             return Ok(());
         }

@@ -10,7 +10,7 @@ use deltaflow_sql::{SelectSource, Statement, Verb, WriteStatement};
 use super::Rights;
 
 /// A replica copies and hashes them many times as it plans a query, and reads no tick meanwhile.
-const MOST_LITERAL_BYTES: usize = 4 << 20;
+const MAX_LITERAL_BYTES: usize = 4 << 20;
 
 impl Rights {
     /// `catalog` is the one that it was bound against.
@@ -54,11 +54,11 @@ impl Rights {
 
     fn check_bulk(&self, relation: &Relation) -> Result<()> {
         let bytes = || relation.parts().into_iter().map(|part| part.operator().literal_bytes()).sum::<usize>();
-        if self.limits().is_none() || bytes() <= MOST_LITERAL_BYTES {
+        if self.limits().is_none() || bytes() <= MAX_LITERAL_BYTES {
             return Ok(());
         }
         let message =
-            format!("the constants in a query's expressions may take at most {} MiB", MOST_LITERAL_BYTES >> 20);
+            format!("the constants in a query's expressions may take at most {} MiB", MAX_LITERAL_BYTES >> 20);
         Err(Error::new(Code::TooLarge, message))
     }
 

@@ -5,7 +5,7 @@ use deltaflow_model::{Chunk, CommitTime, Diff, Error};
 use deltaflow_plan::View;
 
 /// One way to write a subscription.
-pub(crate) trait Encoding: Send + Sync + 'static {
+pub(crate) trait LineEncoding: Send + Sync + 'static {
     /// Subscribers with the same key are sent the same bytes for a change. With none, nothing is shared.
     fn key(&self) -> Option<SharedAs>;
     /// Writes what comes before the rows of one view's changes at one time.
@@ -35,11 +35,4 @@ pub(crate) enum SharedAs {
     TextRows,
     BinaryRows,
     CopyRows,
-}
-
-/// Without the columns that only order the view, some changes may cancel out.
-pub(crate) fn visible(view: &View, Changes { rows, errors }: &Changes) -> Changes {
-    let width = view.fields.len();
-    let rows = if rows.width() == width { rows.clone() } else { rows.project(0..width).consolidate() };
-    Changes { rows, errors: errors.clone() }
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deltaflow_codec::decode::variable_bytes;
 use deltaflow_model::{Chunk, CommitTime};
 use deltaflow_plan::View;
 
-use super::snapshots::{Correction, Snapshot};
-use super::{Encoding, PIECE_BYTES};
-use crate::decode::variable_bytes;
+use super::snapshots::{Correction, SharedSnapshot};
+use super::{LineEncoding, PIECE_BYTES};
 use crate::offload::QUICK_ROWS;
 
 /// Rows are encoded about this many bytes at a time, so a piece is not much longer than [`PIECE_BYTES`].
@@ -18,8 +18,8 @@ const SLICE_BYTES: usize = 16 << 10;
 pub(super) struct LongLine {
     view: Arc<View>,
     time: CommitTime,
-    encoding: Arc<dyn Encoding>,
-    snapshot: Arc<Snapshot>,
+    encoding: Arc<dyn LineEncoding>,
+    snapshot: Arc<SharedSnapshot>,
     correction: Option<Correction>,
     /// Counts through the snapshot's rows, and then through the correction's new rows.
     next_row: usize,
@@ -31,8 +31,8 @@ impl LongLine {
     pub(super) fn new(
         view: Arc<View>,
         time: CommitTime,
-        encoding: Arc<dyn Encoding>,
-        snapshot: Arc<Snapshot>,
+        encoding: Arc<dyn LineEncoding>,
+        snapshot: Arc<SharedSnapshot>,
         correction: Option<Correction>,
     ) -> Self {
         Self { view, time, encoding, snapshot, correction, next_row: 0, has_begun: false, has_written_rows: false }

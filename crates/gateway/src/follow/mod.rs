@@ -6,8 +6,8 @@
 //! for one piece, so subscribers share its rows instead, and each encodes them as it sends them.
 
 mod encoding;
+mod lag_tracker;
 mod long_line;
-mod pursuit;
 mod snapshots;
 mod succession;
 
@@ -17,19 +17,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deltaflow_cluster::{Changes, FeedSubscription, Update, ViewFeed};
+use deltaflow_cluster::{Changes, FeedSubscription, Update, ViewFeed, visible_changes};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::View;
 use tokio::sync::watch;
 
-pub(crate) use self::encoding::{Encoding, SharedAs, visible};
+pub(crate) use self::encoding::{LineEncoding, SharedAs};
+use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
-use self::pursuit::{Pursuit, too_slow};
 pub(crate) use self::snapshots::Snapshots;
 use self::succession::{feeds_of, successors};
 use crate::Gateway;
-use crate::access::Caller;
+use crate::access::Principal;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::declared;
 
@@ -45,11 +45,11 @@ const IDLE_PACE: Duration = Duration::from_millis(50);
 /// Longer than it takes for another sequencer to take over.
 const LOG_MAY_TRAIL: Duration = Duration::from_secs(5);
 
-pub(crate) struct Follower {
+pub(crate) struct ViewFollower {
     gateway: Gateway,
-    caller: Caller,
+    caller: Principal,
     access_changes: watch::Receiver<()>,
-    encoding: Arc<dyn Encoding>,
+    encoding: Arc<dyn LineEncoding>,
     views: Vec<Arc<View>>,
     origins: Vec<ViewId>,
     feeds: Vec<Arc<ViewFeed>>,
@@ -63,7 +63,7 @@ pub(crate) struct Follower {
     /// The error that ends the subscription, once the line that it interrupted has been closed.
     ending: Option<Error>,
     position: CommitTime,
-    pursuit: Pursuit,
+    lag_tracker: LagTracker,
 }
 
 /// Views are given by their position in the subscription.
@@ -73,15 +73,15 @@ enum Line {
     Complete(CommitTime),
 }
 
-impl Follower {
+impl ViewFollower {
     /// Begins with the views' content at `head` or later, or else with their changes later than `after`.
     pub(crate) async fn open(
         gateway: &Gateway,
-        caller: &Caller,
+        caller: &Principal,
         head: &Position,
         views: Vec<Arc<View>>,
         after: Option<CommitTime>,
-        encoding: Arc<dyn Encoding>,
+        encoding: Arc<dyn LineEncoding>,
     ) -> Result<Self> {
         let after = after.map(|time| declared(time, head)).transpose()?;
         let access_changes = gateway.access_changes();
@@ -89,7 +89,7 @@ impl Follower {
         let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
         let (mut head, mut views) = (head.clone(), views);
         let (feeds, subscription) = loop {
-            let subscription = gateway.while_replicas_live(async {
+            let subscription = gateway.replicas.while_live(async {
                 let feeds = feeds_of(gateway, &views, &head).await?;
                 let subscription = match after {
                     _ if feeds.is_empty() => None,
@@ -120,7 +120,7 @@ impl Follower {
             origins,
             feeds,
             subscription,
-            pursuit: Pursuit::default(),
+            lag_tracker: LagTracker::default(),
         })
     }
 
@@ -142,7 +142,7 @@ impl Follower {
         if self.due.is_empty() && self.unfinished.is_none() {
             self.step().await?;
         }
-        if let Caller::Holder(_) = self.caller {
+        if let Principal::Holder(_) = self.caller {
             self.hear_of_revocations().await?;
         }
         if self.access_changes.has_changed().unwrap_or(true) {
@@ -199,7 +199,7 @@ impl Follower {
 
     async fn step(&mut self) -> Result<()> {
         let available = self.feeds.iter().filter_map(|feed| feed.complete()).min().unwrap_or_default();
-        if !self.pursuit.keeps_up(available.since(self.position), Instant::now()) {
+        if !self.lag_tracker.keeps_up(available.since(self.position), Instant::now()) {
             self.gateway.counters.subscribers_dropped.fetch_add(1, Relaxed);
             return Err(too_slow(self.position));
         }
@@ -256,7 +256,7 @@ impl Follower {
         let (view, encoding) = (self.views[view].clone(), self.encoding.clone());
         offload_if(update.weight() > QUICK_ROWS, move || {
             let encode = |changes: &Changes| {
-                let changes = visible(&view, changes);
+                let changes = visible_changes(&view, changes);
                 let mut out =
                     Vec::with_capacity(LINE_BYTES + changes.rows.len() * (changes.rows.width() + 1) * VALUE_BYTES);
                 if !changes.rows.is_empty() || !changes.errors.is_empty() {
@@ -280,7 +280,7 @@ impl Follower {
     }
 }
 
-impl Drop for Follower {
+impl Drop for ViewFollower {
     fn drop(&mut self) {
         self.gateway.counters.subscribers.fetch_sub(1, Relaxed);
     }

@@ -8,44 +8,44 @@
 
 use std::sync::{Arc, Weak};
 
-use deltaflow_cluster::{Changes, Content, Update, ViewFeed};
+use deltaflow_cluster::{Changes, Content, Update, ViewFeed, visible_changes};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result, ValueRef, ViewId};
 use deltaflow_plan::View;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::{PIECE_BYTES, visible};
+use super::PIECE_BYTES;
 use crate::Gateway;
-use crate::access::Caller;
-use crate::budget::{Allowance, Budget};
+use crate::access::Principal;
+use crate::budget::{Allowance, ByteBudget};
 use crate::offload::{QUICK_ROWS, offload, offload_if};
 
 /// The room for snapshots and corrections. It is the same as the room for input.
 const BUDGET_BYTES: usize = 512 << 20;
 /// A larger snapshot is charged only this much, so that a view of any size can be subscribed to.
-const MOST_CHARGED_BYTES: usize = BUDGET_BYTES / 2;
+const MAX_CHARGED_BYTES: usize = BUDGET_BYTES / 2;
 /// A snapshot is reused while it has this many times the rows that have changed since. The hundred connections that a
 /// token has by default then hold corrections of about three times the size of the view, at worst.
 const ROWS_PER_CHANGE: usize = 32;
 
 /// The snapshots that some subscriber of this gateway still holds.
 pub(crate) struct Snapshots {
-    pub(crate) budget: Budget,
-    slots: Mutex<HashMap<Key, Arc<Slot>>>,
+    pub(crate) budget: ByteBudget,
+    slots: Mutex<HashMap<SnapshotKey, Arc<Slot>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Key {
+enum SnapshotKey {
     /// The content of a view that was last worked out.
     Content(ViewId),
     Update(ViewId, CommitTime),
 }
 
 /// Locked while its snapshot is being made, so that subscribers who come together make only one.
-type Slot = tokio::sync::Mutex<Weak<Snapshot>>;
+type Slot = tokio::sync::Mutex<Weak<SharedSnapshot>>;
 
 /// A view's content at one time, or its changes at one time, in the columns that subscribers see.
-pub(super) struct Snapshot {
+pub(super) struct SharedSnapshot {
     time: CommitTime,
     pub changes: Changes,
     _allowance: Allowance,
@@ -65,12 +65,12 @@ pub(super) struct Correction {
 
 impl Default for Snapshots {
     fn default() -> Self {
-        Self { budget: Budget::new(BUDGET_BYTES), slots: Mutex::default() }
+        Self { budget: ByteBudget::new(BUDGET_BYTES), slots: Mutex::default() }
     }
 }
 
 impl Snapshots {
-    fn slot(&self, key: Key) -> Arc<Slot> {
+    fn slot(&self, key: SnapshotKey) -> Arc<Slot> {
         let mut slots = self.slots.lock();
         // Slots that are not in use are forgotten whenever the map would otherwise grow.
         if slots.len() == slots.capacity() {
@@ -83,7 +83,7 @@ impl Snapshots {
 
 impl Gateway {
     /// The right to hold `rows` while they are sent to a role that reads a whole view. They take the same room as a snapshot.
-    pub(crate) fn room_to_send(&self, caller: &Caller, rows: &Chunk) -> Result<Option<Allowance>> {
+    pub(crate) fn room_to_send(&self, caller: &Principal, rows: &Chunk) -> Result<Option<Allowance>> {
         if caller.limited().is_none() {
             return Ok(None);
         }
@@ -94,12 +94,12 @@ impl Gateway {
     /// The content of a view at `time`, as a snapshot that may be of another time, and the correction that it then needs.
     pub(super) async fn share_content(
         &self,
-        caller: &Caller,
+        caller: &Principal,
         view: &Arc<View>,
         feed: &ViewFeed,
         time: CommitTime,
-    ) -> Result<(Arc<Snapshot>, Option<Correction>)> {
-        let slot = self.snapshots.slot(Key::Content(view.id));
+    ) -> Result<(Arc<SharedSnapshot>, Option<Correction>)> {
+        let slot = self.snapshots.slot(SnapshotKey::Content(view.id));
         let mut latest = slot.lock().await;
         if let Some(snapshot) = latest.upgrade()
             && let Some(updates) = snapshot.few_updates_to(time, feed)
@@ -118,7 +118,7 @@ impl Gateway {
         let view = view.clone();
         let allowance = self.snapshot_allowance(caller);
         let is_long = rows.len() > QUICK_ROWS;
-        let make = move || Snapshot::new(time, visible(&view, &Changes { rows, errors }), allowance);
+        let make = move || SharedSnapshot::new(time, visible_changes(&view, &Changes { rows, errors }), allowance);
         let snapshot = offload_if(is_long, make).await?;
         *latest = Arc::downgrade(&snapshot);
         Ok((snapshot, None))
@@ -127,11 +127,11 @@ impl Gateway {
     /// The changes in an update, unpacked once for all the subscribers that are being sent it.
     pub(super) async fn share_update(
         &self,
-        caller: &Caller,
+        caller: &Principal,
         view: &Arc<View>,
         update: Arc<Update>,
-    ) -> Result<Arc<Snapshot>> {
-        let slot = self.snapshots.slot(Key::Update(view.id, update.time()));
+    ) -> Result<Arc<SharedSnapshot>> {
+        let slot = self.snapshots.slot(SnapshotKey::Update(view.id, update.time()));
         let mut shared = slot.lock().await;
         if let Some(snapshot) = shared.upgrade() {
             return Ok(snapshot);
@@ -139,13 +139,14 @@ impl Gateway {
         let view = view.clone();
         let allowance = self.snapshot_allowance(caller);
         let snapshot =
-            offload(move || Snapshot::new(update.time(), visible(&view, &update.changes()), allowance)).await?;
+            offload(move || SharedSnapshot::new(update.time(), visible_changes(&view, &update.changes()), allowance))
+                .await?;
         *shared = Arc::downgrade(&snapshot);
         Ok(snapshot)
     }
 }
 
-impl Snapshot {
+impl SharedSnapshot {
     fn new(time: CommitTime, changes: Changes, mut allowance: Allowance) -> Result<Arc<Self>> {
         charge(&mut allowance, changes.rows.heap_bytes())?;
         Ok(Arc::new(Self { time, changes, _allowance: allowance }))
@@ -169,7 +170,7 @@ impl Snapshot {
         // Sum the changes that lead from the snapshot to `time`, which may be the earlier of the two.
         let mut parts = Vec::new();
         for update in updates {
-            let Changes { rows, errors } = visible(view, &update.changes());
+            let Changes { rows, errors } = visible_changes(view, &update.changes());
             if !errors.is_empty() {
                 return Ok(None);
             }
@@ -200,7 +201,7 @@ fn charge(allowance: &mut Allowance, bytes: usize) -> Result<()> {
     if bytes <= PIECE_BYTES {
         return Ok(());
     }
-    allowance.grow(bytes.min(MOST_CHARGED_BYTES)).map_err(|_| {
+    allowance.grow(bytes.min(MAX_CHARGED_BYTES)).map_err(|_| {
         Error::new(Code::Overloaded, "this node holds as many rows for slow readers as it may")
             .with_hint("Try again shortly, or at another node.")
     })

@@ -7,10 +7,10 @@ use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Field, Result, ViewId};
 use deltaflow_plan::View;
 
-use super::{Follower, Line};
+use super::{Line, ViewFollower};
 use crate::Gateway;
 
-impl Follower {
+impl ViewFollower {
     /// Takes one step, past the replacement, unless there is more to the `ending` than that.
     pub(super) async fn hand_over(&mut self, mut ending: Error) -> Result<()> {
         let subscription = self.subscription.as_mut().expect("only a view can end");
@@ -28,7 +28,7 @@ impl Follower {
                 let widths = self.views.iter().map(|view| view.fields.len());
                 subscription.hand_over(self.feeds.iter().cloned().zip(widths).collect(), head.time).await
             };
-            match self.gateway.while_replicas_live(step).await {
+            match self.gateway.replicas.while_live(step).await {
                 Ok(advance) => {
                     self.position = advance.complete;
                     self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));

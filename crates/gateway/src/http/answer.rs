@@ -5,11 +5,11 @@ use std::convert::Infallible;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use deltaflow_codec::json::{self, Bigints, RowWriter};
 use futures::StreamExt;
 use serde_json::json;
 
 use crate::budget::Allowance;
-use crate::json::{self, Bigints, RowWriter};
 use crate::read::{Answer, outward};
 
 const PIECE_BYTES: usize = 128 << 10;

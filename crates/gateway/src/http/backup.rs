@@ -12,7 +12,7 @@ use deltaflow_log::{BlobName, Inventory, TickIndex};
 use deltaflow_model::{Code, Error};
 use serde::Deserialize;
 
-use super::{Failure, Options};
+use super::{HttpFailure, Options};
 use crate::Gateway;
 
 /// A fold comes every ten seconds, unless the log is overloaded.
@@ -25,13 +25,13 @@ pub(super) struct BlobOptions {
     tick: TickIndex,
 }
 
-pub(super) async fn inventory(State(gateway): State<Gateway>) -> Result<Json<Inventory>, Failure> {
+pub(super) async fn inventory(State(gateway): State<Gateway>) -> Result<Json<Inventory>, HttpFailure> {
     let (head, log) = (gateway.writer.head().await?, gateway.writer.log());
     let behind = |_| Error::new(Code::Unavailable, "the log has not been folded lately").with_hint("Try again.");
     Ok(Json(tokio::time::timeout(PATIENCE, log.snapshot_through(head.time)).await.map_err(behind)??))
 }
 
-pub(super) async fn blob(State(gateway): State<Gateway>, options: Options<BlobOptions>) -> Result<Bytes, Failure> {
+pub(super) async fn blob(State(gateway): State<Gateway>, options: Options<BlobOptions>) -> Result<Bytes, HttpFailure> {
     let Query(BlobOptions { name, tick }) = options?;
     gateway.writer.keep_from(tick);
     let gone = || Error::new(Code::HistoryGone, format!("{name} is no longer kept")).with_hint("Begin again.");

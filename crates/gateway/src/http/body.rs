@@ -15,9 +15,9 @@ use futures::StreamExt;
 use crate::budget::Allowance;
 
 /// A client that stalls in the middle of a body holds its allowance this long.
-const LONGEST_SILENCE: Duration = Duration::from_secs(30);
-const MOST_BYTES_ON_TRUST: usize = 256 << 10;
-const MOST_DISCARDED_BYTES: usize = 256 << 20;
+const MAX_SILENCE: Duration = Duration::from_secs(30);
+const MAX_BYTES_ON_TRUST: usize = 256 << 10;
+const MAX_DISCARDED_BYTES: usize = 256 << 20;
 
 /// Charges `allowance` for bytes as they arrive, so that merely announcing a large body takes none of the budget.
 pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut Allowance) -> Result<Bytes> {
@@ -26,7 +26,7 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
         discard(request).await;
         return Err(too_large(limit_bytes));
     }
-    let mut body = Vec::with_capacity(announced_bytes.min(MOST_BYTES_ON_TRUST));
+    let mut body = Vec::with_capacity(announced_bytes.min(MAX_BYTES_ON_TRUST));
     let mut stream = request.into_body().into_data_stream();
     while let Some(frame) = next_frame(&mut stream).await? {
         let fits = body.len() + frame.len() <= limit_bytes;
@@ -48,7 +48,7 @@ pub(super) async fn discard(request: Request) {
 
 async fn drain(mut stream: BodyDataStream) {
     let mut discarded_bytes = 0;
-    while discarded_bytes < MOST_DISCARDED_BYTES
+    while discarded_bytes < MAX_DISCARDED_BYTES
         && let Ok(Some(frame)) = next_frame(&mut stream).await
     {
         discarded_bytes += frame.len();
@@ -56,7 +56,7 @@ async fn drain(mut stream: BodyDataStream) {
 }
 
 async fn next_frame(stream: &mut BodyDataStream) -> Result<Option<Bytes>> {
-    match tokio::time::timeout(LONGEST_SILENCE, stream.next()).await {
+    match tokio::time::timeout(MAX_SILENCE, stream.next()).await {
         Ok(None) => Ok(None),
         Ok(Some(Ok(frame))) => Ok(Some(frame)),
         Ok(Some(Err(_))) | Err(_) => Err(Error::new(Code::Unavailable, "the body stopped arriving before its end")),

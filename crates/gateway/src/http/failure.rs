@@ -9,14 +9,14 @@ use deltaflow_model::{Code, Error};
 use serde::Serialize;
 
 #[derive(Debug)]
-pub(super) struct Failure {
+pub(super) struct HttpFailure {
     status: StatusCode,
     pub error: Error,
     /// For a batch of which nothing was applied, the rows that were at fault.
     pub rows: Vec<Refusal>,
 }
 
-impl Failure {
+impl HttpFailure {
     pub(super) fn new(status: StatusCode, error: Error) -> Self {
         Self { status, error, rows: Vec::new() }
     }
@@ -44,7 +44,7 @@ impl Failure {
     }
 }
 
-impl From<Error> for Failure {
+impl From<Error> for HttpFailure {
     fn from(error: Error) -> Self {
         let status = match error.code {
             Code::Unauthorized => StatusCode::UNAUTHORIZED,
@@ -64,22 +64,22 @@ impl From<Error> for Failure {
     }
 }
 
-impl From<QueryRejection> for Failure {
+impl From<QueryRejection> for HttpFailure {
     fn from(rejection: QueryRejection) -> Self {
         Error::new(Code::BadRequest, rejection.body_text()).into()
     }
 }
 
-impl From<PathRejection> for Failure {
+impl From<PathRejection> for HttpFailure {
     fn from(rejection: PathRejection) -> Self {
         Error::new(Code::BadRequest, rejection.body_text()).into()
     }
 }
 
-impl IntoResponse for Failure {
+impl IntoResponse for HttpFailure {
     fn into_response(self) -> Response {
         let error = ErrorJson { rows: self.rows.iter().map(RefusalJson::from).collect(), ..(&self.error).into() };
-        let mut response = (self.status, Json(Envelope { error })).into_response();
+        let mut response = (self.status, Json(ErrorEnvelope { error })).into_response();
         let (name, value) = match self.status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
@@ -91,7 +91,7 @@ impl IntoResponse for Failure {
 }
 
 #[derive(Serialize)]
-pub(super) struct Envelope<'a> {
+pub(super) struct ErrorEnvelope<'a> {
     pub error: ErrorJson<'a>,
 }
 

@@ -1,7 +1,7 @@
 //! Stands before every route, and finds out who is calling.
 //!
 //! Invariant: a path that is not listed here is for administrators alone. A handler that is open to other roles gets
-//! the [`Caller`] among the request's extensions, and checks the names that it is asked for.
+//! the [`Principal`] among the request's extensions, and checks the names that it is asked for.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
@@ -13,8 +13,8 @@ use tokio::time::sleep;
 
 use super::console;
 use crate::Gateway;
-use crate::access::{Caller, Seat};
-use crate::strangers::Stranger;
+use crate::access::{ConnectionPermit, Principal};
+use crate::unauthenticated::UnauthenticatedConnection;
 
 /// How long a connection is kept for a client that has shown no token.
 const STRANGERS_KEPT: Duration = Duration::from_secs(15);
@@ -22,12 +22,12 @@ const STRANGERS_KEPT: Duration = Duration::from_secs(15);
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// Of one connection.
-pub(super) struct Guard {
+pub(super) struct ConnectionGuard {
     gateway: Gateway,
     /// Held until the client has shown a token.
-    stranger: Mutex<Option<Stranger>>,
+    unauthenticated: Mutex<Option<UnauthenticatedConnection>>,
     /// For the token that it last showed. A proxy shows many.
-    seat: Mutex<Option<Seat>>,
+    connection_permit: Mutex<Option<ConnectionPermit>>,
 }
 
 enum Audience {
@@ -38,30 +38,30 @@ enum Audience {
     Admins,
 }
 
-impl Guard {
-    pub(super) fn new(gateway: Gateway, stranger: Stranger) -> Self {
-        let stranger = Mutex::new((!gateway.is_open()).then_some(stranger));
-        Self { gateway, stranger, seat: Mutex::default() }
+impl ConnectionGuard {
+    pub(super) fn new(gateway: Gateway, unauthenticated: UnauthenticatedConnection) -> Self {
+        let unauthenticated = Mutex::new((!gateway.is_open()).then_some(unauthenticated));
+        Self { gateway, unauthenticated, connection_permit: Mutex::default() }
     }
 
     /// There is no caller for what is public.
-    pub(super) async fn admit(&self, method: &Method, path: &str, headers: &HeaderMap) -> Result<Option<Caller>> {
+    pub(super) async fn admit(&self, method: &Method, path: &str, headers: &HeaderMap) -> Result<Option<Principal>> {
         let (gateway, audience) = (&self.gateway, audience(method, path));
         if let Audience::Public = audience {
             return Ok(None);
         }
         let caller = gateway.identify(bearer(headers)).await?;
         match &caller {
-            Caller::Anyone => refuse_other_sites(gateway, headers)?,
-            Caller::Owner => {}
-            Caller::Holder(token) => {
-                let mut seat = self.seat.lock();
-                if !seat.as_ref().is_some_and(|seat| seat.is_for(token)) {
-                    *seat = Some(gateway.seat(token)?);
+            Principal::Anyone => refuse_other_sites(gateway, headers)?,
+            Principal::Owner => {}
+            Principal::Holder(token) => {
+                let mut connection_permit = self.connection_permit.lock();
+                if !connection_permit.as_ref().is_some_and(|connection_permit| connection_permit.is_for(token)) {
+                    *connection_permit = Some(gateway.connection_permit(token)?);
                 }
             }
         }
-        *self.stranger.lock() = None;
+        *self.unauthenticated.lock() = None;
         match audience {
             Audience::Public | Audience::Roles => {}
             Audience::Monitors => gateway.rights(&caller)?.check_monitor()?,
@@ -72,7 +72,7 @@ impl Guard {
 
     /// Whether the connection is kept only on sufferance.
     pub(super) fn is_strangers(&self) -> bool {
-        self.stranger.lock().is_some() && !self.gateway.is_open()
+        self.unauthenticated.lock().is_some() && !self.gateway.is_open()
     }
 
     /// Resolves when the connection is to be closed, whatever it is doing: if a stranger has had it for long enough, or
@@ -83,7 +83,8 @@ impl Guard {
             return;
         }
         let mut changes = self.gateway.access_changes();
-        let is_revoked = || self.seat.lock().as_ref().is_some_and(|it| self.gateway.rights(&it.holder()).is_err());
+        let is_revoked =
+            || self.connection_permit.lock().as_ref().is_some_and(|it| self.gateway.rights(&it.holder()).is_err());
         loop {
             if is_revoked() {
                 sleep(LAST_WORDS).await;

@@ -12,23 +12,23 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
+use deltaflow_codec::decode::{BatchFormat, Decoded, MAX_BYTES};
 use deltaflow_log::{Batch, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
 use deltaflow_plan::{Catalog, Item, Privilege};
 use serde::{Deserialize, Serialize};
 
 use super::failure::{ErrorJson, RefusalJson};
-use super::{Failure, Name, Options, body};
+use super::{HttpFailure, Name, Options, body};
 use crate::Gateway;
-use crate::access::Caller;
+use crate::access::Principal;
 use crate::budget::Allowance;
-use crate::decode::{Decoded, Format, MOST_BYTES};
 use crate::offload::{QUICK_ROWS, offload_if};
 
 const PRODUCER: &str = "Deltaflow-Producer";
 const SEQUENCE: &str = "Deltaflow-Sequence";
 /// A producer's name is remembered for a week.
-const LONGEST_PRODUCER_BYTES: usize = 256;
+const MAX_PRODUCER_BYTES: usize = 256;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,7 +58,7 @@ enum OnError {
 
 /// What the address and the headers of a request say about its batch.
 struct Heading {
-    format: Format,
+    format: BatchFormat,
     op: Op,
     on_error: OnError,
     /// The producer and the sequence.
@@ -74,12 +74,12 @@ struct Upload {
 
 pub(super) async fn accept(
     State(gateway): State<Gateway>,
-    Extension(caller): Extension<Caller>,
+    Extension(caller): Extension<Principal>,
     name: Name,
     options: Options<IngestOptions>,
     request: Request,
-) -> Result<Response, Failure> {
-    let producer = request.headers().get(PRODUCER).filter(|name| name.len() <= LONGEST_PRODUCER_BYTES).cloned();
+) -> Result<Response, HttpFailure> {
+    let producer = request.headers().get(PRODUCER).filter(|name| name.len() <= MAX_PRODUCER_BYTES).cloned();
     let name = match name {
         Ok(Path(name)) => name,
         Err(rejection) => {
@@ -102,7 +102,7 @@ pub(super) async fn accept(
         // A refusal is listed under a producer only if the caller has the right to that name.
         let is_own =
             |producer: &&str| gateway.rights(&caller).is_ok_and(|it| it.check_producer(&caller, producer).is_ok());
-        let token = if let Caller::Holder(token) = &caller { Some(&*token.name) } else { None };
+        let token = if let Principal::Holder(token) = &caller { Some(&*token.name) } else { None };
         gateway.intake.refused(token, producer.filter(is_own), &name, error, gateway.writer.latest().time);
     }
     // The answer lists every refused row.
@@ -115,11 +115,11 @@ impl Heading {
     /// Reads the heading of a request, and checks that the caller may send such a batch to `table`.
     async fn admit(
         gateway: &Gateway,
-        caller: &Caller,
+        caller: &Principal,
         table: &str,
         options: Options<IngestOptions>,
         headers: &HeaderMap,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, HttpFailure> {
         let Query(IngestOptions { op, on_error }) = options?;
         let op = match op {
             Operation::Upsert => Op::Upsert,
@@ -133,7 +133,7 @@ impl Heading {
         Ok(heading)
     }
 
-    fn authorize(&self, gateway: &Gateway, caller: &Caller, table: &str) -> Result<()> {
+    fn authorize(&self, gateway: &Gateway, caller: &Principal, table: &str) -> Result<()> {
         let rights = gateway.rights(caller)?;
         rights.check(if self.op == Op::Upsert { Privilege::Insert } else { Privilege::Delete }, table)?;
         self.identity.iter().try_for_each(|(producer, _)| rights.check_producer(caller, producer))
@@ -144,11 +144,11 @@ impl Upload {
     /// Keeps the body only if the caller may send it, so that nobody else can take up the room for input.
     async fn receive(
         gateway: &Gateway,
-        caller: &Caller,
+        caller: &Principal,
         table: &str,
         options: Options<IngestOptions>,
         request: Request,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, HttpFailure> {
         let heading = match Heading::admit(gateway, caller, table, options, request.headers()).await {
             Ok(heading) => heading,
             Err(failure) => {
@@ -157,11 +157,11 @@ impl Upload {
             }
         };
         let mut allowance = gateway.allowance(caller);
-        let body = body::read(request, MOST_BYTES, &mut allowance).await?;
+        let body = body::read(request, MAX_BYTES, &mut allowance).await?;
         Ok(Self { heading, body, allowance })
     }
 
-    async fn deliver(mut self, gateway: &Gateway, caller: &Caller, name: &str) -> Result<Receipt, Failure> {
+    async fn deliver(mut self, gateway: &Gateway, caller: &Principal, name: &str) -> Result<Receipt, HttpFailure> {
         let known = gateway.writer.latest().catalog;
         let failure = match self.submit(gateway, caller, &known, name).await {
             Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
@@ -179,10 +179,10 @@ impl Upload {
     async fn submit(
         &mut self,
         gateway: &Gateway,
-        caller: &Caller,
+        caller: &Principal,
         catalog: &Catalog,
         name: &str,
-    ) -> Result<Receipt, Failure> {
+    ) -> Result<Receipt, HttpFailure> {
         let table = table(catalog, name)?;
         if table.append_only && self.heading.op == Op::Delete {
             let message = format!("table \"{name}\" is append-only, so rows can't be deleted from it");
@@ -195,7 +195,7 @@ impl Upload {
         let is_stale = async || Ok::<_, Error>(gateway.writer.head().await?.catalog.table(table.id) != Some(table));
         if !batch.malformed.is_empty() && (self.heading.on_error == OnError::Fail || is_stale().await?) {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
-            return Err(Failure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
+            return Err(HttpFailure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
         self.allowance.grow(batch.rows.heap_bytes())?;
         if self.heading.op == Op::Upsert {
@@ -203,16 +203,16 @@ impl Upload {
         }
         let receipt = gateway.writer.submit(batch).await?;
         if !receipt.duplicate {
-            gateway.counters.rows_accepted.fetch_add(receipt.accepted as u64, Relaxed);
-            gateway.counters.rows_refused.fetch_add(receipt.refused.len() as u64, Relaxed);
+            gateway.counters.rows.accepted.fetch_add(receipt.accepted as u64, Relaxed);
+            gateway.counters.rows.refused.fetch_add(receipt.refused.len() as u64, Relaxed);
         }
         if receipt.accepted == 0 && !receipt.refused.is_empty() {
-            return Err(Failure::of_rows(summary(&receipt.refused, "refused"), receipt.refused));
+            return Err(HttpFailure::of_rows(summary(&receipt.refused, "refused"), receipt.refused));
         }
         Ok(receipt)
     }
 
-    async fn decode(&self, gateway: &Gateway, caller: &Caller, table: Arc<Table>) -> Result<Batch> {
+    async fn decode(&self, gateway: &Gateway, caller: &Principal, table: Arc<Table>) -> Result<Batch> {
         let Heading { format, op, .. } = self.heading;
         let identity = self.heading.identity.clone();
         let body = self.body.clone();
@@ -269,12 +269,12 @@ fn table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Arc<Table>> {
     }
 }
 
-fn format(headers: &HeaderMap) -> Result<Format> {
+fn format(headers: &HeaderMap) -> Result<BatchFormat> {
     let content_type = text(headers, header::CONTENT_TYPE.as_str())?.unwrap_or_default();
     match content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
-        "application/x-ndjson" => Ok(Format::Ndjson),
-        "text/csv" => Ok(Format::Csv),
-        "application/vnd.apache.arrow.stream" => Ok(Format::Arrow),
+        "application/x-ndjson" => Ok(BatchFormat::Ndjson),
+        "text/csv" => Ok(BatchFormat::Csv),
+        "application/vnd.apache.arrow.stream" => Ok(BatchFormat::Arrow),
         other => Err(Error::new(Code::BadRequest, format!("rows can't be read from content of type \"{other}\""))
             .with_hint("Set Content-Type to application/x-ndjson, text/csv or application/vnd.apache.arrow.stream.")),
     }
@@ -283,8 +283,8 @@ fn format(headers: &HeaderMap) -> Result<Format> {
 fn identity(headers: &HeaderMap) -> Result<Option<(String, i64)>> {
     let fault = match (text(headers, PRODUCER)?, text(headers, SEQUENCE)?.map(str::parse)) {
         (None, None) => return Ok(None),
-        (Some(producer), _) if !(1..=LONGEST_PRODUCER_BYTES).contains(&producer.len()) => {
-            format!("{PRODUCER} must have 1 to {LONGEST_PRODUCER_BYTES} bytes")
+        (Some(producer), _) if !(1..=MAX_PRODUCER_BYTES).contains(&producer.len()) => {
+            format!("{PRODUCER} must have 1 to {MAX_PRODUCER_BYTES} bytes")
         }
         (Some(producer), Some(Ok(sequence))) => return Ok(Some((producer.into(), sequence))),
         (_, Some(Err(_))) => format!("{SEQUENCE} must be an integer of at most 64 bits"),

@@ -9,16 +9,16 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
+use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::{Clock, Position, SystemClock};
 use deltaflow_plan::{Catalog, ConnectorKind, View};
 
 use crate::Gateway;
-use crate::kafka::Standing;
 
-const MOST_NODES_BY_OPERATOR: usize = 32;
+const MAX_NODES_BY_OPERATOR: usize = 32;
 
 pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse {
-    let (mut page, processes) = (Page::default(), gateway.replicas.stats().await);
+    let (mut page, processes) = (MetricsPage::default(), gateway.replicas.stats().await);
     workers(&mut page, &processes);
     operators(&mut page, &processes);
     replicas(&mut page, &processes, &gateway.writer.latest().catalog);
@@ -29,7 +29,7 @@ pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse 
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0)
 }
 
-fn workers(page: &mut Page, processes: &[ProcessStats]) {
+fn workers(page: &mut MetricsPage, processes: &[ProcessStats]) {
     let mut family = |name, help, value: fn(&WorkerStats) -> f64| {
         let samples = processes.iter().flat_map(|process| {
             let labels = |worker: &WorkerStats| labels([("node", &process.node), ("worker", &worker.worker)]);
@@ -50,8 +50,8 @@ fn workers(page: &mut Page, processes: &[ProcessStats]) {
 }
 
 /// Summed over a process's workers, since there may be thousands of operators, and in a large cluster over all of them.
-fn operators(page: &mut Page, processes: &[ProcessStats]) {
-    let together = if processes.len() > MOST_NODES_BY_OPERATOR { processes.len() } else { 1 };
+fn operators(page: &mut MetricsPage, processes: &[ProcessStats]) {
+    let together = if processes.len() > MAX_NODES_BY_OPERATOR { processes.len() } else { 1 };
     let mut family = |name, help, value: fn(&NodeStats) -> f64| {
         let samples = processes.chunks(together).flat_map(|group| {
             let (node, mut sums) = (if let [only] = group { &only.node } else { "all" }, BTreeMap::new());
@@ -68,7 +68,7 @@ fn operators(page: &mut Page, processes: &[ProcessStats]) {
     family("operator_bytes", "Memory for those rows.", |it| it.bytes as f64);
 }
 
-fn replicas(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
+fn replicas(page: &mut MetricsPage, processes: &[ProcessStats], catalog: &Catalog) {
     let mut family = |name, help, seconds: fn(&ProcessStats) -> Option<f64>| {
         let sample = |process: &ProcessStats| Some((labels([("node", &process.node)]), seconds(process)?));
         page.family(name, help, processes.iter().filter_map(sample));
@@ -87,7 +87,7 @@ fn replicas(page: &mut Page, processes: &[ProcessStats], catalog: &Catalog) {
     page.family("view_catching_up_rows", "Rows that a new view has absorbed, until it has caught up.", catching_up);
 }
 
-fn views(page: &mut Page, gateway: &Gateway) {
+fn views(page: &mut MetricsPage, gateway: &Gateway) {
     let Position { time, catalog, .. } = gateway.writer.latest();
     let feeds = catalog.materialized_views().map(|view| (view, gateway.replicas.view_if_heard(view.id)));
     let (stopped, running): (Vec<_>, Vec<_>) = feeds.partition(|(view, feed)| {
@@ -107,8 +107,8 @@ fn views(page: &mut Page, gateway: &Gateway) {
     page.family("view_stopped", help, stopped.iter().map(sample));
 }
 
-async fn nodes(page: &mut Page, gateway: &Gateway, processes: &[ProcessStats]) {
-    let others = gateway.call_the_roll().await.into_iter().map(|(name, health)| (name, health.is_ok()));
+async fn nodes(page: &mut MetricsPage, gateway: &Gateway, processes: &[ProcessStats]) {
+    let others = gateway.check_nodes().await.into_iter().map(|(name, health)| (name, health.is_ok()));
     let workers = gateway.replicas.shards().into_iter().flatten().map(|name| {
         let is_in_order = processes.iter().any(|process| process.node == name && process.is_in_order);
         (name, is_in_order)
@@ -117,11 +117,11 @@ async fn nodes(page: &mut Page, gateway: &Gateway, processes: &[ProcessStats]) {
     page.family("node_in_order", "Whether a node answers and has caught up.", samples);
 }
 
-fn clients(page: &mut Page, gateway: &Gateway) {
+fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     let counters = &gateway.counters;
     let mut single = |name, help, value: u64| page.family(name, help, [(String::new(), value as f64)]);
-    single("rows_accepted_total", "Rows of batches that were applied.", counters.rows_accepted.load(Relaxed));
-    single("rows_refused_total", "Rows refused one by one.", counters.rows_refused.load(Relaxed));
+    single("rows_accepted_total", "Rows of batches that were applied.", counters.rows.accepted.load(Relaxed));
+    single("rows_refused_total", "Rows refused one by one.", counters.rows.refused.load(Relaxed));
     single("batches_deferred_total", "Batches answered with 429.", counters.batches_deferred.load(Relaxed));
     single("in_flight_bytes", "Input that this gateway holds.", gateway.budget.spent_bytes() as u64);
     single("subscribers", "Open subscriptions.", counters.subscribers.load(Relaxed));
@@ -132,8 +132,8 @@ fn clients(page: &mut Page, gateway: &Gateway) {
     page.family("clock_ahead_seconds", "How far this machine's clock is ahead of that time.", [(String::new(), ahead)]);
 }
 
-fn connectors(page: &mut Page, position: &Position) {
-    let standings = Vec::from_iter(position.catalog.connectors().map(|it| (it, Standing::of(it, position))));
+fn connectors(page: &mut MetricsPage, position: &Position) {
+    let standings = Vec::from_iter(position.catalog.connectors().map(|it| (it, ConnectorStatus::of(it, position))));
     let lags = |kind: ConnectorKind, unit: f64| {
         let of_kind = standings.iter().filter(move |(connector, _)| connector.kind() == kind);
         of_kind.filter_map(move |(it, standing)| Some((labels([("connector", &it.name)]), standing.lag? as f64 * unit)))
@@ -146,9 +146,9 @@ fn connectors(page: &mut Page, position: &Position) {
 }
 
 #[derive(Default)]
-struct Page(String);
+struct MetricsPage(String);
 
-impl Page {
+impl MetricsPage {
     /// By Prometheus's convention, the name says whether it is a counter.
     fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, f64)>) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };

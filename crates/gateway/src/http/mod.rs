@@ -23,6 +23,7 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
+use deltaflow_codec::json::Bigints;
 use deltaflow_model::{Code, CommitTime, Error};
 use deltaflow_plan::Privilege;
 use hyper::body::Incoming;
@@ -34,21 +35,19 @@ use serde::Deserialize;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
-use self::failure::Failure;
-use self::guard::Guard;
-use crate::access::Caller;
-use crate::json::Bigints;
+use self::failure::HttpFailure;
+use self::guard::ConnectionGuard;
+use crate::access::Principal;
 use crate::listener::is_crowded;
-use crate::read::materialized_view;
 use crate::{Gateway, Listener};
 
 /// A test holds it to the routes below.
 const DESCRIPTION: &str = include_str!("../../../../docs/reference/openapi.yaml");
 /// Between one request on a connection and the next.
-const LONGEST_IDLE: Duration = Duration::from_mins(10);
-const LONGEST_HANDSHAKE: Duration = Duration::from_secs(15);
+const MAX_IDLE: Duration = Duration::from_mins(10);
+const MAX_HANDSHAKE: Duration = Duration::from_secs(15);
 /// For the first line of a request and its headers. A subscription's list of views may take 60 kB of that.
-const MOST_HEADER_BYTES: usize = 72 << 10;
+const MAX_HEADER_BYTES: usize = 72 << 10;
 
 /// Extractors are taken as results, so that their rejections get our shape of error.
 type Name = Result<Path<String>, PathRejection>;
@@ -57,14 +56,15 @@ type Options<T> = Result<Query<T>, QueryRejection>;
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let router = TowerToHyperService::new(router(gateway.clone()));
     let acceptor = listener.tls.as_ref().map(|tls| tls.acceptor("http/1.1"));
-    let welcome = |stream, stranger| {
-        let (acceptor, router, guard) = (acceptor.clone(), router.clone(), Guard::new(gateway.clone(), stranger));
+    let welcome = |stream, unauthenticated| {
+        let (acceptor, router, guard) =
+            (acceptor.clone(), router.clone(), ConnectionGuard::new(gateway.clone(), unauthenticated));
         async move {
             let conversation = async {
                 let Some(acceptor) = acceptor else { return converse(stream, &guard, &router).await };
                 // Boxed, so that a connection without TLS doesn't carry its room.
                 Box::pin(async {
-                    converse(timeout(LONGEST_HANDSHAKE, acceptor.accept(stream)).await??, &guard, &router).await
+                    converse(timeout(MAX_HANDSHAKE, acceptor.accept(stream)).await??, &guard, &router).await
                 })
                 .await
             };
@@ -80,17 +80,17 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    guard: &Guard,
+    guard: &ConnectionGuard,
     router: &TowerToHyperService<Router>,
 ) -> io::Result<()> {
     let mut protocol = http1::Builder::new();
-    protocol.timer(TokioTimer::new()).header_read_timeout(LONGEST_IDLE).max_buf_size(MOST_HEADER_BYTES);
+    protocol.timer(TokioTimer::new()).header_read_timeout(MAX_IDLE).max_buf_size(MAX_HEADER_BYTES);
     let service = service_fn(|request| respond(guard, router, request));
     protocol.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }
 
 async fn respond(
-    guard: &Guard,
+    guard: &ConnectionGuard,
     router: &TowerToHyperService<Router>,
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
@@ -101,7 +101,7 @@ async fn respond(
         }
         Err(refusal) => {
             body::discard(request.map(Body::new)).await;
-            Failure::from(refusal).into_response()
+            HttpFailure::from(refusal).into_response()
         }
     };
     // More producers than we may have connections can then take turns, at the price of connecting for each batch.
@@ -141,18 +141,18 @@ struct ReadOptions {
 
 async fn read_view(
     gateway: State<Gateway>,
-    caller: Extension<Caller>,
+    caller: Extension<Principal>,
     name: Name,
     options: Options<ReadOptions>,
-) -> Result<Response, Failure> {
+) -> Result<Response, HttpFailure> {
     let (Path(name), Query(options)) = (name?, options?);
     loop {
         let (head, rights) = gateway.head_for(&caller).await?;
         rights.check(Privilege::Select, &name)?;
-        match gateway.read_view(&head, materialized_view(&head.catalog, &name)?, options.as_of).await {
+        match gateway.read_view(&head, head.catalog.require_materialized_view(&name)?, options.as_of).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             answer => {
-                let answer = answer.map_err(Failure::of_view)?;
+                let answer = answer.map_err(HttpFailure::of_view)?;
                 let room = gateway.room_to_send(&caller, &answer.rows)?;
                 return Ok(answer::respond(answer, options.bigint, room));
             }
@@ -160,17 +160,17 @@ async fn read_view(
     }
 }
 
-async fn ready(gateway: State<Gateway>) -> Result<&'static str, Failure> {
-    gateway.ready().await.map(|()| "ready\n").map_err(|error| Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))
+async fn ready(gateway: State<Gateway>) -> Result<&'static str, HttpFailure> {
+    gateway.ready().await.map(|()| "ready\n").map_err(|error| HttpFailure::new(StatusCode::SERVICE_UNAVAILABLE, error))
 }
 
-async fn wrong_method(method: Method, uri: Uri) -> Failure {
+async fn wrong_method(method: Method, uri: Uri) -> HttpFailure {
     let error = Error::new(Code::BadRequest, format!("{} does not take {method}", uri.path()));
-    Failure::new(StatusCode::METHOD_NOT_ALLOWED, error.with_hint("The Allow header lists what it takes."))
+    HttpFailure::new(StatusCode::METHOD_NOT_ALLOWED, error.with_hint("The Allow header lists what it takes."))
 }
 
-async fn unknown_path(request: Request) -> Failure {
+async fn unknown_path(request: Request) -> HttpFailure {
     let error = Error::new(Code::UndefinedObject, format!("there is nothing at {}", request.uri().path()));
     body::discard(request).await;
-    Failure::new(StatusCode::NOT_FOUND, error.with_hint("The API is described in docs/reference/http.md."))
+    HttpFailure::new(StatusCode::NOT_FOUND, error.with_hint("The API is described in docs/reference/http.md."))
 }

@@ -3,15 +3,15 @@
 use axum::Extension;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
+use deltaflow_codec::json::Bigints;
 use deltaflow_model::{Chunk, Code, Error, Result};
 use serde::Deserialize;
 
-use super::{Failure, Options, answer, body};
+use super::{HttpFailure, Options, answer, body};
 use crate::Gateway;
-use crate::access::Caller;
-use crate::json::Bigints;
+use crate::access::Principal;
 use crate::read::Answer;
-use crate::session::{self, Block, Outcome, Session, Settings};
+use crate::session::{self, Block, Settings, SqlSession, StatementOutcome};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,10 +22,10 @@ pub(super) struct SqlOptions {
 
 pub(super) async fn run(
     State(gateway): State<Gateway>,
-    Extension(caller): Extension<Caller>,
+    Extension(caller): Extension<Principal>,
     options: Options<SqlOptions>,
     request: Request,
-) -> Result<Response, Failure> {
+) -> Result<Response, HttpFailure> {
     let may_log_in = || gateway.rights(&caller)?.check_login();
     // The right may have been given a moment ago, at another gateway.
     if may_log_in().is_err()
@@ -35,15 +35,16 @@ pub(super) async fn run(
         return Err(refusal.into());
     }
     let mut allowance = gateway.allowance(&caller);
-    let script = body::read(request, session::MOST_SCRIPT_BYTES, &mut allowance).await?;
+    let script = body::read(request, session::MAX_SCRIPT_BYTES, &mut allowance).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
-    let answer =
-        run_script(script, Session::new(gateway, caller, Settings::default())).await.map_err(Failure::of_statement)?;
+    let answer = run_script(script, SqlSession::new(gateway, caller, Settings::default()))
+        .await
+        .map_err(HttpFailure::of_statement)?;
     Ok(answer::respond(answer, options.bigint, None))
 }
 
-async fn run_script(script: String, mut session: Session) -> Result<Answer> {
+async fn run_script(script: String, mut session: SqlSession) -> Result<Answer> {
     let calls = session.parse(script).await?;
     let Some((last, earlier)) = calls.split_last() else {
         return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));
@@ -59,15 +60,15 @@ async fn run_script(script: String, mut session: Session) -> Result<Answer> {
     Ok(answer.unwrap_or_else(|| Answer { time: session.time(), fields: Vec::new(), rows: Chunk::empty(&[]) }))
 }
 
-fn answerable(outcome: Outcome) -> Result<Option<Answer>> {
+fn answerable(outcome: StatementOutcome) -> Result<Option<Answer>> {
     match outcome {
-        Outcome::Rows(answer) | Outcome::Returned(answer, _) => Ok(Some(answer)),
-        Outcome::Done(_) | Outcome::Deallocate { .. } => Ok(None),
-        Outcome::CopyIn(_) | Outcome::CopyOut(..) => {
+        StatementOutcome::Rows(answer) | StatementOutcome::Returned(answer, _) => Ok(Some(answer)),
+        StatementOutcome::Done(_) | StatementOutcome::Deallocate { .. } => Ok(None),
+        StatementOutcome::CopyIn(_) | StatementOutcome::CopyOut(..) => {
             Err(Error::new(Code::NotSupported, "COPY needs the PostgreSQL protocol")
                 .with_hint("Send rows to POST /v1/tables/NAME/rows, and read them with SELECT."))
         }
-        Outcome::Subscribe(_) => {
+        StatementOutcome::Subscribe(_) => {
             let error = Error::new(Code::NotSupported, "SUBSCRIBE never ends, so it can't be answered here");
             Err(error.with_hint("Use GET /v1/subscribe?views=..., or the PostgreSQL protocol."))
         }

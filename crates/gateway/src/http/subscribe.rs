@@ -11,17 +11,16 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result};
 use deltaflow_plan::{Catalog, Privilege, View};
 use serde::{Deserialize, Serialize};
 
-use super::failure::Envelope;
-use super::{Failure, Options};
+use super::failure::ErrorEnvelope;
+use super::{HttpFailure, Options};
 use crate::Gateway;
-use crate::access::{Caller, Rights};
-use crate::follow::{Encoding, Follower, SharedAs};
-use crate::json::{self, Bigints, RowWriter};
-use crate::read::materialized_view;
+use crate::access::{Principal, Rights};
+use crate::follow::{LineEncoding, SharedAs, ViewFollower};
 
 const EVENT_STREAM: &str = "text/event-stream";
 
@@ -36,20 +35,20 @@ pub(super) struct SubscribeOptions {
 
 pub(super) async fn open(
     gateway: State<Gateway>,
-    caller: Extension<Caller>,
+    caller: Extension<Principal>,
     options: Options<SubscribeOptions>,
     headers: HeaderMap,
-) -> Result<Response, Failure> {
+) -> Result<Response, HttpFailure> {
     let Query(options) = options?;
     let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
     let events = header("Accept").is_some_and(|accept| accept.contains(EVENT_STREAM));
     // A browser that reconnects by itself sends the id of the last `complete` event, and the same address as before.
     let after = header("Last-Event-ID").and_then(|id| id.parse().ok()).map(CommitTime).or(options.after);
-    let lines = Lines { events, bigints: options.bigint };
+    let lines = JsonLines { events, bigints: options.bigint };
 
     let (head, rights) = gateway.head_for(&caller).await?;
     let views = select(&rights.visible(&head.catalog), &options.views, &rights)?;
-    let follower = Follower::open(&gateway, &caller, &head, views, after, Arc::new(lines)).await?;
+    let follower = ViewFollower::open(&gateway, &caller, &head, views, after, Arc::new(lines)).await?;
     let pieces = futures::stream::unfold(Some(follower), move |follower| async move {
         let mut follower = follower?;
         Some(match follower.next().await {
@@ -77,19 +76,19 @@ fn select(catalog: &Catalog, names: &str, rights: &Rights) -> Result<Vec<Arc<Vie
             let mut seen = BTreeSet::new();
             let names = names.split(',').filter(|&name| seen.insert(name));
             names
-                .map(|name| rights.check(Privilege::Select, name).and(materialized_view(catalog, name).cloned()))
+                .map(|name| rights.check(Privilege::Select, name).and(catalog.require_materialized_view(name).cloned()))
                 .collect()
         }
     }
 }
 
 #[derive(Clone, Copy)]
-struct Lines {
+struct JsonLines {
     events: bool,
     bigints: Bigints,
 }
 
-impl Lines {
+impl JsonLines {
     fn begin_line(self, out: &mut Vec<u8>) {
         out.extend_from_slice(if self.events { b"data: " } else { b"" });
     }
@@ -106,12 +105,12 @@ impl Lines {
 
     fn error(self, error: &Error) -> Bytes {
         let mut out = Vec::new();
-        self.line(&mut out, |out| json::any(&Envelope { error: error.into() }, out));
+        self.line(&mut out, |out| json::any(&ErrorEnvelope { error: error.into() }, out));
         out.into()
     }
 }
 
-impl Encoding for Lines {
+impl LineEncoding for JsonLines {
     fn key(&self) -> Option<SharedAs> {
         Some(match (self.events, self.bigints) {
             (false, Bigints::Number) => SharedAs::Lines,

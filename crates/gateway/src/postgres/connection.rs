@@ -9,22 +9,22 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 
 use super::extended::{Portal, Prepared};
-use super::rows::{Cursor, Formats};
-use super::{Socket, Stop, error_info, receive};
+use super::rows::{Formats, RowCursor};
+use super::{PostgresSocket, Stop, error_info, receive};
 use crate::Gateway;
-use crate::session::{Block, Call, MOST_SCRIPT_BYTES, Outcome, Session};
+use crate::session::{Block, MAX_SCRIPT_BYTES, SqlSession, StatementCall, StatementOutcome};
 
 pub(super) struct Connection {
-    pub socket: Socket,
+    pub socket: PostgresSocket,
     pub gateway: Gateway,
-    pub session: Session,
+    pub session: SqlSession,
     /// The unnamed statement and the unnamed portal go by the empty name.
     pub statements: HashMap<String, Prepared>,
     pub portals: HashMap<String, Portal>,
 }
 
 impl Connection {
-    pub(super) fn new(socket: Socket, gateway: Gateway, session: Session) -> Self {
+    pub(super) fn new(socket: PostgresSocket, gateway: Gateway, session: SqlSession) -> Self {
         Self { socket, gateway, session, statements: HashMap::new(), portals: HashMap::new() }
     }
 
@@ -40,7 +40,7 @@ impl Connection {
 
     async fn converse(&mut self) -> PgWireResult<()> {
         let mut skipping_to_sync = false;
-        while let Some(message) = receive(&mut self.socket, MOST_SCRIPT_BYTES).await? {
+        while let Some(message) = receive(&mut self.socket, MAX_SCRIPT_BYTES).await? {
             let ends_request = match message {
                 Frontend::Terminate(_) => break,
                 Frontend::Sync(_) => true,
@@ -98,28 +98,32 @@ impl Connection {
 
     /// A request commits before its last statement is answered, so that a client is not told "UPDATE 1" and then that
     /// it failed.
-    pub(super) async fn run_call(&mut self, call: &Call, is_last: bool) -> Result<Outcome, Stop> {
+    pub(super) async fn run_call(&mut self, call: &StatementCall, is_last: bool) -> Result<StatementOutcome, Stop> {
         let outcome = if is_last { self.session.execute_last(call).await? } else { self.session.execute(call).await? };
-        let Outcome::CopyIn(copy) = outcome else { return Ok(outcome) };
+        let StatementOutcome::CopyIn(copy) = outcome else { return Ok(outcome) };
         let count = self.copy_in(copy).await?;
         if is_last {
             self.session.finish().await?;
         }
-        Ok(Outcome::Done(format!("COPY {count}")))
+        Ok(StatementOutcome::Done(format!("COPY {count}")))
     }
 
     /// Answers in full, unless there are rows, which the client may want a few at a time.
-    pub(super) async fn begin_answer(&mut self, outcome: Outcome, formats: Formats) -> Result<Option<Cursor>, Stop> {
+    pub(super) async fn begin_answer(
+        &mut self,
+        outcome: StatementOutcome,
+        formats: Formats,
+    ) -> Result<Option<RowCursor>, Stop> {
         match outcome {
-            Outcome::Rows(answer) => return Ok(Some(Cursor::new(answer, formats, "SELECT"))),
-            Outcome::Returned(answer, tag) => return Ok(Some(Cursor::new(answer, formats, tag))),
-            Outcome::CopyOut(answer, spelling) => self.copy_out(answer, &spelling).await?,
-            Outcome::CopyIn(_) => unreachable!("its rows have been read"),
-            Outcome::Done(tag) => self.complete(tag).await?,
-            Outcome::Subscribe(subscribe) => {
-                return Ok(Some(Cursor::Changes(self.subscribe(subscribe, formats).await?.into())));
+            StatementOutcome::Rows(answer) => return Ok(Some(RowCursor::new(answer, formats, "SELECT"))),
+            StatementOutcome::Returned(answer, tag) => return Ok(Some(RowCursor::new(answer, formats, tag))),
+            StatementOutcome::CopyOut(answer, spelling) => self.copy_out(answer, &spelling).await?,
+            StatementOutcome::CopyIn(_) => unreachable!("its rows have been read"),
+            StatementOutcome::Done(tag) => self.complete(tag).await?,
+            StatementOutcome::Subscribe(subscribe) => {
+                return Ok(Some(RowCursor::Changes(self.subscribe(subscribe, formats).await?.into())));
             }
-            Outcome::Deallocate { name, tag } => {
+            StatementOutcome::Deallocate { name, tag } => {
                 self.statements.retain(|held, _| name.as_ref().is_some_and(|name| name != held));
                 self.complete(tag.into()).await?;
             }

@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use deltaflow_codec::decode::QUICK_TEXT_BYTES;
 use deltaflow_model::{Code, Error, Field, Result, Type};
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -15,18 +16,17 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::Connection;
-use super::rows::{self, Cursor, Formats};
+use super::rows::{self, Formats, RowCursor};
 use super::{Stop, subscribe, types};
-use crate::access::Portion;
-use crate::decode::QUICK_TEXT_BYTES;
-use crate::session::{Call, check_name};
+use crate::access::AccountCharge;
+use crate::session::{StatementCall, check_name};
 
 /// Of statements, and of portals, on one connection.
-const MOST_NAMES: usize = 10_000;
+const MAX_NAMES: usize = 10_000;
 
 pub(super) struct Prepared {
     /// None for a text with no statement in it.
-    call: Option<Call>,
+    call: Option<StatementCall>,
     parameters: Vec<Type>,
     columns: Option<Arc<[Field]>>,
 }
@@ -36,13 +36,13 @@ pub(super) struct Portal {
     formats: Formats,
     stage: Stage,
     /// What its answer takes of its role's memory.
-    room: Option<Portion>,
+    room: Option<AccountCharge>,
 }
 
 enum Stage {
     Empty,
-    Bound(Call),
-    Listing(Cursor),
+    Bound(StatementCall),
+    Listing(RowCursor),
     Done,
 }
 
@@ -51,7 +51,7 @@ impl Connection {
         let declared: Vec<_> = message.type_oids.iter().map(|&oid| types::from_oid(oid)).collect::<Result<_>>()?;
         let prepared = match &self.session.parse(message.query).await?[..] {
             [] => Prepared { call: None, parameters: Vec::new(), columns: None },
-            [call @ Call { parsed, .. }] => {
+            [call @ StatementCall { parsed, .. }] => {
                 let description = self.session.describe(parsed.clone(), declared).await?;
                 let subscribe = self.session.subscription(call).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
@@ -164,8 +164,8 @@ fn check_unchanged(described: Option<&[Field]>, actual: Option<&[Field]>) -> Res
 }
 
 fn keep<T>(named: &mut HashMap<String, T>, name: Option<String>, item: T) -> Result<()> {
-    if named.len() >= MOST_NAMES && name.is_some() {
-        let message = format!("a connection may hold at most {MOST_NAMES} prepared statements, and as many portals");
+    if named.len() >= MAX_NAMES && name.is_some() {
+        let message = format!("a connection may hold at most {MAX_NAMES} prepared statements, and as many portals");
         return Err(Error::new(Code::TooLarge, message).with_hint("Close or DEALLOCATE those that you are done with."));
     }
     name.iter().try_for_each(|name| check_name(name))?;

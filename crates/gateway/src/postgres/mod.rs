@@ -27,7 +27,7 @@ use tokio_util::codec::Framed;
 use self::startup::Door;
 use crate::{Gateway, Listener};
 
-type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
+type PostgresSocket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
 
 /// Why a client's message was not carried out.
 enum Stop {
@@ -39,10 +39,10 @@ enum Stop {
 
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let door = Arc::new(Door::new(gateway, listener.tls.as_ref()));
-    let converse = |stream, stranger| {
+    let converse = |stream, unauthenticated| {
         let door = door.clone();
         async move {
-            if let Err(error) = door.converse(stream, stranger).await {
+            if let Err(error) = door.converse(stream, unauthenticated).await {
                 tracing::debug!(%error, "a PostgreSQL connection broke");
             }
         }
@@ -51,15 +51,15 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
 }
 
 /// The codec alone would gather a message of up to a gigabyte.
-async fn receive(socket: &mut Socket, most_bytes: usize) -> PgWireResult<Option<Frontend>> {
+async fn receive(socket: &mut PostgresSocket, max_bytes: usize) -> PgWireResult<Option<Frontend>> {
     let arrival = poll_fn(|context| match socket.poll_next_unpin(context) {
-        Poll::Pending if socket.read_buffer().len() > most_bytes => Poll::Ready(None),
+        Poll::Pending if socket.read_buffer().len() > max_bytes => Poll::Ready(None),
         arrival => arrival.map(Some),
     });
     if let Some(message) = arrival.await {
         return message.transpose();
     }
-    let error = Error::new(Code::TooLarge, format!("a message is larger than {} KiB", most_bytes >> 10));
+    let error = Error::new(Code::TooLarge, format!("a message is larger than {} KiB", max_bytes >> 10));
     socket.send(Backend::ErrorResponse(error_info("FATAL", error).into())).await?;
     Ok(None)
 }

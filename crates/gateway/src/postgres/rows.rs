@@ -12,7 +12,7 @@ use super::connection::Connection;
 use super::{Stop, subscribe};
 use crate::follow;
 use crate::read::Answer;
-use crate::session::Outcome;
+use crate::session::StatementOutcome;
 
 pub(super) const PIECE_BYTES: usize = 128 << 10;
 
@@ -24,7 +24,7 @@ pub(super) enum Formats {
 }
 
 /// An answer, of which some rows may have been sent.
-pub(super) enum Cursor {
+pub(super) enum RowCursor {
     Rows {
         answer: Answer,
         listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
@@ -36,20 +36,23 @@ pub(super) enum Cursor {
 }
 
 /// The columns that a statement answers with, unless it has none.
-pub(super) fn columns(outcome: &Outcome) -> Option<Vec<Field>> {
+pub(super) fn columns(outcome: &StatementOutcome) -> Option<Vec<Field>> {
     match outcome {
-        Outcome::Rows(answer) | Outcome::Returned(answer, _) => Some(answer.fields.clone()),
-        Outcome::Subscribe(subscribe) => subscribe::columns(subscribe),
-        Outcome::Done(_) | Outcome::CopyIn(_) | Outcome::CopyOut(..) | Outcome::Deallocate { .. } => None,
+        StatementOutcome::Rows(answer) | StatementOutcome::Returned(answer, _) => Some(answer.fields.clone()),
+        StatementOutcome::Subscribe(subscribe) => subscribe::columns(subscribe),
+        StatementOutcome::Done(_)
+        | StatementOutcome::CopyIn(_)
+        | StatementOutcome::CopyOut(..)
+        | StatementOutcome::Deallocate { .. } => None,
     }
 }
 
 impl Connection {
     /// Sends the rest of the answer, or at `most` so many rows of it.
-    pub(super) async fn send_rows(&mut self, cursor: &mut Cursor, most: Option<usize>) -> Result<(), Stop> {
+    pub(super) async fn send_rows(&mut self, cursor: &mut RowCursor, most: Option<usize>) -> Result<(), Stop> {
         let (Answer { rows, fields, .. }, listing, formats, tag) = match cursor {
-            Cursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
-            Cursor::Changes(following) => return self.send_changes(following, most).await,
+            RowCursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
+            RowCursor::Changes(following) => return self.send_changes(following, most).await,
         };
         let (mut piece, mut count) = (Vec::new(), 0);
         for row in listing.take(most.unwrap_or(usize::MAX)) {
@@ -69,7 +72,7 @@ impl Connection {
     }
 }
 
-impl Cursor {
+impl RowCursor {
     pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str) -> Self {
         Self::Rows { listing: Box::new(answer.listing()), answer, formats, tag }
     }

@@ -20,14 +20,14 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
-use super::{Socket, error_info, receive};
-use crate::access::{Caller, secret};
-use crate::session::{Session, Settings};
-use crate::strangers::Stranger;
+use super::{PostgresSocket, error_info, receive};
+use crate::access::{Principal, secret};
+use crate::session::{Settings, SqlSession};
+use crate::unauthenticated::UnauthenticatedConnection;
 use crate::{Gateway, Tls};
 
-const LONGEST_STARTUP: Duration = Duration::from_secs(15);
-const MOST_STARTUP_BYTES: usize = 16 << 10;
+const MAX_STARTUP: Duration = Duration::from_secs(15);
+const MAX_STARTUP_BYTES: usize = 16 << 10;
 
 pub(super) struct Door {
     gateway: Gateway,
@@ -43,15 +43,24 @@ impl Door {
         Self { gateway, acceptor, certificate, keys: Arc::default(), cancellers: Mutex::default() }
     }
 
-    pub(super) async fn converse(&self, stream: TcpStream, stranger: Stranger) -> PgWireResult<()> {
-        let Ok(admitted) = tokio::time::timeout(LONGEST_STARTUP, self.admit(stream)).await else { return Ok(()) };
+    pub(super) async fn converse(
+        &self,
+        stream: TcpStream,
+        unauthenticated: UnauthenticatedConnection,
+    ) -> PgWireResult<()> {
+        let Ok(admitted) = tokio::time::timeout(MAX_STARTUP, self.admit(stream)).await else { return Ok(()) };
         let Some((mut socket, caller)) = admitted? else { return Ok(()) };
-        drop(stranger);
-        let _seat = match &caller {
-            Caller::Anyone | Caller::Owner => None,
-            Caller::Holder(token) => {
-                match self.gateway.rights(&caller).and_then(|it| it.check_login()).and(self.gateway.seat(token)) {
-                    Ok(seat) => Some(seat),
+        drop(unauthenticated);
+        let _connection_permit = match &caller {
+            Principal::Anyone | Principal::Owner => None,
+            Principal::Holder(token) => {
+                match self
+                    .gateway
+                    .rights(&caller)
+                    .and_then(|it| it.check_login())
+                    .and(self.gateway.connection_permit(token))
+                {
+                    Ok(connection_permit) => Some(connection_permit),
                     Err(why) => {
                         return Ok(socket.send(Backend::ErrorResponse(error_info("FATAL", why).into())).await?);
                     }
@@ -63,7 +72,7 @@ impl Door {
             // One that is too long is no reason to turn a client away.
             settings.set("application_name", Some(name)).ok();
         }
-        let session = Session::new(self.gateway.clone(), caller, settings);
+        let session = SqlSession::new(self.gateway.clone(), caller, settings);
         let (pid, secret) = socket.pid_and_secret_key();
         let key = (pid, secret.to_bytes());
         self.cancellers.lock().insert(key.clone(), session.cancelled.clone());
@@ -73,11 +82,11 @@ impl Door {
     }
 
     /// There is no socket to go on with if the client was turned away, or only came to cancel.
-    async fn admit(&self, stream: TcpStream) -> PgWireResult<Option<(Socket, Caller)>> {
+    async fn admit(&self, stream: TcpStream) -> PgWireResult<Option<(PostgresSocket, Principal)>> {
         let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, self.acceptor.clone()).await? else {
             return Ok(None);
         };
-        let claim = Arc::new(Claim { gateway: self.gateway.clone(), caller: Mutex::default() });
+        let claim = Arc::new(LoginClaim { gateway: self.gateway.clone(), caller: Mutex::default() });
         let mut scram = ScramAuth::new(claim.clone());
         self.certificate.iter().try_for_each(|pem| scram.configure_certificate(pem))?;
         let scram = (!self.gateway.is_open()).then(|| {
@@ -85,7 +94,7 @@ impl Door {
             handler.with_pid_secret_key_generator(self.keys.clone()).with_scram(scram)
         });
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
-            let Some(message) = receive(&mut socket, MOST_STARTUP_BYTES).await? else { return Ok(None) };
+            let Some(message) = receive(&mut socket, MAX_STARTUP_BYTES).await? else { return Ok(None) };
             if let Frontend::CancelRequest(request) = message {
                 if let Some(canceller) = self.cancellers.lock().get(&(request.pid, request.secret_key.to_bytes())) {
                     canceller.send_replace(true);
@@ -99,14 +108,14 @@ impl Door {
                 return Ok(None);
             }
         }
-        let caller = if scram.is_some() { claim.caller.lock().take() } else { Some(Caller::Anyone) };
+        let caller = if scram.is_some() { claim.caller.lock().take() } else { Some(Principal::Anyone) };
         Ok(caller.map(|caller| (socket, caller)))
     }
 
     async fn authenticate(
         &self,
         scram: Option<&SASLAuthStartupHandler<Reported>>,
-        socket: &mut Socket,
+        socket: &mut PostgresSocket,
         message: Frontend,
     ) -> PgWireResult<()> {
         match (scram, message) {
@@ -130,19 +139,19 @@ impl Door {
 }
 
 /// Looks up one connection's user, and remembers who the client will have proved to be if its password fits.
-struct Claim {
+struct LoginClaim {
     gateway: Gateway,
-    caller: Mutex<Option<Caller>>,
+    caller: Mutex<Option<Principal>>,
 }
 
-impl std::fmt::Debug for Claim {
+impl std::fmt::Debug for LoginClaim {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Claim")
     }
 }
 
 #[async_trait]
-impl AuthSource for Claim {
+impl AuthSource for LoginClaim {
     async fn get_password(&self, login: &LoginInfo) -> PgWireResult<Password> {
         Err(PgWireError::InvalidPassword(login.user().unwrap_or_default().into()))
     }
@@ -150,11 +159,11 @@ impl AuthSource for Claim {
     async fn get_scram_secret(&self, login: &LoginInfo) -> PgWireResult<(ScramSecret, Option<()>)> {
         let user = login.user().unwrap_or_default();
         let (verifier, caller) = if user == secret::OWNER {
-            self.gateway.gatekeeper.owner.clone().map(|owner| (owner, Caller::Owner)).unzip()
+            self.gateway.authenticator.owner.clone().map(|owner| (owner, Principal::Owner)).unzip()
         } else {
             let head = self.gateway.writer.head().await.map_err(fatal)?;
             let token = head.catalog.access().tokens().get(user);
-            token.map(|token| (token.verifier.clone(), Caller::Holder(token.clone()))).unzip()
+            token.map(|token| (token.verifier.clone(), Principal::Holder(token.clone()))).unzip()
         };
         *self.caller.lock() = caller;
         Ok((secret::scram(user, verifier.as_ref()), None))

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use deltaflow_codec::json::{Bigints, RowWriter};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Field, Type, ValueRef};
 use deltaflow_plan::View;
 use deltaflow_sql::Spelling;
@@ -13,8 +14,7 @@ use super::Stop;
 use super::connection::Connection;
 use super::copy::{copy_out_response, copy_row};
 use super::rows::Formats;
-use crate::follow::{Encoding, Follower, SharedAs};
-use crate::json::{Bigints, RowWriter};
+use crate::follow::{LineEncoding, SharedAs, ViewFollower};
 use crate::session::Subscribe;
 
 /// These come first. One view's own columns follow them; or for several views, whose columns differ, [`MIXED`].
@@ -41,7 +41,7 @@ fn fields(views: &[Arc<View>]) -> Vec<Field> {
 
 /// A subscription that is under way, and the messages that have come of it but not been asked for.
 pub(super) struct Following {
-    follower: Follower,
+    follower: ViewFollower,
     unsent: Bytes,
     copy: bool,
 }
@@ -51,13 +51,13 @@ impl Connection {
         let Subscribe { head, views, after, copy } = subscribe;
         let types: Vec<Type> = fields(&views).iter().map(|field| field.ty).collect();
         let copy_header = copy_out_response(types.len());
-        let rows = Rows {
+        let rows = SubscriptionRows {
             types,
             is_mixed: views.len() != 1,
             formats: (!copy).then_some(formats),
             spelling: Spelling::default(),
         };
-        let opening = Follower::open(&self.gateway, &self.session.caller, &head, views, after, Arc::new(rows));
+        let opening = ViewFollower::open(&self.gateway, &self.session.caller, &head, views, after, Arc::new(rows));
         let follower = self.session.interruptible(opening).await?;
         if copy {
             self.queue(copy_header).await?;
@@ -97,7 +97,7 @@ fn length_of_first(wanted: &mut usize, messages: &[u8]) -> usize {
     end
 }
 
-struct Rows {
+struct SubscriptionRows {
     types: Vec<Type>,
     is_mixed: bool,
     /// None for `COPY`.
@@ -105,7 +105,7 @@ struct Rows {
     spelling: Spelling,
 }
 
-impl Rows {
+impl SubscriptionRows {
     /// Columns beyond `values` are null.
     fn write<'a>(&self, values: impl IntoIterator<Item = ValueRef<'a>>, out: &mut Vec<u8>) {
         let values = values.into_iter().chain(std::iter::repeat(ValueRef::Null)).zip(self.types.iter().copied());
@@ -116,7 +116,7 @@ impl Rows {
     }
 }
 
-impl Encoding for Rows {
+impl LineEncoding for SubscriptionRows {
     fn key(&self) -> Option<SharedAs> {
         match self.formats {
             _ if self.is_mixed => None,

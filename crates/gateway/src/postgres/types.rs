@@ -1,10 +1,9 @@
 //! Our types as the protocol names them.
 
+use deltaflow_codec::decode::Quota;
 use deltaflow_model::{Code, Error, Result, Type, Value};
 use deltaflow_scalar::{Cost, binary, postgres, text};
 use pgwire::api::Type as Pg;
-
-use crate::decode::Quota;
 
 pub(super) fn oid(ty: Type) -> u32 {
     postgres::about(ty).oid

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use deltaflow_model::{Result, Type, Value};
 use deltaflow_sql::Parsed;
 
-use super::{Session, Settings};
-use crate::access::Portion;
+use super::{Settings, SqlSession};
+use crate::access::AccountCharge;
 
 /// Parsing takes many times a script's size in memory.
-pub(crate) const MOST_SCRIPT_BYTES: usize = 16 << 20;
+pub(crate) const MAX_SCRIPT_BYTES: usize = 16 << 20;
 /// That is about so many times, for a text that is dense with tokens.
 const SYNTAX_BYTES_A_BYTE: usize = 128;
 /// Besides its syntax and its parameters.
@@ -19,22 +19,22 @@ const CALL_BYTES: usize = 2 << 10;
 
 /// A statement, with the values of its parameters.
 #[derive(Clone)]
-pub(crate) struct Call {
+pub(crate) struct StatementCall {
     pub parsed: Arc<Parsed>,
     pub parameters: Vec<(Value, Type)>,
     /// The session's, once it is running.
     pub(super) settings: Settings,
     /// What its text and its parameters take of its role's memory.
-    pub(super) room: Vec<Arc<Portion>>,
+    pub(super) room: Vec<Arc<AccountCharge>>,
 }
 
-impl Session {
+impl SqlSession {
     /// Splits a script into its statements, none of which may have parameters.
-    pub(crate) async fn parse(&self, script: String) -> Result<Vec<Call>> {
+    pub(crate) async fn parse(&self, script: String) -> Result<Vec<StatementCall>> {
         let room = self.room_for(script.len() * SYNTAX_BYTES_A_BYTE)?;
         let parse = move || deltaflow_sql::parse(&script).map(|statements| (statements, Vec::from_iter(room)));
         let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
-        let call = |parsed| Call {
+        let call = |parsed| StatementCall {
             parsed: Arc::new(parsed),
             parameters: Vec::new(),
             settings: Settings::default(),
@@ -43,13 +43,17 @@ impl Session {
         Ok(statements.into_iter().map(call).collect())
     }
 
-    pub(crate) fn with_parameters(&self, mut call: Call, parameters: Vec<(Value, Type)>) -> Result<Call> {
+    pub(crate) fn with_parameters(
+        &self,
+        mut call: StatementCall,
+        parameters: Vec<(Value, Type)>,
+    ) -> Result<StatementCall> {
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         call.room.extend(self.room_for(size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>())?);
-        Ok(Call { parameters, ..call })
+        Ok(StatementCall { parameters, ..call })
     }
 
-    fn room_for(&self, bytes: usize) -> Result<Option<Arc<Portion>>> {
+    fn room_for(&self, bytes: usize) -> Result<Option<Arc<AccountCharge>>> {
         Ok(self.gateway.keep(&self.caller, CALL_BYTES + bytes)?.map(Arc::new))
     }
 }

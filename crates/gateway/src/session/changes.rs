@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use deltaflow_codec::decode::{MAX_BYTES, variable_bytes};
 use deltaflow_log::Write;
 use deltaflow_model::{Chunk, Code, Column, Error, Op, Result, Table, ValueRef};
 use deltaflow_plan::{Catalog, Item};
 
 use crate::budget::Allowance;
-use crate::decode::{MOST_BYTES, variable_bytes};
 
-const MOST_ROWS: usize = 1_000_000;
+const MAX_ROWS: usize = 1_000_000;
 
-pub(super) struct Changes {
+pub(super) struct TransactionChanges {
     /// By name, since a table that is not yet committed may still be given another id.
     tables: BTreeMap<String, Pending>,
     rows: usize,
@@ -25,7 +25,7 @@ struct Pending {
     chunks: Vec<Chunk>,
 }
 
-impl Changes {
+impl TransactionChanges {
     pub(super) fn new(allowance: Allowance) -> Self {
         Self { tables: BTreeMap::new(), rows: 0, allowance }
     }
@@ -49,7 +49,7 @@ impl Changes {
             let size = row_bytes + changes.width() * size_of::<i64>();
             (self.rows, bytes) = (self.rows.saturating_add(copies), bytes.saturating_add(size.saturating_mul(copies)));
         }
-        if self.rows > MOST_ROWS || bytes > MOST_BYTES - self.allowance.bytes() {
+        if self.rows > MAX_ROWS || bytes > MAX_BYTES - self.allowance.bytes() {
             return Err(too_large());
         }
         self.allowance.grow(bytes)?;
@@ -98,7 +98,7 @@ impl Changes {
 }
 
 pub(crate) fn too_large() -> Error {
-    let message = format!("a transaction may change at most {MOST_ROWS} rows and {} MiB", MOST_BYTES >> 20);
+    let message = format!("a transaction may change at most {MAX_ROWS} rows and {} MiB", MAX_BYTES >> 20);
     Error::new(Code::TooLarge, message).with_hint("Commit more often, or send a large file with `deltaflow load`.")
 }
 

@@ -15,21 +15,21 @@ use deltaflow_sql::Statement;
 
 use super::changes::find_again;
 use super::transaction::Step;
-use super::{Outcome, Session};
+use super::{SqlSession, StatementOutcome};
 
 /// A turn ends with its commit, so these matter only to slow statements, and if this node fails. The longest is short of
 /// the time for which a segment may wait to be admitted.
 const TURNS_MS: [u64; 4] = [500, 1_000, 2_000, 3_000];
 
-impl Session {
+impl SqlSession {
     /// Leaves the transaction empty, whatever comes of it. If it was run again, gives what came of its last read.
-    pub(super) async fn commit(&mut self) -> Result<Option<Outcome>> {
+    pub(super) async fn commit(&mut self) -> Result<Option<StatementOutcome>> {
         let outcome = self.persist().await;
         self.transaction.discard();
         outcome
     }
 
-    async fn persist(&mut self) -> Result<Option<Outcome>> {
+    async fn persist(&mut self) -> Result<Option<StatementOutcome>> {
         self.rehearse().await?;
         if self.transaction.commit(None).await? {
             return Ok(None);
@@ -59,11 +59,11 @@ impl Session {
         self.interruptible(self.gateway.writer.lease_tables(tables, length)).await
     }
 
-    pub(super) async fn run_again(&mut self) -> Result<Option<Outcome>> {
+    pub(super) async fn run_again(&mut self) -> Result<Option<StatementOutcome>> {
         let (steps, mut last) = (std::mem::take(&mut self.transaction.steps), None);
-        let understudies = self.transaction.understudies.take();
+        let shadow_views = self.transaction.shadow_views.take();
         self.transaction.discard();
-        self.transaction.understudies = understudies;
+        self.transaction.shadow_views = shadow_views;
         self.transaction.refresh().await?;
         for step in steps {
             match step {

@@ -5,7 +5,7 @@
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_sql::Control;
 
-use super::{Outcome, Session, Settings};
+use super::{Settings, SqlSession, StatementOutcome};
 use crate::read::Answer;
 
 /// Where a session stands with `BEGIN`.
@@ -17,8 +17,8 @@ pub(crate) enum Block {
     Failed,
 }
 
-impl Session {
-    pub(super) async fn control(&mut self, control: Control) -> Result<Outcome> {
+impl SqlSession {
+    pub(super) async fn control(&mut self, control: Control) -> Result<StatementOutcome> {
         let was_serializable = self.settings.is_serializable();
         let tag = match control {
             Control::Set { name, value, local } => {
@@ -29,15 +29,15 @@ impl Session {
                 "SET"
             }
             Control::Show(name) => {
-                return Ok(Outcome::Rows(Answer::text(self.time(), &name, self.settings.get(&name)?)));
+                return Ok(StatementOutcome::Rows(Answer::text(self.time(), &name, self.settings.get(&name)?)));
             }
             Control::Deallocate(name) => {
                 let tag = if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" };
-                return Ok(Outcome::Deallocate { name, tag });
+                return Ok(StatementOutcome::Deallocate { name, tag });
             }
             Control::Discard => {
                 (self.settings, self.settings_on_commit) = Default::default();
-                return Ok(Outcome::Deallocate { name: None, tag: "DISCARD ALL" });
+                return Ok(StatementOutcome::Deallocate { name: None, tag: "DISCARD ALL" });
             }
             Control::Begin(modes) => {
                 modes.iter().try_for_each(|(name, value)| self.settings.set(name, Some(value)))?;
@@ -60,7 +60,7 @@ impl Session {
         if self.transaction.has_read && self.settings.is_serializable() != was_serializable {
             return Err(Error::new(Code::NotSupported, "the isolation level must be set before any query"));
         }
-        Ok(Outcome::Done(tag.into()))
+        Ok(StatementOutcome::Done(tag.into()))
     }
 
     pub(super) fn settle(&mut self, settings: Settings) {

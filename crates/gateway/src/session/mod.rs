@@ -2,7 +2,7 @@
 //!
 //! Invariant: what a transaction defines and changes is held here, unseen by others, until it commits. Outside `BEGIN`
 //! and `COMMIT`, a run of such statements is a transaction too, which commits at the next read or at
-//! [`Session::finish`]. Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED` does.
+//! [`SqlSession::finish`]. Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED` does.
 //! See `journal/transactions-held-in-the-gateway.md`.
 
 mod basis;
@@ -13,9 +13,9 @@ mod control;
 mod overlay;
 mod rows;
 mod savepoints;
+mod shadow_view;
 mod tokens;
 mod transaction;
-mod understudy;
 
 use std::sync::Arc;
 
@@ -26,21 +26,21 @@ pub(crate) use deltaflow_sql::Settings;
 use deltaflow_sql::{Control, CopyIn, Description, Parsed, SelectSource, Spelling, Statement, WriteStatement};
 use tokio::sync::watch;
 
-pub(crate) use self::call::{Call, MOST_SCRIPT_BYTES};
+pub(crate) use self::call::{MAX_SCRIPT_BYTES, StatementCall};
 pub(crate) use self::changes::too_large;
 pub(crate) use self::control::Block;
 use self::savepoints::Savepoint;
 use self::transaction::{Step, Transaction};
-use crate::access::Caller;
+use crate::Gateway;
+use crate::access::Principal;
 use crate::offload::offload;
 use crate::read::Answer;
-use crate::{Gateway, kafka};
 
-const LONGEST_NAME_BYTES: usize = 1 << 10;
+const MAX_NAME_BYTES: usize = 1 << 10;
 
-pub(crate) struct Session {
+pub(crate) struct SqlSession {
     gateway: Gateway,
-    pub caller: Caller,
+    pub caller: Principal,
     transaction: Transaction,
     block: Block,
     settings: Settings,
@@ -53,13 +53,13 @@ pub(crate) struct Session {
     pub cancelled: watch::Sender<bool>,
 }
 
-pub(crate) enum Outcome {
+pub(crate) enum StatementOutcome {
     /// The command's tag, as PostgreSQL words it.
     Done(String),
     Rows(Answer),
     /// The rows of `RETURNING`, and the tag that their number is to follow.
     Returned(Answer, &'static str),
-    /// The client is to be asked for rows, for [`Session::insert`].
+    /// The client is to be asked for rows, for [`SqlSession::insert`].
     CopyIn(CopyIn),
     CopyOut(Answer, Spelling),
     Subscribe(Subscribe),
@@ -77,8 +77,8 @@ pub(crate) struct Subscribe {
     pub copy: bool,
 }
 
-impl Session {
-    pub(crate) fn new(gateway: Gateway, caller: Caller, settings: Settings) -> Self {
+impl SqlSession {
+    pub(crate) fn new(gateway: Gateway, caller: Principal, settings: Settings) -> Self {
         Self {
             transaction: Transaction::new(&gateway, &caller),
             gateway,
@@ -102,32 +102,32 @@ impl Session {
     }
 
     /// After an error from here, or from anywhere else in the client's request, call [`Self::fail`].
-    pub(crate) async fn execute(&mut self, call: &Call) -> Result<Outcome> {
+    pub(crate) async fn execute(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
         self.perform(call, true).await
     }
 
     /// The same, for a statement whose outcome the client will never see. So a commit is free to give it another.
-    pub(crate) async fn execute_unseen(&mut self, call: &Call) -> Result<Outcome> {
+    pub(crate) async fn execute_unseen(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
         self.perform(call, false).await
     }
 
     /// Executes the last statement of a request, and [finishes](Self::finish) that before giving the outcome, unless rows are yet to come.
-    pub(crate) async fn execute_last(&mut self, call: &Call) -> Result<Outcome> {
+    pub(crate) async fn execute_last(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
         let steps = self.transaction.steps.len();
         let outcome = self.perform(call, self.block != Block::Outside).await?;
-        if let Outcome::CopyIn(_) = outcome {
+        if let StatementOutcome::CopyIn(_) = outcome {
             return Ok(outcome);
         }
         let has_read = matches!(self.transaction.steps.get(steps), Some(Step::Read { .. }));
         let mut outcome = self.conclude().await?.filter(|_| has_read).unwrap_or(outcome);
-        if let Outcome::Returned(answer, _) = &mut outcome {
+        if let StatementOutcome::Returned(answer, _) = &mut outcome {
             answer.time = answer.time.max(self.time());
         }
         Ok(outcome)
     }
 
-    async fn perform(&mut self, call: &Call, is_told: bool) -> Result<Outcome> {
-        let call = &Call { settings: self.settings.clone(), ..call.clone() };
+    async fn perform(&mut self, call: &StatementCall, is_told: bool) -> Result<StatementOutcome> {
+        let call = &StatementCall { settings: self.settings.clone(), ..call.clone() };
         match self.bind(call).await? {
             Statement::Define { .. }
             | Statement::Write(_)
@@ -150,7 +150,7 @@ impl Session {
                 if is_purge {
                     self.finish().await?;
                 }
-                Ok(Outcome::Done(tag.into()))
+                Ok(StatementOutcome::Done(tag.into()))
             }
             statement @ (Statement::Select { .. } | Statement::CopyOut { .. } | Statement::Write(_)) => {
                 match self.touch_rows(call, statement, self.time(), is_told).await {
@@ -163,18 +163,22 @@ impl Session {
             }
             Statement::Verify(view) => {
                 let head = self.committed_head("verify")?;
-                self.interruptible(self.gateway.verify(head, view)).await.map(Outcome::Rows)
+                self.interruptible(self.gateway.verify(head, view)).await.map(StatementOutcome::Rows)
             }
-            Statement::CopyIn(copy) => Ok(Outcome::CopyIn(copy)),
-            Statement::Subscribe { views, after, copy } => self.subscribe(&views, after, copy).map(Outcome::Subscribe),
-            Statement::Issue(issue) => self.issue(call, issue).await.map(Outcome::Rows),
+            Statement::CopyIn(copy) => Ok(StatementOutcome::CopyIn(copy)),
+            Statement::Subscribe { views, after, copy } => {
+                self.subscribe(&views, after, copy).map(StatementOutcome::Subscribe)
+            }
+            Statement::Issue(issue) => self.issue(call, issue).await.map(StatementOutcome::Rows),
             Statement::ListConnectors { kind, fields } => {
-                Ok(Outcome::Rows(kafka::list(self.transaction.head(), self.transaction.catalog(), kind, fields)))
+                let head = self.transaction.head();
+                let rows = deltaflow_connectors::list(head, self.transaction.catalog(), kind, &fields);
+                Ok(StatementOutcome::Rows(Answer { time: head.time, fields, rows }))
             }
             Statement::Explain { relation, verbose } => {
                 let (catalog, sharding) = (self.transaction.catalog().clone(), self.gateway.replicas.sharding());
                 let plan = offload(move || explain(&catalog, &relation, sharding, verbose)).await?;
-                Ok(Outcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
+                Ok(StatementOutcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
         }
     }
@@ -195,7 +199,7 @@ impl Session {
     }
 
     /// What a statement would follow, if it is a subscription.
-    pub(crate) async fn subscription(&self, call: &Call) -> Result<Option<Subscribe>> {
+    pub(crate) async fn subscription(&self, call: &StatementCall) -> Result<Option<Subscribe>> {
         if call.parsed.is_subscription()
             && let Statement::Subscribe { views, after, copy } = self.transaction.bind(call).await?
         {
@@ -209,7 +213,7 @@ impl Session {
         self.conclude().await.map(drop)
     }
 
-    async fn conclude(&mut self) -> Result<Option<Outcome>> {
+    async fn conclude(&mut self) -> Result<Option<StatementOutcome>> {
         if self.block != Block::Outside {
             return Ok(None);
         }
@@ -251,7 +255,7 @@ impl Session {
 
     /// Binds against the head of the log, unless the statement only adds to a transaction that has a catalog already:
     /// its commit will find out if that was stale, and a long run of inserts needn't ask the log for each.
-    async fn bind(&mut self, call: &Call) -> Result<Statement> {
+    async fn bind(&mut self, call: &StatementCall) -> Result<Statement> {
         if self.block != Block::Outside || !self.transaction.is_empty() {
             match self.transaction.bind(call).await {
                 ending @ Ok(Statement::Session(Control::Commit | Control::Rollback | Control::RollbackTo(_))) => {
@@ -293,8 +297,8 @@ impl Session {
 
 /// Of a savepoint, a prepared statement or a portal.
 pub(crate) fn check_name(name: &str) -> Result<()> {
-    if name.len() > LONGEST_NAME_BYTES {
-        return Err(Error::new(Code::TooLarge, format!("a name may have at most {LONGEST_NAME_BYTES} bytes")));
+    if name.len() > MAX_NAME_BYTES {
+        return Err(Error::new(Code::TooLarge, format!("a name may have at most {MAX_NAME_BYTES} bytes")));
     }
     Ok(())
 }

@@ -8,28 +8,28 @@ use deltaflow_plan::{Operator, Relation, check_heights, check_union_branches};
 use deltaflow_sql::{SelectSource, Statement, WriteEffect, WriteStatement};
 
 use super::transaction::Step;
-use super::{Call, Outcome, Session, overlay};
+use super::{SqlSession, StatementCall, StatementOutcome, overlay};
 use crate::access::privileges;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::Answer;
 
-impl Session {
+impl SqlSession {
     /// Carries out a `SELECT` or a write, which was bound at `now`. `is_told` says whether the client gets the outcome.
     pub(super) async fn touch_rows(
         &mut self,
-        call: &Call,
+        call: &StatementCall,
         statement: Statement,
         now: CommitTime,
         is_told: bool,
-    ) -> Result<Outcome> {
+    ) -> Result<StatementOutcome> {
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks } => {
                 let matters = self.note_read(&source, locks, false);
-                (Outcome::Rows(self.read(fields, source).await?), matters)
+                (StatementOutcome::Rows(self.read(fields, source).await?), matters)
             }
             Statement::CopyOut { fields, source, spelling } => {
                 let matters = self.note_read(&source, false, false);
-                (Outcome::CopyOut(self.read(fields, source).await?, spelling), matters)
+                (StatementOutcome::CopyOut(self.read(fields, source).await?, spelling), matters)
             }
             Statement::Write(write) => {
                 self.transaction.basis.aim_at(&write.table.name);
@@ -65,7 +65,7 @@ impl Session {
         true
     }
 
-    async fn write(&mut self, write: WriteStatement, has_read: bool) -> Result<Outcome> {
+    async fn write(&mut self, write: WriteStatement, has_read: bool) -> Result<StatementOutcome> {
         let (time, rows) = match &write.source {
             SelectSource::Rows(rows) => (self.time(), rows.clone()),
             SelectSource::Query { relation, .. } => {
@@ -85,8 +85,8 @@ impl Session {
         }
         let verb = write.verb.tag();
         Ok(match write.returning {
-            Some(fields) => Outcome::Returned(Answer { time, fields, rows: returned }, verb),
-            None => Outcome::Done(format!("{verb} {}", returned.diffs().iter().sum::<i64>())),
+            Some(fields) => StatementOutcome::Returned(Answer { time, fields, rows: returned }, verb),
+            None => StatementOutcome::Done(format!("{verb} {}", returned.diffs().iter().sum::<i64>())),
         })
     }
 
@@ -121,7 +121,7 @@ impl Session {
     }
 }
 
-impl Outcome {
+impl StatementOutcome {
     /// Equal if the client would be told the same.
     pub(super) fn digest(&self) -> u64 {
         match self {

@@ -6,9 +6,9 @@
 
 use deltaflow_model::{Code, Error, Result};
 
-use super::{Block, Session, Settings, check_name};
+use super::{Block, Settings, SqlSession, check_name};
 
-const MOST_SAVEPOINTS: usize = 1_000;
+const MAX_SAVEPOINTS: usize = 1_000;
 
 pub(super) struct Savepoint {
     name: String,
@@ -18,12 +18,12 @@ pub(super) struct Savepoint {
     settings_on_commit: Settings,
 }
 
-impl Session {
+impl SqlSession {
     pub(super) fn save(&mut self, name: String) -> Result<()> {
         if self.block == Block::Outside {
             return Err(Error::new(Code::BadRequest, "SAVEPOINT can only be used in transaction blocks"));
-        } else if self.savepoints.len() == MOST_SAVEPOINTS {
-            let message = format!("a transaction may hold at most {MOST_SAVEPOINTS} savepoints");
+        } else if self.savepoints.len() == MAX_SAVEPOINTS {
+            let message = format!("a transaction may hold at most {MAX_SAVEPOINTS} savepoints");
             return Err(Error::new(Code::TooLarge, message).with_hint("RELEASE those that you are done with."));
         }
         check_name(&name)?;

@@ -8,14 +8,14 @@ use deltaflow_model::{Chunk, Code, Error, Layout, Result, Value};
 use deltaflow_plan::{AccessEdit, CatalogChange, Edit};
 use deltaflow_sql::Issue;
 
-use super::{Block, Call, Session};
-use crate::access::{Caller, secret};
+use super::{Block, SqlSession, StatementCall};
+use crate::access::{Principal, secret};
 use crate::offload::offload;
 use crate::read::Answer;
 
-impl Session {
-    pub(super) async fn issue(&mut self, call: &Call, Issue { names, role }: Issue) -> Result<Answer> {
-        if let Caller::Anyone = self.caller {
+impl SqlSession {
+    pub(super) async fn issue(&mut self, call: &StatementCall, Issue { names, role }: Issue) -> Result<Answer> {
+        if let Principal::Anyone = self.caller {
             return Err(Error::new(Code::NotSupported, "this server has no token of its own, so it lets everyone in")
                 .with_hint("Start it with DELTAFLOW_TOKEN set, and then create the others with that."));
         }

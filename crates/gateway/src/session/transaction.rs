@@ -11,27 +11,27 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
 use deltaflow_plan::{Catalog, CatalogChange, Edit, Privilege, choose_plans};
 use deltaflow_sql::Statement;
 
-use super::Call;
+use super::StatementCall;
 use super::basis::Basis;
-use super::changes::Changes;
-use super::understudy::Understudies;
+use super::changes::TransactionChanges;
+use super::shadow_view::ShadowViews;
 use crate::Gateway;
-use crate::access::Caller;
+use crate::access::Principal;
 use crate::offload::offload;
 
 /// Each lost race is another's change made, so this many means a storm of them.
-const MOST_RACES: usize = 100;
+const MAX_RACES: usize = 100;
 /// Of the steps that keep their statement's syntax.
-const MOST_CALLS: usize = 100_000;
+const MAX_CALLS: usize = 100_000;
 
 pub(super) struct Transaction {
     gateway: Gateway,
-    caller: Caller,
+    caller: Principal,
     head: Position,
     catalog: Catalog,
     edits: Vec<Edit>,
-    definitions: Vec<Call>,
-    pub changes: Changes,
+    definitions: Vec<StatementCall>,
+    pub changes: TransactionChanges,
     /// Those that its changes took, each with its table.
     privileges: BTreeSet<(Privilege, String)>,
     pub basis: Basis,
@@ -39,29 +39,29 @@ pub(super) struct Transaction {
     calls: usize,
     /// Whether any statement has asked the replicas for rows.
     pub has_read: bool,
-    pub understudies: Option<Understudies>,
+    pub shadow_views: Option<ShadowViews>,
 }
 
 /// One statement, as it takes to run it again.
 pub(super) enum Step {
-    Define(Call),
+    Define(StatementCall),
     Insert(Arc<Table>, Chunk),
     /// It has read tables. `told` is a digest of its outcome, if the client is given that.
     Read {
-        call: Call,
+        call: StatementCall,
         now: CommitTime,
         told: Option<u64>,
     },
 }
 
 impl Transaction {
-    pub(super) fn new(gateway: &Gateway, caller: &Caller) -> Self {
+    pub(super) fn new(gateway: &Gateway, caller: &Principal) -> Self {
         Self::empty(gateway.clone(), caller.clone(), gateway.writer.latest())
     }
 
-    fn empty(gateway: Gateway, caller: Caller, head: Position) -> Self {
-        let (catalog, changes) = (Catalog::clone(&head.catalog), Changes::new(gateway.allowance(&caller)));
-        let (edits, definitions, basis, steps, calls, has_read, understudies) = Default::default();
+    fn empty(gateway: Gateway, caller: Principal, head: Position) -> Self {
+        let (catalog, changes) = (Catalog::clone(&head.catalog), TransactionChanges::new(gateway.allowance(&caller)));
+        let (edits, definitions, basis, steps, calls, has_read, shadow_views) = Default::default();
         Self {
             gateway,
             caller,
@@ -75,7 +75,7 @@ impl Transaction {
             steps,
             calls,
             has_read,
-            understudies,
+            shadow_views,
         }
     }
 
@@ -96,16 +96,16 @@ impl Transaction {
         &self.edits
     }
 
-    pub(super) async fn bind(&self, call: &Call) -> Result<Statement> {
+    pub(super) async fn bind(&self, call: &StatementCall) -> Result<Statement> {
         self.bind_at(call, self.head.time).await
     }
 
     /// The one way from a text to a statement, which is why the caller's rights are checked here.
-    pub(super) async fn bind_at(&self, call: &Call, now: CommitTime) -> Result<Statement> {
+    pub(super) async fn bind_at(&self, call: &StatementCall, now: CommitTime) -> Result<Statement> {
         let rights = self.gateway.rights(&self.caller)?;
         let catalog = rights.visible(&self.catalog);
         let mut call = call.clone();
-        if let Caller::Holder(token) = &self.caller {
+        if let Principal::Holder(token) = &self.caller {
             call.settings.role = Some(token.role.clone());
         }
         self.gateway
@@ -136,7 +136,7 @@ impl Transaction {
         self.changes.follow(&self.catalog)
     }
 
-    pub(super) fn define(&mut self, definition: Call, edits: Vec<Edit>) -> Result<()> {
+    pub(super) fn define(&mut self, definition: StatementCall, edits: Vec<Edit>) -> Result<()> {
         for edit in &edits {
             if let Edit::Drop(name) = edit {
                 self.changes.forget(name);
@@ -167,9 +167,8 @@ impl Transaction {
     pub(super) fn note(&mut self, step: Step) -> Result<()> {
         self.calls += usize::from(!matches!(step, Step::Insert(..)));
         self.steps.push(step);
-        if self.calls > MOST_CALLS {
-            let message =
-                format!("a transaction may hold at most {MOST_CALLS} statements other than INSERT ... VALUES");
+        if self.calls > MAX_CALLS {
+            let message = format!("a transaction may hold at most {MAX_CALLS} statements other than INSERT ... VALUES");
             return Err(Error::new(Code::TooLarge, message).with_hint("Commit more often."));
         }
         Ok(())
@@ -177,7 +176,7 @@ impl Transaction {
 
     /// Says whether it could. If not, what it has read is outdated, and nothing has been applied.
     pub(super) async fn commit(&mut self, mut turn: Option<TableLease>) -> Result<bool> {
-        for _ in 0..MOST_RACES {
+        for _ in 0..MAX_RACES {
             if !self.definitions.is_empty() {
                 self.refresh().await?;
             }
@@ -234,7 +233,7 @@ impl Transaction {
     /// The definitions' edits, with the plans of the views that they create.
     async fn planned_change(&self) -> Result<CatalogChange> {
         let mut draft = self.catalog.clone();
-        let dismissal = self.understudies.as_ref().map(|it| it.dismissal(&draft)).unwrap_or_default();
+        let dismissal = self.shadow_views.as_ref().map(|it| it.dismissal(&draft)).unwrap_or_default();
         dismissal.iter().try_for_each(|edit| draft.edit(edit))?;
         let plans = offload(move || choose_plans(&mut draft)).await;
         Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), dismissal, plans].concat() })

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_model::{Table, TableId, ViewId};
+use deltaflow_model::{Code, Error, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 pub use self::edit::{CatalogChange, Edit};
@@ -84,6 +84,16 @@ impl Catalog {
 
     pub fn materialized_views(&self) -> impl Iterator<Item = &Arc<View>> {
         self.items().filter_map(Item::as_view).filter(|view| view.materialized)
+    }
+
+    /// Returns the materialized view called `name`, or an error for a client that asked to read something else.
+    pub fn require_materialized_view(&self, name: &str) -> Result<&Arc<View>, Error> {
+        match self.get(name) {
+            Some(Item::View(view)) if view.materialized => Ok(view),
+            Some(_) => Err(Error::new(Code::WrongObjectType, format!("\"{name}\" is not a materialized view"))
+                .with_hint("Read it with a SELECT, or make a materialized view of it.")),
+            None => Err(Error::new(Code::UndefinedTable, format!("view \"{name}\" does not exist"))),
+        }
     }
 
     pub fn questions(&self) -> &BTreeMap<ViewId, Arc<Question>> {

@@ -6,19 +6,22 @@ use deltaflow_model::Field;
 use deltaflow_plan::{Catalog, Item, Planner, Sharding};
 use serde_json::{Map, Value, json};
 
-use super::Failure;
+use super::HttpFailure;
 use crate::Gateway;
-use crate::access::Caller;
+use crate::access::Principal;
 use crate::offload::offload_if;
 use crate::read::outward;
 
-pub(super) async fn definitions(gateway: State<Gateway>, caller: Extension<Caller>) -> Result<Json<Value>, Failure> {
+pub(super) async fn definitions(
+    gateway: State<Gateway>,
+    caller: Extension<Principal>,
+) -> Result<Json<Value>, HttpFailure> {
     let (head, rights) = gateway.head_for(&caller).await?;
     let catalog = rights.visible(&head.catalog);
     Ok(Json(json!({ "version": catalog.version(), "items": Vec::from_iter(catalog.items().map(definition)) })))
 }
 
-pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>, Failure> {
+pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>, HttpFailure> {
     let (catalog, sharding) = (gateway.writer.head().await?.catalog, gateway.replicas.sharding());
     Ok(Json(offload_if(true, move || plan(&catalog, sharding)).await))
 }

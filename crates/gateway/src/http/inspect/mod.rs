@@ -8,7 +8,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 
-use super::Failure;
+use super::HttpFailure;
 use crate::Gateway;
 
 pub(super) fn routes() -> Router<Gateway> {
@@ -21,7 +21,7 @@ pub(super) fn routes() -> Router<Gateway> {
         .route("/v1/input", get(status::input))
 }
 
-async fn head(State(gateway): State<Gateway>) -> Result<Json<Value>, Failure> {
+async fn head(State(gateway): State<Gateway>) -> Result<Json<Value>, HttpFailure> {
     let head = gateway.writer.head().await?;
     let gateways = gateway.neighbours.as_ref().map(|neighbours| neighbours.gateways()).unwrap_or_default();
     Ok(Json(json!({ "time": head.time, "catalog_version": head.catalog.version(), "gateways": gateways })))

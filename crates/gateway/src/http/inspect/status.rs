@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use deltaflow_cluster::{ProcessStats, WorkerStats};
+use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::Position;
 use deltaflow_model::Code;
 use deltaflow_plan::{Connector, View};
@@ -13,10 +14,9 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::Gateway;
-use crate::kafka::Standing;
 
 #[derive(Default, Serialize)]
-struct Cost {
+struct OperatorCost {
     busy_s: f64,
     rows: usize,
     bytes: usize,
@@ -25,7 +25,7 @@ struct Cost {
 
 pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
     let processes = gateway.replicas.stats().await;
-    let mut operators = BTreeMap::<_, Cost>::new();
+    let mut operators = BTreeMap::<_, OperatorCost>::new();
     for node in processes.iter().flat_map(|process| &process.workers).flat_map(|worker| &worker.nodes) {
         let cost = operators.entry(node.node).or_default();
         cost.busy_s += node.busy.as_secs_f64();
@@ -44,7 +44,7 @@ pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
 
 pub(super) async fn other_nodes(State(gateway): State<Gateway>) -> Json<Value> {
     let node = |(name, health): (String, Result<(), String>)| json!({ "name": name, "trouble": health.err() });
-    Json(gateway.call_the_roll().await.into_iter().map(node).collect())
+    Json(gateway.check_nodes().await.into_iter().map(node).collect())
 }
 
 pub(super) async fn input(State(gateway): State<Gateway>) -> Json<Value> {
@@ -66,7 +66,7 @@ fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessS
 
 /// A connector's error is left out, since it may name brokers and topics, which only administrators may see.
 fn connector(connector: &Connector, latest: &Position) -> Value {
-    let is_stalled = Standing::of(connector, latest).is_stalled();
+    let is_stalled = ConnectorStatus::of(connector, latest).is_stalled();
     json!({ "name": connector.name, "kind": connector.kind().to_string(), "is_stalled": is_stalled })
 }
 

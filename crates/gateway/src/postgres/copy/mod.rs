@@ -3,6 +3,7 @@
 mod read;
 mod write;
 
+use deltaflow_codec::decode::{MAX_BYTES, QUICK_TEXT_BYTES};
 use deltaflow_model::{Code, Error, Type, ValueRef};
 use deltaflow_sql::{CopyIn, Spelling};
 use futures::{FutureExt, SinkExt};
@@ -13,9 +14,8 @@ pub(super) use self::write::copy_row;
 use super::connection::Connection;
 use super::rows::PIECE_BYTES;
 use super::{Stop, receive};
-use crate::decode::{MOST_BYTES, QUICK_TEXT_BYTES};
 use crate::read::Answer;
-use crate::session::{MOST_SCRIPT_BYTES, too_large};
+use crate::session::{MAX_SCRIPT_BYTES, too_large};
 
 /// What follows a backslash to stand for each of the bytes from 8 to 13.
 const LETTERS: [u8; 6] = *b"btnvfr";
@@ -27,8 +27,8 @@ impl Connection {
         self.socket.send(Backend::CopyInResponse(CopyInResponse::new(0, width as i16, vec![0; width]))).await?;
         let (mut lines, mut allowance) = (Vec::new(), self.gateway.allowance(&self.session.caller));
         loop {
-            match receive(&mut self.socket, MOST_SCRIPT_BYTES).await.map_err(Stop::Broken)? {
-                Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MOST_BYTES => Err(too_large())?,
+            match receive(&mut self.socket, MAX_SCRIPT_BYTES).await.map_err(Stop::Broken)? {
+                Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MAX_BYTES => Err(too_large())?,
                 Some(Frontend::CopyData(piece)) => {
                     allowance.grow(piece.data.len())?;
                     lines.extend_from_slice(&piece.data);

@@ -1,19 +1,19 @@
 //! Reads the lines of a `COPY` into rows. As in PostgreSQL, the first fault fails them all.
 
+use deltaflow_codec::decode::{MAX_BYTES, Quota, variable_bytes};
 use deltaflow_model::{Chunk, Code, ColumnBuilder, Error, Result, ValueRef};
 use deltaflow_sql::{CopyIn, Quotes, Spelling};
 
-use crate::decode::{MOST_BYTES, Quota, variable_bytes};
 use crate::session::too_large;
 
 pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, mut quota: Quota) -> Result<Chunk> {
-    let mut lines = Lines { input, spelling, content: Vec::new() };
+    let mut lines = CopyLines { input, spelling, content: Vec::new() };
     let mut builders = Vec::from_iter(table.layouts().into_iter().map(|layout| ColumnBuilder::new(layout, 0)));
     let (mut count, mut scratch) = (0, Vec::new());
     while spelling.header && !lines.next_field()?.ends_line {}
     while !lines.is_at_end() {
         count += 1;
-        if count * builders.len() * size_of::<i64>() > MOST_BYTES {
+        if count * builders.len() * size_of::<i64>() > MAX_BYTES {
             return Err(too_large());
         }
         quota.spend_on_cells(builders.len() * size_of::<i64>())?;
@@ -40,7 +40,7 @@ pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, m
     Ok(Chunk::new(builders.into_iter().map(ColumnBuilder::finish).collect(), vec![1; count]))
 }
 
-struct Lines<'a> {
+struct CopyLines<'a> {
     /// What is left.
     input: &'a [u8],
     spelling: &'a Spelling,
@@ -48,12 +48,12 @@ struct Lines<'a> {
     content: Vec<u8>,
 }
 
-struct Field {
+struct CopyField {
     is_null: bool,
     ends_line: bool,
 }
 
-impl Lines<'_> {
+impl CopyLines<'_> {
     fn is_at_end(&self) -> bool {
         matches!(self.input, [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..])
     }
@@ -61,9 +61,11 @@ impl Lines<'_> {
     /// The text of the next field, or none for a null. So many more fields must `follow` it on its line.
     fn next_text(&mut self, follow: usize) -> Result<Option<&str>> {
         match self.next_field()? {
-            Field { ends_line: true, .. } if follow > 0 => Err(malformed("missing data for a column")),
-            Field { ends_line: false, .. } if follow == 0 => Err(malformed("extra data after last expected column")),
-            Field { is_null: true, .. } => Ok(None),
+            CopyField { ends_line: true, .. } if follow > 0 => Err(malformed("missing data for a column")),
+            CopyField { ends_line: false, .. } if follow == 0 => {
+                Err(malformed("extra data after last expected column"))
+            }
+            CopyField { is_null: true, .. } => Ok(None),
             _ => {
                 let content = str::from_utf8(&self.content).ok().filter(|content| !content.contains('\0'));
                 let invalid = || Error::new(Code::InvalidText, "invalid byte sequence for encoding \"UTF8\"");
@@ -72,12 +74,12 @@ impl Lines<'_> {
         }
     }
 
-    fn next_field(&mut self) -> Result<Field> {
+    fn next_field(&mut self) -> Result<CopyField> {
         let start = self.input;
         self.content.clear();
         loop {
             let raw = &start[..start.len() - self.input.len()];
-            let field = |ends_line| Field { is_null: raw == self.spelling.null.as_bytes(), ends_line };
+            let field = |ends_line| CopyField { is_null: raw == self.spelling.null.as_bytes(), ends_line };
             match (self.input.split_off_first().copied(), self.spelling.quotes) {
                 (None | Some(b'\n'), _) => return Ok(field(true)),
                 (Some(b'\r'), _) => {
@@ -123,8 +125,8 @@ impl Lines<'_> {
         self.content.push(byte);
     }
 
-    fn number(&mut self, radix: u32, most_digits: usize) -> u8 {
-        let digits = self.input.iter().take(most_digits).map_while(|&byte| char::from(byte).to_digit(radix));
+    fn number(&mut self, radix: u32, max_digits: usize) -> u8 {
+        let digits = self.input.iter().take(max_digits).map_while(|&byte| char::from(byte).to_digit(radix));
         let (count, value) = digits.fold((0, 0), |(count, value), digit| (count + 1, value * radix + digit));
         self.input = &self.input[count..];
         value as u8

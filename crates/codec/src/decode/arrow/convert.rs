@@ -1,0 +1,293 @@
+//! Converts Arrow arrays to a table's columns. A value that doesn't fit its column spoils its row: none is wrapped or
+//! cut short, except that time finer than a microsecond is dropped.
+
+use std::collections::hash_map::Entry;
+use std::fmt::{Display, Write};
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::{
+    Date32Type, Date64Type, Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType,
+    DurationMicrosecondType, DurationMillisecondType, DurationNanosecondType, DurationSecondType, Float32Type,
+    Float64Type, Int8Type, Int16Type, Int32Type, Int64Type, IntervalDayTimeType, IntervalMonthDayNanoType,
+    IntervalYearMonthType, TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
+    TimestampSecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
+};
+use arrow_array::{Array, ArrowPrimitiveType};
+use arrow_buffer::NullBuffer;
+use arrow_schema::{DataType, IntervalUnit, TimeUnit};
+use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word};
+use deltaflow_scalar::{Cost, Interval, check_range};
+use foldhash::HashMap;
+
+use super::{BatchBuilder, Quota};
+
+const MILLIS_PER_DAY: i64 = 86_400_000;
+
+/// Whether arrays of this type are flat, so that decoding one costs no more than its buffers.
+pub(super) fn is_readable(data_type: &DataType) -> bool {
+    let is_plain =
+        |ty: &DataType| ty.is_primitive() || ty.is_string() || matches!(ty, DataType::Boolean | DataType::Null);
+    match data_type {
+        DataType::Dictionary(keys, values) => keys.is_dictionary_key_type() && is_plain(values),
+        _ => is_plain(data_type),
+    }
+}
+
+/// Fills the column's open cells with `array`.
+pub(super) fn append(array: &dyn Array, column: usize, builder: &mut BatchBuilder<'_>) -> Result<()> {
+    let (values, keys) = match array.as_any_dictionary_opt() {
+        // Every key is null, and so the cells may stay unfilled.
+        Some(dictionary) if dictionary.values().is_empty() => return Ok(()),
+        Some(dictionary) => {
+            // Each record batch looks through the whole dictionary for nulls and extremes.
+            builder.quota.spend_nanos(dictionary.values().len())?;
+            (dictionary.values().as_ref(), Some(dictionary.normalized_keys()))
+        }
+        None => (array, None),
+    };
+    Cells { len: array.len(), nulls: array.logical_nulls(), keys, values, ty: builder.ty(column), column, builder }
+        .convert()
+}
+
+pub(super) fn mismatch(name: &str, found: &DataType, wanted: impl Display) -> Error {
+    Error::new(Code::TypeMismatch, format!("column \"{name}\" was sent as Arrow's {found}, which is not {wanted}"))
+}
+
+/// An array on its way into a column.
+struct Cells<'a, 'table> {
+    len: usize,
+    nulls: Option<NullBuffer>,
+    /// For a dictionary, where in `values` each cell is.
+    keys: Option<Vec<usize>>,
+    values: &'a dyn Array,
+    ty: Type,
+    column: usize,
+    builder: &'a mut BatchBuilder<'table>,
+}
+
+impl Cells<'_, '_> {
+    fn convert(self) -> Result<()> {
+        use {DataType as Arrow, TimeUnit::*};
+        let (values, ty) = (self.values, self.ty);
+        match (values.data_type(), ty) {
+            (Arrow::Null, _) => Ok(()),
+            (Arrow::Utf8, _) => {
+                let strings = values.as_string::<i32>();
+                self.strings(|at, _| Ok(Ok(strings.value(at))))
+            }
+            (Arrow::LargeUtf8, _) => {
+                let strings = values.as_string::<i64>();
+                self.strings(|at, _| Ok(Ok(strings.value(at))))
+            }
+            // These were sent as string views, and have yet to be checked.
+            (Arrow::BinaryView, _) => {
+                let views = values.as_binary_view();
+                self.strings(|at, quota| {
+                    quota.spend_nanos(views.value(at).len())?;
+                    Ok(str::from_utf8(views.value(at)).map_err(|_| Error::new(Code::InvalidText, "not valid UTF-8")))
+                })
+            }
+            (Arrow::Boolean, Type::Bool) => {
+                let booleans = values.as_boolean();
+                self.fill(|at, _| Ok(ValueRef::Word(booleans.value(at).into())))
+            }
+            (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_)) => {
+                self.numbers()
+            }
+            (Arrow::Date32, Type::Date) => self.words::<Date32Type>(|days| Some(days.into())),
+            (Arrow::Date64, Type::Date) => self.words::<Date64Type>(|millis| Some(millis.div_euclid(MILLIS_PER_DAY))),
+            (&Arrow::Timestamp(unit, _), Type::Timestamp | Type::TimestampTz) => match unit {
+                Second => self.words::<TimestampSecondType>(|time| micros(time, Second)),
+                Millisecond => self.words::<TimestampMillisecondType>(|time| micros(time, Millisecond)),
+                Microsecond => self.words::<TimestampMicrosecondType>(Some),
+                Nanosecond => self.words::<TimestampNanosecondType>(|time| micros(time, Nanosecond)),
+            },
+            (_, Type::Interval) => self.spans(),
+            _ => Err(self.mismatch()),
+        }
+    }
+
+    fn numbers(self) -> Result<()> {
+        match self.values.data_type() {
+            DataType::Int8 => self.integers::<Int8Type>(),
+            DataType::Int16 => self.integers::<Int16Type>(),
+            DataType::Int32 => self.integers::<Int32Type>(),
+            DataType::Int64 => self.integers::<Int64Type>(),
+            DataType::UInt8 => self.integers::<UInt8Type>(),
+            DataType::UInt16 => self.integers::<UInt16Type>(),
+            DataType::UInt32 => self.integers::<UInt32Type>(),
+            DataType::UInt64 => self.integers::<UInt64Type>(),
+            DataType::Float32 => self.floats::<Float32Type>(Type::Float4),
+            DataType::Float64 => self.floats::<Float64Type>(Type::Float8),
+            &DataType::Decimal32(_, scale) => self.decimals::<Decimal32Type>(scale),
+            &DataType::Decimal64(_, scale) => self.decimals::<Decimal64Type>(scale),
+            &DataType::Decimal128(_, scale) => self.decimals::<Decimal128Type>(scale),
+            &DataType::Decimal256(_, scale) => self.decimals::<Decimal256Type>(scale),
+            _ => Err(self.mismatch()),
+        }
+    }
+
+    fn spans(self) -> Result<()> {
+        use {IntervalUnit::*, TimeUnit::*};
+        let span = |months, days, time, unit| Some(Interval { months, days, micros: micros(time, unit)? });
+        match *self.values.data_type() {
+            DataType::Duration(Second) => self.intervals::<DurationSecondType>(|time| span(0, 0, time, Second)),
+            DataType::Duration(unit @ Millisecond) => {
+                self.intervals::<DurationMillisecondType>(|t| span(0, 0, t, unit))
+            }
+            DataType::Duration(unit @ Microsecond) => {
+                self.intervals::<DurationMicrosecondType>(|t| span(0, 0, t, unit))
+            }
+            DataType::Duration(unit @ Nanosecond) => self.intervals::<DurationNanosecondType>(|t| span(0, 0, t, unit)),
+            DataType::Interval(YearMonth) => {
+                self.intervals::<IntervalYearMonthType>(|months| span(months, 0, 0, Second))
+            }
+            DataType::Interval(DayTime) => {
+                self.intervals::<IntervalDayTimeType>(|it| span(0, it.days, it.milliseconds.into(), Millisecond))
+            }
+            DataType::Interval(MonthDayNano) => {
+                self.intervals::<IntervalMonthDayNanoType>(|it| span(it.months, it.days, it.nanoseconds, Nanosecond))
+            }
+            _ => Err(self.mismatch()),
+        }
+    }
+
+    fn integers<T: ArrowPrimitiveType<Native: TryInto<i64> + Ord + Display>>(self) -> Result<()> {
+        match self.ty {
+            Type::Int2 | Type::Int4 | Type::Int8 => self.words::<T>(|integer| integer.try_into().ok()),
+            _ => self.by_digits::<T, _>(|integer| integer),
+        }
+    }
+
+    fn floats<T: ArrowPrimitiveType<Native: Into<f64> + Display>>(self, same: Type) -> Result<()> {
+        if self.ty == same || self.ty == Type::Float8 {
+            let floats = self.values.as_primitive::<T>();
+            self.fill(|at, _| Ok(ValueRef::Word(float_to_word(floats.value(at).into()))))
+        } else {
+            self.by_digits::<T, _>(|float| float)
+        }
+    }
+
+    fn decimals<T: DecimalType<Native: Display>>(self, scale: i8) -> Result<()> {
+        self.by_digits::<T, _>(|digits| match scale {
+            0 => digits.to_string(),
+            _ => format!("{digits}e{}", -i32::from(scale)),
+        })
+    }
+
+    fn words<T: ArrowPrimitiveType<Native: Ord>>(self, word: impl Fn(T::Native) -> Option<i64>) -> Result<()> {
+        let (values, ty) = (self.values.as_primitive::<T>().values(), self.ty);
+        let checked = |value| check_range(word(value).ok_or_else(|| out_of_range(ty))?, ty);
+        // Conversions keep order, so if the extremes fit, all do.
+        let extremes = [values.iter().copied().min(), values.iter().copied().max()];
+        if self.nulls.is_none()
+            && self.keys.is_none()
+            && extremes.into_iter().flatten().all(|value| checked(value).is_ok())
+        {
+            self.builder.push_words(self.column, values.iter().map(|&value| word(value).unwrap_or_default()).collect());
+            return Ok(());
+        }
+        self.fill(|at, _| checked(values[at]).map(ValueRef::Word))
+    }
+
+    fn intervals<T: ArrowPrimitiveType>(self, interval: impl Fn(T::Native) -> Option<Interval>) -> Result<()> {
+        let values = self.values.as_primitive::<T>().values();
+        self.fill(|at, encoded| {
+            encoded.clear();
+            interval(values[at]).ok_or_else(|| out_of_range(Type::Interval))?.encode(encoded);
+            Ok(ValueRef::Bytes(encoded))
+        })
+    }
+
+    /// The rarer conversions between numbers go by way of text, whose rounding and limits are PostgreSQL's.
+    fn by_digits<T: ArrowPrimitiveType, D: Display>(self, digits: impl Fn(T::Native) -> D) -> Result<()> {
+        let values = self.values.as_primitive::<T>().values();
+        let mut text = String::new();
+        (0..self.len).try_for_each(|cell| {
+            let place = self.place(cell);
+            text.clear();
+            if let Some(at) = place {
+                write!(text, "{}", digits(values[at])).expect("a string takes whatever is written to it");
+            }
+            self.builder.push_text(self.column, Ok(place.map(|_| &*text)))
+        })
+    }
+
+    /// `string` gives the text at a place in `values`, or the fault in it. Its outer error means that the quota is spent.
+    fn strings<'s>(self, string: impl Fn(usize, &mut Quota) -> Result<Result<&'s str>>) -> Result<()> {
+        // Parsing text costs no more than copying it, so only other types gain from parsing each value once.
+        if self.keys.is_some() && self.ty != Type::Text {
+            return self.dictionary_strings(string);
+        }
+        (0..self.len).try_for_each(|cell| {
+            let Some(at) = self.place(cell) else { return self.builder.push(self.column, Ok(ValueRef::Null)) };
+            match string(at, &mut self.builder.quota)? {
+                Ok(text) if self.ty == Type::Text => self.builder.push_string(self.column, text),
+                text => self.builder.push_text(self.column, text.map(Some)),
+            }
+        })
+    }
+
+    /// Parses each of a dictionary's values when a row first refers to it.
+    fn dictionary_strings<'s>(self, string: impl Fn(usize, &mut Quota) -> Result<Result<&'s str>>) -> Result<()> {
+        let mut parsed = HashMap::default();
+        for cell in 0..self.len {
+            let Some(at) = self.place(cell) else {
+                self.builder.push(self.column, Ok(ValueRef::Null))?;
+                continue;
+            };
+            let (value, _) = match parsed.entry(at) {
+                Entry::Occupied(entry) => {
+                    // Workers and subscribers will expand a number again for every row that has it.
+                    let &(_, growth_bytes) = entry.get();
+                    self.builder.quota.spend_on_value(growth_bytes)?;
+                    entry.into_mut()
+                }
+                Entry::Vacant(entry) => entry.insert(match string(at, &mut self.builder.quota)? {
+                    Ok(text) => match self.builder.parse(self.column, text)? {
+                        Ok(value) => (Ok(value), Cost::of_text(text.as_bytes(), self.ty).growth_bytes),
+                        Err(fault) => (Err(fault), 0),
+                    },
+                    Err(fault) => (Err(fault), 0),
+                }),
+            };
+            match value {
+                Ok(value) => self.builder.push(self.column, Ok(value.as_ref()))?,
+                Err(fault) => self.builder.push_fault(self.column, fault)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn fill(self, value: impl Fn(usize, &mut Vec<u8>) -> Result<ValueRef<'_>>) -> Result<()> {
+        let mut scratch = Vec::new();
+        (0..self.len).try_for_each(|cell| {
+            let value = self.place(cell).map(|at| value(at, &mut scratch));
+            self.builder.push(self.column, value.unwrap_or(Ok(ValueRef::Null)))
+        })
+    }
+
+    /// Where in `values` the cell is, unless it is null.
+    #[inline]
+    fn place(&self, cell: usize) -> Option<usize> {
+        let is_null = self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(cell));
+        (!is_null).then(|| self.keys.as_ref().map_or(cell, |keys| keys[cell]))
+    }
+
+    fn mismatch(&self) -> Error {
+        mismatch(self.builder.name(self.column), self.values.data_type(), self.ty)
+    }
+}
+
+fn micros(time: i64, unit: TimeUnit) -> Option<i64> {
+    match unit {
+        TimeUnit::Second => time.checked_mul(1_000_000),
+        TimeUnit::Millisecond => time.checked_mul(1000),
+        TimeUnit::Microsecond => Some(time),
+        TimeUnit::Nanosecond => Some(time.div_euclid(1000)),
+    }
+}
+
+fn out_of_range(ty: Type) -> Error {
+    Error::new(Code::OutOfRange, format!("{ty} out of range"))
+}

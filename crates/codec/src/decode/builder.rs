@@ -1,0 +1,226 @@
+//! The part of decoding that every format shares: matching names, noting faults, and the table's rules on nulls and
+//! on the size of a row.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use deltaflow_model::{Chunk, Code, Column, ColumnBuilder, Error, Layout, Op, Result, Table, Type, Value, ValueRef};
+
+use super::quota::Cell;
+use super::{Decoded, MAX_ROWS, Quota, too_large};
+
+/// A message may quote a value, and a value may be huge.
+const MAX_FAULT_BYTES: usize = 300;
+/// Looking through a string of this length costs about as much as its cell, which has been paid for.
+const SHORT_STRING_BYTES: usize = 32;
+/// Noting a fault takes a few allocations and some formatting.
+const FAULT_NANOS: usize = 1_000;
+/// Comparing a name with that of one column.
+const COMPARISON_NANOS: usize = 4;
+
+/// A table's columns, being filled. Rows are opened first and then filled, by row or by column. A cell that is never
+/// filled is null.
+pub(super) struct BatchBuilder<'a> {
+    table: &'a Table,
+    op: Op,
+    rows: usize,
+    columns: Vec<ColumnBuilder>,
+    pub(super) quota: Quota,
+    /// What the cells of one row take, apart from their values of variable length.
+    cell_bytes_per_row: usize,
+    /// The size of each row so far.
+    row_bytes: Vec<usize>,
+    scratch: Vec<u8>,
+    /// The first fault in each row that has one.
+    faults: BTreeMap<u32, String>,
+}
+
+impl<'a> BatchBuilder<'a> {
+    pub(super) fn new(table: &'a Table, op: Op, quota: Quota) -> Self {
+        // A cell is a word or a reference to a string, and a flag for null.
+        let cell_bytes = |layout| if layout == Layout::Word { 9 } else { 17 };
+        Self {
+            table,
+            op,
+            rows: 0,
+            columns: empty_columns(table, 0),
+            quota,
+            cell_bytes_per_row: table.layouts().into_iter().map(cell_bytes).sum(),
+            row_bytes: Vec::new(),
+            scratch: Vec::new(),
+            faults: BTreeMap::new(),
+        }
+    }
+
+    /// Pays for looking up this many names among the columns.
+    pub(super) fn pay_for_names(&mut self, count: usize) -> Result<()> {
+        self.quota.spend_nanos(count * self.columns.len() * COMPARISON_NANOS)
+    }
+
+    /// The column that each of `names` fills. There is none for a name outside the key of a row to delete.
+    pub(super) fn match_names(&self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<Option<usize>>> {
+        let mut named = vec![false; self.columns.len()];
+        let mut find = |name: &str| {
+            let column =
+                self.table.fields.iter().position(|field| field.name == name).ok_or_else(|| self.unknown(name))?;
+            if std::mem::replace(&mut named[column], true) {
+                return Err(Error::new(Code::DuplicateColumn, format!("column \"{name}\" is given more than once")));
+            }
+            Ok(self.needs(column).then_some(column))
+        };
+        names.into_iter().map(|name| find(name.as_ref())).collect()
+    }
+
+    pub(super) fn name(&self, column: usize) -> &'a str {
+        &self.table.fields[column].name
+    }
+
+    pub(super) fn ty(&self, column: usize) -> Type {
+        self.table.fields[column].ty
+    }
+
+    pub(super) fn open_rows(&mut self, count: usize) -> Result<()> {
+        if count > MAX_ROWS - self.rows {
+            return Err(too_large());
+        }
+        self.quota.spend_on_cells(count * self.cell_bytes_per_row)?;
+        if self.rows == 0 {
+            // An Arrow stream usually has all its rows in one message, and then no column has to grow.
+            self.columns = empty_columns(self.table, count);
+        }
+        self.fill_with_nulls();
+        self.rows += count;
+        self.row_bytes.resize(self.rows, 0);
+        Ok(())
+    }
+
+    /// Fills the column's next cell.
+    #[inline]
+    pub(super) fn push(&mut self, column: usize, cell: Cell<'_>) -> Result<()> {
+        let value = match cell {
+            Ok(value) => value,
+            Err(fault) => return self.push_fault(column, &fault),
+        };
+        if let ValueRef::Bytes(bytes) = value {
+            let row_bytes = &mut self.row_bytes[self.columns[column].len()];
+            *row_bytes += bytes.len();
+            if *row_bytes > self.table.max_row_bytes {
+                return self.push_fault(column, &self.table.row_too_large());
+            }
+            self.quota.spend_on_value(bytes.len())?;
+        }
+        self.columns[column].push(value);
+        Ok(())
+    }
+
+    /// Fills the column's next cell with the value that `text` stands for, or with null if there is no text.
+    #[inline]
+    pub(super) fn push_text(&mut self, column: usize, text: Result<Option<&str>>) -> Result<()> {
+        let text = match text {
+            Ok(Some(text)) => text,
+            Ok(None) => return self.push(column, Ok(ValueRef::Null)),
+            Err(fault) => return self.push_fault(column, &fault),
+        };
+        let mut scratch = std::mem::take(&mut self.scratch);
+        let cell = self.quota.parse(text, self.ty(column), self.table, &mut scratch)?;
+        self.push(column, cell)?;
+        self.scratch = scratch;
+        Ok(())
+    }
+
+    /// Fills a `text` column's next cell. A short string, which is what most batches hold, needs no parsing.
+    #[inline]
+    pub(super) fn push_string(&mut self, column: usize, text: &str) -> Result<()> {
+        debug_assert_eq!(self.ty(column), Type::Text);
+        if text.len() <= SHORT_STRING_BYTES && text.bytes().all(|byte| byte != 0) {
+            self.push(column, Ok(ValueRef::Bytes(text.as_bytes())))
+        } else {
+            self.push_text(column, Ok(Some(text)))
+        }
+    }
+
+    /// Parses a value that several of the column's cells will have.
+    pub(super) fn parse(&mut self, column: usize, text: &str) -> Result<Result<Value>> {
+        let ty = self.ty(column);
+        Ok(self.quota.parse(text, ty, self.table, &mut self.scratch)?.map(ValueRef::to_value))
+    }
+
+    /// Leaves the column's next cell null, and spoils its row.
+    #[cold]
+    pub(super) fn push_fault(&mut self, column: usize, fault: &Error) -> Result<()> {
+        self.quota.spend_nanos(FAULT_NANOS)?;
+        self.spoil_cell(column, self.columns[column].len(), fault);
+        self.columns[column].push(ValueRef::Null);
+        Ok(())
+    }
+
+    /// Pays for the faults that [`Self::finish`] will find where the input has left out a `NOT NULL` column.
+    pub(super) fn pay_for_missing_values(&mut self) -> Result<()> {
+        let required =
+            (0..self.columns.len()).filter(|&column| self.needs(column) && !self.table.fields[column].nullable);
+        let missing = required.map(|column| self.rows - self.columns[column].len()).max();
+        self.quota.spend_nanos(missing.unwrap_or(0) * FAULT_NANOS)
+    }
+
+    /// Fills the column's next cells with words that are known to be in range.
+    pub(super) fn push_words(&mut self, column: usize, words: Vec<i64>) {
+        let cells = 0..words.len();
+        self.columns[column].extend_from(&words.into(), cells);
+    }
+
+    /// Notes a fault in the row that was opened last.
+    pub(super) fn spoil_row(&mut self, fault: impl Display) -> Result<()> {
+        self.spoil(self.rows - 1, fault);
+        self.quota.spend_nanos(FAULT_NANOS)
+    }
+
+    pub(super) fn finish(mut self) -> Decoded {
+        self.fill_with_nulls();
+        let columns: Vec<Column> = std::mem::take(&mut self.columns).into_iter().map(ColumnBuilder::finish).collect();
+        for (index, column) in columns.iter().enumerate() {
+            if let Some(nulls) = column.nulls().filter(|_| self.needs(index) && !self.table.fields[index].nullable) {
+                for row in (0..nulls.len()).filter(|&row| nulls[row]) {
+                    self.spoil_cell(index, row, &"a value is required, since the column is NOT NULL");
+                }
+            }
+        }
+        let mut rows = Chunk::new(columns, vec![1; self.rows]);
+        if !self.faults.is_empty() {
+            rows = rows.filter(|row| !self.faults.contains_key(&(row as u32)));
+        }
+        Decoded { rows, malformed: self.faults.into_iter().collect() }
+    }
+
+    fn needs(&self, column: usize) -> bool {
+        self.op == Op::Upsert || self.table.key.is_empty() || self.table.key.contains(&column)
+    }
+
+    fn fill_with_nulls(&mut self) {
+        for column in &mut self.columns {
+            (column.len()..self.rows).for_each(|_| column.push(ValueRef::Null));
+        }
+    }
+
+    #[cold]
+    fn spoil_cell(&mut self, column: usize, row: usize, fault: &dyn Display) {
+        let name = self.name(column);
+        self.spoil(row, format_args!("column \"{name}\": {fault}"));
+    }
+
+    fn spoil(&mut self, row: usize, fault: impl Display) {
+        self.faults.entry(row as u32).or_insert_with(|| {
+            let fault = fault.to_string();
+            fault[..fault.floor_char_boundary(MAX_FAULT_BYTES)].to_owned()
+        });
+    }
+
+    fn unknown(&self, name: &str) -> Error {
+        let names: Vec<&str> = self.table.fields.iter().map(|field| field.name.as_str()).collect();
+        Error::new(Code::UndefinedColumn, format!("table \"{}\" has no column \"{name}\"", self.table.name))
+            .with_hint(format!("Its columns are {}.", names.join(", ")))
+    }
+}
+
+fn empty_columns(table: &Table, capacity: usize) -> Vec<ColumnBuilder> {
+    table.fields.iter().map(|field| ColumnBuilder::new(field.ty.layout(), capacity)).collect()
+}

@@ -1,0 +1,118 @@
+//! Reads one JSON object a line. Blank lines are not rows, and a column that an object leaves out is null.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use deltaflow_model::{Code, Error, Result, Type};
+use serde::de::{Error as _, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+use super::BatchBuilder;
+
+/// An object is not read beyond this many members, each of which takes 40 bytes. It is several times the number of
+/// columns that a table may have, since a Kafka record may have members that fill no column.
+const MAX_MEMBERS: usize = 10_000;
+
+pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
+    let mut object = Object::default();
+    let mut order = MemberOrder::default();
+    let mut unescaped = String::new();
+    for line in lines(body).filter(|line| !line.trim_ascii().is_empty()) {
+        builder.open_rows(1)?;
+        if let Err(fault) = object.read(line) {
+            builder.spoil_row(format_args!("not a JSON object: {fault}"))?;
+            continue;
+        }
+        if order.names != object.names {
+            builder.pay_for_names(object.names.len())?;
+            match builder.match_names(&object.names) {
+                Ok(columns) => order = MemberOrder { names: object.names.clone(), columns },
+                Err(fault) => {
+                    builder.spoil_row(fault)?;
+                    continue;
+                }
+            }
+        }
+        for (&column, json) in order.columns.iter().zip(&object.values) {
+            if let Some(column) = column {
+                builder.push_text(column, text(json.get(), builder.ty(column), &mut unescaped))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
+    ends.scan(0, |start, end| Some(&body[std::mem::replace(start, end + 1)..end]))
+}
+
+/// The text to parse for a JSON value, or none for a null.
+///
+/// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits,
+/// so that none is rounded on the way.
+pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Result<Option<&'a str>> {
+    let is_number = matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_));
+    let text = match json.as_bytes() {
+        b"null" => return Ok(None),
+        _ if ty == Type::Jsonb => json,
+        b"true" | b"false" if ty == Type::Bool => json,
+        [b'-' | b'0'..=b'9', ..] if is_number => json,
+        [b'"', inner @ .., b'"'] if !inner.contains(&b'\\') => &json[1..json.len() - 1],
+        [b'"', ..] => {
+            *unescaped =
+                serde_json::from_str(json).map_err(|fault| Error::new(Code::InvalidText, fault.to_string()))?;
+            unescaped
+        }
+        _ => return Err(Error::new(Code::TypeMismatch, format!("expected {ty}, but found {json}"))),
+    };
+    Ok(Some(text))
+}
+
+/// The column that each name fills. Most lines have the same names as the one before.
+#[derive(Default)]
+struct MemberOrder<'a> {
+    names: Vec<Cow<'a, str>>,
+    columns: Vec<Option<usize>>,
+}
+
+/// Members in their order, repeats included, with their values not yet interpreted.
+#[derive(Default)]
+pub(super) struct Object<'a> {
+    pub names: Vec<Cow<'a, str>>,
+    pub values: Vec<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl<'a> Object<'a> {
+    pub(super) fn read(&mut self, line: &'a [u8]) -> serde_json::Result<()> {
+        self.names.clear();
+        self.values.clear();
+        // Checking the whole line at once saves checking each name and value.
+        let mut json = serde_json::Deserializer::from_str(str::from_utf8(line).map_err(serde_json::Error::custom)?);
+        json.deserialize_map(self)?;
+        json.end()
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Object<'de> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
+        while let Some((Text(name), value)) = members.next_entry()? {
+            if self.names.len() == MAX_MEMBERS {
+                return Err(A::Error::custom(format_args!("it has more than {MAX_MEMBERS} members")));
+            }
+            self.names.push(name);
+            self.values.push(value);
+        }
+        Ok(())
+    }
+}

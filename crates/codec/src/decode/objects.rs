@@ -1,0 +1,103 @@
+//! Reads JSON objects that were written with no thought of our table, such as a topic's records.
+//!
+//! Unlike a batch's, their members that name no column are ignored, and a value may be in a notation of its own.
+
+use std::borrow::Cow;
+
+use deltaflow_model::{Code, Error, Op, Result, Table};
+
+use super::ndjson::{Object, text};
+use super::notation::Notations;
+use super::{BatchBuilder, Decoded, MAX_BYTES, Quota};
+
+/// What Debezium sends for a large value that an update left alone, unless the table's replica identity is full.
+const UNAVAILABLE: &str = "\"__debezium_unavailable_value\"";
+
+pub struct Objects<'a> {
+    table: &'a Table,
+    op: Op,
+    builder: BatchBuilder<'a>,
+    object: Object<'a>,
+    /// The members of the last object, and the column that each fills.
+    names: Vec<Cow<'a, str>>,
+    columns: Vec<Option<usize>>,
+    unescaped: String,
+}
+
+impl<'a> Objects<'a> {
+    pub fn new(table: &'a Table, op: Op) -> Self {
+        let builder = BatchBuilder::new(table, op, Quota::for_input(MAX_BYTES));
+        Self {
+            table,
+            op,
+            builder,
+            object: Object::default(),
+            names: Vec::new(),
+            columns: Vec::new(),
+            unescaped: String::new(),
+        }
+    }
+
+    /// Adds a row, which may be a malformed one. An object that would take too long to decode is malformed too.
+    /// Fails only if the rows have become too large.
+    pub fn push(&mut self, json: &'a [u8], notations: &Notations) -> Result<()> {
+        self.builder.quota.begin_record(json.len());
+        self.builder.open_rows(1)?;
+        match self.fill_row(json, notations) {
+            Err(fault) if self.builder.quota.is_out_of_time() => {
+                self.builder.quota.begin_record(0);
+                self.builder.spoil_row(fault)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn fill_row(&mut self, json: &'a [u8], notations: &Notations) -> Result<()> {
+        match (self.object.read(json), &self.table.key[..], str::from_utf8(json)) {
+            (Ok(()), ..) => {}
+            // A record's key is often just its one column, in quotes or not.
+            (Err(_), &[column], Ok(key)) if self.op == Op::Delete && !key.starts_with('{') => {
+                let key: String = serde_json::from_str(key).unwrap_or_else(|_| key.to_owned());
+                return self.builder.push_text(column, Ok(Some(&key)));
+            }
+            (Err(fault), ..) => return self.builder.spoil_row(format_args!("not a JSON object: {fault}")),
+        }
+        if (self.columns.is_empty() || self.names != self.object.names)
+            && let Err(fault) = self.match_names()
+        {
+            return self.builder.spoil_row(fault);
+        }
+        for ((column, name), json) in self.columns.iter().zip(&self.names).zip(&self.object.values) {
+            let Some(column) = *column else { continue };
+            let (json, ty) = (json.get(), self.builder.ty(column));
+            match notations.of(name, json, ty) {
+                _ if json == UNAVAILABLE => self.builder.push(column, Err(unavailable()))?,
+                Some(notation) => notation.push(json, column, &mut self.builder)?,
+                None => self.builder.push_text(column, text(json, ty, &mut self.unescaped))?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Decoded {
+        self.builder.finish()
+    }
+
+    /// A member fills the column of its name or else, as in SQL, of its name in lower case.
+    fn match_names(&mut self) -> Result<()> {
+        let named = |name: &str| self.table.fields.iter().map(|field| &field.name).find(|column| *column == name);
+        let known = self.object.names.iter().map(|name| named(name).or_else(|| named(&name.to_ascii_lowercase())));
+        let known: Vec<Option<&String>> = known.collect();
+        let mut columns = self.builder.match_names(known.iter().flatten())?.into_iter();
+        if columns.len() == 0 {
+            return Err(Error::new(Code::BadRow, format!("it names no column of \"{}\"", self.table.name)));
+        }
+        self.columns = known.iter().map(|name| name.and_then(|_| columns.next()?)).collect();
+        self.names.clone_from(&self.object.names);
+        Ok(())
+    }
+}
+
+fn unavailable() -> Error {
+    Error::new(Code::BadRow, "the change event leaves this value out; set REPLICA IDENTITY FULL on the table upstream")
+}

@@ -1,0 +1,129 @@
+//! Bounds the time and the memory that decoding may take, in proportion to the bytes that were sent.
+//!
+//! Invariant: a decoder spends from its quota before it does the work or allocates the memory, so an input that is
+//! refused has cost no more than one that is accepted. See `journal/the-cost-of-decoding.md`.
+
+use deltaflow_model::{Code, Error, Result, Table, Type, ValueRef};
+use deltaflow_scalar::{Cost, text};
+
+use super::MAX_BYTES;
+
+/// Input may expand to this many times its size. With the floor below, that keeps an input of 64 KiB within 100 MB,
+/// counting its buffers, its cells, its values and their copies. A body of 512 KiB may expand to a whole batch.
+const EXPANSION: usize = 128;
+const MIN_EXPANDED_BYTES: usize = 8 << 20;
+/// For cells, which a wide table has many of even when they are null. It is half of a gateway's room for input.
+const MAX_CELL_BYTES: usize = 256 << 20;
+/// The estimated time that each byte sent pays for. Dense `jsonb`, the costliest ordinary input, needs a tenth of it.
+const NANOS_PER_BYTE: usize = 1_500;
+/// A tenth of the second that a small input may take, since a slow machine or a fuzzer's build is several times slower.
+const MIN_NANOS: usize = 100_000_000;
+/// Enough for a whole batch of dense `jsonb`.
+const MAX_NANOS: usize = 16_000_000_000;
+/// What a Kafka record gets besides [`NANOS_PER_BYTE`]. It is enough for a few numbers of a thousand digits.
+const RECORD_NANOS: usize = 100_000;
+
+/// What is left for one input to spend.
+#[derive(Clone, Copy)]
+pub struct Quota {
+    buffer_bytes: usize,
+    cell_bytes: usize,
+    value_bytes: usize,
+    /// None once it has been exceeded.
+    nanos: Option<usize>,
+}
+
+/// A value, or the fault that spoils its row.
+pub(super) type Cell<'a> = Result<ValueRef<'a>>;
+
+impl Quota {
+    /// For decoding on an async thread, where it delays other clients. An ordinary Arrow batch of 256 KiB fits.
+    pub const QUICK: Self =
+        Self { buffer_bytes: 1 << 20, cell_bytes: 1 << 20, value_bytes: 1 << 20, nanos: Some(2_000_000) };
+
+    /// The quota for an input of this size.
+    pub fn for_input(sent_bytes: usize) -> Self {
+        let expanded_bytes = sent_bytes.saturating_mul(EXPANSION).max(MIN_EXPANDED_BYTES);
+        Self {
+            buffer_bytes: expanded_bytes.min(MAX_BYTES),
+            cell_bytes: expanded_bytes.min(MAX_CELL_BYTES),
+            value_bytes: expanded_bytes.min(MAX_BYTES),
+            nanos: Some(sent_bytes.saturating_mul(NANOS_PER_BYTE).clamp(MIN_NANOS, MAX_NANOS)),
+        }
+    }
+
+    /// Replaces the time that is left with that for one Kafka record, so that each record is judged alone.
+    pub(super) fn begin_record(&mut self, sent_bytes: usize) {
+        self.nanos = Some((RECORD_NANOS + sent_bytes * NANOS_PER_BYTE).min(MAX_NANOS));
+    }
+
+    /// Whether it was time, rather than memory, that ran out.
+    pub(super) fn is_out_of_time(&self) -> bool {
+        self.nanos.is_none()
+    }
+
+    /// Pays for estimated time.
+    #[inline]
+    pub(super) fn spend_nanos(&mut self, nanos: usize) -> Result<()> {
+        self.nanos = self.nanos.and_then(|left| left.checked_sub(nanos));
+        self.nanos.map(drop).ok_or_else(too_slow)
+    }
+
+    /// Pays for an Arrow buffer, at its size once it is decompressed.
+    pub(super) fn spend_on_buffer(&mut self, bytes: usize) -> Result<()> {
+        spend(&mut self.buffer_bytes, bytes)?;
+        self.spend_nanos(bytes)
+    }
+
+    /// Pays for the part of some cells that has a fixed size.
+    #[inline]
+    pub fn spend_on_cells(&mut self, bytes: usize) -> Result<()> {
+        spend(&mut self.cell_bytes, bytes)?;
+        self.spend_nanos(bytes / 2)
+    }
+
+    /// Pays for keeping a value of variable length.
+    #[inline]
+    pub fn spend_on_value(&mut self, bytes: usize) -> Result<()> {
+        spend(&mut self.value_bytes, bytes)
+    }
+
+    /// Pays for parsing a value, and for the digits that its numbers stand for.
+    #[inline]
+    pub fn spend_on_parsing(&mut self, cost: Cost) -> Result<()> {
+        self.spend_on_value(cost.growth_bytes)?;
+        self.spend_nanos(cost.nanos)
+    }
+
+    /// Parses a value for a row of `table`. One that is too long for any row is not parsed, and spoils its row.
+    /// The outer error means that the quota is spent.
+    #[inline]
+    pub fn parse<'a>(&mut self, text: &'a str, ty: Type, table: &Table, scratch: &'a mut Vec<u8>) -> Result<Cell<'a>> {
+        if text.len() > table.max_row_bytes {
+            return Ok(Err(table.row_too_large()));
+        }
+        self.spend_on_parsing(Cost::of_text(text.as_bytes(), ty))?;
+        Ok(text::parse(text, ty, scratch))
+    }
+}
+
+#[inline]
+fn spend(left_bytes: &mut usize, bytes: usize) -> Result<()> {
+    *left_bytes = left_bytes.checked_sub(bytes).ok_or_else(expands_too_far)?;
+    Ok(())
+}
+
+#[cold]
+fn expands_too_far() -> Error {
+    let least = MIN_EXPANDED_BYTES >> 20;
+    let most = MAX_BYTES >> 20;
+    Error::new(Code::TooLarge, "the input expands to more than its size allows")
+        .with_detail(format!("It may expand to {least} MiB or {EXPANSION} times its size, and at most {most} MiB."))
+        .with_hint("Send fewer rows at a time, or send them without compression and dictionaries.")
+}
+
+#[cold]
+fn too_slow() -> Error {
+    Error::new(Code::TooLarge, "the input would take longer to decode than its size allows")
+        .with_hint("Send fewer rows at a time. Numbers with thousands of digits and deeply nested jsonb cost the most.")
+}

@@ -1,0 +1,167 @@
+//! Copies a view's changes to a topic.
+//!
+//! Invariant: up to each `complete` mark, the topic's committed changes sum to the view at that time. The topic is the
+//! only record of what was delivered: an instance first fences all others at the broker, then reads the last mark of
+//! each partition, and goes on from there. If the view no longer remembers that time, it reads the whole topic and
+//! sends the difference.
+
+mod progress;
+mod records;
+mod replay;
+mod topic_producer;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltaflow_cluster::{Changes, Content, FeedSubscription, ViewFeed};
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_plan::{Connector, Outflow};
+
+use self::progress::SinkProgress;
+use self::records::{Encoder, KafkaMark, SinkTransaction};
+use self::replay::TopicReplay;
+use self::topic_producer::TopicProducer;
+use crate::context::ConnectorContext;
+use crate::report::StatusReporter;
+use crate::thread::DedicatedThread;
+
+/// Changes go at once, with their mark. Without any, a mark goes this often.
+const IDLE_MARK_EVERY: Duration = Duration::from_secs(1);
+
+struct KafkaSink<'a> {
+    context: &'a ConnectorContext,
+    connector: &'a Connector,
+    feed: Arc<ViewFeed>,
+    encoder: Arc<Encoder>,
+    topic_producer: DedicatedThread<TopicProducer>,
+}
+
+pub(super) async fn run(
+    context: &ConnectorContext,
+    sink: &Connector,
+    outflow: &Outflow,
+    reporter: &StatusReporter,
+) -> Result<Infallible> {
+    let connector = sink.clone();
+    let topic_producer = DedicatedThread::start("kafka", move || TopicProducer::seize(&connector)).await?;
+    let connector = sink.clone();
+    let progress = topic_producer.call(move |_| replay::progress(&connector)).await?;
+    let last = progress.latest();
+
+    let head = context.writer.head().await?;
+    if let Some(KafkaMark { complete, .. }) = last.filter(|last| last.complete > head.time) {
+        return Err(Error::new(
+            Code::Unavailable,
+            format!("the topic is complete at {complete}, which has not come yet"),
+        ));
+    }
+    let view = head.catalog.require_materialized_view(&outflow.view)?;
+    let feed = context.replicas.while_live(context.replicas.view(view.id, head.time)).await?;
+    let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key, head.catalog.lateness(view))?);
+    let sink = KafkaSink { context, connector: sink, feed, encoder, topic_producer };
+
+    let (subscription, mark) = match sink.resume(&progress).await? {
+        Some(resumed) => resumed,
+        None => {
+            reporter.recovering();
+            sink.reconcile(last).await?
+        }
+    };
+    sink.follow(subscription, mark, progress, reporter).await
+}
+
+impl KafkaSink<'_> {
+    /// Subscribes from the mark of the partition that is furthest behind, if the view still remembers that time.
+    async fn resume(&self, progress: &SinkProgress) -> Result<Option<(FeedSubscription, KafkaMark)>> {
+        let (Some(oldest), Some(latest)) = (progress.oldest(), progress.latest()) else { return Ok(None) };
+        let resumed = async {
+            let subscription = FeedSubscription::resume(vec![self.feed.clone()], oldest.complete).await?;
+            let is_ours =
+                self.is_of_this_view(oldest).await? && (latest == oldest || self.is_of_this_view(latest).await?);
+            Ok(is_ours.then_some((subscription, oldest)))
+        };
+        match self.context.replicas.while_live(resumed).await {
+            Err(error) if error.code == Code::HistoryGone => Ok(None),
+            outcome => outcome,
+        }
+    }
+
+    /// The checksum tells if the mark is another view's, or one of a history that a restored backup has undone.
+    async fn is_of_this_view(&self, mark: KafkaMark) -> Result<bool> {
+        let content = self.content(mark.complete).await?;
+        let encoder = self.encoder.clone();
+        self.topic_producer.call(move |_| Ok(records::checksum(encoder.encode(&content)) == mark.checksum)).await
+    }
+
+    /// Brings the topic to the view's present content in one step.
+    async fn reconcile(&self, last: Option<KafkaMark>) -> Result<(FeedSubscription, KafkaMark)> {
+        let held = match last {
+            Some(last) => {
+                tracing::info!(
+                    "sink \"{}\" can't resume after {}, and reads its topic",
+                    self.connector.name,
+                    last.complete
+                );
+                TopicReplay::whole_topic(self.connector).await?.if_it_has(last.checksum)
+            }
+            None => None,
+        };
+        let at_least = self.context.writer.head().await?.time.max(last.map_or(CommitTime(0), |it| it.complete.next()));
+        let subscription =
+            self.context.replicas.while_live(FeedSubscription::open(vec![self.feed.clone()], at_least)).await?;
+        let (time, encoder) = (subscription.position(), self.encoder.clone());
+        let content = self.content(time).await?;
+        let deliver = move |topic_producer: &mut TopicProducer| {
+            let mark = encoder.mark(time, records::checksum(encoder.encode(&content)));
+            let Some(held) = held else {
+                let changes = encoder.encode(&content).map(|change| (time, change));
+                return topic_producer
+                    .deliver(SinkTransaction { resets: true, changes, mark }, &SinkProgress::default());
+            };
+            let changes = held.difference(encoder.encode(&content)).map(|change| (time, change));
+            topic_producer.deliver(SinkTransaction { resets: false, changes, mark }, &SinkProgress::default())
+        };
+        Ok((subscription, self.topic_producer.call(deliver).await?))
+    }
+
+    /// Delivers the changes after `mark`, less those that the topic had by its `progress` when we found it.
+    async fn follow(
+        &self,
+        mut subscription: FeedSubscription,
+        mut mark: KafkaMark,
+        progress: SinkProgress,
+        reporter: &StatusReporter,
+    ) -> Result<Infallible> {
+        let mut marked_at = Instant::now();
+        loop {
+            let mut advance = self.context.replicas.while_live(subscription.next()).await?;
+            // Partitions that are behind catch up in one transaction, whose mark is new to all the others too.
+            while progress.has_reached(advance.complete) {
+                let further = self.context.replicas.while_live(subscription.next()).await?;
+                advance.complete = further.complete;
+                advance.updates.extend(further.updates);
+            }
+            if advance.updates.is_empty() && marked_at.elapsed() < IDLE_MARK_EVERY {
+                continue;
+            }
+            let encoder = self.encoder.clone();
+            let progress = progress.clone();
+            let deliver = move |topic_producer: &mut TopicProducer| {
+                let mut changes = Vec::new();
+                for (_, update) in &advance.updates {
+                    changes.extend(encoder.encode(&update.changes()).map(|change| (update.time(), change)));
+                }
+                let checksum = mark.checksum.wrapping_add(records::checksum(changes.iter().map(|(_, change)| change)));
+                let mark = encoder.mark(advance.complete, checksum);
+                topic_producer.deliver(SinkTransaction { resets: false, changes: changes.into_iter(), mark }, &progress)
+            };
+            (mark, marked_at) = (self.topic_producer.call(deliver).await?, Instant::now());
+            reporter.delivered(mark.complete);
+        }
+    }
+
+    async fn content(&self, time: CommitTime) -> Result<Changes> {
+        self.feed.read_as_of(time).await.map(|Content { rows, errors, .. }| Changes { rows, errors })
+    }
+}

@@ -1,0 +1,199 @@
+//! What a sink's records look like, and how they add up. No I/O in here.
+//!
+//! ```text
+//! {"reset":1000}                                                         on every partition
+//! {"time":1000,"diff":1,"row":{"hub":7,"scans":120}}                     on the partition that its key chooses
+//! {"complete":1000,"sealed":null,"partitions":3,"checksum":"5c1f..."}    on every partition
+//! ```
+//!
+//! Rows are compared and summed as the very text that was sent, so nothing has to be parsed back into a value.
+
+use std::borrow::Borrow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_cluster::{Changes, visible_changes};
+use deltaflow_codec::json::{self, Bigints, RowWriter};
+use deltaflow_model::{Code, CommitTime, Diff, Error, Result};
+use deltaflow_plan::View;
+use foldhash::HashMap;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// What one transaction carries.
+pub(super) struct SinkTransaction<Changes> {
+    pub resets: bool,
+    /// By rising time.
+    pub changes: Changes,
+    pub mark: KafkaMark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct KafkaMark {
+    pub complete: CommitTime,
+    sealed: Option<i64>,
+    /// How many partitions the mark was sent to, or zero if it has not been sent yet.
+    pub partitions: usize,
+    /// Of the view's content at that time.
+    pub checksum: u64,
+}
+
+/// A row or an error, as it is sent.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct RecordSubject {
+    pub key: Option<Vec<u8>>,
+    /// `"row":{...}` or `"error":"..."`.
+    member: Vec<u8>,
+}
+
+pub(super) type Change = (RecordSubject, Diff);
+
+pub(super) enum ParsedRecord {
+    Reset(CommitTime),
+    Change(CommitTime, Change),
+    Mark(KafkaMark),
+}
+
+pub(super) struct Encoder {
+    view: Arc<View>,
+    key: Vec<usize>,
+    lateness: Option<Duration>,
+}
+
+/// The sum of a topic's changes since its last reset. Its partitions may be added in any interleaving.
+#[derive(Default)]
+pub(super) struct TopicSum {
+    since: CommitTime,
+    copies: HashMap<RecordSubject, Diff>,
+}
+
+impl Encoder {
+    pub(super) fn new(view: Arc<View>, key: &[String], lateness: Option<Duration>) -> Result<Self> {
+        let position = |name: &String| {
+            let missing = || Error::new(Code::UndefinedColumn, format!("the view no longer has a column \"{name}\""));
+            view.fields.iter().position(|field| field.name == *name).ok_or_else(missing)
+        };
+        Ok(Self { key: key.iter().map(position).collect::<Result<_>>()?, view, lateness })
+    }
+
+    /// Retractions come first, so that whoever keeps one row for each key is left with the new one.
+    pub(super) fn encode(&self, changes: &Changes) -> impl Iterator<Item = Change> + use<'_> {
+        let Changes { rows, errors } = visible_changes(&self.view, changes);
+        let writer = RowWriter { fields: &self.view.fields, bigints: Bigints::Number };
+        let mut order = Vec::from_iter(0..rows.len());
+        order.sort_by_key(|&row| rows.diffs()[row] > 0);
+        let of_row = move |row| {
+            let (mut key, mut member) = (Vec::new(), b"\"row\":".to_vec());
+            writer.object(&rows, row, 0..rows.width(), &mut member);
+            writer.object(&rows, row, self.key.iter().copied(), &mut key);
+            (RecordSubject { key: (!self.key.is_empty()).then_some(key), member }, rows.diffs()[row])
+        };
+        let of_error = |(diff, error): (Diff, Error)| {
+            let mut member = b"\"error\":".to_vec();
+            json::any(&error.message, &mut member);
+            (RecordSubject { key: None, member }, diff)
+        };
+        order.into_iter().map(of_row).chain(errors.into_iter().map(of_error))
+    }
+
+    pub(super) fn mark(&self, complete: CommitTime, checksum: u64) -> KafkaMark {
+        let sealed = self.lateness.map(|lateness| deltaflow_log::sealed(complete, lateness).0.div_euclid(1000));
+        KafkaMark { complete, sealed, partitions: 0, checksum }
+    }
+}
+
+/// That of two lots of changes is the sum of theirs.
+pub(super) fn checksum(changes: impl Iterator<Item = impl Borrow<Change>>) -> u64 {
+    changes.fold(0, |sum, change| sum.wrapping_add(change.borrow().0.weigh(change.borrow().1)))
+}
+
+impl RecordSubject {
+    /// A row is retracted where it was inserted.
+    pub(super) fn partition(&self, partitions: usize) -> usize {
+        (xxh3_64(self.key.as_ref().unwrap_or(&self.member)) % partitions as u64) as usize
+    }
+
+    pub(super) fn value(&self, time: CommitTime, diff: Diff) -> Vec<u8> {
+        [format!("{{\"time\":{time},\"diff\":{diff},").as_bytes(), &self.member, b"}"].concat()
+    }
+
+    fn weigh(&self, copies: Diff) -> u64 {
+        xxh3_64_with_seed(&self.member, self.key.as_deref().map_or(0, xxh3_64)).wrapping_mul(copies as u64)
+    }
+}
+
+impl KafkaMark {
+    pub(super) fn value(&self) -> String {
+        let Self { complete, partitions, checksum, .. } = self;
+        let sealed = serde_json::Value::from(self.sealed);
+        format!(r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"}}"#)
+    }
+
+    /// For the delivery that ends with this.
+    pub(super) fn reset_value(&self) -> String {
+        format!("{{\"reset\":{}}}", self.complete)
+    }
+}
+
+impl ParsedRecord {
+    /// None if no sink wrote it.
+    pub(super) fn of(key: Option<&[u8]>, value: Option<&[u8]>) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Members<'a> {
+            reset: Option<CommitTime>,
+            time: Option<CommitTime>,
+            diff: Option<Diff>,
+            #[serde(borrow)]
+            row: Option<&'a RawValue>,
+            error: Option<&'a RawValue>,
+            complete: Option<CommitTime>,
+            sealed: Option<i64>,
+            partitions: Option<usize>,
+            checksum: Option<&'a str>,
+        }
+        let members: Members<'_> = serde_json::from_slice(value?).ok()?;
+        let member = match members {
+            Members { reset: Some(time), .. } => return Some(Self::Reset(time)),
+            Members { complete: Some(complete), sealed, partitions, checksum: Some(digits), .. } => {
+                let checksum = u64::from_str_radix(digits, 16).ok()?;
+                return Some(Self::Mark(KafkaMark { complete, sealed, partitions: partitions?, checksum }));
+            }
+            Members { row: Some(row), .. } => format!("\"row\":{row}"),
+            Members { error, .. } => format!("\"error\":{}", error?),
+        };
+        let subject = RecordSubject { key: key.map(Vec::from), member: member.into() };
+        Some(Self::Change(members.time?, (subject, members.diff?)))
+    }
+}
+
+impl TopicSum {
+    pub(super) fn add(&mut self, record: ParsedRecord) {
+        match record {
+            ParsedRecord::Reset(time) if time > self.since => *self = Self { since: time, ..Self::default() },
+            ParsedRecord::Change(time, change) if time >= self.since => self.change(change),
+            _ => {}
+        }
+    }
+
+    /// Itself, unless records are missing, as when the topic's retention has removed them.
+    pub(super) fn if_it_has(self, checksum: u64) -> Option<Self> {
+        let own = self.copies.iter().fold(0, |sum: u64, (subject, &copies)| sum.wrapping_add(subject.weigh(copies)));
+        (own == checksum).then_some(self)
+    }
+
+    /// The changes that turn it into `content`, retractions first.
+    pub(super) fn difference(mut self, content: impl Iterator<Item = Change>) -> impl Iterator<Item = Change> {
+        content.for_each(|(subject, copies)| self.change((subject, -copies)));
+        let mut changes = Vec::from_iter(self.copies.into_iter().map(|(subject, excess)| (subject, -excess)));
+        changes.sort_by_key(|&(_, diff)| diff > 0);
+        changes.into_iter()
+    }
+
+    fn change(&mut self, (subject, diff): Change) {
+        let copies = self.copies.remove(&subject).unwrap_or(0).wrapping_add(diff);
+        if copies != 0 {
+            self.copies.insert(subject, copies);
+        }
+    }
+}

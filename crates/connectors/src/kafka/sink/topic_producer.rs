@@ -1,0 +1,138 @@
+//! Writes to a topic in transactions, as the only one that may.
+//!
+//! Invariant: once [`TopicProducer::seize`] returns, the transaction that any earlier outlet had open has been settled, and the
+//! broker refuses whatever more that one sends. After an error, an outlet is of no further use.
+
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+use deltaflow_model::{CommitTime, Error, Result};
+use deltaflow_plan::Connector;
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+
+use super::progress::SinkProgress;
+use super::records::{Change, KafkaMark, SinkTransaction};
+use super::replay;
+use crate::kafka::client::{BROKER_TIMEOUT, Context, connect, count_partitions};
+
+const COUNT_PARTITIONS_EVERY: Duration = Duration::from_secs(10);
+/// The client's own `flush` sleeps for 100 ms at a time.
+const POLL: Duration = Duration::from_millis(1);
+
+pub(super) struct TopicProducer {
+    producer: BaseProducer<Context>,
+    topic: String,
+    partitions: usize,
+    counted_at: Instant,
+}
+
+impl TopicProducer {
+    /// Fences every earlier outlet of this topic, and aborts a transaction of theirs that the broker has left hanging.
+    pub(super) fn seize(sink: &Connector) -> Result<Self> {
+        let topic_producer = Self::fence(sink)?;
+        let hanging = replay::partitions_with_open_transactions(sink)?;
+        if hanging.is_empty() {
+            return Ok(topic_producer);
+        }
+        tracing::warn!("sink \"{}\" aborts a transaction that is hanging on partitions {hanging:?}", sink.name);
+        topic_producer.abort_on(&hanging).map_err(|error| topic_producer.failure(error))?;
+        // The broker writes the abort markers after it has answered. Fencing waits until it has.
+        Self::fence(sink)
+    }
+
+    fn fence(Connector { brokers, topic, .. }: &Connector) -> Result<Self> {
+        // Named for the topic, so that a sink that was dropped is fenced by the one that takes its place.
+        let id = format!("deltaflow-sink-{topic}");
+        let settings = [
+            ("transactional.id", &*id),
+            // A large view's whole content goes in one transaction. A dead instance's is ended by its successor.
+            ("transaction.timeout.ms", "600000"),
+            ("message.max.bytes", "1000000000"),
+            ("queue.buffering.max.kbytes", "65536"),
+            ("compression.type", "lz4"),
+            ("linger.ms", "2"),
+            ("retry.backoff.ms", "20"),
+        ];
+        let (producer, topic) = (connect(brokers, &settings)?, topic.clone());
+        let mut topic_producer = Self { producer, topic, partitions: 0, counted_at: Instant::now() };
+        let seized =
+            topic_producer.count_partitions().and_then(|()| topic_producer.producer.init_transactions(BROKER_TIMEOUT));
+        seized.map_err(|error| topic_producer.failure(error)).map(|()| topic_producer)
+    }
+
+    /// A partition keeps one open transaction for each producer id, which we share with earlier outlets. So the marker
+    /// that aborts a new transaction of ours also aborts an old one that the coordinator has forgotten.
+    fn abort_on(&self, partitions: &[usize]) -> KafkaResult<()> {
+        self.producer.begin_transaction()?;
+        partitions.iter().try_for_each(|&partition| self.send(partition, None, b"{}"))?;
+        self.drain()?;
+        self.producer.abort_transaction(BROKER_TIMEOUT)
+    }
+
+    /// Leaves out the changes that the topic has by its `progress`, and returns the mark once it is committed.
+    pub(super) fn deliver(
+        &mut self,
+        delivery: SinkTransaction<impl Iterator<Item = (CommitTime, Change)>>,
+        progress: &SinkProgress,
+    ) -> Result<KafkaMark> {
+        let SinkTransaction { resets, changes, mut mark } = delivery;
+        assert!(!progress.has_reached(mark.complete), "mark {} would go back on a partition", mark.complete);
+        let transact = || {
+            if self.counted_at.elapsed() > COUNT_PARTITIONS_EVERY {
+                self.count_partitions()?;
+            }
+            mark.partitions = self.partitions;
+            self.producer.begin_transaction()?;
+            if resets {
+                self.broadcast(&mark.reset_value())?;
+            }
+            for (time, (subject, diff)) in changes {
+                if let Some(partition) = progress.destination(&subject, time, self.partitions) {
+                    self.send(partition, subject.key.as_deref(), &subject.value(time, diff))?;
+                }
+            }
+            self.broadcast(&mark.value())?;
+            self.drain()?;
+            self.producer.commit_transaction(BROKER_TIMEOUT)
+        };
+        transact().map(|()| mark).map_err(|error| self.failure(error))
+    }
+
+    fn count_partitions(&mut self) -> KafkaResult<()> {
+        (self.partitions, self.counted_at) = (count_partitions(self.producer.client(), &self.topic)?, Instant::now());
+        Ok(())
+    }
+
+    fn broadcast(&self, value: &str) -> KafkaResult<()> {
+        (0..self.partitions).try_for_each(|partition| self.send(partition, None, value.as_bytes()))
+    }
+
+    fn send(&self, partition: usize, key: Option<&[u8]>, value: &[u8]) -> KafkaResult<()> {
+        let record = || BaseRecord { key, ..BaseRecord::to(&self.topic).partition(partition as i32).payload(value) };
+        let attempt = || self.producer.send(record()).map_err(|(error, _)| error);
+        match attempt() {
+            Err(KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull)) => self.drain().and_then(|()| attempt()),
+            outcome => outcome,
+        }
+    }
+
+    /// Waits until the broker has answered for every record, for as long as it keeps answering.
+    fn drain(&self) -> KafkaResult<()> {
+        let (mut fewest, mut since) = (i32::MAX, Instant::now());
+        while let waiting @ 1.. = self.producer.in_flight_count() {
+            if waiting < fewest {
+                (fewest, since) = (waiting, Instant::now());
+            } else if since.elapsed() > BROKER_TIMEOUT {
+                return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
+            }
+            self.producer.poll(POLL);
+        }
+        Ok(())
+    }
+
+    fn failure(&self, why: impl Display) -> Error {
+        self.producer.poll(POLL);
+        self.producer.context().failure(format_args!("write to topic \"{}\"", self.topic), why)
+    }
+}

@@ -1,0 +1,112 @@
+//! Reads Debezium's change events, in JSON, with or without Kafka Connect's schema around them.
+//!
+//! An update is an upsert of its `after`, since Debezium sends a change of key as a delete and a create. So the table's
+//! primary key must be that of the table upstream, and `before` is needed only for a delete.
+
+use deltaflow_codec::decode::{Notation, Notations};
+use deltaflow_model::{Code, Error, Op, Result};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::batch::bad;
+
+pub(super) struct DebeziumEvents<'a> {
+    epoch_unit: Option<u32>,
+    /// The last schema of a key and of a value, and what it says. Nearly every record repeats them.
+    known: [(&'a str, Notations); 2],
+}
+
+#[derive(Deserialize)]
+struct DebeziumEvent<'a> {
+    #[serde(borrow)]
+    schema: Option<&'a RawValue>,
+    payload: Option<&'a RawValue>,
+    op: Option<&'a str>,
+    before: Option<&'a RawValue>,
+    after: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct Wrapper<'a> {
+    #[serde(borrow)]
+    schema: &'a RawValue,
+    payload: &'a RawValue,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Schema {
+    field: String,
+    name: Option<String>,
+    parameters: Option<DebeziumParameters>,
+    fields: Vec<Schema>,
+}
+
+#[derive(Deserialize)]
+struct DebeziumParameters {
+    scale: Option<String>,
+}
+
+impl<'a> DebeziumEvents<'a> {
+    pub(super) fn new(epoch_unit: Option<u32>) -> Self {
+        Self { epoch_unit, known: [(); 2].map(|()| ("null", Notations::of_debezium(epoch_unit, Vec::new()))) }
+    }
+
+    /// What a record does, to which row, and how that is written.
+    pub(super) fn read(
+        &mut self,
+        key: Option<&'a [u8]>,
+        value: Option<&'a [u8]>,
+    ) -> Result<(Op, &'a [u8], &Notations)> {
+        let parse = |json| serde_json::from_slice(json).map_err(|fault| bad(format!("not a change event: {fault}")));
+        let Some(outer): Option<DebeziumEvent<'a>> = value.map(parse).transpose()? else { return self.delete(key) };
+        let schema = outer.schema;
+        let event = match outer.payload {
+            Some(payload) => parse(payload.get().as_bytes())?,
+            None => outer,
+        };
+        let (op, row) = match (event.op, event.before, event.after) {
+            (Some("c" | "r" | "u"), _, Some(after)) => (Op::Upsert, after),
+            (Some("d"), Some(before), _) => (Op::Delete, before),
+            (Some("d"), None, _) => return self.delete(key),
+            (Some("t"), ..) => return Err(Error::new(Code::NotSupported, "a source can't truncate its table")),
+            _ => return Err(bad("not a change event: it needs an \"op\" of c, r or u with an \"after\", or of d")),
+        };
+        Ok((op, row.get().as_bytes(), self.notations(1, schema)?))
+    }
+
+    /// A tombstone repeats the delete before it, which compaction may have removed.
+    fn delete(&mut self, key: Option<&'a [u8]>) -> Result<(Op, &'a [u8], &Notations)> {
+        let key = key.ok_or_else(|| bad("the delete has neither a \"before\" nor a key"))?;
+        let wrapper = serde_json::from_slice::<Wrapper<'a>>(key).ok();
+        let row = wrapper.as_ref().map_or(key, |wrapper| wrapper.payload.get().as_bytes());
+        Ok((Op::Delete, row, self.notations(0, wrapper.map(|wrapper| wrapper.schema))?))
+    }
+
+    fn notations(&mut self, part: usize, schema: Option<&'a RawValue>) -> Result<&Notations> {
+        let (known, text) = (&mut self.known[part], schema.map_or("null", RawValue::get));
+        if known.0 != text {
+            let schema: Option<Schema> = serde_json::from_str(text).map_err(|it| bad(format!("not a schema: {it}")))?;
+            let schema = schema.unwrap_or_default();
+            let row = schema.fields.iter().find(|field| field.field == "after").unwrap_or(&schema);
+            let declared = row.fields.iter().filter_map(|field| Some((field.field.clone(), field.notation()?)));
+            *known = (text, Notations::of_debezium(self.epoch_unit, declared.collect()));
+        }
+        Ok(&known.1)
+    }
+}
+
+impl Schema {
+    fn notation(&self) -> Option<Notation> {
+        let scale = || self.parameters.as_ref()?.scale.as_ref()?.parse().ok();
+        Some(match self.name.as_ref()?.rsplit('.').next()? {
+            "Timestamp" => Notation::Epoch(1_000),
+            "MicroTimestamp" => Notation::Epoch(1_000_000),
+            "NanoTimestamp" => Notation::Epoch(1_000_000_000),
+            "MicroDuration" => Notation::Microseconds,
+            "Decimal" => Notation::Base64Decimal(scale()),
+            "VariableScaleDecimal" => Notation::Base64Decimal(None),
+            _ => return None,
+        })
+    }
+}

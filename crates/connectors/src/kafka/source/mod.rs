@@ -1,0 +1,164 @@
+//! Copies a topic into a table.
+//!
+//! Invariant: every record before the offsets in the log is in the table or among the refused, once, and no later one is.
+//! Rows, refusals and offsets are committed together, as the next revision of one bookmark, so an instance that has been
+//! overtaken commits nothing.
+
+mod batch;
+mod debezium;
+mod reader;
+
+use std::convert::Infallible;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use deltaflow_log::{ConnectorRecord, Divert, Position, Write};
+use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_plan::{Catalog, Connector, ConnectorId, Inflow, Item};
+use tokio::sync::mpsc;
+
+use self::batch::SourceBatch;
+use self::reader::TopicReader;
+use crate::context::ConnectorContext;
+use crate::offsets::{committed_offsets, offsets_id};
+use crate::refused;
+use crate::report::StatusReporter;
+use crate::thread::DedicatedThread;
+
+/// One commit is under way at a time, and takes a tick or two. It carries all that was read during the last, up to these.
+const MAX_BATCHES_PER_COMMIT: usize = 20;
+const MAX_BYTES_PER_COMMIT: usize = 64 << 20;
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
+
+/// The offset of the next record to read, by partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Offsets(Vec<i64>);
+
+/// Where the records go.
+#[derive(Clone, PartialEq)]
+struct SourceTables {
+    rows: Arc<Table>,
+    refused: Arc<Table>,
+}
+
+pub(super) async fn run(
+    context: &ConnectorContext,
+    source: &Connector,
+    inflow: &Inflow,
+    reporter: &StatusReporter,
+) -> Result<Infallible> {
+    let head = context.writer.head().await?;
+    let (tables, mut committed) = (SourceTables::of(inflow, &head.catalog)?, Offsets::at(&head, source.id));
+    let mut revision = head.connector_records.revision(offsets_id(source.id));
+    let opening = (source.clone(), inflow.clone(), tables.rows.clone(), committed.clone());
+    let reader =
+        DedicatedThread::start("kafka", move || TopicReader::open(&opening.0, opening.1, opening.2, opening.3)).await?;
+
+    let (hand_over, mut read) = mpsc::channel(MAX_BATCHES_PER_COMMIT);
+    let reading = async {
+        loop {
+            _ = hand_over.send(reader.call(TopicReader::next_batch).await?).await;
+        }
+    };
+    let committing = async {
+        loop {
+            let batches = gather(&mut read).await;
+            let last = &batches[batches.len() - 1];
+            let (offsets, records_behind) = (last.offsets.clone(), last.records_behind);
+            if committed.as_ref() != Some(&offsets) {
+                // These records may have a column that this gateway has yet to hear of, and so has left out.
+                if SourceTables::of(inflow, &context.writer.head().await?.catalog)? != tables {
+                    return Err(Error::new(Code::Unavailable, "its table has been altered"));
+                }
+                revision += 1;
+                let log_record =
+                    ConnectorRecord { id: offsets_id(source.id), revision, note: offsets.to_string().into() };
+                commit(context, &tables, batches, log_record).await?;
+                committed = Some(offsets);
+            }
+            reporter.behind(records_behind);
+        }
+    };
+    tokio::select! {
+        failure = reading => failure,
+        failure = committing => failure,
+    }
+}
+
+/// At least one piece.
+async fn gather(read: &mut mpsc::Receiver<SourceBatch>) -> Vec<SourceBatch> {
+    let mut batches = vec![read.recv().await.expect("the sender lives")];
+    while batches.len() < MAX_BATCHES_PER_COMMIT
+        && batches.iter().map(SourceBatch::bytes).sum::<usize>() < MAX_BYTES_PER_COMMIT
+        && let Ok(batch) = read.try_recv()
+    {
+        batches.push(batch);
+    }
+    batches
+}
+
+async fn commit(
+    context: &ConnectorContext,
+    tables: &SourceTables,
+    batches: Vec<SourceBatch>,
+    log_record: ConnectorRecord,
+) -> Result<()> {
+    let now = context.writer.latest().time;
+    let runs = batches.iter().flat_map(|batch| &batch.runs);
+    let mut writes: Vec<Write> = runs.map(|run| (tables.rows.id, run.op, run.rows.clone())).collect();
+    let malformed = batches.iter().flat_map(|batch| batch.malformed.iter().map(|(at, why)| (batch.record(*at), why)));
+    writes.push(refused::write(&tables.refused, malformed, now));
+
+    let well_formed: usize = batches.iter().flat_map(|batch| &batch.runs).map(|run| run.rows.len()).sum();
+    let malformed: usize = batches.iter().map(|batch| batch.malformed.len()).sum();
+    let diverted = Arc::new(AtomicUsize::new(0));
+    let (refused, count) = (tables.refused.clone(), diverted.clone());
+    let divert: Divert = Arc::new(move |untimely| {
+        count.store(untimely.len(), Relaxed);
+        let runs = Vec::from_iter(batches.iter().flat_map(|batch| batch.runs.iter().map(move |run| (batch, run))));
+        let record = |write: usize, row: usize| runs[write].0.record(runs[write].1.records[row]);
+        refused::write(&refused, untimely.iter().map(|(write, row, why)| (record(*write, *row), why)), now)
+    });
+    loop {
+        match context.writer.commit_with_record(log_record.clone(), writes.clone(), divert.clone()).await {
+            Ok(Some(_)) => break,
+            Ok(None) => return Err(Error::new(Code::Unavailable, "another instance has read further")),
+            Err(error) if error.code == Code::Overloaded => tokio::time::sleep(OVERLOAD_PAUSE).await,
+            Err(error) => return Err(error),
+        }
+    }
+    let diverted = diverted.load(Relaxed);
+    context.rows.accepted.fetch_add((well_formed - diverted) as u64, Relaxed);
+    context.rows.refused.fetch_add((malformed + diverted) as u64, Relaxed);
+    Ok(())
+}
+
+impl SourceTables {
+    fn of(inflow: &Inflow, catalog: &Catalog) -> Result<Self> {
+        let table = |name: &str| {
+            let table = catalog.get(name).and_then(Item::as_table).cloned();
+            table.ok_or_else(|| Error::new(Code::UndefinedTable, format!("table \"{name}\" has been dropped")))
+        };
+        Ok(Self { rows: table(&inflow.table)?, refused: table(&inflow.refused)? })
+    }
+}
+
+impl Offsets {
+    /// None until the source has first reached its topic.
+    pub(super) fn at(position: &Position, source: ConnectorId) -> Option<Self> {
+        let text = committed_offsets(position, source)?;
+        Some(Self(serde_json::from_str(text).expect("only the source writes its offsets")))
+    }
+}
+
+/// As a JSON array.
+impl fmt::Display for Offsets {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "[{}]", itertools::join(&self.0, ", "))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,112 @@
+//! Reads every partition of a topic onwards from given offsets, a piece at a time.
+//!
+//! Invariant: no offset is passed over in silence. The client is told never to choose one itself, and records that the
+//! broker deleted before they were read are reported among the refused.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_plan::{Connector, Inflow};
+use rdkafka::Message;
+
+use super::Offsets;
+use super::batch::{Records, SourceBatch};
+use crate::kafka::client::{Consumer, Polled};
+use crate::refused::SourceRecord;
+
+const MAX_BATCH_RECORDS: usize = 5_000;
+const MAX_BATCH_BYTES: usize = 2 << 20;
+/// From a piece's first record.
+const GATHER_FOR: Duration = Duration::from_millis(8);
+/// A quiet topic gives an empty piece this often, which brings its lag up to date.
+const IDLE_WAIT: Duration = Duration::from_millis(500);
+const SURVEY_EVERY: Duration = Duration::from_millis(500);
+const SETTINGS: [(&str, &str); 2] = [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000")];
+
+pub(super) struct TopicReader {
+    consumer: Consumer,
+    inflow: Inflow,
+    table: Arc<Table>,
+    next: Vec<i64>,
+    /// Where each partition was last known to end.
+    ends: Vec<i64>,
+    surveyed_at: Instant,
+    /// For the first piece to tell of.
+    lost: Vec<(SourceRecord<'static>, Error)>,
+}
+
+impl TopicReader {
+    pub(super) fn open(source: &Connector, inflow: Inflow, table: Arc<Table>, from: Option<Offsets>) -> Result<Self> {
+        let consumer = Consumer::new(source, &SETTINGS)?;
+        let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
+        let mut next = from.map_or_else(|| if inflow.starts_at_end { &ends } else { &firsts }.clone(), |from| from.0);
+        next.resize(next.len().max(ends.len()), 0);
+        let mut lost = Vec::new();
+        for (partition, next) in next.iter_mut().enumerate() {
+            if ends.get(partition).is_none_or(|end| end < next) {
+                return Err(consumer.failure(format_args!(
+                    "partition {partition} ends before offset {next}, which has been reached; if the topic was made \
+                     again, drop the source and create it again"
+                )));
+            }
+            if *next < firsts[partition] {
+                let why = format!("offsets {next} to {} left the topic before they were read", firsts[partition] - 1);
+                let record = SourceRecord { partition, offset: *next, key: None, value: None };
+                lost.push((record, Error::new(Code::HistoryGone, why)));
+                *next = firsts[partition];
+            }
+        }
+        consumer.follow(next.iter().copied().enumerate())?;
+        Ok(Self { consumer, inflow, table, next, ends, surveyed_at: Instant::now(), lost })
+    }
+
+    pub(super) fn next_batch(&mut self) -> Result<SourceBatch> {
+        let records = self.gather()?;
+        if self.surveyed_at.elapsed() >= SURVEY_EVERY {
+            self.survey()?;
+        }
+        let behind = self.ends.iter().zip(&self.next).map(|(end, next)| (end - next).max(0) as u64).sum();
+        let mut batch = SourceBatch::decode(records, &self.inflow, &self.table, Offsets(self.next.clone()), behind);
+        self.lost.drain(..).for_each(|(record, why)| batch.refuse(record, why));
+        Ok(batch)
+    }
+
+    fn gather(&mut self) -> Result<Records> {
+        let (mut records, mut until) = (Records::default(), Instant::now() + IDLE_WAIT);
+        while records.len() < MAX_BATCH_RECORDS
+            && records.bytes() < MAX_BATCH_BYTES
+            && let Some(wait) = until.checked_duration_since(Instant::now())
+        {
+            let Polled::Record(message) = self.consumer.poll(wait)? else { continue };
+            if records.len() == 0 {
+                until = Instant::now() + GATHER_FOR;
+            }
+            let (partition, offset) = (message.partition() as usize, message.offset());
+            // The client goes back by itself if a new leader has less than the old one had.
+            if offset < self.next[partition] {
+                return Err(self.consumer.failure(format_args!("partition {partition} went back to offset {offset}")));
+            }
+            self.next[partition] = offset + 1;
+            records.push(SourceRecord { partition, offset, key: message.key(), value: message.payload() });
+        }
+        Ok(records)
+    }
+
+    /// Learns where the partitions end, and of new ones.
+    fn survey(&mut self) -> Result<()> {
+        self.surveyed_at = Instant::now();
+        for (partition, position) in self.consumer.positions()? {
+            self.next[partition] = self.next[partition].max(position);
+        }
+        for (partition, end) in self.consumer.ends() {
+            if partition == self.next.len() {
+                self.consumer.follow([(partition, 0)])?;
+                self.next.push(0);
+                self.ends.push(0);
+            }
+            self.ends.get_mut(partition).into_iter().for_each(|known| *known = end.max(*known));
+        }
+        Ok(())
+    }
+}

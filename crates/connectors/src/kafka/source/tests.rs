@@ -1,0 +1,141 @@
+//! What becomes of each kind of record. Tests with a broker are in `testing/program/cluster/kafka`.
+
+use deltaflow_codec::json::{Bigints, RowWriter};
+use deltaflow_model::CommitTime;
+use deltaflow_plan::Flow;
+use deltaflow_sql::Statement;
+use serde_json::json;
+
+use super::batch::Records;
+use super::*;
+use crate::refused::SourceRecord;
+
+/// A line for each row in the order in which it applies, and then for each refusal. A record is `key => value`.
+fn fates(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA (brokers = 'b', topic = 't'{options})");
+    let mut catalog = Catalog::default();
+    for parsed in deltaflow_sql::parse(&format!("CREATE TABLE t ({columns}); {source}")).unwrap() {
+        let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
+        edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
+    }
+    let Flow::Source(inflow) = &catalog.connector("s").unwrap().flow else { panic!() };
+    let (table, mut records) = (SourceTables::of(inflow, &catalog).unwrap().rows, Records::default());
+    for (offset, record) in (0..).zip(topic) {
+        let parts = record.split_once(" =>").map_or(["", record], Into::into);
+        let [key, value] = parts.map(|part| Some(part.trim().as_bytes()).filter(|part| !part.is_empty()));
+        records.push(SourceRecord { partition: 0, offset, key, value });
+    }
+    let mut batch = SourceBatch::decode(records, inflow, &table, Offsets::default(), 0);
+    batch.malformed.sort_by_key(|&(at, _)| at);
+    let mut lines = Vec::new();
+    for (run, row) in batch.runs.iter().flat_map(|run| (0..run.rows.len()).map(move |row| (run, row))) {
+        let mut json = Vec::new();
+        RowWriter { fields: &table.fields, bigints: Bigints::Number }.row(&run.rows, row, &mut json);
+        lines.push(format!("{} {:?} {}", run.records[row], run.op, String::from_utf8(json).unwrap()));
+    }
+    lines.extend(batch.malformed.iter().map(|(at, why)| format!("{at} {}", why.message)));
+    assert_eq!(lines.len(), topic.len(), "{lines:#?}");
+    lines
+}
+
+#[test]
+fn a_record_may_have_more_members_than_the_table_has_columns() {
+    let topic = ["{\"id\": 1,\n \"truck\": {}}", r#"{"Hub": "north", "ID": 2}"#, r#"{"truck": 3}"#, "[4]", "5 =>", ""];
+    assert_eq!(
+        fates("id int, hub text", "", &topic),
+        [
+            "0 Upsert [1,null]",
+            r#"1 Upsert [2,"north"]"#,
+            r#"2 it names no column of "t""#,
+            "3 not a JSON object: invalid type: sequence, expected an object at line 1 column 0",
+            "4 the record is a tombstone, and the table takes no deletes by key",
+            "5 the record has neither a key nor a value",
+        ]
+    );
+}
+
+#[test]
+fn a_tombstone_undoes_only_what_came_before_it() {
+    let topic = [r#"{"id": 1}"#, r#"{"id": 2}"#, "1 =>", r#"{"id": 1}"#, r#"{"id": 3} =>"#, r#"{"id": 3}"#, "x =>"];
+    let invalid = r#"6 column "id": invalid input syntax for type integer: "x""#;
+    assert_eq!(
+        fates("id int PRIMARY KEY", "", &topic),
+        ["0 Upsert [1]", "2 Delete [1]", "4 Delete [3]", "1 Upsert [2]", "3 Upsert [1]", "5 Upsert [3]", invalid]
+    );
+}
+
+#[test]
+fn a_number_is_a_time_only_in_a_unit_that_was_given() {
+    let topic = [r#"{"at": 1798761600050}"#, r#"{"at": -0.5}"#, r#"{"at": 1e300}"#];
+    assert!(fates("at timestamptz", "", &topic).iter().all(|line| line.contains("but found")));
+    assert_eq!(
+        fates("at timestamptz", ", epoch_unit = 'milliseconds'", &topic),
+        [
+            r#"0 Upsert ["2027-01-01T00:00:00.05Z"]"#,
+            r#"1 Upsert ["1969-12-31T23:59:59.9995Z"]"#,
+            r#"2 column "at": cannot read 1e300 as timestamp with time zone"#,
+        ]
+    );
+}
+
+#[test]
+fn a_record_too_large_to_decode_is_refused_alone() {
+    let huge = format!(r#"{{"note": "{}"}}"#, "x".repeat(65 << 20));
+    let lines = fates("note text", "", &[r#"{"note": "a"}"#, &huge, r#"{"note": "b"}"#]);
+    assert_eq!(lines[..2], [r#"0 Upsert ["a"]"#, r#"2 Upsert ["b"]"#]);
+}
+
+#[test]
+fn change_events_create_update_and_delete() {
+    let topic = [
+        r#"{"op": "r", "before": null, "after": {"id": 1, "hub": "a"}, "source": {"lsn": 7}}"#,
+        r#"{"op": "d", "before": {"id": 1, "hub": null}, "after": null}"#,
+        r#"{"schema": {"type": "struct"}, "payload": {"id": 1}} =>"#,
+        r#"{"id": 2} => {"op": "d"}"#,
+        r#"{"schema": null, "payload": {"op": "u", "after": {"id": 1, "hub": "b"}}}"#,
+        r#"{"op": "u", "after": {"id": 1, "hub": "__debezium_unavailable_value"}}"#,
+        r#"{"op": "t"}"#,
+        r#"{"id": 1, "hub": "c"}"#,
+    ];
+    let lines = fates("id int PRIMARY KEY, hub text NOT NULL", ", format = 'debezium'", &topic);
+    let deletes = ["1 Delete [1,null]", "2 Delete [1,null]", "3 Delete [2,null]"];
+    assert_eq!(lines[..5], [&[r#"0 Upsert [1,"a"]"#][..], &deletes, &[r#"4 Upsert [1,"b"]"#]].concat());
+    assert!(lines[5].contains("REPLICA IDENTITY") && lines[6].contains("truncate"), "{lines:?}");
+    assert!(lines[7].contains("not a change event"), "{lines:?}");
+}
+
+#[test]
+fn a_schema_says_how_to_read_times_and_decimals() {
+    let fields = json!([
+        {"field": "id", "type": "int32"},
+        {"field": "at", "name": "io.debezium.time.MicroTimestamp"},
+        {"field": "day", "name": "io.debezium.time.Date"},
+        {"field": "price", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}},
+        {"field": "weight", "name": "io.debezium.data.VariableScaleDecimal"},
+        {"field": "took", "name": "io.debezium.time.MicroDuration"},
+        {"field": "extra", "name": "io.debezium.data.Json"},
+    ]);
+    let after = json!({
+        "id": 1, "at": 1_798_761_600_000_001_i64, "day": 20819, "price": "z8c=", "weight": {"scale": 1, "value": "AP8="},
+        "took": 90_000_000, "extra": "{\"a\":1}",
+    });
+    let event =
+        json!({"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": {"op": "c", "after": after}});
+    let columns =
+        "id int PRIMARY KEY, at timestamp, day date, price numeric, weight numeric, took interval, extra jsonb";
+    assert_eq!(
+        fates(columns, ", format = 'debezium'", &[&event.to_string()]),
+        [r#"0 Upsert [1,"2027-01-01T00:00:00.000001Z","2027-01-01","-123.45","25.5","00:01:30",{"a": 1}]"#]
+    );
+}
+
+#[test]
+fn a_record_that_is_too_large_or_too_costly_is_refused_alone() {
+    let wide = json!({"id": 1, "note": "x".repeat((1 << 20) + 1)}).to_string();
+    let padded = json!({"id": 2, "ignored": "x".repeat(5 << 20)}).to_string();
+    let topic = [&wide, &padded, r#"{"id": 3, "amount": 9e131071}"#, r#"{"id": 4, "amount": 1e3}"#];
+    let lines = fates("id int, note text, amount numeric", "", &topic);
+    assert_eq!(lines[0], r#"3 Upsert [4,null,"1000"]"#);
+    assert!(lines[1].contains("max_row_size") && lines[2].contains("max_row_size"), "{lines:?}");
+    assert!(lines[3].contains("longer to decode"), "{lines:?}");
+}

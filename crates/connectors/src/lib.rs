@@ -1,0 +1,31 @@
+//! Runs the sources and sinks that the catalog defines. Every gateway node stands by for each connector, and the
+//! node that holds a connector's lease runs it.
+//!
+//! ```text
+//!  other system ──▶ source ── rows, refused records and offsets, at one stamp ──▶ log
+//!  other system ◀── sink ◀─── changes and complete times, in one transaction ─── replicas
+//! ```
+//!
+//! The top-level modules are common to all connectors. Each external system has a folder of its own, such as `kafka`.
+//!
+//! Invariant: the lease only avoids duplicate work, and correctness never depends on it. The log fences two instances
+//! of a source, and the external system fences two instances of a sink. So after any error an instance is dropped, and
+//! the next instance finds out where to resume. See `journal/kafka.md`.
+
+// Without any external system, nothing uses the parts that connectors have in common.
+#![cfg_attr(not(feature = "kafka"), allow(dead_code, unused_variables))]
+
+mod context;
+#[cfg(feature = "kafka")]
+mod kafka;
+mod lease;
+mod offsets;
+mod refused;
+mod report;
+mod runner;
+mod status;
+mod thread;
+
+pub use context::{ConnectorContext, RowCounters};
+pub use runner::serve;
+pub use status::{ConnectorStatus, list};

@@ -1,0 +1,135 @@
+//! Bounds the connections of clients that have yet to show a token, and so what such clients can make a gateway hold.
+//!
+//! After an outage thousands of honest producers connect at once, perhaps all through one proxy, so no connection is
+//! refused for its address. Instead the listener stops accepting while every place is taken. It frees a place by closing
+//! the oldest connection of the address that has the most, once that connection has had time to show a token.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+/// A TLS handshake and a request's headers take three round trips, which this allows for on a slow mobile network.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// The unidentified connections of one listener.
+pub(crate) struct UnauthenticatedConnections {
+    limit: usize,
+    places: Mutex<UnauthenticatedSlots>,
+    vacated: Notify,
+}
+
+#[derive(Default)]
+struct UnauthenticatedSlots {
+    taken: usize,
+    next_id: u64,
+    /// Each address's connections, oldest first, with when each was accepted and what closes it.
+    by_address: HashMap<IpAddr, BTreeMap<u64, (Instant, CancellationToken)>>,
+}
+
+/// One connection's place among the strangers. Drop it once the client has been identified.
+pub(crate) struct UnauthenticatedConnection {
+    unauthenticated: Arc<UnauthenticatedConnections>,
+    address: IpAddr,
+    id: u64,
+}
+
+impl UnauthenticatedConnections {
+    /// Makes room for `limit` connections.
+    pub(crate) fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit: limit.max(1), places: Mutex::default(), vacated: Notify::new() })
+    }
+
+    /// Waits for a place for a connection from `address`. The connection must be closed if the token is cancelled.
+    pub(crate) async fn admit(self: &Arc<Self>, address: IpAddr) -> (UnauthenticatedConnection, CancellationToken) {
+        while let Some(retry_at) = self.make_room() {
+            timeout_at(retry_at, self.vacated.notified()).await.ok();
+        }
+        let address = network(address);
+        let evicted = CancellationToken::new();
+        let mut places = self.places.lock();
+        let id = places.next_id;
+        places.next_id += 1;
+        places.taken += 1;
+        places.by_address.entry(address).or_default().insert(id, (Instant::now(), evicted.clone()));
+        (UnauthenticatedConnection { unauthenticated: self.clone(), address, id }, evicted)
+    }
+
+    /// Sees that a place is free, or else says when one can be freed.
+    fn make_room(&self) -> Option<Instant> {
+        let mut places = self.places.lock();
+        if places.taken < self.limit {
+            return None;
+        }
+        let oldest_of_each = places.by_address.iter().filter_map(|(&address, connections)| {
+            let (&id, &(accepted_at, _)) = connections.first_key_value()?;
+            Some((std::cmp::Reverse(connections.len()), id, address, accepted_at))
+        });
+        let (_, id, address, accepted_at) = oldest_of_each.min().expect("some place is taken");
+        if accepted_at.elapsed() < GRACE {
+            return Some(accepted_at + GRACE);
+        }
+        places.remove(address, id).expect("it has a place").cancel();
+        None
+    }
+}
+
+impl UnauthenticatedSlots {
+    fn remove(&mut self, address: IpAddr, id: u64) -> Option<CancellationToken> {
+        let connections = self.by_address.get_mut(&address)?;
+        let (_, evicted) = connections.remove(&id)?;
+        if connections.is_empty() {
+            self.by_address.remove(&address);
+        }
+        self.taken -= 1;
+        Some(evicted)
+    }
+}
+
+impl Drop for UnauthenticatedConnection {
+    fn drop(&mut self) {
+        self.unauthenticated.places.lock().remove(self.address, self.id);
+        self.unauthenticated.vacated.notify_one();
+    }
+}
+
+/// One IPv6 host usually has a whole /64 network, so that counts as one address.
+fn network(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_address_with_the_most_connections_loses_its_oldest_after_a_grace() {
+        let unauthenticated = UnauthenticatedConnections::new(3);
+        let honest = IpAddr::from([10, 0, 0, 1]);
+        let flooder = IpAddr::from([10, 0, 0, 2]);
+        let began = Instant::now();
+        let mut held = Vec::new();
+        for address in [honest, flooder, flooder, flooder] {
+            held.push(unauthenticated.admit(address).await);
+        }
+        assert!(began.elapsed() >= GRACE);
+        assert_eq!(Vec::from_iter(held.iter().map(|(_, evicted)| evicted.is_cancelled())), [false, true, false, false]);
+
+        // A client that has been identified leaves its place to the next, and is never closed.
+        let (identified, evicted) = held.remove(0);
+        drop(identified);
+        let _next = unauthenticated.admit(honest).now_or_never().expect("a place is free");
+        assert!(!evicted.is_cancelled() && !held[1].1.is_cancelled());
+    }
+}
