@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
+use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_log::{Batch, Clock, Log, Origin, Sequencer, SystemClock, Writer};
 use deltaflow_model::{Chunk, Column, Field, Layout, Op, Result, Table, TableId, Type, ValueRef};
-use deltaflow_plan::{CatalogChange, Edit, Item};
 use fastrand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinSet;

@@ -12,10 +12,12 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::Parser;
+use deltaflow_catalog::Item;
 use deltaflow_dataflow::{MemoryBudget, WorkerStats};
+use deltaflow_ir::{Graph, Node, NodeId, Route, Sharding};
 use deltaflow_marrow::Schema;
 use deltaflow_model::CommitTime;
-use deltaflow_plan::{Graph, Item, Migration, Node, NodeId, Planner, Route, Sharding};
+use deltaflow_plan::{Migration, Planner};
 use itertools::Itertools;
 
 use self::growth::Sample;
@@ -78,7 +80,7 @@ fn main() {
         None => Script::marrow(options.rate, options.retention, seconds),
     };
     let catalog = bind(&sql, !options.no_hints);
-    let sharding = Sharding { leaves: options.leaves, mergers: options.mergers };
+    let sharding = Sharding { leaves: options.leaves, root_shards: options.mergers };
     let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
     let memory = MemoryBudget::new(options.memory.0 as usize, std::env::temp_dir());
     let mut rig = Shards::start(sharding, options.workers, &memory, &graph, &tables, &views);
@@ -105,7 +107,12 @@ fn main() {
     }
 
     rig.print_traffic(latencies.len(), options.seconds);
-    print_costs(&sharding.apply(graph, []), &before.expect("the warm-up ends"), &rig.stats(), &options);
+    print_costs(
+        &deltaflow_plan::shard_graph(sharding, graph, []),
+        &before.expect("the warm-up ends"),
+        &rig.stats(),
+        &options,
+    );
     latencies.sort();
     let [median, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
     let mean = latencies.iter().sum::<Duration>() / latencies.len() as u32;
@@ -131,9 +138,9 @@ fn print_costs(graph: &Graph, before: &[WorkerStats], after: &[WorkerStats], opt
     for (&id, [cores, updates, rows, bytes]) in
         costs.iter().sorted_by(|(_, a), (_, b)| share(b).total_cmp(&share(a))).take(options.top)
     {
-        let mut name = graph.node(id).to_string();
+        let mut name = deltaflow_plan::describe(graph.node(id)).to_string();
         for input in graph.node(id).inputs() {
-            name += &format!(" < {:.60}", graph.node(input).to_string());
+            name += &format!(" < {:.60}", deltaflow_plan::describe(graph.node(input)).to_string());
         }
         println!("{cores:5.3} {updates:10.0} {rows:10.0} {:6.1}  {name:.150}", bytes / 1e6);
     }

@@ -6,10 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deltaflow_catalog::{Catalog, Edit, Item};
 use deltaflow_codec::decode::BatchFormat;
 use deltaflow_marrow::{Schema, rehearsal};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId};
-use deltaflow_plan::{Catalog, Edit, Item, choose_plans};
+use deltaflow_plan::choose_plans;
 use deltaflow_sql::Statement;
 
 pub(crate) const START: CommitTime = CommitTime(1_800_001_000_000);

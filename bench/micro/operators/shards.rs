@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{Command, Engine, EngineReport, Inbox, MemoryBudget, Opening, Shape, WorkerStats};
+use deltaflow_ir::{Graph, NodeId, Place, Sharding, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, ViewId};
-use deltaflow_plan::{Graph, NodeId, Place, Sharding, ViewPlan};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::script::START;

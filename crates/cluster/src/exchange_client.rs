@@ -12,8 +12,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::Build;
 use deltaflow_model::CommitTime;
-use deltaflow_plan::Build;
 use deltaflow_wire::{Replies, WireError};
 use futures::StreamExt;
 use parking_lot::Mutex;

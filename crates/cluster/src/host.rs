@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_dataflow::{MemoryBudget, WorkerStats};
+use deltaflow_ir::Place;
 use deltaflow_log::{Log, SequencerLink};
-use deltaflow_plan::Place;
 
 use crate::checkpoint::CheckpointFolder;
 use crate::stats::{Resource, Usage};

@@ -22,7 +22,7 @@ mod threads;
 mod topology;
 
 pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
-pub use deltaflow_plan::Sharding;
+pub use deltaflow_ir::Sharding;
 pub use feed::{Advance, Content, Feed, FeedSubscription, Update, ViewFeed};
 pub use host::Host;
 pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slots, WorkerStatus};

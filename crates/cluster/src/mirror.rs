@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use deltaflow_ir::{Relation, Sharding};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
-use deltaflow_plan::{Relation, Sharding};
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
 use tokio::sync::watch;

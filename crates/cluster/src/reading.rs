@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use deltaflow_catalog::View;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::View;
 
 use crate::{Changes, Replicas};
 

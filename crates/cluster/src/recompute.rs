@@ -6,10 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_dataflow::{Changes, Command, Engine, EngineReport, MemoryBudget, Opening, Shape};
 use deltaflow_log::{Replay, Write};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
-use deltaflow_plan::{Catalog, Migration, Planner};
+use deltaflow_plan::{Migration, Planner};
 use tokio::sync::mpsc;
 
 use crate::Content;

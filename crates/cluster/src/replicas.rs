@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use deltaflow_dataflow::Shape;
+use deltaflow_ir::{Relation, Sharding};
 use deltaflow_model::{CommitTime, Error, Result, ViewId};
-use deltaflow_plan::{Relation, Sharding};
 use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};

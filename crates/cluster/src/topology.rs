@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use deltaflow_plan::{Place, Sharding};
+use deltaflow_ir::{Place, Sharding};
 use deltaflow_wire::{Client, ClusterId};
 use serde::{Deserialize, Serialize};
 

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
+use deltaflow_catalog::ConnectorId;
 use deltaflow_log::{ConnectorRecord, ConnectorRecordId, Position, Writer};
-use deltaflow_plan::ConnectorId;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 

@@ -1,7 +1,7 @@
 //! Finds a source's committed offsets in the log. Their format is the source's own, but it is always text.
 
+use deltaflow_catalog::ConnectorId;
 use deltaflow_log::{ConnectorRecordId, Position};
-use deltaflow_plan::ConnectorId;
 
 /// The id of the log record that holds the offsets of `source`. Number 0 is the connector's lease.
 pub(crate) fn offsets_id(source: ConnectorId) -> ConnectorRecordId {

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_plan::Connector;
+use deltaflow_catalog::Connector;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 

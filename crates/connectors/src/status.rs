@@ -1,8 +1,8 @@
 //! How each connector fares. It is read from the log, so every gateway gives the same account.
 
+use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Flow};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Field, Value};
-use deltaflow_plan::{Catalog, Connector, ConnectorKind, Flow};
 
 use crate::lease::ConnectorLease;
 use crate::offsets::committed_offsets;

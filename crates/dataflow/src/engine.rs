@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle, Thread};
 
+use deltaflow_ir::{Among, Node, NodeId, Place, Route};
 use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId, containment};
-use deltaflow_plan::{Among, Node, NodeId, Place, Route};
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
 use timely::communication::allocator::zero_copy::initialize::{CommsGuard, initialize_networking_from_sockets};
@@ -139,13 +139,18 @@ impl Engine {
                     let Node::Table(table) = graph.node(table) else { panic!("{table} is not a table") };
                     self.tables.insert(table.id, table.clone());
                 }
-                let mut graph = self.shared.place.sharding.apply(graph, views.iter_mut().map(|(_, plan, _)| plan));
+                let mut graph = deltaflow_plan::shard_graph(
+                    self.shared.place.sharding,
+                    graph,
+                    views.iter_mut().map(|(_, plan, _)| plan),
+                );
                 let (held, held_opening) = &self.held;
                 graph.import(&held.graph, held.nodes.iter().copied());
                 let opening = views.first().map_or(*held_opening, |&(.., opening)| opening);
                 let held = held.nodes.clone();
-                let heirs =
-                    |saved: BTreeSet<_>| graph.heirs().into_iter().filter(move |(node, _)| saved.contains(node));
+                let heirs = |saved: BTreeSet<_>| {
+                    deltaflow_plan::rescaling_routes(&graph).into_iter().filter(move |(node, _)| saved.contains(node))
+                };
                 let heirs = self.rescaled_nodes.take().into_iter().flat_map(heirs).collect();
                 vec![Order::Install { graph: Arc::new(graph), tables, views, held, opening, heirs }; self.workers]
             }

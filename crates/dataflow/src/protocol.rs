@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_ir::{Graph, NodeId, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
-use deltaflow_plan::{Graph, NodeId, ViewPlan};
 use serde::{Deserialize, Serialize};
 
 use crate::{ExchangeMessage, RescalingState, Run};
@@ -33,7 +33,7 @@ pub enum Command {
 /// Nodes that run although no view reads them yet, because other shards are running them.
 #[derive(Clone, Debug, Default)]
 pub struct HeldNodes {
-    /// The nodes and all that they read, in the form that [`Sharding::apply`](deltaflow_plan::Sharding::apply) gives them.
+    /// The nodes and all that they read, in the form that [`deltaflow_plan::shard_graph`] gives them.
     pub graph: Graph,
     /// The nodes to run.
     pub nodes: Vec<NodeId>,
@@ -54,7 +54,7 @@ impl Opening {
     }
 }
 
-/// Only a view's [front](deltaflow_plan::Sharding::owner_of) reports it as completed.
+/// Only a view's [front](deltaflow_ir::Sharding::owner_of) reports it as completed.
 pub enum EngineReport {
     /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
     /// order. One time may be spread over several reports, since a slow view holds back no other.

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{Chunk, CommitTime, Error, Field, Table, TableId, Value, ValueRef};
-use deltaflow_plan::Catalog;
 use foldhash::HashMap;
 use itertools::Itertools;
 use parking_lot::Mutex;

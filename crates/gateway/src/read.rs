@@ -3,10 +3,11 @@
 //! Invariant: every read is given a `head` that was learnt from the log after its request came. It resolves names in
 //! that catalog and answers at that time or later, so no gateway is ever behind what another has said.
 
+use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_cluster::Content;
+use deltaflow_ir::Relation;
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Layout, Result, SortKey, Type, Value};
-use deltaflow_plan::{Catalog, Item, Relation, View};
 use deltaflow_scalar::MAX_PRECISION;
 
 use crate::Gateway;

@@ -2,10 +2,10 @@
 
 use std::fmt::Write;
 
+use deltaflow_catalog::{Item, View};
 use deltaflow_cluster::{Changes, recompute};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Field, Result, Value, ValueRef, ViewId};
-use deltaflow_plan::{Item, View};
 use deltaflow_scalar::text;
 use deltaflow_sql::Statement;
 
@@ -64,9 +64,9 @@ fn examples(view: &View, Changes { rows, errors }: &Changes) -> String {
 
 #[cfg(test)]
 mod tests {
+    use deltaflow_catalog::{Catalog, Edit};
     use deltaflow_cluster::Content;
     use deltaflow_model::{Code, CommitTime, Error, Layout};
-    use deltaflow_plan::{Catalog, Edit};
 
     use super::*;
 

@@ -8,8 +8,8 @@ use std::str::FromStr;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use deltaflow_ir::Place;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::Place;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::CatalogChange;
 use deltaflow_model::CommitTime;
-use deltaflow_plan::CatalogChange;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltaflow_ir::Place;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::Place;
 use deltaflow_wire::FormatError;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{Op, Result, TableId, Value, ValueRef};
-use deltaflow_plan::Catalog;
 
 use crate::{Base, Position, Write};
 

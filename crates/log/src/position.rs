@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{Catalog, CatalogChange};
 use deltaflow_model::CommitTime;
-use deltaflow_plan::{Catalog, CatalogChange};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;

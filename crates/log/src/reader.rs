@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deltaflow_catalog::CatalogChange;
+use deltaflow_ir::Place;
 use deltaflow_model::Result;
-use deltaflow_plan::{CatalogChange, Place};
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;

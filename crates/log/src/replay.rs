@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{CommitTime, Result, TableId};
-use deltaflow_plan::Catalog;
 
 use crate::tasks::offload;
 use crate::{Base, Log, LogReader, Progress, SequencerLink, Write};

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltaflow_catalog::{Catalog, CatalogChange};
+use deltaflow_ir::{Place, Sharding};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId};
-use deltaflow_plan::{Catalog, CatalogChange, Place, Sharding};
 use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 

@@ -6,8 +6,8 @@
 //! Invariant: rows that may replace or delete each other are in one share, in the order in which they were sent.
 
 use bytes::Bytes;
+use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, Column, Op, Packed, Table, TableId};
-use deltaflow_plan::Sharding;
 use deltaflow_wire::{Format, FormatError};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ impl Share {
             // Each row takes its batch's place along, in one more column.
             let places = run.iter().flat_map(|write| std::iter::repeat_n(write.place.into(), write.rows.len()));
             let labelled = rows.with_columns([rows.columns(), &[Column::from(places.collect::<Vec<i64>>())]].concat());
-            let (partitioned, ranges) = sharding.deal_table(table, &labelled);
+            let (partitioned, ranges) = sharding.partition_table(table, &labelled);
             let (places, columns) = partitioned.columns().split_last().expect("one was just added");
             let rows = partitioned.with_columns(columns.to_vec());
             for (leaf, range) in ranges {

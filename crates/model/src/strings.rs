@@ -11,7 +11,7 @@ use std::sync::Arc;
 /// are picked from others share their heap, so sorting and filtering move views alone.
 #[derive(Clone, Debug, Default)]
 pub struct Strings {
-    views: Vec<View>,
+    views: Vec<StringView>,
     heap: Heap,
 }
 
@@ -21,7 +21,7 @@ enum Heap {
     Shared(Arc<Vec<u8>>),
 }
 
-type View = [u8; 16];
+type StringView = [u8; 16];
 
 const INLINE: usize = 15;
 /// In place of the length, in the view of a string that lies in the heap.
@@ -33,7 +33,7 @@ const BLOCK: usize = 96;
 
 impl Strings {
     /// What each string takes, besides the room in the heap that a long one has.
-    pub(crate) const VIEW_BYTES: usize = size_of::<View>();
+    pub(crate) const VIEW_BYTES: usize = size_of::<StringView>();
 
     pub fn with_capacity(strings: usize) -> Self {
         Self { views: Vec::with_capacity(strings), heap: Heap::default() }
@@ -41,7 +41,7 @@ impl Strings {
 
     /// So many empty strings.
     pub(crate) fn empty(strings: usize) -> Self {
-        Self { views: vec![View::default(); strings], heap: Heap::default() }
+        Self { views: vec![StringView::default(); strings], heap: Heap::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -196,7 +196,7 @@ impl Strings {
     fn adopt(&mut self, start: usize, source: &Heap) {
         let (len, capacity) = (self.views.len(), self.views.capacity());
         let long = self.views[start..].iter_mut().filter(|view| view[INLINE] == IN_HEAP);
-        let mut long: Vec<&mut View> = long.collect();
+        let mut long: Vec<&mut StringView> = long.collect();
         let bytes: usize = long.iter().map(|view| place(view).len()).sum();
         match (&self.heap, source) {
             _ if bytes == 0 => {}
@@ -269,8 +269,8 @@ fn append<const BYTES: usize>(heap: &mut Vec<u8>, source: &[u8], part: Range<usi
 }
 
 #[inline]
-fn inline_view([head, rest]: [&[u8]; 2]) -> View {
-    let (mut view, len) = (View::default(), head.len() + rest.len());
+fn inline_view([head, rest]: [&[u8]; 2]) -> StringView {
+    let (mut view, len) = (StringView::default(), head.len() + rest.len());
     view[..head.len()].copy_from_slice(head);
     view[head.len()..len].copy_from_slice(rest);
     view[INLINE] = len as u8;
@@ -278,14 +278,14 @@ fn inline_view([head, rest]: [&[u8]; 2]) -> View {
 }
 
 #[inline]
-fn view_of(start: usize, len: usize) -> View {
+fn view_of(start: usize, len: usize) -> StringView {
     let len = u32::try_from(len).expect("a value is smaller than 4 GiB");
     (start as u128 | u128::from(len) << 64 | u128::from(IN_HEAP) << 120).to_le_bytes()
 }
 
 /// Where in the heap a long string lies.
 #[inline]
-fn place(view: &View) -> Range<usize> {
+fn place(view: &StringView) -> Range<usize> {
     let place = u128::from_le_bytes(*view);
     let (start, len) = (place as u64 as usize, (place >> 64) as u32 as usize);
     start..start + len

@@ -7,13 +7,15 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use deltaflow_catalog::Catalog;
+use deltaflow_ir::{Graph, JoinType, Node, NodeId, Operator, Relation};
 use deltaflow_model::{Code, CommitTime, Error, Field, Result, Table, TableId, Type, ViewId};
 use deltaflow_scalar::Expr;
 
-use crate::family::Family;
+use crate::Planner;
 use crate::lower::Sharing;
+use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
-use crate::{Catalog, Graph, JoinType, Node, NodeId, Operator, Planner, Relation};
 
 /// The most branches that `UNION ALL` may have once all shared inputs are written out. A worker passes each branch's
 /// rows on separately, at about 1.2 kB a branch. A query that shares nothing reaches the limit on operators first.
@@ -36,7 +38,8 @@ pub fn check_cost(catalog: &Catalog, relation: &Relation, now: Option<CommitTime
     let fixed = now.map(|_| prepare(&relation, now)).filter(|fixed| *fixed != moving);
     let planner = Planner::default();
     for prepared in fixed.into_iter().chain([moving]) {
-        let (graph, _) = planner.plan_family(&Family::alone(prepared), Sharing::Existing(planner.graph()), false);
+        let (graph, _) =
+            planner.plan_parameterized(&ParameterizedPlan::alone(prepared), Sharing::Existing(planner.graph()), false);
         check_expression_heights(graph.iter().flat_map(|(_, node)| expressions(node)))?;
         check_branch_count(most_branches_in_plan(&graph))?;
     }

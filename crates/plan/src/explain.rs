@@ -4,19 +4,22 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Edit, Item, View};
+use deltaflow_ir::QueryTemplate;
+use deltaflow_ir::{
+    Edge, Fold, Framed, Framing, Graph, JoinKind, Losers, Node, NodeId, Ranking, Relation, Route, Selection, Sharding,
+    ViewPlan,
+};
 use deltaflow_model::{Code, Error, Result, SortKey, Value, ViewId};
 use deltaflow_scalar::Map;
 use itertools::Itertools;
 
-use crate::family::Template;
+use crate::parameterized::template_of;
 use crate::prepare::prepare;
-use crate::{
-    Catalog, Edge, Edit, Fold, Framed, Framing, Graph, Item, JoinKind, Losers, Node, NodeId, Planner, Ranking,
-    Relation, Route, Selection, Sharding, View, ViewPlan, choose_plans,
-};
+use crate::{Planner, choose_plans, shard_graph};
 
 /// More views than this are counted rather than named.
-const MOST_NAMES: usize = 3;
+const MAX_NAMES: usize = 3;
 
 struct Drawing<'a> {
     graph: &'a Graph,
@@ -39,14 +42,15 @@ pub fn explain(catalog: &Catalog, relation: &Relation, sharding: Sharding, verbo
     let mut plan = planner.plan(id).cloned().ok_or_else(|| Error::new(Code::ViewSuspended, "the view is suspended"))?;
     let others = catalog.materialized_views().filter(|view| view.id != id);
     let mut others = others.filter_map(|view| Some((view.name.as_str(), planner.plan(view.id)?.clone()))).collect_vec();
-    let graph = sharding.apply(planner.graph().clone(), others.iter_mut().map(|(_, plan)| plan).chain([&mut plan]));
+    let graph =
+        shard_graph(sharding, planner.graph().clone(), others.iter_mut().map(|(_, plan)| plan).chain([&mut plan]));
     Ok(draw(&graph, &plan, others.iter().map(|(name, plan)| (*name, plan)), verbose))
 }
 
 fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
-    let template = Template::of(&prepare(relation, None));
-    let is_it = |(id, other): &&(ViewId, Template)| *other == template && draft.view(*id).is_some();
-    if let Some((id, _)) = draft.choices().flat_map(|choice| &choice.members).find(is_it) {
+    let template = template_of(&prepare(relation, None));
+    let is_it = |(id, other): &&(ViewId, QueryTemplate)| *other == template && draft.view(*id).is_some();
+    if let Some((id, _)) = draft.choices().flat_map(|choice| &choice.instances).find(is_it) {
         return Ok(*id);
     }
     let view = View {
@@ -93,8 +97,8 @@ fn draw<'a>(
 impl Drawing<'_> {
     fn selection(&mut self, title: &str, selection: &Selection) {
         self.text += title;
-        if !selection.member.is_empty() {
-            self.text += &format!(" that begin with ({})", selection.member.iter().map(value).join(", "));
+        if !selection.instance.is_empty() {
+            self.text += &format!(" that begin with ({})", selection.instance.iter().map(value).join(", "));
         }
         self.text.push('\n');
         self.node(selection.node, 1, 0);
@@ -115,7 +119,7 @@ impl Drawing<'_> {
         if self.shows_ids {
             self.text += &format!("{id} ");
         }
-        self.text += &node.to_string();
+        self.text += &describe(node).to_string();
         let users = self.users.get(&id).map_or(&[][..], Vec::as_slice);
         if users.len() > users_above && !matches!(node, Node::Table(_)) {
             self.text += &format!("  -- shared with {}", names(users));
@@ -126,55 +130,53 @@ impl Drawing<'_> {
     }
 }
 
-/// One line, without its inputs.
-impl fmt::Display for Node {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Table(table) => write!(f, "Table {}", table.name),
-            Self::Constant { rows, .. } if rows.len() == 1 => {
-                write!(f, "Constant ({})", rows[0].iter().map(value).join(", "))
-            }
-            Self::Constant { rows, .. } => write!(f, "Constant, {} rows", rows.len()),
-            Self::Map { map, .. } => write!(f, "Map {}", mapping(map)),
-            Self::Failures { map, blame, .. } if blame.is_empty() => write!(f, "Failures of {}", mapping(map)),
-            Self::Failures { map, blame, .. } => write!(f, "Failures by {} of {}", columns(blame), mapping(map)),
-            Self::Repeat { .. } => f.write_str("Repeat"),
-            Self::Broadcast { .. } => f.write_str("Broadcast"),
-            Self::AtHome { .. } => f.write_str("On the query's own worker"),
-            Self::Union(_) => f.write_str("Union"),
-            Self::Temporal { .. } => f.write_str("Temporal"),
-            Self::Clock { grain_ms: 1, .. } => f.write_str("Clock, revisiting every row at every tick"),
-            Self::Clock { grain_ms, .. } => write!(f, "Clock, revisiting every row every {} s", *grain_ms as f64 / 1e3),
-            Self::Arrange { input, key } => write!(f, "Arrange by {}{}", columns(key), route(&input.route)),
-            Self::Join { kind: JoinKind::Inner, .. } => f.write_str("Join"),
-            Self::Join { kind, .. } => write!(f, "{kind:?} join"),
-            Self::Distinct { input } => write!(f, "Distinct{}", route(&input.route)),
-            Self::List { input } => write!(f, "List{}", route(&input.route)),
-            Self::Sum { input, keys } => {
-                write!(f, "Sum by {}{}", columns(&(0..*keys).collect_vec()), route(&input.route))
-            }
-            Self::Top { input, top } => {
-                write!(f, "Top {} {}{}", top.limit, window(&top.group, &top.order, top.ranking), route(&input.route))?;
-                match top.losers {
-                    Losers::Forgotten => f.write_str(", forgetting losers"),
-                    Losers::Outlasting(expiry) => write!(f, ", keeping losers that outlast by #{}", expiry.column),
-                    Losers::Kept => Ok(()),
-                }
-            }
-            Self::Window { input, framing: Framing { group, order, calls } } => {
-                let (calls, window) = (calls.iter().map(framed).join(", "), window(group, order, Ranking::RowNumber));
-                write!(f, "Window ({calls}) {window}{}", route(&input.route))
-            }
-            Self::Series { count, .. } => write!(f, "Series up to #{count}"),
-            Self::Recursion { input, recursion } => {
-                let (kind, key) = (if recursion.all { "" } else { " distinct" }, recursion.key.iter().join(", "));
-                write!(f, "Recursion{kind} by ({key}) to {}{}", mapping(&recursion.step), route(&input.route))
-            }
-            Self::Number { input, group, order, ranking } => {
-                write!(f, "Number {}{}", window(group, order, *ranking), route(&input.route))
+/// Describes a node in one line, without its inputs.
+pub fn describe(node: &Node) -> impl fmt::Display {
+    fmt::from_fn(move |f| match node {
+        Node::Table(table) => write!(f, "Table {}", table.name),
+        Node::Constant { rows, .. } if rows.len() == 1 => {
+            write!(f, "Constant ({})", rows[0].iter().map(value).join(", "))
+        }
+        Node::Constant { rows, .. } => write!(f, "Constant, {} rows", rows.len()),
+        Node::Map { map, .. } => write!(f, "Map {}", mapping(map)),
+        Node::Failures { map, blame, .. } if blame.is_empty() => write!(f, "Failures of {}", mapping(map)),
+        Node::Failures { map, blame, .. } => write!(f, "Failures by {} of {}", columns(blame), mapping(map)),
+        Node::Repeat { .. } => f.write_str("Repeat"),
+        Node::Broadcast { .. } => f.write_str("Broadcast"),
+        Node::OnWorker { .. } => f.write_str("On the query's own worker"),
+        Node::Union(_) => f.write_str("Union"),
+        Node::Temporal { .. } => f.write_str("Temporal"),
+        Node::Clock { grain_ms: 1, .. } => f.write_str("Clock, revisiting every row at every tick"),
+        Node::Clock { grain_ms, .. } => write!(f, "Clock, revisiting every row every {} s", *grain_ms as f64 / 1e3),
+        Node::Arrange { input, key } => write!(f, "Arrange by {}{}", columns(key), route(&input.route)),
+        Node::Join { kind: JoinKind::Inner, .. } => f.write_str("Join"),
+        Node::Join { kind, .. } => write!(f, "{kind:?} join"),
+        Node::Distinct { input } => write!(f, "Distinct{}", route(&input.route)),
+        Node::List { input } => write!(f, "List{}", route(&input.route)),
+        Node::Sum { input, keys } => {
+            write!(f, "Sum by {}{}", columns(&(0..*keys).collect_vec()), route(&input.route))
+        }
+        Node::Top { input, top } => {
+            write!(f, "Top {} {}{}", top.limit, window(&top.group, &top.order, top.ranking), route(&input.route))?;
+            match top.losers {
+                Losers::Forgotten => f.write_str(", forgetting losers"),
+                Losers::Outlasting(expiry) => write!(f, ", keeping losers that outlast by #{}", expiry.column),
+                Losers::Kept => Ok(()),
             }
         }
-    }
+        Node::Window { input, framing: Framing { group, order, calls } } => {
+            let (calls, window) = (calls.iter().map(framed).join(", "), window(group, order, Ranking::RowNumber));
+            write!(f, "Window ({calls}) {window}{}", route(&input.route))
+        }
+        Node::Series { count, .. } => write!(f, "Series up to #{count}"),
+        Node::Recursion { input, recursion } => {
+            let (kind, key) = (if recursion.all { "" } else { " distinct" }, recursion.key.iter().join(", "));
+            write!(f, "Recursion{kind} by ({key}) to {}{}", mapping(&recursion.step), route(&input.route))
+        }
+        Node::Number { input, group, order, ranking } => {
+            write!(f, "Number {}{}", window(group, order, *ranking), route(&input.route))
+        }
+    })
 }
 
 fn mapping(map: &Map) -> String {
@@ -225,7 +227,7 @@ fn route(route: &Route) -> String {
         Route::Stay => String::new(),
         Route::Hash(by) if by.is_empty() => ", sent to one worker".to_owned(),
         Route::Hash(by) => format!(", sent by {}", columns(by)),
-        Route::Home { .. } => ", sent to the query's own worker".to_owned(),
+        Route::Assigned { .. } => ", sent to the query's own worker".to_owned(),
         Route::Scatter(by) => format!(", sent to one of a few workers by {}", columns(by)),
         Route::Cover(by) => format!(", sent to each of a few workers by {}", columns(by)),
         Route::All => ", sent to all workers".to_owned(),
@@ -247,8 +249,8 @@ fn value(value: &Value) -> String {
 }
 
 fn names(names: &[&str]) -> String {
-    match names.len().saturating_sub(MOST_NAMES) {
+    match names.len().saturating_sub(MAX_NAMES) {
         0 => names.join(", "),
-        more => format!("{} and {more} more", names[..MOST_NAMES].join(", ")),
+        more => format!("{} and {more} more", names[..MAX_NAMES].join(", ")),
     }
 }

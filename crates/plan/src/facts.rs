@@ -5,18 +5,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use deltaflow_ir::{AssignedWorker, Expiry, Graph, JoinKind, Node, NodeId, Ranking, Route, RoutedInput, Top};
 use deltaflow_model::{Table, Value};
 use deltaflow_scalar::{Expr, Map};
 
 use crate::clock::offset_from_column;
 use crate::exprs::{as_column, selectivity};
-use crate::{Expiry, Graph, Home, Input, JoinKind, Node, NodeId, Ranking, Route, Top};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Facts {
     pub(crate) placement: Placement,
     /// The one worker of each shard that has any rows, if there is one. Then `placement` only tells of shards.
-    pub(crate) home: Option<Home>,
+    pub(crate) worker: Option<AssignedWorker>,
     /// Sets of columns on which no two rows agree.
     pub(crate) keys: Vec<BTreeSet<usize>>,
     pub(crate) nullable: Vec<bool>,
@@ -44,15 +44,17 @@ const SMALL_ROWS: u64 = 10_000;
 impl Facts {
     pub(crate) fn of<'a>(id: NodeId, graph: &Graph, facts: impl Fn(NodeId) -> &'a Self) -> Self {
         let width = graph.layouts(id).len();
-        let routed = |input: &Input| facts(input.node).routed(&input.route);
+        let routed = |input: &RoutedInput| facts(input.node).routed(&input.route);
         match graph.node(id) {
             Node::Table(table) => Self::of_table(table),
             Node::Constant { rows, .. } => Self::of_constant(rows, width),
             Node::Map { input, map } => facts(*input).mapped(map),
             Node::Failures { .. } => Self::unknown(width),
-            Node::Broadcast { input } => Self { placement: Placement::Everywhere, home: None, ..facts(*input).clone() },
-            Node::AtHome { input, home } => {
-                Self { placement: Placement::Anywhere, home: Some(*home), ..facts(*input).clone() }
+            Node::Broadcast { input } => {
+                Self { placement: Placement::Everywhere, worker: None, ..facts(*input).clone() }
+            }
+            Node::OnWorker { input, worker } => {
+                Self { placement: Placement::Anywhere, worker: Some(*worker), ..facts(*input).clone() }
             }
             Node::Repeat { input } => Self { keys: Vec::new(), ..facts(*input).prefix(width) },
             Node::Temporal { input } => facts(*input).prefix(width).windowed(sliding_window(graph.node(*input))),
@@ -66,7 +68,7 @@ impl Facts {
             Node::Distinct { input } => routed(input).grouped(width, width),
             Node::Sum { input, keys } => Self { only_expires: false, ..routed(input).grouped(*keys, width) },
             Node::List { input } => routed(input).grouped(width - 1, width - 1).extended(width, true),
-            Node::Top { input, top } => routed(input).sharding(top),
+            Node::Top { input, top } => routed(input).after_top(top),
             Node::Number { input, .. } => routed(input).extended(width, false),
             Node::Window { input, .. } => routed(input).extended(width, true),
             Node::Series { input, .. } => {
@@ -88,13 +90,13 @@ impl Facts {
 
     /// The cheapest way to bring together the rows that agree on `group`.
     pub(crate) fn route_to(&self, group: &[usize]) -> Route {
-        if self.is_placed_within(group) { Route::Stay } else { Route::by(group.to_vec(), self.home) }
+        if self.is_placed_within(group) { Route::Stay } else { Route::by(group.to_vec(), self.worker) }
     }
 
     fn unknown(width: usize) -> Self {
         Self {
             placement: Placement::Anywhere,
-            home: None,
+            worker: None,
             keys: Vec::new(),
             nullable: vec![true; width],
             expiry: None,
@@ -107,7 +109,7 @@ impl Facts {
     fn of_table(table: &Table) -> Self {
         Self {
             placement: Placement::Hashed(table.placement()),
-            home: None,
+            worker: None,
             keys: if table.key.is_empty() { Vec::new() } else { vec![table.key.iter().copied().collect()] },
             nullable: table.fields.iter().map(|field| field.nullable).collect(),
             expiry: table.event_time.zip(table.retention).map(|(column, retention)| Expiry { column, retention }),
@@ -134,11 +136,11 @@ impl Facts {
 
     fn of_union(inputs: &[&Self]) -> Self {
         let first = inputs[0];
-        let share_a_home = inputs.iter().all(|input| input.home == first.home);
-        let placed_alike = share_a_home && inputs.iter().all(|input| input.placement == first.placement);
+        let share_a_worker = inputs.iter().all(|input| input.worker == first.worker);
+        let placed_alike = share_a_worker && inputs.iter().all(|input| input.placement == first.placement);
         Self {
             placement: if placed_alike { first.placement.clone() } else { Placement::Anywhere },
-            home: first.home.filter(|_| share_a_home),
+            worker: first.worker.filter(|_| share_a_worker),
             keys: Vec::new(),
             nullable: (0..first.nullable.len()).map(|c| inputs.iter().any(|input| input.nullable[c])).collect(),
             expiry: None,
@@ -151,12 +153,12 @@ impl Facts {
     fn routed(&self, route: &Route) -> Self {
         let placement = match route {
             Route::Stay => return self.clone(),
-            Route::Hash(by) | Route::Home { by, .. } => Placement::Hashed(by.clone()),
+            Route::Hash(by) | Route::Assigned { by, .. } => Placement::Hashed(by.clone()),
             Route::Scatter(_) => Placement::Anywhere,
             Route::Cover(_) | Route::All => Placement::Everywhere,
             Route::Across { route, .. } => return self.routed(route),
         };
-        Self { placement, home: route.home(), ..self.clone() }
+        Self { placement, worker: route.assigned_worker(), ..self.clone() }
     }
 
     /// Whether `column` may be null in a row that has passed `filter`.
@@ -183,7 +185,7 @@ impl Facts {
         let placed = if self.placement == Placement::Everywhere { &moved } else { self };
         Self {
             placement: placed.placement.clone(),
-            home: placed.home,
+            worker: placed.worker,
             keys: keys.into_iter().collect(),
             nullable: [&self.nullable[..], &right.nullable].concat(),
             expiry: self.expiry.or(moved.expiry),
@@ -212,7 +214,7 @@ impl Facts {
         }
     }
 
-    fn sharding(mut self, top: &Top) -> Self {
+    fn after_top(mut self, top: &Top) -> Self {
         if top.limit == 1 && top.ranking == Ranking::RowNumber && self.is_placed_within(&top.group) {
             self.keys.push(top.group.iter().copied().collect());
         }

@@ -1,22 +1,22 @@
 //! Finds where a query's errors come from: every `Map` below it that can fail, and every `Recursion`.
 //!
-//! In a family, a row that fails must break only the members that would have met it. So we follow the columns that
-//! pick a member down from the root, for as long as they decide which member a row could have reached.
+//! In a parameterized, a row that fails must break only the instances that would have met it. So we follow the columns that
+//! pick a instance down from the root, for as long as they decide which instance a row could have reached.
 
 use std::collections::BTreeSet;
 
+use deltaflow_ir::{Graph, JoinKind, Node, NodeId, Route, RoutedInput};
 use deltaflow_scalar::{Expr, Map};
 
 use crate::exprs::{as_column, inline, opaque_columns};
-use crate::{Graph, Input, JoinKind, Node, NodeId, Route};
 
-/// A node of errors, whose rows begin with the values of these of the family's parameters.
+/// A node of errors, whose rows begin with the values of these of the parameterized's parameters.
 pub(crate) type Source = (NodeId, Vec<usize>);
 
 /// Parameters, and how to compute each from a node's row.
 type Blame = Vec<(usize, Expr)>;
 
-/// The first `parameters` columns of `root` pick a member. The search stops at `ends`, which answer for themselves.
+/// The first `parameters` columns of `root` pick a instance. The search stops at `ends`, which answer for themselves.
 pub(crate) fn sources(graph: &mut Graph, root: NodeId, parameters: usize, ends: &BTreeSet<NodeId>) -> BTreeSet<Source> {
     let blame: Blame = opaque_columns(&graph.layouts(root)[..parameters]).into_iter().enumerate().collect();
     let (mut stack, mut seen, mut sources) = (vec![(root, blame)], BTreeSet::new(), BTreeSet::new());
@@ -72,10 +72,10 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
     }
 }
 
-/// The errors are arranged, so that a new member learns of its own without running the `Map` again.
+/// The errors are arranged, so that a new instance learns of its own without running the `Map` again.
 fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> Source {
     let route = match *graph.node(input) {
-        Node::AtHome { home, .. } => Route::Home { home, by: Vec::new() },
+        Node::OnWorker { worker, .. } => Route::Assigned { worker, by: Vec::new() },
         _ => Route::Stay,
     };
     let (parameters, keys): (Vec<usize>, Vec<Expr>) = blame.iter().cloned().unzip();
@@ -86,7 +86,7 @@ fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> 
         added.collect()
     });
     let node = graph.add(Node::Failures { input, map, blame: columns });
-    (arranged(graph, Input { node, route }), parameters)
+    (arranged(graph, RoutedInput { node, route }), parameters)
 }
 
 fn add_failed_steps(graph: &mut Graph, recursion: NodeId) -> Source {
@@ -94,9 +94,9 @@ fn add_failed_steps(graph: &mut Graph, recursion: NodeId) -> Source {
     let project = columns.split_off(columns.len() - 2);
     let node =
         graph.add(Node::Map { input: recursion, map: Map { filter: vec![!project[0].clone().test_null()], project } });
-    (arranged(graph, Input { node, route: Route::Stay }), Vec::new())
+    (arranged(graph, RoutedInput { node, route: Route::Stay }), Vec::new())
 }
 
-fn arranged(graph: &mut Graph, input: Input) -> NodeId {
+fn arranged(graph: &mut Graph, input: RoutedInput) -> NodeId {
     graph.add(Node::Arrange { input, key: Vec::new() })
 }

@@ -5,13 +5,15 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+use deltaflow_catalog::Catalog;
+use deltaflow_ir::{Choice, Graph, Node, NodeId, Operator, Relation, Selection, ViewPlan};
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::family::Family;
-use crate::lower::{Lowered, Sharing, Surroundings, lower};
+use crate::failures;
+use crate::lower::{Lowered, LoweringContext, Sharing, lower};
+use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
-use crate::{Catalog, Choice, Graph, Node, NodeId, Operator, Relation, Selection, ViewPlan, failures};
 
 /// The plans of all tables and materialized views. They depend on the catalog last followed, and on no earlier one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,7 +39,7 @@ impl Planner {
     pub fn follow(&mut self, catalog: &Catalog) -> Migration {
         let is_live = |view: ViewId| {
             catalog.view(view).is_some() && catalog.suspension(view).is_none()
-                || catalog.questions().contains_key(&view)
+                || catalog.ad_hoc_queries().contains_key(&view)
         };
         let (mut tables, mut has_widened) = (Vec::new(), false);
         for table in catalog.tables() {
@@ -50,9 +52,9 @@ impl Planner {
         let views = catalog.materialized_views().map(|view| view.id);
         let mut views: Vec<ViewId> = views.filter(|&id| is_live(id) && !self.plans.contains_key(&id)).collect();
         self.add_views(catalog, views.iter().copied());
-        for (&id, question) in catalog.questions() {
+        for (&id, query) in catalog.ad_hoc_queries() {
             if let Entry::Vacant(entry) = self.plans.entry(id) {
-                self.graph.import(&question.graph, entry.insert(question.plan.clone()).nodes());
+                self.graph.import(&query.graph, entry.insert(query.plan.clone()).nodes());
                 views.push(id);
             }
         }
@@ -81,7 +83,7 @@ impl Planner {
         planner.installation(tables, vec![view])
     }
 
-    /// Those that have a plan, questions among them.
+    /// Those that have a plan, ad_hoc_queries among them.
     pub fn views(&self) -> impl Iterator<Item = ViewId> {
         self.plans.keys().copied()
     }
@@ -90,8 +92,8 @@ impl Planner {
     /// reads is gone.
     pub fn query(&self, relation: &Relation, now: Option<CommitTime>) -> Result<(Graph, ViewPlan)> {
         self.check_sources(relation)?;
-        let alone = Family::alone(prepare(relation, now));
-        let (graph, mut plans) = self.plan_family(&alone, Sharing::Existing(&self.graph), false);
+        let alone = ParameterizedPlan::alone(prepare(relation, now));
+        let (graph, mut plans) = self.plan_parameterized(&alone, Sharing::Existing(&self.graph), false);
         Ok((graph, plans.remove(0)))
     }
 
@@ -119,41 +121,46 @@ impl Planner {
         // A view's id is above those of the views that it reads.
         while let Some((&id, relation)) = wanted.first_key_value() {
             let relation = prepare(relation, None);
-            let (members, family, shared, is_crowded) =
-                match choices.get(&id).and_then(|choice| Some((choice, choice.family(id, &relation)?))) {
-                    Some((choice, family)) => (choice.views().collect(), family, &choice.shared, choice.is_crowded),
-                    None => (vec![id], Family::alone(relation), &BTreeSet::new(), false),
-                };
-            let (graph, plans) = self.plan_family(&family, Sharing::These(shared), is_crowded);
+            let (instances, parameterized, shared, places_per_query) = match choices
+                .get(&id)
+                .and_then(|choice| Some((choice, ParameterizedPlan::from_choice(choice, id, &relation)?)))
+            {
+                Some((choice, parameterized)) => {
+                    (choice.views().collect(), parameterized, &choice.shared, choice.places_per_query)
+                }
+                None => (vec![id], ParameterizedPlan::alone(relation), &BTreeSet::new(), false),
+            };
+            let (graph, plans) = self.plan_parameterized(&parameterized, Sharing::These(shared), places_per_query);
             self.graph.import(&graph, plans[0].nodes());
-            self.plans.extend(members.into_iter().zip(plans).filter(|(member, _)| wanted.remove(member).is_some()));
+            self.plans
+                .extend(instances.into_iter().zip(plans).filter(|(instance, _)| wanted.remove(instance).is_some()));
         }
     }
 
-    pub(crate) fn surroundings<'a>(&'a self, sharing: Sharing<'a>, is_crowded: bool) -> Surroundings<'a> {
-        Surroundings { graph: &self.graph, views: &self.plans, sharing, is_survey: false, is_crowded }
+    pub(crate) fn context<'a>(&'a self, sharing: Sharing<'a>, places_per_query: bool) -> LoweringContext<'a> {
+        LoweringContext { graph: &self.graph, views: &self.plans, sharing, is_survey: false, places_per_query }
     }
 
-    /// A plan for each member, and just the nodes that they need.
-    pub(crate) fn plan_family(
+    /// A plan for each instance, and just the nodes that they need.
+    pub(crate) fn plan_parameterized(
         &self,
-        family: &Family,
+        parameterized: &ParameterizedPlan,
         sharing: Sharing<'_>,
-        is_crowded: bool,
+        places_per_query: bool,
     ) -> (Graph, Vec<ViewPlan>) {
-        let Lowered { mut graph, root, .. } = lower(&family.relation, self.surroundings(sharing, is_crowded));
-        let read: Vec<&ViewPlan> = family.relation.views().map(|view| &self.plans[&view]).collect();
+        let Lowered { mut graph, root, .. } = lower(&parameterized.relation, self.context(sharing, places_per_query));
+        let read: Vec<&ViewPlan> = parameterized.relation.views().map(|view| &self.plans[&view]).collect();
         let inherited: BTreeSet<&Selection> = read.iter().flat_map(|plan| &plan.errors).collect();
         graph.import(&self.graph, inherited.iter().map(|errors| errors.node));
         let ends = read.iter().map(|plan| plan.rows.node).collect();
-        let sources = failures::sources(&mut graph, root, family.members[0].len(), &ends);
+        let sources = failures::sources(&mut graph, root, parameterized.instances[0].len(), &ends);
 
-        let plan = |member: &Vec<_>| {
-            let own = sources.iter().map(|(node, blamed)| Selection::of(*node, blamed.iter().map(|&at| &member[at])));
+        let plan = |instance: &Vec<_>| {
+            let own = sources.iter().map(|(node, blamed)| Selection::of(*node, blamed.iter().map(|&at| &instance[at])));
             let errors: BTreeSet<Selection> = own.chain(inherited.iter().copied().cloned()).collect();
-            ViewPlan { rows: Selection::of(root, member), errors: errors.into_iter().collect() }
+            ViewPlan { rows: Selection::of(root, instance), errors: errors.into_iter().collect() }
         };
-        let plans: Vec<ViewPlan> = family.members.iter().map(plan).collect();
+        let plans: Vec<ViewPlan> = parameterized.instances.iter().map(plan).collect();
         graph.retain(plans[0].nodes());
         (graph, plans)
     }

@@ -3,12 +3,12 @@
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
 //! it, and a [`Operator::Number`] whose places are only wanted up to some bound reads a [`Operator::Top`].
 
+use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{CommitTime, Value};
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
 use crate::exprs::{as_column, conjuncts};
-use crate::{JoinType, Operator, Relation};
 
 /// With a time, `now()` stands still at it.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
@@ -48,35 +48,35 @@ pub(crate) fn upper_bound(term: &Expr) -> Option<(usize, u64)> {
     let Expr::Call(function, operands, _) = term else { return None };
     let word = |expr: &Expr| if let Expr::Literal(Value::Word(word), _) = expr { Some(*word) } else { None };
     let greatest = operands[1..].iter().map(word).collect::<Option<Vec<_>>>()?.into_iter().max()?;
-    let most = match function {
+    let max = match function {
         Function::Compare(Comparison::Le | Comparison::Eq) | Function::In => greatest,
         Function::Compare(Comparison::Lt) => greatest.saturating_sub(1),
         _ => return None,
     };
-    Some((as_column(&operands[0])?, u64::try_from(most).unwrap_or(0)))
+    Some((as_column(&operands[0])?, u64::try_from(max).unwrap_or(0)))
 }
 
 /// Applies the bounds among `terms`, which know the relation's first column as `first`.
 fn cap_all(relation: Relation, first: usize, terms: &[Expr]) -> Relation {
     let own = first..first + relation.width();
     let bounds = terms.iter().filter_map(upper_bound).filter(|(column, _)| own.contains(column));
-    bounds.fold(relation, |relation, (column, most)| cap(&relation, column - first, most).unwrap_or(relation))
+    bounds.fold(relation, |relation, (column, max)| cap(&relation, column - first, max).unwrap_or(relation))
 }
 
 /// If `column` is a place given by a `Number`, cuts that operator's input to the first `most` places.
-fn cap(relation: &Relation, column: usize, most: u64) -> Option<Relation> {
+fn cap(relation: &Relation, column: usize, max: u64) -> Option<Relation> {
     Some(match relation.operator() {
         Operator::Number { input, window } if column == input.width() => {
-            let top = Operator::Top { input: input.clone(), window: window.clone(), offset: 0, limit: Some(most) };
+            let top = Operator::Top { input: input.clone(), window: window.clone(), offset: 0, limit: Some(max) };
             Operator::Number { input: top.into(), window: window.clone() }.into()
         }
-        Operator::Filter { input, predicate } => cap(input, column, most)?.filter(predicate.clone()),
-        Operator::Project { input, exprs } => cap(input, as_column(&exprs[column])?, most)?.project(exprs.clone()),
+        Operator::Filter { input, predicate } => cap(input, column, max)?.filter(predicate.clone()),
+        Operator::Project { input, exprs } => cap(input, as_column(&exprs[column])?, max)?.project(exprs.clone()),
         Operator::Join { left, right, kind, on } if column < left.width() && *kind != JoinType::Full => {
-            cap(left, column, most)?.join(right.clone(), *kind, on.clone())
+            cap(left, column, max)?.join(right.clone(), *kind, on.clone())
         }
         Operator::Join { left, right, kind: JoinType::Inner, on } => {
-            left.clone().join(cap(right, column - left.width(), most)?, JoinType::Inner, on.clone())
+            left.clone().join(cap(right, column - left.width(), max)?, JoinType::Inner, on.clone())
         }
         _ => return None,
     })

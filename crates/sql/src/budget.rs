@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_catalog::{Catalog, View};
 use deltaflow_model::{Result, ViewId};
-use deltaflow_plan::{Catalog, View};
 use deltaflow_scalar::work;
 
 use crate::errors::too_complex;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{Code, Error, Result, Table};
-use deltaflow_plan::Catalog;
 use itertools::Itertools;
 use sqlparser::ast;
 

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_catalog::{Catalog, Item};
+use deltaflow_ir::Relation;
 use deltaflow_model::{CommitTime, Field, Result, Type, Value, ViewId};
-use deltaflow_plan::{Catalog, Item, Relation, check_cost};
+use deltaflow_plan::check_cost;
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;
@@ -169,7 +171,7 @@ fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement
 
 fn subscribed(catalog: &Catalog, views: &[ast::ObjectName]) -> Result<Vec<ViewId>> {
     if views.is_empty() {
-        return Ok(catalog.materialized_views().filter(|view| !view.is_understudy()).map(|view| view.id).collect());
+        return Ok(catalog.materialized_views().filter(|view| !view.is_shadow()).map(|view| view.id).collect());
     }
     let id = |name| match names::look_up(catalog, &names::relation(name)?)? {
         Item::View(view) if view.materialized => Ok(view.id),

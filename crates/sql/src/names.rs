@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_model::{Code, Error, Result, Table};
-use deltaflow_plan::{Catalog, Item};
 use itertools::Itertools;
 use sqlparser::ast::{Ident, ObjectName};
 

@@ -1,7 +1,8 @@
 //! `SHOW TABLES` and its kin, which are answered from the catalog.
 
+use deltaflow_catalog::{Catalog, ConnectorKind, Item, Limits};
+use deltaflow_ir::Operator;
 use deltaflow_model::{Field, Result, Type, Value};
-use deltaflow_plan::{Catalog, ConnectorKind, Item, Limits, Operator};
 use itertools::Itertools;
 
 use crate::bind::Query;
@@ -53,7 +54,7 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
         // An id is text, since it is too large for a `bigint`.
         Listing::Queries => answer(
             [("id", Type::Text), ("asked_at", Type::TimestampTz), ("tables", Type::Text), ("operators", Type::Int8)],
-            catalog.questions().iter().sorted_by_key(|(_, query)| query.asked_at).map(|(id, query)| {
+            catalog.ad_hoc_queries().iter().sorted_by_key(|(_, query)| query.asked_at).map(|(id, query)| {
                 let tables = query.tables().filter_map(|table| catalog.table(table)).map(|table| &table.name);
                 let tables = tables.sorted().dedup().join(", ");
                 let operators = query.graph.iter().count() as i64;

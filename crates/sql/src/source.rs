@@ -1,7 +1,8 @@
 //! Finds the cheapest way to get a query's rows.
 
+use deltaflow_catalog::Catalog;
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Chunk, Result};
-use deltaflow_plan::{Catalog, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 use itertools::Itertools;
 

@@ -1,7 +1,8 @@
 //! What a statement asks for, once every name in it is resolved and every type is known.
 
+use deltaflow_catalog::{ConnectorKind, Edit};
+use deltaflow_ir::Relation;
 use deltaflow_model::{Chunk, CommitTime, Field, SortKey, Type, ViewId};
-use deltaflow_plan::{ConnectorKind, Edit, Relation};
 
 use crate::{CopyIn, Spelling, WriteStatement};
 

@@ -2,7 +2,7 @@
 //! boolean or a text, and numbers are compared as floats.
 
 use datafusion::arrow::util::display::array_value_to_string;
-use deltaflow_plan::Catalog;
+use deltaflow_catalog::{Catalog};
 use deltaflow_scalar::text;
 use deltaflow_sql::{SelectSource, Statement};
 use postgres::SimpleQueryMessage;

@@ -9,7 +9,7 @@ mod speed;
 
 use datafusion::prelude::{SessionConfig, SessionContext};
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::Catalog;
+use deltaflow_catalog::{Catalog};
 use deltaflow_sql::Statement;
 
 #[global_allocator]

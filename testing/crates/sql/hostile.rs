@@ -2,8 +2,10 @@
 //!
 //! `testing/fuzz/tests/repeats.rs` tries many more shapes, and checks what each one costs.
 
+use deltaflow_catalog::Catalog;
+use deltaflow_ir::{Graph, Node};
 use deltaflow_model::{Chunk, Code, CommitTime, Result, Value};
-use deltaflow_plan::{Catalog, Graph, Node, Planner, choose_plans};
+use deltaflow_plan::{Planner, choose_plans};
 use deltaflow_sql::{Statement, parse};
 use itertools::Itertools;
 

@@ -1,7 +1,7 @@
 //! What only a caller of this crate sees. The meaning of queries is tested by the stories, against the whole engine.
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{CommitTime, Result, Type, Value};
-use deltaflow_plan::Catalog;
 use deltaflow_sql::{Control, SelectSource, Statement, WriteStatement, parse};
 
 const SCHEMA: &str = "

@@ -4,8 +4,10 @@ use std::sync::LazyLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::Catalog;
+use deltaflow_ir::{Graph, Node, Sharding};
 use deltaflow_model::{Chunk, Code, CommitTime, Op, Result, Table, Value};
-use deltaflow_plan::{Catalog, Graph, Node, Planner, Sharding, choose_plans, explain};
+use deltaflow_plan::{Planner, choose_plans, explain};
 use deltaflow_sql::{Parsed, SelectSource, Statement, WriteStatement, parse};
 
 use crate::cost::SMALL_INPUT_BYTES;
@@ -87,13 +89,13 @@ fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
         Statement::Select { source: SelectSource::Query { relation, .. }, .. }
         | Statement::Write(WriteStatement { source: SelectSource::Query { relation, .. }, .. }) => {
             let (graph, mut plan) = planner(catalog).query(&relation, Some(NOW))?;
-            install(&Sharding { leaves: 2, mergers: 1 }.apply(graph, [&mut plan]));
+            install(&deltaflow_plan::shard_graph(Sharding { leaves: 2, root_shards: 1 }, graph, [&mut plan]));
         }
         Statement::Explain { relation, verbose } => {
             explain(
                 catalog,
                 &relation,
-                if verbose { Sharding { leaves: 2, mergers: 1 } } else { Sharding::WHOLE },
+                if verbose { Sharding { leaves: 2, root_shards: 1 } } else { Sharding::WHOLE },
                 verbose,
             )?;
         }

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_cluster::WorkerStatus;
 use deltaflow_log::{PlainTables, Position, Receipt, Tick, Write, sealed};
 use deltaflow_model::{Code, CommitTime, EventTime};
-use deltaflow_plan::Catalog;
 use tokio::time::sleep;
 
 use crate::clients::{ACCOUNTS, LATENESS, LEAF, Record, Request, SCANS};

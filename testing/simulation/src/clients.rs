@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{CatalogChange, Edit, Item};
+use deltaflow_ir::{Place, Sharding};
 use deltaflow_log::{Batch, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, SequencerLink, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
-use deltaflow_plan::{CatalogChange, Edit, Item, Place, Sharding};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -20,7 +21,7 @@ pub(crate) const ACCOUNTS: TableId = TableId(1);
 const NEVER_READ: CommitTime = CommitTime(1 << 50);
 pub(crate) const LATENESS: Duration = Duration::from_secs(60);
 /// Each replica also reads the log as this leaf would.
-pub(crate) const LEAF: Place = Place { sharding: Sharding { leaves: 2, mergers: 0 }, shard: 1 };
+pub(crate) const LEAF: Place = Place { sharding: Sharding { leaves: 2, root_shards: 0 }, shard: 1 };
 
 /// What everyone has seen so far.
 #[derive(Default)]

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_cluster::{SlotAssignment, Slots};
+use deltaflow_ir::Sharding;
 use deltaflow_log::local::Folder;
 use deltaflow_log::{Log, Sequencer, SequencerLink, Writer};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::Sharding;
 use deltaflow_quorum::{MedianClock, Store, Stores, Ticks, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use futures::future::OptionFuture;

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use deltaflow_ir::Place;
 use deltaflow_log::{Appended, BlobName, BlobStore, Log, TickIndex, TickStore};
 use deltaflow_model::{Code, CommitTime, Result};
-use deltaflow_plan::Place;
 use parking_lot::Mutex;
 
 use crate::machine::{Process, millis, true_time};

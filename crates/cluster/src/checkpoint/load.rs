@@ -5,10 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deltaflow_catalog::Build;
 use deltaflow_dataflow::{MemoryBudget, PageBlock, Run, STATE_VERSION, WorkerState};
+use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
-use deltaflow_plan::{Build, Place};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 

@@ -3,10 +3,11 @@
 use std::fmt;
 use std::sync::Arc;
 
+use deltaflow_catalog::Build;
 use deltaflow_dataflow::{PageBlock, TraceId};
+use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
-use deltaflow_plan::{Build, Place};
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 

@@ -16,10 +16,11 @@ mod save;
 
 use std::hash::{BuildHasher, RandomState};
 
+use deltaflow_catalog::Build;
 use deltaflow_dataflow::WorkerState;
+use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
-use deltaflow_plan::{Build, Place};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::choice::{CheckpointChoice, choose};

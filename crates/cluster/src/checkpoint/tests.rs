@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Page, PageBlock, Run, Shape, TraceId};
+use deltaflow_ir::{Graph, Node};
 use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
-use deltaflow_plan::{Graph, Node};
 use tempfile::TempDir;
 
 use super::manifest::{CheckpointManifest, MANIFEST};

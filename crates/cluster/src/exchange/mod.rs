@@ -11,9 +11,10 @@ mod outbox;
 
 use std::sync::Arc;
 
+use deltaflow_catalog::Build;
 use deltaflow_dataflow::{ExchangeMessage, Inbox};
+use deltaflow_ir::Place;
 use deltaflow_model::CommitTime;
-use deltaflow_plan::{Build, Place};
 use futures::Stream;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};

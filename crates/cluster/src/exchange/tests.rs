@@ -41,7 +41,7 @@ fn a_restored_outbox_has_all_that_was_not_released_and_says_so_of_the_rest() {
 #[test]
 fn an_owner_knows_of_an_outage_and_counts_only_recent_word_of_the_others_views() {
     let exchange =
-        ExchangeEndpoint::new(Place { sharding: deltaflow_plan::Sharding { leaves: 3, mergers: 0 }, shard: 0 });
+        ExchangeEndpoint::new(Place { sharding: deltaflow_ir::Sharding { leaves: 3, root_shards: 0 }, shard: 0 });
     for (from, time, views) in [(1, 9000, 5), (2, 2000, 7), (1, 8000, 1)] {
         exchange.deliver(OutboxMessage::heartbeat(from, CommitTime(time), views));
     }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltaflow_catalog::Build;
+use deltaflow_ir::Relation;
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{Build, Relation};
 use deltaflow_wire::{Format, Protocol};
 use serde::{Deserialize, Serialize};
 

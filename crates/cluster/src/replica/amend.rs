@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use deltaflow_catalog::{Catalog, CatalogChange, Edit};
 use deltaflow_log::Writer;
 use deltaflow_model::Result;
-use deltaflow_plan::{Catalog, CatalogChange, Edit};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 

@@ -9,9 +9,9 @@
 
 use std::time::Duration;
 
+use deltaflow_catalog::{Build, Edit};
 use deltaflow_log::{Base, Position, Progress, Writer};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Build, Edit};
 
 use super::amend::amend;
 use crate::Host;

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deltaflow_ir::Place;
 use deltaflow_log::{Position, Progress};
 use deltaflow_model::{CommitTime, Error, ViewId};
-use deltaflow_plan::Place;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Semaphore, oneshot};

@@ -1,7 +1,7 @@
 //! The nodes that a view or a one-off query is charged for.
 
+use deltaflow_ir::{Graph, Node, NodeId, Place, Tier, ViewPlan};
 use deltaflow_model::ViewId;
-use deltaflow_plan::{Graph, Node, NodeId, Place, Tier, ViewPlan};
 
 pub(super) struct Footprint {
     /// Those that it keeps alive.
@@ -14,12 +14,14 @@ impl Footprint {
     /// By the names that the nodes have once they are cut, as in the workers' statistics.
     pub(super) fn of(views: &[(ViewId, ViewPlan)], graph: &Graph, place: Place) -> Vec<(ViewId, Self)> {
         let mut views = views.to_vec();
-        let graph = place.sharding.apply(graph.clone(), views.iter_mut().map(|(_, plan)| plan));
+        let graph = deltaflow_plan::shard_graph(place.sharding, graph.clone(), views.iter_mut().map(|(_, plan)| plan));
         let footprint = |(view, plan): (ViewId, ViewPlan)| {
             let reachable = graph.reachable(plan.nodes()).into_iter();
             let (mut sources, nodes): (Vec<_>, Vec<_>) =
                 reachable.partition(|&node| matches!(graph.node(node), Node::Table(_)));
-            sources.extend(nodes.iter().filter(|&&node| !place.is_in(Tier::Leaves) && graph.crossing(node).is_some()));
+            sources.extend(
+                nodes.iter().filter(|&&node| !place.is_in(Tier::Leaves) && graph.shard_exchange(node).is_some()),
+            );
             (view, Self { nodes, sources })
         };
         views.into_iter().map(footprint).collect()

@@ -10,9 +10,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_dataflow::HeldNodes;
+use deltaflow_ir::{Graph, NodeId, Sharding, ViewPlan};
 use deltaflow_log::{Position, Write};
-use deltaflow_plan::{Catalog, Graph, Migration, NodeId, Planner, Sharding, ViewPlan};
+use deltaflow_plan::{Migration, Planner};
 
 use crate::threads::blocking_if;
 
@@ -94,8 +96,8 @@ impl Lookahead {
 /// The graph that replicas of `cut` run for the planner's views, and those of its operators that receive rows from other replicas.
 fn crossings(planner: &Planner, sharding: Sharding) -> (Graph, BTreeSet<NodeId>) {
     let Migration { graph, mut views, .. } = planner.everything();
-    let graph = sharding.apply(graph, views.iter_mut().map(|(_, plan)| plan));
+    let graph = deltaflow_plan::shard_graph(sharding, graph, views.iter_mut().map(|(_, plan)| plan));
     let running = graph.reachable(views.iter().flat_map(|(_, plan)| ViewPlan::nodes(plan)));
-    let crossings = running.into_iter().filter(|&node| graph.crossing(node).is_some()).collect();
+    let crossings = running.into_iter().filter(|&node| graph.shard_exchange(node).is_some()).collect();
     (graph, crossings)
 }

@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
+use deltaflow_ir::NodeId;
 use deltaflow_model::ViewId;
-use deltaflow_plan::NodeId;
 
 /// The view that holds more than all else together, if there is one. Each is charged an equal share of every node in
 /// its footprint. When none stands out, it is the machine that is too small, and stopping a view would not help.
@@ -20,7 +20,7 @@ pub(super) fn dominant_view(
 
 #[cfg(test)]
 mod tests {
-    use deltaflow_plan::Node;
+    use deltaflow_ir::Node;
 
     use super::*;
 

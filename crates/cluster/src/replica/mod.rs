@@ -28,9 +28,9 @@ mod trouble;
 use std::sync::Arc;
 
 use deltaflow_dataflow::Shape;
+use deltaflow_ir::Relation;
 use deltaflow_log::{Progress, Writer};
 use deltaflow_model::{Code, CommitTime, Error, Result};
-use deltaflow_plan::Relation;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use self::build::{rebuild, superseded};

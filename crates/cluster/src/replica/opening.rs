@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
+use deltaflow_catalog::Build;
 use deltaflow_dataflow::{Command, HeldNodes, Opening, WorkerState};
 use deltaflow_log::{Base, Clock, Position, Progress, SystemClock, Writer};
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{Build, Planner};
+use deltaflow_plan::Planner;
 
 use super::checkpoints::keep_log_for;
 use super::lookahead::Lookahead;

@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_dataflow::{Changes, Command, EngineReport, Opening};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
-use deltaflow_plan::{Catalog, Migration};
+use deltaflow_plan::Migration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 

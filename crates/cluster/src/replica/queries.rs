@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{AdHocQuery, Catalog, CatalogChange, Edit};
+use deltaflow_ir::{Place, Relation};
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result, ViewId};
-use deltaflow_plan::{Catalog, CatalogChange, Edit, Place, Question, Relation};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -52,7 +53,7 @@ impl Queries {
         &mut self,
         abandoned: oneshot::Receiver<()>,
         most_bytes: Option<u64>,
-        question: Option<Question>,
+        question: Option<AdHocQuery>,
     ) -> ViewId {
         let ids = (FIRST_ID + (nonce() >> 2)..).map(ViewId);
         let id = ids.into_iter().find(|&id| self.place.is_owner_of(id)).expect("only an owner shard is asked");
@@ -72,7 +73,7 @@ impl Queries {
 
     /// The queries that have a limit on their bytes, whichever replica was asked.
     pub(super) fn limits(&self, catalog: &Catalog) -> BTreeMap<ViewId, u64> {
-        let questions = catalog.questions().iter().map(|(id, question)| (id, &question.most_bytes));
+        let questions = catalog.ad_hoc_queries().iter().map(|(id, question)| (id, &question.max_bytes));
         questions.chain(&self.running).filter_map(|(&id, &most_bytes)| Some((id, most_bytes?))).collect()
     }
 
@@ -85,7 +86,8 @@ impl Queries {
     pub(super) fn end(&mut self, id: ViewId) -> bool {
         if !self.place.is_whole() {
             let writer = self.writer.clone();
-            let withdraw = move |catalog: &Catalog| catalog.questions().contains_key(&id).then_some(Edit::Withdraw(id));
+            let withdraw =
+                move |catalog: &Catalog| catalog.ad_hoc_queries().contains_key(&id).then_some(Edit::EndQuery(id));
             self.withdrawing.spawn(async move { amend(&writer, withdraw).await });
         }
         self.running.remove(&id).is_some() && self.place.is_whole()
@@ -95,7 +97,7 @@ impl Queries {
     pub(super) fn sweep(&mut self, catalog: &Catalog, running: Duration) {
         while self.withdrawing.try_join_next().is_some() {}
         let unclaimed =
-            catalog.questions().keys().filter(|&id| self.place.is_owner_of(*id) && !self.running.contains_key(id));
+            catalog.ad_hoc_queries().keys().filter(|&id| self.place.is_owner_of(*id) && !self.running.contains_key(id));
         self.unclaimed = unclaimed.map(|&id| (id, *self.unclaimed.get(&id).unwrap_or(&running))).collect();
         let stale = self.unclaimed.extract_if(.., |_, seen| *seen + UNCLAIMED_QUERY_TIMEOUT < running);
         for (id, _) in stale.collect::<Vec<_>>() {
@@ -104,11 +106,14 @@ impl Queries {
     }
 }
 
-async fn ask(writer: &Writer, id: ViewId, question: Arc<Question>) -> Result<()> {
+async fn ask(writer: &Writer, id: ViewId, question: Arc<AdHocQuery>) -> Result<()> {
     let mut version = writer.latest().catalog.version();
     loop {
-        match writer.change_catalog(CatalogChange { version, edits: vec![Edit::Ask(id, question.clone())] }).await? {
-            Some(position) if position.catalog.questions().contains_key(&id) => return Ok(()),
+        match writer
+            .change_catalog(CatalogChange { version, edits: vec![Edit::StartQuery(id, question.clone())] })
+            .await?
+        {
+            Some(position) if position.catalog.ad_hoc_queries().contains_key(&id) => return Ok(()),
             Some(_) => return Err(Error::new(Code::UndefinedTable, "the query reads a table that has been dropped")),
             None => version = writer.head().await?.catalog.version(),
         }

@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use deltaflow_plan::NodeId;
+use deltaflow_ir::NodeId;
 
 use super::footprint::Footprint;
 

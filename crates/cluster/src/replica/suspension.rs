@@ -4,9 +4,9 @@
 
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::{Catalog, Edit};
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, ViewId};
-use deltaflow_plan::{Catalog, Edit};
 use futures::future::BoxFuture;
 
 use super::amend::amend;

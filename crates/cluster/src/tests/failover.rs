@@ -204,7 +204,7 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_subscription_only_pauses() {
     let mut world = World::hurried().await;
-    let mut cluster = Cluster::sharding(&world, Sharding { leaves: 2, mergers: 0 }, 4, 1).await;
+    let mut cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
     for (shard, has_aged) in [([0, 2], false), ([1, 3], true)] {
@@ -286,7 +286,7 @@ async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_o
 #[tokio::test(flavor = "multi_thread")]
 async fn an_overflow_among_several_shards_suspends_its_view_and_no_other() {
     let mut world = World::new().await;
-    let cluster = Cluster::sharding(&world, Sharding { leaves: 2, mergers: 0 }, 4, 1).await;
+    let cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
     let joins = String::from_iter((1..9).map(|copy| format!(" CROSS JOIN parcels p{copy}")));

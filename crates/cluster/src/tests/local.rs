@@ -2,8 +2,8 @@
 
 use std::fs;
 
+use deltaflow_catalog::Edit;
 use deltaflow_model::Code;
-use deltaflow_plan::Edit;
 
 use super::*;
 

@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::CatalogChange;
+use deltaflow_ir::Relation;
 use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
 use deltaflow_model::{Chunk, CommitTime, Layout, Op, Result, Value};
-use deltaflow_plan::{CatalogChange, Relation};
 use deltaflow_sql::{SelectSource, Statement};
 use tempfile::TempDir;
 

@@ -2,13 +2,13 @@
 
 use std::pin::pin;
 
-use deltaflow_plan::{Place, Sharding};
+use deltaflow_ir::{Place, Sharding};
 use futures::StreamExt;
 use tokio::task::JoinSet;
 
 use super::*;
 
-const SHARDING: Sharding = Sharding { leaves: 2, mergers: 1 };
+const SHARDING: Sharding = Sharding { leaves: 2, root_shards: 1 };
 const OWNER: usize = 2;
 
 struct Layers {
@@ -108,7 +108,7 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     for answer in with_timeout(answers).await {
         assert_eq!(add(Rows::new(), &answer.unwrap().rows), world.loads_at(stamp));
     }
-    until(async || world.writer.head().await.unwrap().catalog.questions().is_empty()).await;
+    until(async || world.writer.head().await.unwrap().catalog.ad_hoc_queries().is_empty()).await;
     assert_eq!(world.writer.latest().catalog.version(), version, "a query never makes a definition start again");
 }
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::{Brokers, Connector, Secret};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Brokers, Connector, Secret};
 use parking_lot::Mutex;
 use rdkafka::config::{FromClientConfigAndContext, RDKafkaLogLevel};
 use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};

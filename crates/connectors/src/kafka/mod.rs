@@ -6,8 +6,8 @@ mod source;
 
 use std::convert::Infallible;
 
+use deltaflow_catalog::{Connector, Flow};
 use deltaflow_model::Result;
-use deltaflow_plan::{Connector, Flow};
 
 use crate::context::ConnectorContext;
 use crate::report::StatusReporter;

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use deltaflow_ir::Expiry;
 use deltaflow_model::{CommitTime, Value};
-use deltaflow_plan::Expiry;
 
 use super::format::{Groups, RunFormat, Sorted};
 use super::run::Run;

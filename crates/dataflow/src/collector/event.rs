@@ -1,7 +1,7 @@
 //! What the collector hears.
 
+use deltaflow_ir::{NodeId, Route};
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
-use deltaflow_plan::{NodeId, Route};
 use serde::{Deserialize, Serialize};
 
 use crate::{ExchangeMessage, Opening};

@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use deltaflow_ir::{NodeId, Place, Route};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId, diffs};
-use deltaflow_plan::{NodeId, Place, Route};
 use foldhash::HashMap;
 
 use super::InstalledView;

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use deltaflow_ir::JoinKind;
 use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder, diffs};
-use deltaflow_plan::JoinKind;
 
 use super::{Intake, PhysicalOperator, Pieces, one};
 use crate::PIECE_WEIGHT;

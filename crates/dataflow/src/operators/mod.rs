@@ -23,8 +23,8 @@ mod window;
 
 use std::collections::BTreeSet;
 
+use deltaflow_ir::{Graph, Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime, Diff, ValueRef, containment, diffs};
-use deltaflow_plan::{Graph, Node, NodeId};
 
 pub(crate) use self::table::{Narrow, content as table_content};
 use crate::arrangement::{Arrangement, RunFormat, Snapshot};
@@ -90,7 +90,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<RunFormat> {
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => Vec::new(),
         Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } => Vec::new(),
-        Node::Broadcast { .. } | Node::AtHome { .. } => Vec::new(),
+        Node::Broadcast { .. } | Node::OnWorker { .. } => Vec::new(),
     }
 }
 
@@ -124,7 +124,7 @@ pub(crate) fn build<'a>(
         | Node::Failures { .. }
         | Node::Repeat { .. }
         | Node::Broadcast { .. }
-        | Node::AtHome { .. }
+        | Node::OnWorker { .. }
         | Node::Union(_)) => Box::new(rowwise::RowwiseOperator::new(node)),
     }
 }
@@ -167,7 +167,7 @@ pub(crate) fn content(
             let calls = framing.calls.len();
             Box::new(state(id).scan().map(move |rows| window::output(&rows, calls)))
         }
-        Node::Broadcast { input } | Node::AtHome { input, .. } => of(*input),
+        Node::Broadcast { input } | Node::OnWorker { input, .. } => of(*input),
         &Node::Series { input, count } => Box::new(of(input).flat_map(move |rows| series::expand(rows, count))),
         node @ (Node::Map { .. } | Node::Failures { .. } | Node::Repeat { .. } | Node::Union(_)) => {
             let inputs: Vec<Pieces> = node.inputs().into_iter().map(of).collect();
@@ -192,7 +192,7 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
             Box::new(fullest.scan().map(move |rows| rows.project(0..width)))
         }
         Node::Recursion { .. } => recursion::input(&state),
-        node => unreachable!("no rows are routed to {node}"),
+        node => unreachable!("no rows are routed to {node:?}"),
     }
 }
 

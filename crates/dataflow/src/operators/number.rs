@@ -1,7 +1,7 @@
 //! Gives each row its place in its group, by numbering again the groups that change.
 
+use deltaflow_ir::Ranking;
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
-use deltaflow_plan::Ranking;
 
 use super::ranking::PlaceCounter;
 use super::{PhysicalOperator, Pieces, check_expansion, first_input, one};

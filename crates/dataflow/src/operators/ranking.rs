@@ -1,7 +1,7 @@
 //! Gives out places to the rows of one group, taken in order.
 
+use deltaflow_ir::Ranking;
 use deltaflow_model::Diff;
-use deltaflow_plan::Ranking;
 
 #[derive(Clone, Copy)]
 pub(super) struct PlaceCounter {

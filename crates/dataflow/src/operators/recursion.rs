@@ -12,8 +12,8 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use deltaflow_ir as ir;
 use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, Type, ValueRef};
-use deltaflow_plan as plan;
 use deltaflow_scalar::{Expr, Map};
 
 use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
@@ -53,7 +53,7 @@ struct Descent {
     unsettled: BTreeMap<i64, Vec<Chunk>>,
 }
 
-pub(super) fn formats(input: &[Layout], recursion: &plan::Recursion) -> Vec<RunFormat> {
+pub(super) fn formats(input: &[Layout], recursion: &ir::Recursion) -> Vec<RunFormat> {
     let (row, edge) = input[..input.len() - 1].split_at(recursion.step.project.len());
     let (width, keys) = (row.len(), recursion.key.len());
     let format =
@@ -104,7 +104,7 @@ impl PhysicalOperator for RecursionOperator {
 }
 
 impl RecursionOperator {
-    pub(super) fn new(recursion: &plan::Recursion, arrangements: &[Arrangement]) -> Self {
+    pub(super) fn new(recursion: &ir::Recursion, arrangements: &[Arrangement]) -> Self {
         let [output, ledger, reached, edges] = std::array::from_fn(|index| arrangements[index].clone());
         let (mut step, depth) = (recursion.step.clone(), |column| Expr::Column(column, Type::Int8));
         let width = step.project.len();

@@ -7,8 +7,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use deltaflow_ir::Node;
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings, diffs};
-use deltaflow_plan::Node;
 use deltaflow_scalar::meter;
 
 use super::{Intake, PhysicalOperator, Pieces};

@@ -2,8 +2,8 @@
 //!
 //! The input is in the order in which it was sent: a positive diff is an upsert, and a negative one a delete.
 
+use deltaflow_ir::Expiry;
 use deltaflow_model::{self as model, Chunk, CommitTime, Diff};
-use deltaflow_plan::Expiry;
 
 use super::schedule::{self, Schedule};
 use super::{Intake, PhysicalOperator, Pieces, first_input, one};

@@ -7,8 +7,9 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use deltaflow_ir::{self as ir};
+use deltaflow_ir::{Losers, Ranking};
 use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs};
-use deltaflow_plan::{self as plan, Losers, Ranking};
 
 use super::ranking::PlaceCounter;
 use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
@@ -24,7 +25,7 @@ pub(super) struct TopOperator {
     retained: Option<Arrangement>,
 }
 
-pub(super) fn formats(layouts: &[Layout], top: &plan::Top) -> Vec<RunFormat> {
+pub(super) fn formats(layouts: &[Layout], top: &ir::Top) -> Vec<RunFormat> {
     let format = || RunFormat::new(layouts, &top.group, &top.order);
     let winners = if top.limit == 1 && top.ranking == Ranking::RowNumber { format().unique() } else { format() };
     match top.losers {
@@ -90,7 +91,7 @@ impl PhysicalOperator for TopOperator {
 }
 
 impl TopOperator {
-    pub(super) fn new(top: &plan::Top, arrangements: &[Arrangement]) -> Self {
+    pub(super) fn new(top: &ir::Top, arrangements: &[Arrangement]) -> Self {
         let decides = |term: &&SortKey| {
             top.ranking == Ranking::RowNumber
                 || top.group.contains(&term.column)

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use deltaflow_ir::{Route, Sharding, Tier};
 use deltaflow_model::{Chunk, CommitTime, Packed};
-use deltaflow_plan::{Route, Sharding, Tier};
 
 use super::{BATCH_WEIGHT, ChannelPayload};
 

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use deltaflow_ir::{Among, NodeId, Route};
 use deltaflow_model::{CommitTime, Packed};
-use deltaflow_plan::{Among, NodeId, Route};
 
 use super::{BATCH_WEIGHT, unpack};
 use crate::worker::Arrival;

@@ -18,8 +18,8 @@ mod outgoing;
 
 use std::sync::{Weak, mpsc};
 
+use deltaflow_ir::NodeId;
 use deltaflow_model::{Chunk, CommitTime, Packed, Unpacker, ViewId};
-use deltaflow_plan::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::export::Export;

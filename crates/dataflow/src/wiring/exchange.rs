@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use deltaflow_ir::{Among, Route};
 use deltaflow_model::{Chunk, CommitTime, ranges_within};
-use deltaflow_plan::{Among, Route};
 use serde::{Deserialize, Serialize};
 
 use super::Outlet;
@@ -50,7 +50,7 @@ pub(super) struct Receiver {
 impl Sender {
     fn send(&self, time: CommitTime, rows: Chunk) {
         let outbox = &mut *self.outbox.borrow_mut();
-        let (sent, shares) = self.route.deal(&(self.prepare)(rows), Among::Workers(outbox.workers()));
+        let (sent, shares) = self.route.partition(&(self.prepare)(rows), Among::Workers(outbox.workers()));
         let sent = Arc::new(sent);
         for (worker, rows) in shares {
             outbox.send(worker, self.id, time, Share { sent: Arc::clone(&sent), rows });

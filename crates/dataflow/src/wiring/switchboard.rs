@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
+use deltaflow_ir::{AssignedWorker, Route};
 use deltaflow_model::CommitTime;
-use deltaflow_plan::{Home, Route};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ impl Switchboard {
         self.channel.workers() > 1
     }
 
-    pub(crate) fn is_at(&self, home: Home) -> bool {
+    pub(crate) fn is_at(&self, home: AssignedWorker) -> bool {
         home.among(self.channel.workers()) == self.worker
     }
 
@@ -71,7 +71,7 @@ impl Switchboard {
         meter: &Rc<Meter>,
         from: CommitTime,
     ) -> Inlet {
-        let (id, receives) = (self.opened, route.home().is_none_or(|home| self.is_at(home)));
+        let (id, receives) = (self.opened, route.assigned_worker().is_none_or(|home| self.is_at(home)));
         self.opened += 1;
         let sender = Box::new(Sender { id, route, prepare, outbox: Rc::clone(&self.outbox) });
         let inlets = inputs.map(|rows| Inlet::new(0, rows, None)).collect();

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
+use deltaflow_ir::{Graph, NodeId};
 use deltaflow_model::CommitTime;
 use deltaflow_model::containment::contain;
-use deltaflow_plan::{Graph, NodeId};
 
 use super::Installed;
 use crate::arrangement::{ArrangementReader, Snapshot};

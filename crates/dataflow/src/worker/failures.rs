@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use deltaflow_ir::{Node, NodeId};
 use deltaflow_model::containment::escalate;
-use deltaflow_plan::{Node, NodeId};
 
 use super::Worker;
 use crate::arrangement::Arrangement;

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use deltaflow_ir::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
 use deltaflow_model::ViewId;
-use deltaflow_plan::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
 
 use super::background::Recipe;
 use super::sink::Sink;
@@ -44,7 +44,7 @@ impl Worker {
     fn add_node(&mut self, node: &Node, opening: Opening, legacy: Option<Route>) {
         let (id, now) = (self.graph.add(node.clone()), self.now);
         let runs_here = self.place.is_in(self.graph.tier(id));
-        if !runs_here && self.graph.crossing(id).is_none() {
+        if !runs_here && self.graph.shard_exchange(id).is_none() {
             return;
         }
         let formats = operators::formats(&self.graph, id);
@@ -61,7 +61,7 @@ impl Worker {
 
         self.export(id, &*operator, opening);
         let sent = Rc::new(Outlet::default());
-        let mut inlets = match self.graph.crossing(id) {
+        let mut inlets = match self.graph.shard_exchange(id) {
             _ if !runs_here => return,
             Some((input, route)) => {
                 assert_eq!(is_empty, opening == Opening::Content, "{id} would miss what other shards sent it before");
@@ -83,7 +83,7 @@ impl Worker {
 
     /// All that a node reads in this shard, by port. A table reads what is `sent`.
     fn subscribe(&mut self, node: &Node, is_empty: bool, sent: &Outlet) -> Vec<(usize, Rc<Subscription>)> {
-        if matches!(node, Node::AtHome { home, .. } if !self.switchboard.is_at(*home)) {
+        if matches!(node, Node::OnWorker { worker: home, .. } if !self.switchboard.is_at(*home)) {
             return vec![(0, Subscription::closed())];
         }
         let (mut inputs, now) = (Vec::new(), self.now);
@@ -136,7 +136,7 @@ impl Worker {
 
     fn add_view(&mut self, view: ViewId, plan: ViewPlan, opening: Opening) {
         let (mut watches, mut shards, sharding) = (Vec::new(), BTreeSet::new(), self.place.sharding);
-        for (index, Selection { node, member }) in plan.selections().enumerate() {
+        for (index, Selection { node, instance: member }) in plan.selections().enumerate() {
             let holders = match self.graph.tier(*node) {
                 Tier::Every => sharding.owner_of(view)..sharding.owner_of(view) + 1,
                 tier => sharding.shards_of(tier),
@@ -153,7 +153,7 @@ impl Worker {
                 watches.push(Watch { sink, instance: member.clone(), holds_errors: index > 0 });
             }
         }
-        let layouts = self.graph.layouts(plan.rows.node)[plan.rows.member.len()..].to_vec();
+        let layouts = self.graph.layouts(plan.rows.node)[plan.rows.instance.len()..].to_vec();
         let round = plan.nodes().map(|node| self.graph.round(node)).max().expect("a view has rows");
         let upstream = if self.place.is_whole() { Vec::new() } else { self.graph.reachable(plan.nodes()) };
         let exports = upstream.into_iter().map(SinkId::export).filter(|sink| self.sinks.contains_key(sink)).collect();

@@ -19,8 +19,8 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use deltaflow_ir::{Graph, NodeId, Place, Route, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
-use deltaflow_plan::{Graph, NodeId, Place, Route, ViewPlan};
 use serde::{Deserialize, Serialize};
 use timely::communication::Allocator;
 

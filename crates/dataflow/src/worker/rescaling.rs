@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use deltaflow_plan::{Among, NodeId, Route};
+use deltaflow_ir::{Among, NodeId, Route};
 
 use super::Worker;
 use crate::arrangement::Snapshot;

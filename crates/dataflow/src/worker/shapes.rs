@@ -13,8 +13,8 @@
 
 use std::rc::Rc;
 
+use deltaflow_ir::{Node, NodeId};
 use deltaflow_model::Table;
-use deltaflow_plan::{Node, NodeId};
 
 use super::Worker;
 use super::background::Recipe;

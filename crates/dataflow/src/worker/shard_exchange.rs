@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
+use deltaflow_ir::{NodeId, Route, Tier};
 use deltaflow_model::{Chunk, CommitTime};
-use deltaflow_plan::{NodeId, Route, Tier};
 use serde::{Deserialize, Serialize};
 
 use super::Worker;
@@ -25,7 +25,8 @@ pub(crate) struct Arrival {
 impl Worker {
     /// Sends this worker's share of the node's input, as its `operator` would prepare it, if this shard has a share.
     pub(super) fn export(&mut self, node: NodeId, operator: &dyn PhysicalOperator, opening: Opening) {
-        let Some((input, route)) = self.graph.crossing(node).filter(|(input, _)| self.nodes.contains_key(input)) else {
+        let Some((input, route)) = self.graph.shard_exchange(node).filter(|(input, _)| self.nodes.contains_key(input))
+        else {
             return;
         };
         let (id, route, round) = (SinkId::export(node), route.clone(), self.graph.round(input));

@@ -1,7 +1,7 @@
 //! Lets other threads see what a worker is doing and holding.
 
+use deltaflow_ir::NodeId;
 use deltaflow_model::CommitTime;
-use deltaflow_plan::NodeId;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{Installed, Worker};

@@ -6,8 +6,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use deltaflow_catalog::{Access, AccessToken, Limits};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Access, Limits, Token};
 use deltaflow_scalar::meter;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -45,13 +45,13 @@ pub(crate) struct AccountCharge {
 
 /// The right to one connection.
 pub(crate) struct ConnectionPermit {
-    token: Arc<Token>,
+    token: Arc<AccessToken>,
     _portion: AccountCharge,
 }
 
 impl Gateway {
     /// Counts a connection against its token's limit.
-    pub(crate) fn connection_permit(&self, token: &Arc<Token>) -> Result<ConnectionPermit> {
+    pub(crate) fn connection_permit(&self, token: &Arc<AccessToken>) -> Result<ConnectionPermit> {
         let limit = self.rights(&Principal::Holder(token.clone()))?.limits().map_or(u32::MAX, |it| it.connections);
         let Some(portion) =
             AccountCharge::within(&self.authenticator.accounts.of(token).connections, 1, limit as usize)
@@ -107,7 +107,7 @@ impl Gateway {
 }
 
 impl Accounts {
-    fn of(&self, token: &Token) -> Arc<Account> {
+    fn of(&self, token: &AccessToken) -> Arc<Account> {
         let open = || {
             let (connections, input_bytes, sql_bytes) = Default::default();
             let (name, permits) = (token.name.clone(), Arc::new(Semaphore::new(PERMITS)));
@@ -163,7 +163,7 @@ impl ConnectionPermit {
         Principal::Holder(self.token.clone())
     }
 
-    pub(crate) fn is_for(&self, token: &Arc<Token>) -> bool {
+    pub(crate) fn is_for(&self, token: &Arc<AccessToken>) -> bool {
         Arc::ptr_eq(&self.token, token)
     }
 }

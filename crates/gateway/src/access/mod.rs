@@ -10,9 +10,9 @@ mod statements;
 
 use std::sync::Arc;
 
+use deltaflow_catalog::{ADMIN, AccessToken, MONITOR, Verifier};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{ADMIN, MONITOR, Token, Verifier};
 use tokio::sync::watch;
 
 use self::accounts::Accounts;
@@ -27,7 +27,7 @@ pub(crate) enum Principal {
     Anyone,
     /// It has the server's own token.
     Owner,
-    Holder(Arc<Token>),
+    Holder(Arc<AccessToken>),
 }
 
 /// What a gateway needs, besides the catalog, to let callers in.
@@ -41,7 +41,7 @@ pub(crate) struct Authenticator {
 
 impl Principal {
     /// Its token, if that is held to a role's limits.
-    pub(crate) fn limited(&self) -> Option<&Token> {
+    pub(crate) fn limited(&self) -> Option<&AccessToken> {
         match self {
             Self::Holder(token) if token.role != ADMIN => Some(token),
             _ => None,

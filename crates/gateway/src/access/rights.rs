@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Limits, Privilege, Role, View};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Catalog, Limits, Privilege, Role, View};
 
 use super::Principal;
 

@@ -4,7 +4,7 @@
 //! each request can afford to check it. SCRAM's 4,096 rounds are for the drivers that insist on them.
 
 use aws_lc_rs::digest::SHA256;
-use deltaflow_plan::{Token, Verifier};
+use deltaflow_catalog::{AccessToken, Verifier};
 use itertools::Itertools;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
 use subtle::ConstantTimeEq;
@@ -14,11 +14,11 @@ pub(crate) const OWNER: &str = "deltaflow";
 const SECRET_BYTES: usize = 24;
 
 /// What the catalog keeps of a new token, and the token itself.
-pub(crate) fn mint(name: &str, role: &str) -> (Token, String) {
+pub(crate) fn mint(name: &str, role: &str) -> (AccessToken, String) {
     let mut secret = [0; SECRET_BYTES];
     aws_lc_rs::rand::fill(&mut secret).expect("the system has random numbers");
     let text = format!("{name}~{:02x}", secret.iter().format(""));
-    (Token { name: name.into(), role: role.into(), verifier: verifier(name, &text) }, text)
+    (AccessToken { name: name.into(), role: role.into(), verifier: verifier(name, &text) }, text)
 }
 
 pub(super) fn verifier(name: &str, token: &str) -> Verifier {

@@ -3,8 +3,9 @@
 //! Invariant: no arm here is a wildcard, so a new kind of statement doesn't compile until it has been given a place.
 //! What is judged is the bound statement and not its text, so it makes no difference how a table came to be read.
 
+use deltaflow_catalog::{Catalog, Privilege};
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Result, ViewId};
-use deltaflow_plan::{Catalog, Operator, Privilege, Relation};
 use deltaflow_sql::{SelectSource, Statement, Verb, WriteStatement};
 
 use super::Rights;

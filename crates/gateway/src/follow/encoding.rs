@@ -1,8 +1,8 @@
 //! What a protocol must supply for a subscription to be written in it.
 
+use deltaflow_catalog::View;
 use deltaflow_cluster::Changes;
 use deltaflow_model::{Chunk, CommitTime, Diff, Error};
-use deltaflow_plan::View;
 
 /// One way to write a subscription.
 pub(crate) trait LineEncoding: Send + Sync + 'static {

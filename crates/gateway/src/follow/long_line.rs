@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deltaflow_catalog::View;
 use deltaflow_codec::decode::variable_bytes;
 use deltaflow_model::{Chunk, CommitTime};
-use deltaflow_plan::View;
 
 use super::snapshots::{Correction, SharedSnapshot};
 use super::{LineEncoding, PIECE_BYTES};

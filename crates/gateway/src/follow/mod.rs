@@ -17,10 +17,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use deltaflow_catalog::View;
 use deltaflow_cluster::{Changes, FeedSubscription, Update, ViewFeed, visible_changes};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
-use deltaflow_plan::View;
 use tokio::sync::watch;
 
 pub(crate) use self::encoding::{LineEncoding, SharedAs};

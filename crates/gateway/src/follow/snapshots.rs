@@ -8,9 +8,9 @@
 
 use std::sync::{Arc, Weak};
 
+use deltaflow_catalog::View;
 use deltaflow_cluster::{Changes, Content, Update, ViewFeed, visible_changes};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result, ValueRef, ViewId};
-use deltaflow_plan::View;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 

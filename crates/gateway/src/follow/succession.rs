@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::View;
 use deltaflow_cluster::ViewFeed;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Field, Result, ViewId};
-use deltaflow_plan::View;
 
 use super::{Line, ViewFollower};
 use crate::Gateway;

@@ -12,10 +12,10 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
+use deltaflow_catalog::{Catalog, Item, Privilege};
 use deltaflow_codec::decode::{BatchFormat, Decoded, MAX_BYTES};
 use deltaflow_log::{Batch, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
-use deltaflow_plan::{Catalog, Item, Privilege};
 use serde::{Deserialize, Serialize};
 
 use super::failure::{ErrorJson, RefusalJson};

@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use deltaflow_catalog::{Catalog, ConnectorKind, View};
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
 use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::{Clock, Position, SystemClock};
-use deltaflow_plan::{Catalog, ConnectorKind, View};
 
 use crate::Gateway;
 

@@ -11,9 +11,9 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use deltaflow_catalog::{Catalog, Privilege, View};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result};
-use deltaflow_plan::{Catalog, Privilege, View};
 use serde::{Deserialize, Serialize};
 
 use super::failure::ErrorEnvelope;
@@ -69,7 +69,7 @@ fn select(catalog: &Catalog, names: &str, rights: &Rights) -> Result<Vec<Arc<Vie
     match names {
         "" => Err(Error::new(Code::BadRequest, "no views are named").with_hint("Use views=a,b or views=*.")),
         "*" => {
-            let is_followed = |view: &&Arc<View>| catalog.suspension(view.id).is_none() && !view.is_understudy();
+            let is_followed = |view: &&Arc<View>| catalog.suspension(view.id).is_none() && !view.is_shadow();
             Ok(catalog.materialized_views().filter(is_followed).cloned().collect())
         }
         _ => {

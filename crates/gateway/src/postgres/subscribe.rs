@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use deltaflow_catalog::View;
 use deltaflow_codec::json::{Bigints, RowWriter};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Field, Type, ValueRef};
-use deltaflow_plan::View;
 use deltaflow_sql::Spelling;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::extendedquery::PortalSuspended;

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_log::{Position, Reading};
 use deltaflow_model::CommitTime;
-use deltaflow_plan::{Catalog, Item};
 
 /// Tables go by name, as in [`Changes`](super::changes::Changes).
 #[derive(Default)]

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_codec::decode::{MAX_BYTES, variable_bytes};
 use deltaflow_log::Write;
 use deltaflow_model::{Chunk, Code, Column, Error, Op, Result, Table, ValueRef};
-use deltaflow_plan::{Catalog, Item};
 
 use crate::budget::Allowance;
 

@@ -19,9 +19,10 @@ mod transaction;
 
 use std::sync::Arc;
 
+use deltaflow_catalog::{Edit, Privilege, View};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, ViewId};
-use deltaflow_plan::{Edit, Privilege, View, explain};
+use deltaflow_plan::explain;
 pub(crate) use deltaflow_sql::Settings;
 use deltaflow_sql::{Control, CopyIn, Description, Parsed, SelectSource, Spelling, Statement, WriteStatement};
 use tokio::sync::watch;

@@ -3,8 +3,8 @@
 //! The query is rewritten to mention only what is committed. A table that the transaction has changed becomes that
 //! table less one constant and plus another; a materialized view that this affects, or that is new, becomes its query.
 
+use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Chunk, Table, ValueRef};
-use deltaflow_plan::{JoinType, Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr};
 use foldhash::HashMap;
 

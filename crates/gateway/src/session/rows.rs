@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use deltaflow_cluster::Content;
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, CommitTime, Error, Field, Result};
-use deltaflow_plan::{Operator, Relation, check_heights, check_union_branches};
+use deltaflow_plan::{check_heights, check_union_branches};
 use deltaflow_sql::{SelectSource, Statement, WriteEffect, WriteStatement};
 
 use super::transaction::Step;

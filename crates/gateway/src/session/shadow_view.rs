@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, View};
 use deltaflow_cluster::no_replica;
 use deltaflow_model::{Result, ViewId};
-use deltaflow_plan::{Catalog, CatalogChange, Edit, Item, View, choose_plans};
+use deltaflow_plan::choose_plans;
 
 use super::SqlSession;
 use crate::Gateway;
@@ -97,8 +98,8 @@ fn cast(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
             Edit::Create(Item::View(view)) | Edit::Replace(view) => {
                 let dependencies =
                     view.dependencies.iter().map(|name| names.get(name).unwrap_or(name).clone()).collect();
-                views.push(View { name: view.understudy_name(), dependencies, ..View::clone(view) });
-                names.insert(view.name.clone(), view.understudy_name());
+                views.push(View { name: view.shadow_name(), dependencies, ..View::clone(view) });
+                names.insert(view.name.clone(), view.shadow_name());
             }
             Edit::Drop(_) | Edit::Access(_) => {}
             _ => return None,

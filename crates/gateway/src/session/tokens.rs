@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::{AccessEdit, CatalogChange, Edit};
 use deltaflow_model::{Chunk, Code, Error, Layout, Result, Value};
-use deltaflow_plan::{AccessEdit, CatalogChange, Edit};
 use deltaflow_sql::Issue;
 
 use super::{Block, SqlSession, StatementCall};

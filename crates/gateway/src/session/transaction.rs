@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Privilege};
 use deltaflow_log::{Position, Reading, TableLease, Write};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
-use deltaflow_plan::{Catalog, CatalogChange, Edit, Privilege, choose_plans};
+use deltaflow_plan::choose_plans;
 use deltaflow_sql::Statement;
 
 use super::StatementCall;

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Edit};
 use deltaflow_model::{Code, CommitTime, Error, Result};
-use deltaflow_plan::{Catalog, Connector, ConnectorKind, Edit};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -144,7 +144,7 @@ fn restarted(catalog: &Catalog) -> Result<Catalog> {
     let sinks = catalog.connectors().filter(|connector| connector.kind() == ConnectorKind::Sink);
     let pauses = sinks.map(|sink| Edit::Connect(Arc::new(Connector { paused: true, ..Connector::clone(sink) })));
     let mut edits =
-        pauses.chain(catalog.questions().keys().map(|&id| Edit::Withdraw(id))).chain([Edit::Rebuild { base: 0 }]);
+        pauses.chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id))).chain([Edit::Rebuild { base: 0 }]);
     let mut catalog = catalog.clone();
     edits.try_for_each(|edit| catalog.edit(&edit)).map(|()| catalog)
 }

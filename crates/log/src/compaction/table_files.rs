@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use deltaflow_catalog::Purge;
 use deltaflow_model::{Chunk, EventTime, Result, Table};
-use deltaflow_plan::Purge;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 

@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use deltaflow_catalog::Purge;
 use deltaflow_model::{Chunk, Op, Result, Table, TableId};
-use deltaflow_plan::Purge;
 
 use super::Manifest;
 use super::file_store::FileStore;

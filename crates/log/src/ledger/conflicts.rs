@@ -9,8 +9,8 @@
 
 use std::collections::BTreeMap;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{CommitTime, TableId};
-use deltaflow_plan::Catalog;
 
 use crate::segment::{Claim, Guard, Header, SegmentPayload};
 

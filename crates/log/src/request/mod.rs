@@ -6,8 +6,9 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{Catalog, CatalogChange};
+use deltaflow_ir::Sharding;
 use deltaflow_model::{Code, Error, Result, Table, TableId};
-use deltaflow_plan::{Catalog, CatalogChange, Sharding};
 use itertools::Itertools;
 
 use crate::lateness::Cutoffs;

@@ -1,7 +1,7 @@
 //! Rows that are committed together with a connector's note of where they came from.
 
+use deltaflow_catalog::{Brokers, Connector, ConnectorId, Flow, Outflow};
 use deltaflow_model::Error;
-use deltaflow_plan::{Brokers, Connector, ConnectorId, Flow, Outflow};
 use futures::future::join_all;
 
 use super::*;

@@ -17,8 +17,9 @@ mod wide_rows;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{CatalogChange, Edit, Item};
+use deltaflow_ir::Place;
 use deltaflow_model::{Chunk, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
-use deltaflow_plan::{CatalogChange, Edit, Item, Place};
 use tokio::time::Instant;
 
 use self::memory::Memory;

@@ -1,6 +1,6 @@
 //! A purge takes rows out of the log's files, and counts as a write to its table.
 
-use deltaflow_plan::Purge;
+use deltaflow_catalog::Purge;
 use deltaflow_scalar::{Comparison, Expr};
 use tokio::time::sleep;
 

@@ -1,10 +1,10 @@
 //! What each shard of a cut reads.
 
-use deltaflow_plan::{Place, Sharding};
+use deltaflow_ir::{Place, Sharding};
 
 use super::*;
 
-const SHARDING: Sharding = Sharding { leaves: 3, mergers: 1 };
+const SHARDING: Sharding = Sharding { leaves: 3, root_shards: 1 };
 
 async fn dealing_server(table: Table) -> Server {
     let mut server = Server::with(Table { partition_by: vec![0], ..table }).await;
@@ -40,7 +40,7 @@ async fn every_shard_reads_a_replicated_table() {
 async fn shards_of_another_cut_read_everything() {
     let server = dealing_server(scans()).await;
     server.writer.submit(batch(scans_of(0..12))).await.unwrap();
-    for mut ids in ids_by_shard(&server, Sharding { leaves: 2, mergers: 0 }).await {
+    for mut ids in ids_by_shard(&server, Sharding { leaves: 2, root_shards: 0 }).await {
         ids.sort();
         assert_eq!(ids, Vec::from_iter(0..12));
     }

@@ -10,8 +10,9 @@ mod table_lease;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::CatalogChange;
+use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, CommitTime, Error, Op, Result, Table, TableId};
-use deltaflow_plan::{CatalogChange, Sharding};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;

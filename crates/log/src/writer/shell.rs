@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_ir::Sharding;
 use deltaflow_model::{Code, Result};
-use deltaflow_plan::Sharding;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{Catalog, CatalogChange};
 use deltaflow_model::{CommitTime, Result, TableId};
-use deltaflow_plan::{Catalog, CatalogChange};
 
 use super::{Writer, check_in_time};
 use crate::Position;

@@ -1,16 +1,16 @@
 //! Solves comparisons for `now()`: at which instants can `date_trunc('day', now()) - interval '1 hour' > #2` turn?
 //!
-//! `moving > fixed` is `moving >=` the next value after `fixed`, so one question is enough: when does `moving` reach a
+//! `moving > fixed` is `moving >=` the next value after `fixed`, so one query is enough: when does `moving` reach a
 //! value? `crossings.rs` answers it, and `grain.rs` is for where it can't. See `journal/planning-now.md`.
 
-mod crossings;
 mod grain;
+mod invert;
 mod micros;
 
 use deltaflow_scalar::{Comparison, Expr, Function};
 
-use self::crossings::Crossings;
 pub(crate) use self::grain::read_clock;
+use self::invert::TurningPoints;
 pub(crate) use self::micros::{instant, offset_from_column};
 
 /// One end of a row's life: `now() >= from`, or `now() < until`.
@@ -62,7 +62,7 @@ pub(crate) fn turning_points(expr: &Expr) -> Option<Vec<Expr>> {
 
 fn solve(term: &Expr) -> Option<Expr> {
     let (moving, comparison, fixed) = oriented(term)?;
-    let [reached, passed] = Crossings::of_both(moving, fixed)?.map(Crossings::into_condition);
+    let [reached, passed] = TurningPoints::of_both(moving, fixed)?.map(TurningPoints::into_condition);
     let (reached, passed) = (reached?, passed?);
     let solved = match comparison {
         Comparison::Ge => reached,
@@ -85,7 +85,7 @@ fn meeting_points(left: &Expr, right: &Expr) -> Option<Vec<Expr>> {
         Expr::Coalesce(_) | Expr::Case(..) | Expr::Call(Function::Greatest | Function::Least, ..) => {
             gather(moving.children().map(|choice| turning_points(choice).or_else(|| meeting_points(choice, fixed))))
         }
-        _ => Some(Crossings::of_both(moving, fixed)?.map(|crossings| crossings.points).concat()),
+        _ => Some(TurningPoints::of_both(moving, fixed)?.map(|crossings| crossings.points).concat()),
     }
 }
 

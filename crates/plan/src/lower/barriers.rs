@@ -6,15 +6,15 @@
 
 use std::collections::{HashMap, HashSet};
 
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_scalar::Expr;
 
 use crate::clock::turning_points;
-use crate::{Operator, Relation};
 
 /// The most operators that are lowered again for each reader.
-const MOST_OPERATORS: usize = 64;
+const MAX_OPERATORS: usize = 64;
 /// The most terms that inlining may put into one expression.
-const MOST_TERMS: usize = 500;
+const MAX_TERMS: usize = 500;
 
 /// What a part amounts to with everything down to the barriers inlined.
 struct Bulk {
@@ -32,8 +32,8 @@ pub(super) fn find(root: &Relation) -> HashSet<Relation> {
     let (mut barriers, mut bulks) = (HashSet::new(), HashMap::new());
     for part in parts {
         let mut bulk = Bulk::of(part, &bulks);
-        let is_copied = readers.get(part).is_some_and(|&count| count > 1) && bulk.operators > MOST_OPERATORS;
-        if is_copied || bulk.terms.iter().any(|&terms| terms > MOST_TERMS) || projects_now(part) {
+        let is_copied = readers.get(part).is_some_and(|&count| count > 1) && bulk.operators > MAX_OPERATORS;
+        if is_copied || bulk.terms.iter().any(|&terms| terms > MAX_TERMS) || projects_now(part) {
             barriers.insert(part.clone());
             bulk = Bulk { operators: 1, terms: vec![1; part.width()] };
         }

@@ -1,11 +1,11 @@
 //! Window functions and series: the operators that add columns to the rows of their one input.
 
+use deltaflow_ir::{Framing, Node, Relation, RoutedInput};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
 use super::{Lowering, Needed, Stream, columns_read, take_filters};
 use crate::exprs::intern;
-use crate::{Framing, Input, Node, Relation};
 
 impl Lowering<'_> {
     pub(super) fn lower_frames(&mut self, input: &Relation, framing: &Framing, mut request: Map) -> Stream {
@@ -32,7 +32,7 @@ impl Lowering<'_> {
         for column in std::mem::take(&mut framing.group) {
             intern(&mut framing.group, column);
         }
-        let input = Input { node: rows.node, route: self.facts(&rows).route_to(&framing.group) };
+        let input = RoutedInput { node: rows.node, route: self.facts(&rows).route_to(&framing.group) };
         rows.node = self.add(Node::Window { input, framing });
         rows.map.project.extend(added);
         needed.0.extend(wanted);

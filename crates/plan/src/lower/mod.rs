@@ -10,9 +10,9 @@
 
 mod aggregate;
 mod barriers;
-mod crowd;
 mod frames;
 mod join;
+mod placement;
 mod recursion;
 mod sets;
 mod sharing;
@@ -22,61 +22,63 @@ mod top;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use deltaflow_ir::SharingCandidates;
+use deltaflow_ir::{AssignedWorker, Graph, JoinType, Node, NodeId, Operator, Relation, ViewPlan};
 use deltaflow_model::{Type, Value, ViewId};
 use deltaflow_scalar::{Comparison, Expr, Map};
 
-pub(crate) use self::sharing::{Demand, Sharing, Wishes};
+pub use self::aggregate::aggregate_over_frame;
+pub(crate) use self::sharing::{Sharing, SharingDemand};
 use self::stream::Stream;
 use crate::exprs::{columns_of, conjuncts, inline_map, is_never_true, opaque_columns};
 use crate::facts::Facts;
-use crate::{Graph, Home, JoinType, Node, NodeId, Operator, Relation, ViewPlan};
 
 /// What a query is planned beside.
 #[derive(Clone, Copy)]
-pub(crate) struct Surroundings<'a> {
+pub(crate) struct LoweringContext<'a> {
     pub(crate) graph: &'a Graph,
     pub(crate) views: &'a BTreeMap<ViewId, ViewPlan>,
     pub(crate) sharing: Sharing<'a>,
-    /// Whether to take every node whole regardless, to learn what the query wishes for.
+    /// Whether to take every node whole regardless, to learn what the query candidates for.
     pub(crate) is_survey: bool,
-    /// Whether the query is one of hundreds: see `crowd.rs`.
-    pub(crate) is_crowded: bool,
+    /// Whether the query is one of hundreds: see `threshold.rs`.
+    pub(crate) places_per_query: bool,
 }
 
 pub(crate) struct Lowered {
     /// Has `root` and what it reads, among nodes that were only considered.
     pub(crate) graph: Graph,
     pub(crate) root: NodeId,
-    pub(crate) wishes: Wishes,
+    pub(crate) candidates: SharingCandidates,
 }
 
 /// Plans a relation that has been [prepared](crate::prepare).
-pub(crate) fn lower(relation: &Relation, surroundings: Surroundings<'_>) -> Lowered {
+pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
     let mut lowering = Lowering {
-        surroundings,
+        context,
         graph: Graph::default(),
         facts: HashMap::new(),
         barriers: barriers::find(relation),
         repeated: barriers::repeated(relation),
         lowered_barriers: HashMap::new(),
-        homes: HashMap::new(),
-        wishes: Wishes::new(),
+        assigned_workers: HashMap::new(),
+        candidates: SharingCandidates::new(),
     };
     let stream = lowering.lower(relation, everything(relation));
     let root = lowering.materialize(&stream);
-    Lowered { graph: lowering.graph, root, wishes: lowering.wishes }
+    Lowered { graph: lowering.graph, root, candidates: lowering.candidates }
 }
 
 struct Lowering<'a> {
-    surroundings: Surroundings<'a>,
+    context: LoweringContext<'a>,
     graph: Graph,
     facts: HashMap<NodeId, Facts>,
     barriers: HashSet<Relation>,
     repeated: HashSet<Relation>,
     lowered_barriers: HashMap<Relation, Stream>,
     /// For a node, and a filter on it.
-    homes: HashMap<(NodeId, Vec<Expr>), Home>,
-    wishes: Wishes,
+    assigned_workers: HashMap<(NodeId, Vec<Expr>), AssignedWorker>,
+    candidates: SharingCandidates,
 }
 
 impl Lowering<'_> {
@@ -140,16 +142,16 @@ impl Lowering<'_> {
 
     /// A materialized view is read from the nodes that it has, and not planned again.
     fn view(&mut self, id: ViewId, types: &[Type]) -> Stream {
-        let Surroundings { graph, views, .. } = self.surroundings;
+        let LoweringContext { graph, views, .. } = self.context;
         let rows = &views[&id].rows;
         for node in graph.reachable([rows.node]) {
             self.add(graph.node(node).clone());
         }
-        let member = opaque_columns(graph.layouts(rows.node)).into_iter().zip(&rows.member);
+        let instance = opaque_columns(graph.layouts(rows.node)).into_iter().zip(&rows.instance);
         let is_ours =
             |(key, value): (Expr, &Value)| Expr::Literal(value.clone(), key.ty()).compare(Comparison::Eq, key);
-        let project = types.iter().zip(rows.member.len()..).map(|(&ty, column)| Expr::Column(column, ty)).collect();
-        Stream { node: rows.node, map: Map { filter: conjuncts(member.map(is_ours)), project } }
+        let project = types.iter().zip(rows.instance.len()..).map(|(&ty, column)| Expr::Column(column, ty)).collect();
+        Stream { node: rows.node, map: Map { filter: conjuncts(instance.map(is_ours)), project } }
     }
 
     fn constant(&mut self, types: &[Type], rows: Vec<Vec<Value>>) -> Stream {

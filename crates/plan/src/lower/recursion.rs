@@ -1,12 +1,12 @@
 //! `WITH RECURSIVE`, as one node on one worker. See `journal/recursion.md`.
 
+use deltaflow_ir::{Node, Recursion, Relation, Route, RoutedInput};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
 use super::join::{Key, take_right_terms};
 use super::{Lowering, Stream, columns_read, everything};
 use crate::exprs::conjuncts;
-use crate::{Input, Node, Recursion, Relation, Route};
 
 impl Lowering<'_> {
     /// `step` reads a row followed by an edge.
@@ -33,7 +33,7 @@ impl Lowering<'_> {
             edges.with_project([nulls(&seeds), edges.map.project.clone(), vec![Expr::boolean(true)]].concat()),
         ];
         let both = self.union(both);
-        let input = Input { node: self.materialize(&both), route: Route::Hash(Vec::new()) };
+        let input = RoutedInput { node: self.materialize(&both), route: Route::Hash(Vec::new()) };
         let mut rows =
             Stream::of(self.add(Node::Recursion { input, recursion: Recursion { key, step, all } }), seed.types());
         rows.map.filter.push(Expr::Column(width, Type::Int8).test_null());

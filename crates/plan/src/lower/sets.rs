@@ -1,11 +1,11 @@
 //! `DISTINCT`, `EXCEPT` and `INTERSECT`.
 
+use deltaflow_ir::{Node, Relation};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
 use super::{Lowering, Stream, take_filters};
 use crate::exprs::{call, case};
-use crate::{Node, Relation};
 
 #[derive(Clone, Copy)]
 pub(super) enum Keep {

@@ -5,34 +5,32 @@
 //! Queries say what they could use in a survey, which lowers each as if all were shared. See
 //! `journal/sharing-and-narrowing.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use deltaflow_ir::{Graph, NodeId, SharingCandidates};
 
 use super::{Lowered, Lowering, Stream};
 use crate::exprs::{columns_of, selectivity};
-use crate::{Graph, NodeId};
-
-/// The whole nodes that a query could use, and what doing without each would cost it, in thousandths of that node.
-pub(crate) type Wishes = BTreeMap<NodeId, u32>;
 
 const WHOLE: u32 = 1000;
 
-/// The wishes of all standing queries, added up.
-pub(crate) struct Demand(Wishes);
+/// The candidates of all standing queries, added up.
+pub(crate) struct SharingDemand(SharingCandidates);
 
 /// Which nodes to take whole, besides those that a query needs all of.
 #[derive(Clone, Copy)]
 pub(crate) enum Sharing<'a> {
     /// Those that are wanted enough. This is how a choice is made.
-    By(&'a Demand),
+    By(&'a SharingDemand),
     /// Those that were chosen.
     These(&'a BTreeSet<NodeId>),
     /// Those that are there, for a query that will soon be gone.
     Existing(&'a Graph),
 }
 
-impl Demand {
-    pub(crate) fn of<'a>(queries: impl Iterator<Item = &'a Wishes>) -> Self {
-        let mut totals = Wishes::new();
+impl SharingDemand {
+    pub(crate) fn of<'a>(queries: impl Iterator<Item = &'a SharingCandidates>) -> Self {
+        let mut totals = SharingCandidates::new();
         for (&node, cost) in queries.flatten() {
             *totals.entry(node).or_default() += cost;
         }
@@ -48,7 +46,7 @@ impl Demand {
 impl Lowered {
     /// The nodes that might have been narrow, and are whole.
     pub(crate) fn whole_nodes(&self) -> BTreeSet<NodeId> {
-        self.graph.reachable([self.root]).into_iter().filter(|node| self.wishes.contains_key(node)).collect()
+        self.graph.reachable([self.root]).into_iter().filter(|node| self.candidates.contains_key(node)).collect()
     }
 }
 
@@ -56,14 +54,14 @@ impl Lowering<'_> {
     /// Whether to use `whole`, rather than a narrow copy that costs `fraction` of it.
     pub(super) fn shares(&mut self, whole: NodeId, fraction: f64) -> bool {
         let cost = (fraction * f64::from(WHOLE)) as u32;
-        let wish = self.wishes.entry(whole).or_default();
-        *wish = cost.max(*wish);
-        cost >= WHOLE || self.surroundings.is_survey || self.is_built(whole)
+        let candidate = self.candidates.entry(whole).or_default();
+        *candidate = cost.max(*candidate);
+        cost >= WHOLE || self.context.is_survey || self.is_built(whole)
     }
 
     /// Whether `whole` will be there, whatever this query does.
     pub(super) fn is_built(&self, whole: NodeId) -> bool {
-        match self.surroundings.sharing {
+        match self.context.sharing {
             Sharing::By(demand) => demand.0.get(&whole).is_some_and(|&total| total >= WHOLE),
             Sharing::These(nodes) => nodes.contains(&whole),
             Sharing::Existing(graph) => graph.contains(whole),
@@ -72,9 +70,9 @@ impl Lowering<'_> {
 
     /// Does some lowering as if all were shared.
     pub(super) fn surveying<T>(&mut self, lower: impl FnOnce(&mut Self) -> T) -> T {
-        let was_survey = std::mem::replace(&mut self.surroundings.is_survey, true);
+        let was_survey = std::mem::replace(&mut self.context.is_survey, true);
         let lowered = lower(self);
-        self.surroundings.is_survey = was_survey;
+        self.context.is_survey = was_survey;
         lowered
     }
 

@@ -2,13 +2,13 @@
 //!
 //! Invariant: what is put off never mentions `now()`, and is in normal form, so equal streams become equal nodes.
 
+use deltaflow_ir::{Node, NodeId};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
 use super::{Lowering, take_filters};
 use crate::exprs::{as_column, conjuncts, inline, intern, is_never_true, simplify};
 use crate::facts::Facts;
-use crate::{Node, NodeId};
 
 #[derive(Clone, Debug)]
 pub(super) struct Stream {

@@ -5,11 +5,11 @@
 //! between them, and the stretch's start stands in for `now()`. Where the turning points can't be worked out, a clock
 //! is put beside each row, and the row is computed again whenever that moves.
 
+use deltaflow_ir::Node;
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
 use super::{Lowering, Needed, Stream, columns_read};
-use crate::Node;
 use crate::clock::{Bound, instant, offset_from_column, read_clock, turning_points};
 use crate::exprs::{call, case, inline, intern, opaque_columns};
 

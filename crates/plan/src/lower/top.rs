@@ -3,6 +3,9 @@
 //! Ties are broken by the other columns, so which columns reach a `Top` is part of the answer. That choice therefore
 //! depends on the query alone, and never on what happens to be shared.
 
+use deltaflow_ir::{
+    Expiry, Framed, Framing, Losers, Node, Operator, Ranking, Relation, Route, RoutedInput, Top, Window,
+};
 use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Comparison, Expr, Function, Map};
 
@@ -11,7 +14,6 @@ use super::{Lowering, Needed, Stream, columns_read, take_filters};
 use crate::exprs::{as_column, intern};
 use crate::facts::Facts;
 use crate::prepare::upper_bound;
-use crate::{Expiry, Framed, Framing, Input, Losers, Node, Operator, Ranking, Relation, Route, Top, Window};
 
 impl Lowering<'_> {
     pub(super) fn lower_top(
@@ -43,7 +45,7 @@ impl Lowering<'_> {
 
     pub(super) fn lower_number(&mut self, input: &Relation, window: &Window, mut request: Map) -> Stream {
         match input.operator() {
-            Operator::Top { window: cut, offset: 0, limit: Some(limit), .. } if cut == window => {
+            Operator::Top { window: kept, offset: 0, limit: Some(limit), .. } if kept == window => {
                 request.filter.retain(|term| !holds_up_to(term, input.width(), *limit));
             }
             // The groups may be large, so a change must not number all their rows again.
@@ -86,7 +88,7 @@ impl Lowering<'_> {
         (rows, moved(window, |column| needed.position(column)), needed.relocate_map(&request))
     }
 
-    /// Unless the rows are few, placed by group or sent home, each worker first cuts its own, so that few rows are ever sent.
+    /// Unless the rows are few, placed by group or sent worker, each worker first cuts its own, so that few rows are ever sent.
     pub(super) fn top(&mut self, rows: &Stream, window: &Window, limit: u64) -> Stream {
         if limit == 0 || self.is_empty(rows) {
             return self.constant(&rows.types(), Vec::new());
@@ -100,7 +102,7 @@ impl Lowering<'_> {
         let losers = losers(self.facts(&rows), &order, ranking);
         let mut top = Top { group, order, limit, ranking, losers };
         if matches!(input.route, Route::Hash(_)) && !self.facts(&rows).small {
-            input.node = self.add(Node::Top { input: Input { route: Route::Stay, ..input }, top: top.clone() });
+            input.node = self.add(Node::Top { input: RoutedInput { route: Route::Stay, ..input }, top: top.clone() });
             top = top.among_winners();
         }
         rows.on(self.add(Node::Top { input, top })).select(0..width)
@@ -127,7 +129,7 @@ impl Lowering<'_> {
     }
 
     /// The settled rows, the way to bring each group together, and the window in terms of their node's columns.
-    fn gather_ranked(&mut self, rows: &Stream, window: &Window) -> (Stream, Input, Window) {
+    fn gather_ranked(&mut self, rows: &Stream, window: &Window) -> (Stream, RoutedInput, Window) {
         let (stored, map) = rows.each_column_once();
         let window = moved(window, |column| as_column(&map.project[column]).expect("each is one of those stored"));
         let input = self.gather(&stored, &window.group);
@@ -169,11 +171,4 @@ fn holds_up_to(term: &Expr, column: usize, limit: u64) -> bool {
     let is_equality = matches!(term, Expr::Call(Function::Compare(Comparison::Eq), ..));
     let is_bound = matches!(term, Expr::Call(Function::Compare(Comparison::Le | Comparison::Lt), ..));
     (is_bound || is_equality && limit == 1) && upper_bound(term).is_some_and(|bound| bound == (column, limit))
-}
-
-impl Window {
-    /// Puts first the row of each group with the least or the greatest value of `column` that is not null.
-    pub(super) fn extreme(group: Vec<usize>, column: usize, descending: bool) -> Self {
-        Self { group, order: vec![SortKey { column, descending, nulls_first: false }], ranking: Ranking::RowNumber }
-    }
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use deltaflow_ir::Place;
 use deltaflow_log::{BlobName, BlobStore, Shares};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::Place;
 use deltaflow_wire::{Client, ClusterId, verify};
 use futures::StreamExt;
 use futures::future::join_all;

@@ -10,9 +10,9 @@ mod repair;
 mod store;
 
 use bytes::Bytes;
+use deltaflow_ir::Place;
 use deltaflow_log::BlobName;
 use deltaflow_model::Result;
-use deltaflow_plan::Place;
 use deltaflow_wire::{Format, Protocol};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};

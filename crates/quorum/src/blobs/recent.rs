@@ -7,9 +7,9 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use deltaflow_ir::Place;
 use deltaflow_log::{BlobName, Shares};
 use deltaflow_model::Result;
-use deltaflow_plan::Place;
 
 const MAX_BYTES: usize = 48 << 20;
 const MAX_BLOBS: usize = 256;

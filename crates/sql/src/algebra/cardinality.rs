@@ -1,7 +1,7 @@
 //! What a relation's shape proves about how many rows it has, for any values of its free variables.
 
+use deltaflow_ir::{Operator, Ranking, Relation};
 use deltaflow_model::Table;
-use deltaflow_plan::{Operator, Ranking, Relation};
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use super::Variable;

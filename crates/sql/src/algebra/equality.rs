@@ -3,8 +3,8 @@
 //! The operators below us compare representations, but to SQL `1.0 = 1.00` and `'1 day' = '24 hours'`. Where a column
 //! has such a type we compare canonical copies of the rows, and hand on one of the originals.
 
+use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::Type;
-use deltaflow_plan::{JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_scalar::{Expr, Function};
 
 use super::{position_or_push, project};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_ir::{Aggregate, JoinType, Operator, Relation};
 use deltaflow_model::Type;
-use deltaflow_plan::{Aggregate, JoinType, Operator, Relation};
 use deltaflow_scalar::{Expr, Function};
 
 /// Names one column throughout a statement. In an [`Expr`] it is a column number too large to be a position.

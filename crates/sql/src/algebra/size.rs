@@ -1,7 +1,7 @@
 //! Bounds what a statement may build, so that whoever walks a relation may recurse, and will finish.
 
+use deltaflow_ir::Relation;
 use deltaflow_model::Result;
-use deltaflow_plan::Relation;
 use deltaflow_scalar::Expr;
 
 use crate::errors::{too_complex, too_deep};

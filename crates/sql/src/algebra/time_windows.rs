@@ -1,7 +1,7 @@
 //! Gives each row the windows of time that it falls in. A window includes its start and not its end.
 
+use deltaflow_ir::{Aggregate, AggregateFunction, Edge, Operator};
 use deltaflow_model::{Result, SortKey, Type, Value};
-use deltaflow_plan::{Aggregate, AggregateFunction, Edge, Operator};
 use deltaflow_scalar::{Comparison, Expr};
 
 use super::window::{AnalyticCall, FrameBound, Over};

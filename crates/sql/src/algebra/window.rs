@@ -1,7 +1,7 @@
 //! Adds the columns of window functions, each by the cheapest operator that will do.
 
+use deltaflow_ir::{Aggregate, Edge, Fold, Framed, Framing, JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::{SortKey, Type};
-use deltaflow_plan::{Aggregate, Edge, Fold, Framed, Framing, JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_scalar::Expr;
 
 use super::equality::identical;
@@ -122,7 +122,9 @@ impl WindowBuilder<'_> {
         match call {
             AnalyticCall::Rank(ranking) => self.call(Framed::ranking(*ranking)),
             AnalyticCall::Total(_) => unreachable!("totals are joined"),
-            AnalyticCall::Aggregate(call, frame) => call.from_folds(|fold, of| self.fold(fold, of, frame)),
+            AnalyticCall::Aggregate(call, frame) => {
+                deltaflow_plan::aggregate_over_frame(call, |fold, of| self.fold(fold, of, frame))
+            }
             AnalyticCall::Pick(value, None, frame) => {
                 self.fold(|column| Fold::Last { column, marker: None }, value.clone(), frame)
             }

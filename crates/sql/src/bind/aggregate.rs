@@ -1,7 +1,7 @@
 //! Binds calls of aggregate functions, each of which becomes a variable of the query that it aggregates over.
 
+use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_plan::{Aggregate, AggregateFunction};
 use deltaflow_scalar::{Coercion, Expr};
 use itertools::Itertools;
 use sqlparser::ast;

@@ -1,7 +1,7 @@
 //! Arrays: making them from values or from rows, and looking into them. Also the fields of a record.
 
+use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Type, Value};
-use deltaflow_plan::{Aggregate, AggregateFunction};
 use deltaflow_scalar::{Coercion, Comparison, Expr, array};
 use itertools::Itertools;
 use sqlparser::ast::{self, AccessExpr, Subscript};

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use deltaflow_ir::JoinType;
 use deltaflow_model::{Result, Value};
-use deltaflow_plan::JoinType;
 use deltaflow_scalar::{Expr, Function};
 
 use super::Binder;

@@ -1,7 +1,7 @@
 //! What follows `OVER`: the partition, its order, and the frame around each row.
 
+use deltaflow_ir::Edge;
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_plan::Edge;
 use deltaflow_scalar::{Coercion, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};

@@ -2,8 +2,8 @@
 
 use std::mem::take;
 
+use deltaflow_ir::{JoinType, Operator, Ranking, Window};
 use deltaflow_model::{Code, Error, Result, SortKey};
-use deltaflow_plan::{JoinType, Operator, Ranking, Window};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};

@@ -3,8 +3,8 @@
 //! A column that is grouped by keeps its variable, so whatever reads it, even from within a subquery, needs no change.
 //! Any other variable of the input is gone afterwards, and to read one is an error.
 
+use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Aggregate, AggregateFunction};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;

@@ -14,8 +14,8 @@
 //! and the reader of the result. If there is none, nothing reads the variables, and the planner drops their columns.
 //! See `journal/inner-order.md`.
 
+use deltaflow_ir::{Edge, Ranking};
 use deltaflow_model::{Result, Type};
-use deltaflow_plan::{Edge, Ranking};
 use deltaflow_scalar::Expr;
 use sqlparser::ast;
 

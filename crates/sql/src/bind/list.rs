@@ -1,8 +1,8 @@
 //! `string_agg`, `jsonb_agg` and `array_agg`, the aggregates that have an order. With no `ORDER BY` of their own they
 //! take the order of their input, and where that leaves a choice, the order of their values.
 
+use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_plan::{Aggregate, AggregateFunction};
 use deltaflow_scalar::{Coercion, Expr};
 use sqlparser::ast;
 

@@ -35,8 +35,9 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use deltaflow_catalog::Catalog;
+use deltaflow_ir::Aggregate;
 use deltaflow_model::{Result, Type, Value, ViewId};
-use deltaflow_plan::{Aggregate, Catalog};
 use deltaflow_scalar::Expr;
 pub(crate) use query::Query;
 pub(crate) use write::Writing;

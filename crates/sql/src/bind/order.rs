@@ -1,7 +1,7 @@
 //! `ORDER BY`, `LIMIT`, `OFFSET` and `FETCH`.
 
+use deltaflow_ir::{Operator, Ranking, Relation, Window};
 use deltaflow_model::{Code, Error, Result, SortKey, Type, Value};
-use deltaflow_plan::{Operator, Ranking, Relation, Window};
 use deltaflow_scalar::{Coercion, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, LimitClause, OrderBySort};

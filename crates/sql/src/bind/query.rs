@@ -1,7 +1,8 @@
 //! A whole query, with its `WITH` and its limits, and the tables and views that it names.
 
+use deltaflow_catalog::Item;
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Field, Result, SortKey};
-use deltaflow_plan::{Item, Operator, Relation};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SetExpr};
 

@@ -4,8 +4,8 @@
 //! FROM ─▶ WHERE ─▶ GROUP BY ─▶ HAVING ─▶ window functions ─▶ series ─▶ select list ─▶ DISTINCT
 //! ```
 
+use deltaflow_ir::{Operator, Ranking, Relation, Window};
 use deltaflow_model::{Code, Error, Field, Result, SortKey};
-use deltaflow_plan::{Operator, Ranking, Relation, Window};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;

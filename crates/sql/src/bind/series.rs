@@ -1,7 +1,7 @@
 //! Functions that give several rows: in `FROM`, where they may read the items before them, or in the select list.
 
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Field, Result, Type};
-use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::{Coercion, Expr, array};
 use sqlparser::ast;
 

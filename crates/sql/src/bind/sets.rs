@@ -1,7 +1,7 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`.
 
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Field, Result, Type, Value};
-use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::{Coercion, Expr, common_type};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};

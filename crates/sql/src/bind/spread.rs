@@ -1,7 +1,7 @@
 //! `variance` and `stddev`, from a count and two exact sums. Being exact, those lose nothing when they are subtracted.
 
+use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Result, Type, float_to_word};
-use deltaflow_plan::{Aggregate, AggregateFunction};
 use deltaflow_scalar::{Coercion, Comparison, Expr};
 use sqlparser::ast;
 

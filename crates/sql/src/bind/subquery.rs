@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Field, Result, Type};
-use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use sqlparser::ast;
 

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_ir::Operator;
 use deltaflow_model::{ADMISSION_WINDOW, Code, Error, Result, Table, Type};
-use deltaflow_plan::Operator;
 use deltaflow_scalar::{Coercion, Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast;

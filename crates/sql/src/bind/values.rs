@@ -1,7 +1,7 @@
 //! `VALUES`, and the rows of an `INSERT`.
 
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Field, Result, Table, Type};
-use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::{Coercion, Expr, common_type};
 use itertools::Itertools;
 use sqlparser::ast;

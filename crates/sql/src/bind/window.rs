@@ -1,7 +1,7 @@
 //! Window functions. Each becomes an expression over a few simple calls, and each of those a variable.
 
+use deltaflow_ir::{Aggregate, Edge, Ranking};
 use deltaflow_model::{Code, Error, Result, Type, Value};
-use deltaflow_plan::{Aggregate, Edge, Ranking};
 use deltaflow_scalar::{Coercion, Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, WindowType};

@@ -1,7 +1,7 @@
 //! Roles, grants and tokens. Whether the caller may change them is for the gateway to say.
 
+use deltaflow_catalog::{Access, AccessEdit, Catalog, Edit, Item, Limits, Privilege, Role};
 use deltaflow_model::{Code, Error, Field, Result, Type};
-use deltaflow_plan::{Access, AccessEdit, Catalog, Edit, Item, Limits, Privilege, Role};
 use itertools::Itertools;
 
 use super::invalid;

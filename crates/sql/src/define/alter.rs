@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Edit};
 use deltaflow_model::{Code, Error, Result, Table};
-use deltaflow_plan::{Catalog, Edit};
 use sqlparser::ast::{self, AlterTableOperation, ColumnOption};
 
 use super::invalid;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_catalog::{Catalog, Edit, Item};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Catalog, Edit, Item};
 use sqlparser::ast::{ObjectName, ObjectType};
 
 use crate::errors::unsupported;

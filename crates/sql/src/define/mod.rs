@@ -11,8 +11,8 @@ mod suspension;
 mod table;
 mod view;
 
+use deltaflow_catalog::{Catalog, Edit, Item};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Catalog, Edit, Item};
 use sqlparser::ast;
 
 pub(crate) use self::access::access;

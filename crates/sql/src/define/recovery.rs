@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Edit, Purge};
 use deltaflow_model::{Code, Error, Result, ViewId};
-use deltaflow_plan::{Catalog, Edit, Purge};
 
 use crate::Statement;
 
@@ -14,9 +14,9 @@ pub(crate) fn purge(purge: Purge) -> Statement {
 
 /// Withdraws a one-off query from the log.
 pub(crate) fn cancel_query(catalog: &Catalog, id: ViewId) -> Result<Statement> {
-    if !catalog.questions().contains_key(&id) {
+    if !catalog.ad_hoc_queries().contains_key(&id) {
         return Err(Error::new(Code::UndefinedObject, format!("query {} is not in the log", id.0))
             .with_hint("It may have ended. SHOW QUERIES lists those that have not."));
     }
-    Ok(Statement::Define { tag: "CANCEL QUERY", edits: vec![Edit::Withdraw(id)] })
+    Ok(Statement::Define { tag: "CANCEL QUERY", edits: vec![Edit::EndQuery(id)] })
 }

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Edit, Item, View};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Catalog, Edit, Item, View};
 use sqlparser::ast::{CreateView, Ident, ViewColumnDef};
 
 use super::invalid;
@@ -28,7 +28,7 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     }
 
     // Whoever made an understudy knows it by its id, and so would never drop one that was made anew.
-    let understudies = Vec::from_iter(dependents.extract_if(.., |other| other.is_understudy()));
+    let understudies = Vec::from_iter(dependents.extract_if(.., |other| other.is_shadow()));
     let mut edits = Vec::from_iter(understudies.iter().rev().map(|other| Edit::Drop(other.name.clone())));
     let (name, mut draft) = (view.name.clone(), catalog.clone());
     edits.iter().try_for_each(|edit| draft.edit(edit))?;

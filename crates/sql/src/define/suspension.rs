@@ -1,8 +1,8 @@
 //! `ALTER MATERIALIZED VIEW ... SUSPEND` and `RESUME`. Neither changes a view that is as it asks already, so both are safe
 //! to send again.
 
+use deltaflow_catalog::{Catalog, Edit, Item, View};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Catalog, Edit, Item, View};
 use sqlparser::ast;
 
 use crate::{Statement, names};

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_model::{Field, Result, Table, TableId};
-use deltaflow_plan::{Catalog, Item};
 use itertools::Itertools;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use sqlparser::ast::{self, ColumnOption, TableConstraint};

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_model::{Code, Error, Result, ViewId};
-use deltaflow_plan::{Catalog, Item, View, check_cost, check_heights};
+use deltaflow_plan::{check_cost, check_heights};
 use sqlparser::ast;
 
 use super::create;

@@ -1,6 +1,6 @@
 //! Reads the statements about roles, grants and tokens.
 
-use deltaflow_plan::{Limits, Privilege};
+use deltaflow_catalog::{Limits, Privilege};
 use sqlparser::ast::ObjectName;
 use sqlparser::parser::{Parser, ParserError};
 

@@ -1,6 +1,6 @@
 //! Reads the statements about sources and sinks.
 
-use deltaflow_plan::ConnectorKind;
+use deltaflow_catalog::ConnectorKind;
 use sqlparser::ast::ObjectName;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;

@@ -12,8 +12,8 @@ mod session;
 mod stack;
 mod unsupported;
 
+use deltaflow_catalog::ConnectorKind;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
-use deltaflow_plan::ConnectorKind;
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;

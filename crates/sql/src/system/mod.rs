@@ -11,8 +11,8 @@ mod rows;
 
 use std::sync::LazyLock;
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{Field, Type};
-use deltaflow_plan::Catalog;
 use deltaflow_scalar::postgres;
 use itertools::Itertools;
 pub(crate) use keywords::keywords;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use deltaflow_catalog::{Catalog, Item};
+use deltaflow_ir::Operator;
 use deltaflow_model::{Field, Table, Type, Value, ValueRef};
-use deltaflow_plan::{Catalog, Item, Operator};
 use deltaflow_scalar::{Interval, array, postgres};
 use itertools::Itertools;
 

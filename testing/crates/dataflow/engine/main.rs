@@ -10,8 +10,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deltaflow_dataflow::{Command, EngineReport, MemoryBudget, Opening};
+use deltaflow_ir::{
+    Expiry, Graph, JoinKind, Losers, Node, NodeId, Ranking, Route, RoutedInput, Selection, Top, ViewPlan,
+};
 use deltaflow_model::{Chunk, CommitTime, Field, Op, SortKey, Table, TableId, Type, Value, ViewId};
-use deltaflow_plan::{Expiry, Graph, Input, JoinKind, Losers, Node, NodeId, Ranking, Route, Selection, Top, ViewPlan};
 use fastrand::Rng;
 
 use self::recompute::{Rows, Tables, recompute};
@@ -36,7 +38,7 @@ fn table(id: u64, key: &[usize], append_only: bool) -> Table {
 fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     let mut graph = Graph::default();
     let [events, keyed, multiset] = tables.clone().map(|table| graph.add(Node::Table(table)));
-    let by = |node, columns: &[usize]| Input { node, route: Route::Hash(columns.into()) };
+    let by = |node, columns: &[usize]| RoutedInput { node, route: Route::Hash(columns.into()) };
     let mut views = vec![events, keyed, multiset];
 
     let timely = graph.add(Node::Temporal { input: multiset });
@@ -56,9 +58,9 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
             let top = |losers| Top { group: group.clone(), order: order.clone(), limit, ranking, losers };
             let among_winners = if losers == outlasting { Losers::Kept } else { losers };
             let own = if ranking == Ranking::RowNumber { losers } else { among_winners };
-            let local = graph.add(Node::Top { input: Input { node: input, route: Route::Stay }, top: top(own) });
+            let local = graph.add(Node::Top { input: RoutedInput { node: input, route: Route::Stay }, top: top(own) });
             let global = graph.add(Node::Top { input: by(local, &[0]), top: top(among_winners) });
-            let input = Input { node: global, route: Route::Stay };
+            let input = RoutedInput { node: global, route: Route::Stay };
             views.push(graph.add(Node::Number { input, group, order, ranking }));
         }
     }
@@ -95,7 +97,7 @@ fn check(seed: u64, processes: usize, threads: usize) {
     let (graph, tables, nodes) = plan(&definitions);
     let install = |views: &[ViewId], opening| {
         let plan = |view: ViewId| ViewPlan {
-            rows: Selection { node: nodes[view.0 as usize], member: vec![] },
+            rows: Selection { node: nodes[view.0 as usize], instance: vec![] },
             errors: vec![],
         };
         let views = views.iter().map(|&view| (view, plan(view), opening)).collect();
@@ -180,9 +182,9 @@ fn an_operator_that_panics_fails_the_views_that_need_it_and_no_others() {
     let rows = graph.add(Node::Table(definition.clone()));
     // No planner would count up to a column that doesn't exist.
     let faulty = graph.add(Node::Series { input: rows, count: 99 });
-    let reader = graph.add(Node::Distinct { input: Input { node: faulty, route: Route::Hash([0].into()) } });
+    let reader = graph.add(Node::Distinct { input: RoutedInput { node: faulty, route: Route::Hash([0].into()) } });
     let install = |views: &[(u64, NodeId)]| {
-        let plan = |node| ViewPlan { rows: Selection { node, member: vec![] }, errors: vec![] };
+        let plan = |node| ViewPlan { rows: Selection { node, instance: vec![] }, errors: vec![] };
         let views = views.iter().map(|&(id, node)| (ViewId(id), plan(node), Opening::Content)).collect();
         Command::Install { graph: graph.clone(), tables: vec![rows], views }
     };

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use deltaflow_ir::{Graph, JoinKind, Node, NodeId, Ranking, Route};
 use deltaflow_model::{CommitTime, Diff, Op, SortKey, Table, TableId, Value};
-use deltaflow_plan::{Graph, JoinKind, Node, NodeId, Ranking, Route};
 
 pub(crate) type Rows = BTreeMap<Vec<Value>, Diff>;
 

@@ -1,9 +1,9 @@
 //! A catalog and a planner that follows it, driven by SQL.
 
+use deltaflow_catalog::{Catalog, CatalogChange};
+use deltaflow_ir::Sharding;
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{
-    Catalog, CatalogChange, Migration, Planner, Sharding, choose_plans, choose_plans_for_crowds_of, explain,
-};
+use deltaflow_plan::{Migration, Planner, choose_plans, choose_plans_with_threshold, explain};
 use deltaflow_sql::{Statement, parse};
 
 #[derive(Default)]
@@ -11,7 +11,7 @@ pub(crate) struct Database {
     pub(crate) catalog: Catalog,
     pub(crate) planner: Planner,
     pub(crate) sharding: Sharding,
-    pub(crate) is_crowded: bool,
+    pub(crate) places_per_query: bool,
 }
 
 impl Database {
@@ -31,7 +31,11 @@ impl Database {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             all.extend(edits);
         }
-        all.extend(if self.is_crowded { choose_plans_for_crowds_of(0, &mut draft) } else { choose_plans(&mut draft) });
+        all.extend(if self.places_per_query {
+            choose_plans_with_threshold(0, &mut draft)
+        } else {
+            choose_plans(&mut draft)
+        });
         self.catalog.apply(&CatalogChange { version: self.catalog.version(), edits: all })?;
         Ok(self.planner.follow(&self.catalog))
     }

@@ -1,6 +1,7 @@
 //! Plans grow with the text of a query, even where a naive planner's would grow exponentially.
 
-use deltaflow_plan::{Node, Planner};
+use deltaflow_ir::Node;
+use deltaflow_plan::Planner;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -50,13 +51,13 @@ fn sixty_tables_in_any_order_make_no_product() {
 
 #[test]
 fn a_family_made_one_view_at_a_time_stops_growing_and_survives_a_checkpoint() {
-    let member =
+    let instance =
         |b| format!("CREATE MATERIALIZED VIEW v{b} AS SELECT a % 10, count(*) FROM t WHERE b = {b} GROUP BY 1");
     let mut database = Database::with(TABLE);
-    (0..3).for_each(|b| drop(database.define(&member(b)).unwrap()));
+    (0..3).for_each(|b| drop(database.define(&instance(b)).unwrap()));
     let nodes = database.nodes();
     database.planner = postcard::from_bytes::<Planner>(&postcard::to_stdvec(&database.planner).unwrap()).unwrap();
-    (3..100).for_each(|b| drop(database.define(&member(b)).unwrap()));
+    (3..100).for_each(|b| drop(database.define(&instance(b)).unwrap()));
     assert_eq!(database.nodes(), nodes);
 }
 

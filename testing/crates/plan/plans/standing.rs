@@ -1,14 +1,14 @@
 //! A standing query always equals the same query asked once.
 //!
-//! Asked once, a query has no family and its `now()` is a literal, so this checks the two rewrites that change a plan
+//! Asked once, a query has no parameterized and its `now()` is a literal, so this checks the two rewrites that change a plan
 //! most against a plan that has neither. The clock runs over the ends of short and long months.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, channel};
 
 use deltaflow_dataflow::{Changes, Command, Engine, EngineReport, Opening, Shape};
+use deltaflow_ir::Relation;
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, Value, ViewId};
-use deltaflow_plan::Relation;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -87,7 +87,7 @@ fn comparisons_against_now() {
 }
 
 #[test]
-fn families() {
+fn parameterized_plans() {
     let templates = [
         "SELECT id, v FROM t WHERE k = $",
         "SELECT id, 6 / v FROM t WHERE k = $",

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use deltaflow_plan::Sharding;
+use deltaflow_ir::Sharding;
 use itertools::Itertools;
 
 use crate::database::Database;
@@ -31,8 +31,8 @@ fn windows() {
 }
 
 #[test]
-fn families() {
-    tell("families");
+fn parameterized_plans() {
+    tell("parameterized");
 }
 
 #[test]
@@ -42,12 +42,12 @@ fn sharing() {
 
 #[test]
 fn sharding() {
-    tell_of(Database { sharding: Sharding { leaves: 4, mergers: 2 }, ..Database::with(SCHEMA) }, "cut");
+    tell_of(Database { sharding: Sharding { leaves: 4, root_shards: 2 }, ..Database::with(SCHEMA) }, "cut");
 }
 
 #[test]
-fn crowd() {
-    tell_of(Database { is_crowded: true, ..Database::with(SCHEMA) }, "crowd");
+fn placement() {
+    tell_of(Database { places_per_query: true, ..Database::with(SCHEMA) }, "placement");
 }
 
 fn tell(name: &str) {

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobName, BlobStore, Log, Sequencer, SystemClock, TickStore, Writer};
 use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type};
-use deltaflow_plan::{CatalogChange, Edit, Item};
 use deltaflow_quorum::{Store, Stores};
 use deltaflow_wire::ClusterId;
 use tempfile::TempDir;

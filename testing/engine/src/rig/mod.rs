@@ -11,11 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::time::Duration;
 
+use deltaflow_catalog::{Catalog, CatalogChange, Item};
 use deltaflow_dataflow::{Changes, Engine, EngineReport, WorkerStats};
+use deltaflow_ir::{Node, Place, Sharding};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
-use deltaflow_plan::{
-    Catalog, CatalogChange, Item, Migration, Node, Place, Planner, Sharding, choose_plans, choose_plans_for_crowds_of,
-};
+use deltaflow_plan::{Migration, Planner, choose_plans, choose_plans_with_threshold};
 use deltaflow_scalar::text;
 use deltaflow_sql::{SelectSource, Statement};
 use itertools::Itertools;
@@ -79,7 +79,8 @@ impl Rig {
 
     /// `shards` has the size of each twin of each shard, of which the last few are `mergers`. The `dice` shuffle the post.
     pub fn layered(shards: &[Vec<Size>], mergers: usize, dice: Dice, time: CommitTime) -> Self {
-        let (sharding, (reporter, reports)) = (Sharding { leaves: shards.len() - mergers, mergers }, mpsc::channel());
+        let (sharding, (reporter, reports)) =
+            (Sharding { leaves: shards.len() - mergers, root_shards: mergers }, mpsc::channel());
         let twins = shards.iter().enumerate().flat_map(|(shard, sizes)| sizes.iter().map(move |&size| (shard, size)));
         let start = |(name, (shard, size))| Twin::start(Place { sharding, shard }, size, None, name, &reporter);
         let (twins, post) = (twins.enumerate().map(start).collect(), Post::new(dice));
@@ -122,7 +123,7 @@ impl Rig {
             change.edits.extend(edits);
         }
         change.edits.extend(match self.crowd {
-            Some(crowd) => choose_plans_for_crowds_of(crowd, &mut draft),
+            Some(crowd) => choose_plans_with_threshold(crowd, &mut draft),
             None => choose_plans(&mut draft),
         });
         self.position.catalog.apply(&change)?;

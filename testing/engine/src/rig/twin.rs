@@ -5,8 +5,9 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 
 use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Opening, PageBlock, Run, Shape, WorkerState};
+use deltaflow_ir::Place;
 use deltaflow_model::{CommitTime, ViewId};
-use deltaflow_plan::{Migration, Place};
+use deltaflow_plan::Migration;
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
 

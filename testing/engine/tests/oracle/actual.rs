@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use deltaflow_catalog::Item;
 use deltaflow_dataflow::Changes;
 use deltaflow_model::{CommitTime, Type, ViewId};
-use deltaflow_plan::Item;
 use deltaflow_tests::dice::Dice;
 use deltaflow_tests::rig::{Rig, Size};
 

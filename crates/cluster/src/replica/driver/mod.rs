@@ -6,11 +6,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::{AdHocQuery, Build};
 use deltaflow_dataflow::{Command, Opening};
 use deltaflow_log::flow_control::{BackfillingViews, BackpressureDecision, ViewBackpressure};
 use deltaflow_log::{LogReader, Position, Progress, Tick, Writer};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
-use deltaflow_plan::{Build, Migration, Planner, Question};
+use deltaflow_plan::{Migration, Planner};
 use deltaflow_scalar::meter;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
@@ -188,8 +189,12 @@ impl Driver {
             Err(error) => return drop(answer.send(Err(error))),
         };
         let asked_at = self.position.time;
-        let question =
-            now.is_none().then(|| Question { graph: graph.clone(), plan: plan.clone(), most_bytes, asked_at });
+        let question = now.is_none().then(|| AdHocQuery {
+            graph: graph.clone(),
+            plan: plan.clone(),
+            max_bytes: most_bytes,
+            asked_at,
+        });
         let id = self.queries.begin(abandoned, most_bytes, question);
         self.publisher.expect_answer(id, answer);
         if now.is_some() {

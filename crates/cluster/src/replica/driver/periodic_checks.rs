@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use deltaflow_dataflow::NodeStats;
+use deltaflow_ir::NodeId;
 use deltaflow_log::flow_control::{RUNAWAY_AFTER, STRAGGLING_AFTER};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
-use deltaflow_plan::NodeId;
 
 use super::Driver;
 use crate::replica::memory;

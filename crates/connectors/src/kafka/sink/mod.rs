@@ -14,9 +14,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::{Connector, Outflow};
 use deltaflow_cluster::{Changes, Content, FeedSubscription, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
-use deltaflow_plan::{Connector, Outflow};
 
 use self::progress::SinkProgress;
 use self::records::{Encoder, KafkaMark, SinkTransaction};

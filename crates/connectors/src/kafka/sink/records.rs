@@ -12,10 +12,10 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::View;
 use deltaflow_cluster::{Changes, visible_changes};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Code, CommitTime, Diff, Error, Result};
-use deltaflow_plan::View;
 use foldhash::HashMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;

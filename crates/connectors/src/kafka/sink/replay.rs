@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::Connector;
 use deltaflow_model::Result;
-use deltaflow_plan::Connector;
 use rdkafka::Message;
 
 use super::progress::SinkProgress;

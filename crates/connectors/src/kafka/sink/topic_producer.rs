@@ -6,8 +6,8 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::Connector;
 use deltaflow_model::{CommitTime, Error, Result};
-use deltaflow_plan::Connector;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 

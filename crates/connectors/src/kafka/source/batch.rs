@@ -4,9 +4,9 @@
 
 use std::ops::Range;
 
+use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
 use deltaflow_model::{Chunk, Code, Error, Op, Result, Table};
-use deltaflow_plan::{Envelope, Inflow};
 
 use super::Offsets;
 use super::debezium::DebeziumEvents;

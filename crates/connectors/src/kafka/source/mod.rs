@@ -14,9 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use deltaflow_catalog::{Catalog, Connector, ConnectorId, Inflow, Item};
 use deltaflow_log::{ConnectorRecord, Divert, Position, Write};
 use deltaflow_model::{Code, Error, Result, Table};
-use deltaflow_plan::{Catalog, Connector, ConnectorId, Inflow, Item};
 use tokio::sync::mpsc;
 
 use self::batch::SourceBatch;

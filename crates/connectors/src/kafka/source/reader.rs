@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::{Connector, Inflow};
 use deltaflow_model::{Code, Error, Result, Table};
-use deltaflow_plan::{Connector, Inflow};
 use rdkafka::Message;
 
 use super::Offsets;

@@ -1,8 +1,8 @@
 //! What becomes of each kind of record. Tests with a broker are in `testing/program/cluster/kafka`.
 
+use deltaflow_catalog::Flow;
 use deltaflow_codec::json::{Bigints, RowWriter};
 use deltaflow_model::CommitTime;
-use deltaflow_plan::Flow;
 use deltaflow_sql::Statement;
 use serde_json::json;
 

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use deltaflow_ir::Fold;
 use deltaflow_model::{Chunk, Column, Layout, ValueRef, diffs};
-use deltaflow_plan::Fold;
 
 /// The value of each frame. Their edges never move back. `so_far` is the value of some rows, at least one, that belong
 /// at the start of them all.

@@ -15,8 +15,8 @@ mod stretch;
 
 use std::ops::Range;
 
+use deltaflow_ir::{Edge, Fold, Framed, Framing};
 use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
-use deltaflow_plan::{Edge, Fold, Framed, Framing};
 
 use self::stretch::Stretch;
 use super::{Intake, PhysicalOperator, Pieces, first_input, one};

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use deltaflow_ir::{Edge, Framed, Framing};
 use deltaflow_model::{Chunk, Column, RowOrder, SortKey, ValueRef};
-use deltaflow_plan::{Edge, Framed, Framing};
 
 use super::{BOOKKEEPING, IS_END, folds};
 use crate::arrangement::{Groups, RunFormat};

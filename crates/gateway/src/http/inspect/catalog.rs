@@ -2,8 +2,10 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use deltaflow_catalog::{Catalog, Item};
+use deltaflow_ir::Sharding;
 use deltaflow_model::Field;
-use deltaflow_plan::{Catalog, Item, Planner, Sharding};
+use deltaflow_plan::Planner;
 use serde_json::{Map, Value, json};
 
 use super::HttpFailure;
@@ -43,11 +45,11 @@ fn plan(catalog: &Catalog, sharding: Sharding) -> Value {
     planner.follow(catalog);
     let views = catalog.materialized_views().filter_map(|view| Some((&view.name, planner.plan(view.id)?.clone())));
     let mut views = Vec::from_iter(views);
-    let graph = sharding.apply(planner.graph().clone(), views.iter_mut().map(|(_, plan)| plan));
+    let graph = deltaflow_plan::shard_graph(sharding, planner.graph().clone(), views.iter_mut().map(|(_, plan)| plan));
 
     let operators = graph.iter().map(|(id, node)| {
         let inputs = Vec::from_iter(node.inputs().iter().map(ToString::to_string));
-        (id.to_string(), json!({ "label": node.to_string(), "inputs": inputs }))
+        (id.to_string(), json!({ "label": deltaflow_plan::describe(node).to_string(), "inputs": inputs }))
     });
     let views = views.iter().map(|(name, plan)| ((*name).clone(), plan.nodes().map(|id| id.to_string()).collect()));
     json!({ "version": catalog.version(), "operators": Map::from_iter(operators), "views": Map::from_iter(views) })

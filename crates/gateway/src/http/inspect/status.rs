@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use deltaflow_catalog::{Connector, View};
 use deltaflow_cluster::{ProcessStats, WorkerStats};
 use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::Position;
 use deltaflow_model::Code;
-use deltaflow_plan::{Connector, View};
 use serde::Serialize;
 use serde_json::{Value, json};
 

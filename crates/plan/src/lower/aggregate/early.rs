@@ -3,19 +3,19 @@
 //! To count events by the region of their hub, a join would have to store every event by its hub. Counting by hub
 //! first leaves it one row a hub to store. Sums of sums and extremes of extremes then give the same answer.
 
+use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
-use super::{Kind, Measure};
+use super::{Measure, MeasureKind};
 use crate::exprs::{conjuncts, inline_map, intern};
-use crate::lower::join::{Block, Key, Part, Step, tighten};
+use crate::lower::join::{JoinBlock, JoinPart, JoinStep, Key, tighten};
 use crate::lower::{Lowering, Needed, Stream};
-use crate::{JoinType, Operator, Relation};
 
 impl Lowering<'_> {
     /// Lowers `wanted`, which ends with the argument of each measure. Its rows may each stand for many.
     pub(super) fn lower_for_grouping(&mut self, input: &Relation, wanted: Map, measures: &[Measure]) -> Stream {
-        let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.kind == Kind::List;
+        let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.kind == MeasureKind::List;
         if self.barriers.contains(input) || measures.iter().any(needs_every_row) {
             return self.lower(input, wanted);
         }
@@ -61,17 +61,17 @@ impl Lowering<'_> {
 
     /// In `events JOIN things JOIN kinds`, a change to one kind would meet every event of every thing of that kind.
     /// If the groups tell kinds apart anyway, it costs nothing to group first, and then the change meets only groups.
-    fn best_joined_last(&self, block: &Block, measures: usize) -> Option<usize> {
-        let Step { left, right, keys } = self.next_step(block)?;
+    fn best_joined_last(&self, block: &JoinBlock, measures: usize) -> Option<usize> {
+        let JoinStep { left, right, keys } = self.next_step(block)?;
         let (things, kinds) = (&block.parts[left], &block.parts[right]);
         let Map { filter, project } = &block.pending;
         let (groups, arguments) = project.split_at(project.len() - measures);
         let reads_kinds = |expr: &&Expr| expr.columns().into_iter().any(|column| kinds.has(column));
         let is_grouped_by = |key: &Key| {
-            let is = |part: &Part, side: &Expr, group| part.has_all(group) && part.columns.relocate(group) == *side;
+            let is = |part: &JoinPart, side: &Expr, group| part.has_all(group) && part.columns.relocate(group) == *side;
             groups.iter().any(|group| is(things, &key.left, group) || is(kinds, &key.right, group))
         };
-        let has_many_to_a_thing = |events: &Part| {
+        let has_many_to_a_thing = |events: &JoinPart| {
             let key: Vec<Expr> = events.keys_to(things, filter).into_iter().map(|key| key.left).collect();
             !key.is_empty() && !self.facts(&events.rows).small && !self.is_unique_on(&events.rows, &key)
         };
@@ -83,7 +83,7 @@ impl Lowering<'_> {
     }
 
     /// Groups the step's left side by all that is still to be read of it, if that is allowed and seems to pay.
-    fn reduce_early(&mut self, block: &mut Block, step: &Step, measures: &[Measure]) -> bool {
+    fn reduce_early(&mut self, block: &mut JoinBlock, step: &JoinStep, measures: &[Measure]) -> bool {
         let part = &block.parts[step.left];
         let mut pending = block.pending.clone();
         let arguments = pending.project.split_off(pending.project.len() - measures.len());
@@ -110,13 +110,13 @@ impl Lowering<'_> {
         pending.project.extend((keys.len()..rows.width()).map(|at| rows.column(at).remap(|at| block.width + at)));
         block.width += rows.width();
         block.pending = pending;
-        block.parts[step.left] = Part { rows, columns };
+        block.parts[step.left] = JoinPart { rows, columns };
         true
     }
 }
 
 /// The join may yet remove a row, so nothing that could fail on it is computed.
-fn can_compute(part: &Part, expr: &Expr) -> bool {
+fn can_compute(part: &JoinPart, expr: &Expr) -> bool {
     part.has_all(expr) && !expr.can_fail() && !expr.mentions_now()
 }
 
@@ -126,7 +126,7 @@ fn is_a_measurement(key: &Expr) -> bool {
 }
 
 /// Replaces each largest piece of `expr` that reads only `part` with a key, numbered from `first`.
-fn extract_keys(expr: &mut Expr, part: &Part, keys: &mut Vec<Expr>, first: usize) {
+fn extract_keys(expr: &mut Expr, part: &JoinPart, keys: &mut Vec<Expr>, first: usize) {
     if can_compute(part, expr) && !expr.columns().is_empty() {
         *expr = Expr::Column(first + intern(keys, expr.clone()), expr.ty());
     } else {

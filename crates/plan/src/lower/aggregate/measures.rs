@@ -3,23 +3,23 @@
 //! Invariant: each measure is exact, so a result depends on the rows that are there, and not on their order or on
 //! rows that have come and gone.
 
+use deltaflow_ir::{Aggregate, AggregateFunction, Fold};
 use deltaflow_model::{Type, float_to_word};
 use deltaflow_scalar::{Coercion, Comparison, Expr};
 
 use crate::exprs::{call, case, inline, intern};
-use crate::{Aggregate, AggregateFunction, Fold};
 
 /// Something that nodes can keep for each group.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Measure {
-    pub(super) kind: Kind,
+    pub(super) kind: MeasureKind,
     pub(super) of: Expr,
     /// Counts each value of this once, and not each row. Then `of` reads it as its only column.
     pub(super) distinct: Option<Expr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Kind {
+pub(super) enum MeasureKind {
     /// Of integers or of numerics, with null as zero.
     Sum,
     Least,
@@ -32,41 +32,39 @@ pub(super) enum Kind {
 pub(super) fn decompose(calls: &[Aggregate], keys: usize) -> (Vec<Measure>, Vec<Expr>) {
     let mut measures = Vec::new();
     let results =
-        calls.iter().map(|call| Builder { measures: &mut measures, keys, distinct: None }.call(call)).collect();
+        calls.iter().map(|call| MeasureBuilder { measures: &mut measures, keys, distinct: None }.call(call)).collect();
     (measures, results)
 }
 
-impl Aggregate {
-    /// Its value over a frame. `fold` is asked for each thing that must be kept of an expression, and says where it is.
-    pub fn from_folds(&self, mut fold: impl FnMut(fn(usize) -> Fold, Expr) -> Expr) -> Expr {
-        let (measures, results) = decompose(std::slice::from_ref(self), 0);
-        let keep = |Measure { kind, of, .. }| match kind {
-            Kind::Sum => fold(Fold::Sum, of),
-            Kind::List => unreachable!("a list is refused a window"),
-            Kind::Least => fold(Fold::Least, of),
-            Kind::Greatest => fold(Fold::Greatest, of),
-        };
-        inline(&results[0], &measures.into_iter().map(keep).collect::<Vec<_>>())
-    }
+/// Its value over a frame. `fold` is asked for each thing that must be kept of an expression, and says where it is.
+pub fn aggregate_over_frame(aggregate: &Aggregate, mut fold: impl FnMut(fn(usize) -> Fold, Expr) -> Expr) -> Expr {
+    let (measures, results) = decompose(std::slice::from_ref(aggregate), 0);
+    let keep = |Measure { kind, of, .. }| match kind {
+        MeasureKind::Sum => fold(Fold::Sum, of),
+        MeasureKind::List => unreachable!("a list is refused a window"),
+        MeasureKind::Least => fold(Fold::Least, of),
+        MeasureKind::Greatest => fold(Fold::Greatest, of),
+    };
+    inline(&results[0], &measures.into_iter().map(keep).collect::<Vec<_>>())
 }
 
 impl Measure {
     pub(super) fn ty(&self) -> Type {
         match (self.kind, self.of.ty()) {
-            (Kind::Sum, Type::Numeric(_)) => Type::Numeric(None),
-            (Kind::Sum, _) => Type::Int8,
+            (MeasureKind::Sum, Type::Numeric(_)) => Type::Numeric(None),
+            (MeasureKind::Sum, _) => Type::Int8,
             (_, ty) => ty,
         }
     }
 }
 
-struct Builder<'a> {
+struct MeasureBuilder<'a> {
     measures: &'a mut Vec<Measure>,
     keys: usize,
     distinct: Option<Expr>,
 }
 
-impl Builder<'_> {
+impl MeasureBuilder<'_> {
     fn call(mut self, call: &Aggregate) -> Expr {
         use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, List, Max, Min, Sum};
         let mut value = call.filtered_argument();
@@ -82,9 +80,9 @@ impl Builder<'_> {
         let is_numeric = matches!(value.ty(), Type::Numeric(_));
         let result = match call.function {
             Count => return self.count(is_present),
-            List => return self.measure(Kind::List, value),
-            Min => return self.measure(Kind::Least, value),
-            Max => return self.measure(Kind::Greatest, value),
+            List => return self.measure(MeasureKind::List, value),
+            Min => return self.measure(MeasureKind::Least, value),
+            Max => return self.measure(MeasureKind::Greatest, value),
             BoolAnd => !self.any(!value),
             BoolOr => self.any(value),
             Sum if is_numeric => self.numeric_sum(value, original),
@@ -107,12 +105,12 @@ impl Builder<'_> {
             Type::Interval => {
                 let [months, days, micros] = value.split_interval();
                 Expr::join_interval(
-                    self.measure(Kind::Sum, months),
-                    self.measure(Kind::Sum, days),
+                    self.measure(MeasureKind::Sum, months),
+                    self.measure(MeasureKind::Sum, days),
                     self.wide_sum(micros),
                 )
             }
-            _ => cast(self.measure(Kind::Sum, value), ty),
+            _ => cast(self.measure(MeasureKind::Sum, value), ty),
         }
     }
 
@@ -121,16 +119,16 @@ impl Builder<'_> {
         let scale = match original.ty() {
             Type::Numeric(Some((_, scale))) => Expr::Literal(i64::from(scale).into(), Type::Int4),
             _ => {
-                let mut every_row = Builder { measures: self.measures, keys: self.keys, distinct: None };
-                every_row.measure(Kind::Greatest, call("scale", [original]))
+                let mut every_row = MeasureBuilder { measures: self.measures, keys: self.keys, distinct: None };
+                every_row.measure(MeasureKind::Greatest, call("scale", [original]))
             }
         };
-        self.measure(Kind::Sum, value).with_scale(scale)
+        self.measure(MeasureKind::Sum, value).with_scale(scale)
     }
 
     fn wide_sum(&mut self, value: Expr) -> Expr {
         let [high, low] = value.split_limbs();
-        Expr::join_limbs(self.measure(Kind::Sum, high), self.measure(Kind::Sum, low))
+        Expr::join_limbs(self.measure(MeasureKind::Sum, high), self.measure(MeasureKind::Sum, low))
     }
 
     /// Finite values are summed as numerics. NaN counts as both infinities, since that is what they add up to.
@@ -139,7 +137,7 @@ impl Builder<'_> {
         let equals = |special| value.clone().compare(Comparison::Eq, float(special));
         let [rises, falls] =
             [f64::INFINITY, f64::NEG_INFINITY].map(|end| self.any(Expr::or([equals(end), equals(f64::NAN)])));
-        let finite = cast(self.measure(Kind::Sum, value.exact_numeric()), ty);
+        let finite = cast(self.measure(MeasureKind::Sum, value.exact_numeric()), ty);
         let specials = vec![
             (Expr::and([rises.clone(), falls.clone()]), float(f64::NAN)),
             (rises, float(f64::INFINITY)),
@@ -153,11 +151,11 @@ impl Builder<'_> {
     }
 
     fn count(&mut self, condition: Expr) -> Expr {
-        let count = self.measure(Kind::Sum, case(condition, Expr::bigint(1), Expr::bigint(0)).fold());
+        let count = self.measure(MeasureKind::Sum, case(condition, Expr::bigint(1), Expr::bigint(0)).fold());
         Expr::Coalesce(vec![count, Expr::bigint(0)])
     }
 
-    fn measure(&mut self, kind: Kind, of: Expr) -> Expr {
+    fn measure(&mut self, kind: MeasureKind, of: Expr) -> Expr {
         let measure = Measure { kind, of, distinct: self.distinct.clone() };
         let ty = measure.ty();
         Expr::Column(self.keys + intern(self.measures, measure), ty)

@@ -4,15 +4,16 @@
 mod early;
 mod measures;
 
+use deltaflow_ir::{Aggregate, JoinKind, Node, Ranking, Relation, Window};
 use deltaflow_model::{Type, Value};
 use deltaflow_scalar::{Expr, Map};
 
-use self::measures::{Kind, Measure, decompose};
+pub use self::measures::aggregate_over_frame;
+use self::measures::{Measure, MeasureKind, decompose};
 use super::join::Key;
 use super::{Lowering, Needed, Stream, columns_read, take_filters};
 use crate::clock::Bound;
 use crate::exprs::{conjuncts, inline, inline_map, intern};
-use crate::{Aggregate, JoinKind, Node, Ranking, Relation, Window};
 
 /// Some of the measures, by position, and a stream of the keys followed by their values.
 type Piece = (Vec<usize>, Stream);
@@ -55,7 +56,8 @@ impl Lowering<'_> {
     /// `rows` has the keys, and then the argument of each measure. So has the result, with each measure's value.
     fn reduce(&mut self, rows: &Stream, measures: &[Measure]) -> Stream {
         let width = rows.width() - measures.len();
-        let has_extremes = measures.iter().any(|measure| matches!(measure.kind, Kind::Least | Kind::Greatest));
+        let has_extremes =
+            measures.iter().any(|measure| matches!(measure.kind, MeasureKind::Least | MeasureKind::Greatest));
         let rows = &if has_extremes { self.with_window_time(rows) } else { rows.clone() };
         // The same grouping is the same node, whatever the order of its keys.
         let mut keys = rows.map.project[..width].to_vec();
@@ -65,30 +67,30 @@ impl Lowering<'_> {
         let keyed = |extra: Vec<Expr>| rows.with_project([keys.clone(), extra].concat());
 
         let mut pieces: Vec<Piece> = Vec::new();
-        for members in partition(measures, arguments) {
-            let (first, argument) = (&measures[members[0]], arguments[members[0]].clone());
+        for instances in partition(measures, arguments) {
+            let (first, argument) = (&measures[instances[0]], arguments[instances[0]].clone());
             let values = match (first.kind, &first.distinct) {
-                (Kind::Sum, None) => {
-                    self.sum(&keyed(members.iter().map(|&at| arguments[at].clone()).collect()), keys.len())
+                (MeasureKind::Sum, None) => {
+                    self.sum(&keyed(instances.iter().map(|&at| arguments[at].clone()).collect()), keys.len())
                 }
                 (_, Some(_)) => {
                     let shared: Vec<_> =
-                        members.iter().map(|&at| Measure { distinct: None, ..measures[at].clone() }).collect();
+                        instances.iter().map(|&at| Measure { distinct: None, ..measures[at].clone() }).collect();
                     self.reduce_distinct(keyed(vec![argument]), &shared)
                 }
-                (Kind::List, None) => {
+                (MeasureKind::List, None) => {
                     let input = self.gather(&keyed(vec![argument.clone()]), &Vec::from_iter(0..keys.len()));
                     let lists = self.add(Node::List { input });
                     Stream::of(lists, &keyed(vec![argument]).types())
-                        .select((0..keys.len()).chain(members.iter().map(|_| keys.len())))
+                        .select((0..keys.len()).chain(instances.iter().map(|_| keys.len())))
                 }
                 (kind, None) => {
-                    let window = Window::extreme((0..keys.len()).collect(), keys.len(), kind == Kind::Greatest);
+                    let window = Window::extreme((0..keys.len()).collect(), keys.len(), kind == MeasureKind::Greatest);
                     let best = self.top(&keyed(vec![argument]), &window, 1);
-                    best.select((0..keys.len()).chain(members.iter().map(|_| keys.len())))
+                    best.select((0..keys.len()).chain(instances.iter().map(|_| keys.len())))
                 }
             };
-            pieces.push((members, values));
+            pieces.push((instances, values));
         }
         let (order, joined) = match pieces.into_iter().reduce(|a, b| self.join_pieces(a, b, keys.len())) {
             Some(all) => all,
@@ -144,16 +146,16 @@ impl Lowering<'_> {
 
 /// Gathers the measures that one node can keep: all plain sums, or all those of one `DISTINCT` argument.
 fn partition(measures: &[Measure], arguments: &[Expr]) -> Vec<Vec<usize>> {
-    let (mut keepers, mut members) = (Vec::new(), Vec::new());
+    let (mut keepers, mut instances) = (Vec::new(), Vec::new());
     for (at, measure) in measures.iter().enumerate() {
         let keeper = match (measure.kind, &measure.distinct) {
             (_, Some(_)) => (None, Some(&arguments[at])),
-            (Kind::Sum, None) => (Some(Kind::Sum), None),
+            (MeasureKind::Sum, None) => (Some(MeasureKind::Sum), None),
             (kind, None) => (Some(kind), Some(&arguments[at])),
         };
         let keeper = intern(&mut keepers, keeper);
-        members.resize(keepers.len(), Vec::new());
-        members[keeper].push(at);
+        instances.resize(keepers.len(), Vec::new());
+        instances[keeper].push(at);
     }
-    members
+    instances
 }

@@ -4,15 +4,15 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_ir::{JoinKind, JoinType, Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Map, work};
 
-use super::{Key, Step};
+use super::{JoinStep, Key};
 use crate::exprs::{as_equality, conjuncts, inline, inline_map};
 use crate::lower::{Lowering, Needed, Stream, columns_read, take_filters};
-use crate::{JoinKind, JoinType, Operator, Relation};
 
-pub(in crate::lower) struct Block {
-    pub(in crate::lower) parts: Vec<Part>,
+pub(in crate::lower) struct JoinBlock {
+    pub(in crate::lower) parts: Vec<JoinPart>,
     /// The filters that have yet to be applied, and what the block yields.
     pub(in crate::lower) pending: Map,
     /// How many columns have been numbered.
@@ -20,7 +20,7 @@ pub(in crate::lower) struct Block {
 }
 
 #[derive(Clone)]
-pub(in crate::lower) struct Part {
+pub(in crate::lower) struct JoinPart {
     pub(in crate::lower) rows: Stream,
     /// The block's number for each column of `rows`.
     pub(in crate::lower) columns: Needed,
@@ -53,7 +53,7 @@ impl Lowering<'_> {
     }
 
     /// Lowers the inputs, each with its own filters and with only the columns that are read.
-    pub(in crate::lower) fn block(&mut self, relation: &Relation, request: &Map) -> Block {
+    pub(in crate::lower) fn block(&mut self, relation: &Relation, request: &Map) -> JoinBlock {
         let mut flat = Flattened::default();
         let mut pending = inline_map(request, &self.flatten(relation, &mut flat));
         pending.filter = with_implied(conjuncts(pending.filter.into_iter().chain(flat.filter)));
@@ -64,17 +64,17 @@ impl Lowering<'_> {
             let filter = filter.into_iter().map(|term| term.remap(|column| column - first)).collect();
             parts.push(self.part(&input, first, filter, &pending));
         }
-        Block { parts, pending, width: flat.width }
+        JoinBlock { parts, pending, width: flat.width }
     }
 
     /// Lowers an input whose columns are numbered from `first`, with those that `pending` reads.
-    pub(super) fn part(&mut self, input: &Relation, first: usize, filter: Vec<Expr>, pending: &Map) -> Part {
+    pub(super) fn part(&mut self, input: &Relation, first: usize, filter: Vec<Expr>, pending: &Map) -> JoinPart {
         let columns = Needed::new(columns_read(pending).range(first..first + input.width()).copied().collect());
         let request = Needed(columns.0.iter().map(|column| column - first).collect()).request(input, filter);
-        Part { rows: self.lower(input, request), columns }
+        JoinPart { rows: self.lower(input, request), columns }
     }
 
-    pub(in crate::lower) fn take_step(&mut self, block: &mut Block, step: Step) {
+    pub(in crate::lower) fn take_step(&mut self, block: &mut JoinBlock, step: JoinStep) {
         let (left, right) = (block.parts[step.left].clone(), block.parts[step.right].clone());
         block.pending.filter.retain(|term| Key::find(term, |c| left.has(c), |c| right.has(c)).is_none());
         let columns = Needed([left.columns.0, right.columns.0].concat());
@@ -86,12 +86,12 @@ impl Lowering<'_> {
         let project = kept.iter().map(|&column| rows.column(columns.position(column))).collect();
         let rows =
             self.apply(rows, Map { filter: filter.iter().map(|term| columns.relocate(term)).collect(), project });
-        block.parts[step.left] = Part { rows, columns: Needed::new(kept) };
+        block.parts[step.left] = JoinPart { rows, columns: Needed::new(kept) };
         block.parts.remove(step.right);
     }
 
-    pub(in crate::lower) fn finish(&mut self, mut block: Block) -> Stream {
-        let Part { rows, columns } = block.parts.remove(0);
+    pub(in crate::lower) fn finish(&mut self, mut block: JoinBlock) -> Stream {
+        let JoinPart { rows, columns } = block.parts.remove(0);
         self.apply(rows, columns.relocate_map(&block.pending))
     }
 
@@ -142,7 +142,7 @@ impl Flattened {
     }
 }
 
-impl Part {
+impl JoinPart {
     /// The keys among `terms`, each side reading its own part's stream.
     pub(in crate::lower) fn keys_to(&self, right: &Self, terms: &[Expr]) -> Vec<Key> {
         let found = terms.iter().filter_map(|term| Key::find(term, |c| self.has(c), |c| right.has(c)));

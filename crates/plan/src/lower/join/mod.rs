@@ -6,13 +6,13 @@ mod pair;
 mod partial;
 mod window;
 
+use deltaflow_ir::JoinKind;
 use deltaflow_scalar::{Comparison, Expr};
 
-pub(super) use self::block::{Block, Part};
-pub(super) use self::order::Step;
+pub(super) use self::block::{JoinBlock, JoinPart};
+pub(super) use self::order::JoinStep;
 pub(super) use self::partial::tighten;
 use super::{Lowering, Stream};
-use crate::JoinKind;
 use crate::exprs::{as_equality, conjuncts, same};
 
 /// An equality between the two sides of a join. Each expression reads its own side's columns.

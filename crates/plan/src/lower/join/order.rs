@@ -7,15 +7,15 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use deltaflow_ir::NodeId;
 use deltaflow_scalar::Expr;
 
-use super::{Block, Key, Part};
-use crate::NodeId;
+use super::{JoinBlock, JoinPart, Key};
 use crate::exprs::selectivity;
 use crate::lower::Lowering;
 
 /// Two parts, by position, and the keys between them. The left one changes faster, or looks up the right one.
-pub(in crate::lower) struct Step {
+pub(in crate::lower) struct JoinStep {
     pub(in crate::lower) left: usize,
     pub(in crate::lower) right: usize,
     pub(in crate::lower) keys: Vec<Key>,
@@ -23,7 +23,7 @@ pub(in crate::lower) struct Step {
 
 /// Best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
-enum Kind {
+enum StepKind {
     /// A lookup of a part that has none of its own left to make.
     Tip,
     Lookup,
@@ -36,7 +36,7 @@ enum Kind {
 /// The step with the least is taken.
 #[derive(PartialEq, PartialOrd)]
 struct Rank {
-    kind: Kind,
+    kind: StepKind,
     must_move: bool,
     rate: f64,
     /// For a choice that does not depend on the order in which the tables were named.
@@ -45,34 +45,35 @@ struct Rank {
 }
 
 impl Lowering<'_> {
-    pub(in crate::lower) fn next_step(&self, block: &Block) -> Option<Step> {
-        let mut steps: Vec<(Step, Kind)> = connections(block).into_iter().map(|pair| self.step(block, pair)).collect();
+    pub(in crate::lower) fn next_step(&self, block: &JoinBlock) -> Option<JoinStep> {
+        let mut steps: Vec<(JoinStep, StepKind)> =
+            connections(block).into_iter().map(|pair| self.step(block, pair)).collect();
         if steps.is_empty() {
             let mut slowest: Vec<usize> = (0..block.parts.len()).collect();
             slowest
                 .sort_by(|&a, &b| self.filtered_rate(&block.parts[a]).total_cmp(&self.filtered_rate(&block.parts[b])));
-            steps.push((self.step(block, (*slowest.get(1)?, slowest[0])).0, Kind::Product));
+            steps.push((self.step(block, (*slowest.get(1)?, slowest[0])).0, StepKind::Product));
         }
         let looking: BTreeSet<usize> =
-            steps.iter().filter(|(_, kind)| *kind == Kind::Lookup).map(|(step, _)| step.left).collect();
+            steps.iter().filter(|(_, kind)| *kind == StepKind::Lookup).map(|(step, _)| step.left).collect();
         let ranked = steps.into_iter().map(|(step, kind)| {
-            let is_tip = kind == Kind::Lookup && !looking.contains(&step.right);
-            (self.rank(block, &step, if is_tip { Kind::Tip } else { kind }), step)
+            let is_tip = kind == StepKind::Lookup && !looking.contains(&step.right);
+            (self.rank(block, &step, if is_tip { StepKind::Tip } else { kind }), step)
         });
         ranked.reduce(|best, next| if next.0 < best.0 { next } else { best }).map(|(_, step)| step)
     }
 
     /// Whether the left side of the step must be stored under a key that says nothing of where its rows are.
-    pub(in crate::lower) fn must_move(&self, block: &Block, step: &Step) -> bool {
+    pub(in crate::lower) fn must_move(&self, block: &JoinBlock, step: &JoinStep) -> bool {
         let rows = &block.parts[step.left].rows;
         !self.facts(rows).is_placed_within(&rows.node_columns(&step.left_key()))
     }
 
     /// Decides which of the two goes on the left.
-    fn step(&self, block: &Block, (a, b): (usize, usize)) -> (Step, Kind) {
+    fn step(&self, block: &JoinBlock, (a, b): (usize, usize)) -> (JoinStep, StepKind) {
         let [forth, back] = [(a, b), (b, a)].map(|(left, right)| {
             let step =
-                Step { left, right, keys: block.parts[left].keys_to(&block.parts[right], &block.pending.filter) };
+                JoinStep { left, right, keys: block.parts[left].keys_to(&block.parts[right], &block.pending.filter) };
             let right_key: Vec<Expr> = step.keys.iter().map(|key| key.right.clone()).collect();
             let is_lookup = self.is_unique_on(&block.parts[right].rows, &right_key);
             let rows = &block.parts[left].rows;
@@ -80,36 +81,36 @@ impl Lowering<'_> {
         });
         let ((is_lookup, ..), step) = if back.0 > forth.0 { back } else { forth };
         let kind = match (is_lookup, step.keys.is_empty()) {
-            (true, _) => Kind::Lookup,
-            (false, false) => Kind::ManyToMany,
-            (false, true) => Kind::Keyless,
+            (true, _) => StepKind::Lookup,
+            (false, false) => StepKind::ManyToMany,
+            (false, true) => StepKind::Keyless,
         };
         (step, kind)
     }
 
-    fn rank(&self, block: &Block, step: &Step, kind: Kind) -> Rank {
+    fn rank(&self, block: &JoinBlock, step: &JoinStep, kind: StepKind) -> Rank {
         let (left, right) = (&block.parts[step.left], &block.parts[step.right]);
         let rate = match kind {
-            Kind::Tip | Kind::Lookup => self.facts(&left.rows).rate + self.facts(&right.rows).rate,
+            StepKind::Tip | StepKind::Lookup => self.facts(&left.rows).rate + self.facts(&right.rows).rate,
             _ => self.filtered_rate(left) * self.filtered_rate(right),
         };
         let (nodes, left_key) = ([left.rows.node, right.rows.node], left.rows.node_columns(&step.left_key()));
         Rank { kind, must_move: self.must_move(block, step), rate, nodes, left_key }
     }
 
-    fn filtered_rate(&self, part: &Part) -> f64 {
+    fn filtered_rate(&self, part: &JoinPart) -> f64 {
         self.facts(&part.rows).rate * selectivity(&part.rows.map.filter)
     }
 }
 
-impl Step {
+impl JoinStep {
     pub(in crate::lower) fn left_key(&self) -> Vec<Expr> {
         self.keys.iter().map(|key| key.left.clone()).collect()
     }
 }
 
 /// The pairs of parts that some filter reads together. One that reads three or more ties each to the next.
-fn connections(block: &Block) -> BTreeSet<(usize, usize)> {
+fn connections(block: &JoinBlock) -> BTreeSet<(usize, usize)> {
     let owners: HashMap<usize, usize> =
         block.parts.iter().enumerate().flat_map(|(at, part)| part.columns.0.iter().map(move |&c| (c, at))).collect();
     let mut pairs = BTreeSet::new();

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_ir::{JoinKind, Node, NodeId, Route, RoutedInput};
 use deltaflow_scalar::{Expr, Map};
 
 use super::Key;
 use crate::exprs::{as_column, conjuncts, inline, inline_map, selectivity};
 use crate::facts::Placement;
 use crate::lower::{Lowering, Stream};
-use crate::{Input, JoinKind, Node, NodeId, Route};
 
 /// A filter that passes fewer rows than this saves more in probes than a copy of those rows costs.
 const SELECTIVE: f64 = 0.5;
@@ -142,18 +142,18 @@ impl Lowering<'_> {
             by.iter().map(|&column| side.key.iter().position(|part| as_column(part) == Some(column))).collect()
         };
         let whole_key: Vec<usize> = (0..left.key.len()).collect();
-        let [left_home, right_home] = [left, right].map(|side| self.facts(&side.rows).home);
-        if left_home == right_home && placed(left).is_some() && placed(left) == placed(right) {
+        let [left_worker, right_worker] = [left, right].map(|side| self.facts(&side.rows).worker);
+        if left_worker == right_worker && placed(left).is_some() && placed(left) == placed(right) {
             return [Route::Stay, Route::Stay];
         }
         // A side that one worker has all of must not draw the other there.
-        match (placed(left).filter(|_| left_home.is_none()), placed(right).filter(|_| right_home.is_none())) {
+        match (placed(left).filter(|_| left_worker.is_none()), placed(right).filter(|_| right_worker.is_none())) {
             _ if self.facts(&right.rows).small => [Route::Stay, Route::All],
             _ if self.facts(&left.rows).small && kind == JoinKind::Inner => [Route::All, Route::Stay],
             _ if whole_key.is_empty() => [Route::Stay, Route::All],
             (Some(by), _) if !by.is_empty() => [Route::Stay, Route::Hash(by)],
             _ if self.may_have_hot_keys(left) => [Route::Scatter(whole_key.clone()), Route::Cover(whole_key)],
-            // Part of the key would spread the faster side worse than all of it, to save moving the slower one.
+            // JoinPart of the key would spread the faster side worse than all of it, to save moving the slower one.
             (_, Some(by)) if by.len() == whole_key.len() || self.is_table_by_key(right) => {
                 [Route::Hash(by), Route::Stay]
             }
@@ -211,7 +211,7 @@ impl Lowering<'_> {
             Route::Cover(positions) => Route::Cover(columns(positions)),
             other => other.clone(),
         };
-        self.add(Node::Arrange { input: Input { node, route }, key })
+        self.add(Node::Arrange { input: RoutedInput { node, route }, key })
     }
 
     /// What both sides have put off, over the columns of their join. The left key stands for the right one too.

@@ -5,24 +5,24 @@
 
 use std::ops::Range;
 
+use deltaflow_ir::{JoinKind, JoinType, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 
-use super::{Block, Key, Step, take_left_terms, take_right_terms};
+use super::{JoinBlock, JoinStep, Key, take_left_terms, take_right_terms};
 use crate::exprs::{as_equality, columns_of, conjuncts, same, simplify};
 use crate::lower::{Lowering, Needed, Stream};
-use crate::{JoinKind, JoinType, Operator, Relation};
 
 /// A join whose two sides are lowered. They are the parts of `block`, whose first filters are the join's condition.
-pub(in crate::lower) struct Partial {
-    pub(in crate::lower) block: Block,
+pub(in crate::lower) struct PartialJoin {
+    pub(in crate::lower) block: JoinBlock,
     kind: JoinType,
     condition_terms: usize,
 }
 
-impl Partial {
-    pub(in crate::lower) fn step(&self) -> Step {
+impl PartialJoin {
+    pub(in crate::lower) fn step(&self) -> JoinStep {
         let [left, right] = [0, 1].map(|at| &self.block.parts[at]);
-        Step { left: 0, right: 1, keys: left.keys_to(right, &self.block.pending.filter[..self.condition_terms]) }
+        JoinStep { left: 0, right: 1, keys: left.keys_to(right, &self.block.pending.filter[..self.condition_terms]) }
     }
 }
 
@@ -36,7 +36,7 @@ impl Lowering<'_> {
     }
 
     /// Lowers the two sides, each with the filters that it may have and with only the columns that are read.
-    pub(in crate::lower) fn partial(&mut self, join: &Relation, mut request: Map) -> Partial {
+    pub(in crate::lower) fn partial(&mut self, join: &Relation, mut request: Map) -> PartialJoin {
         let &Operator::Join { ref left, ref right, kind, ref on } = join.operator() else {
             unreachable!("it is a join")
         };
@@ -52,10 +52,13 @@ impl Lowering<'_> {
         let condition_terms = terms.len();
         let pending = Map { filter: [terms, request.filter].concat(), project: request.project };
         let parts = vec![self.part(left, 0, left_filter, &pending), self.part(right, split, right_filter, &pending)];
-        Partial { block: Block { parts, pending, width: split + right.width() }, kind, condition_terms }
+        PartialJoin { block: JoinBlock { parts, pending, width: split + right.width() }, kind, condition_terms }
     }
 
-    pub(in crate::lower) fn finish_partial(&mut self, Partial { block, kind, condition_terms }: Partial) -> Stream {
+    pub(in crate::lower) fn finish_partial(
+        &mut self,
+        PartialJoin { block, kind, condition_terms }: PartialJoin,
+    ) -> Stream {
         let columns = Needed(block.parts.iter().flat_map(|part| part.columns.0.clone()).collect());
         let [left, right] = [0, 1].map(|at| block.parts[at].rows.clone());
         let mut request = columns.relocate_map(&block.pending);

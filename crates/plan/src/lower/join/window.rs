@@ -1,14 +1,14 @@
 //! Moves a sliding window above a join that is there anyway.
 //!
-//! A window below a join keeps the join's state small. But a crowd of queries has many lengths of window, and each
-//! would be stored and joined again, beside a join of all the rows that others need. See `journal/a-crowd-of-queries.md`.
+//! A window below a join keeps the join's state small. But a threshold of queries has many lengths of window, and each
+//! would be stored and joined again, beside a join of all the rows that others need. See `journal/a-threshold-of-queries.md`.
 
+use deltaflow_ir::{JoinKind, Node};
 use deltaflow_scalar::{Expr, Map};
 
 use super::Key;
 use crate::exprs::{conjuncts, inline_map};
 use crate::lower::{Lowering, Stream};
-use crate::{JoinKind, Node};
 
 impl Lowering<'_> {
     /// The same as [`join`](Self::join), if `left` is a window and others have the join without it built.
@@ -19,11 +19,11 @@ impl Lowering<'_> {
         keys: &[Key],
         kind: JoinKind,
     ) -> Option<Stream> {
-        let dated = self.without_window(left).filter(|_| self.surroundings.is_crowded)?;
-        // Were this attempt counted as a wish, windows alone could have the join built.
-        let wishes = self.wishes.clone();
+        let dated = self.without_window(left).filter(|_| self.context.places_per_query)?;
+        // Were this attempt counted as a candidate, windows alone could have the join built.
+        let candidates = self.candidates.clone();
         let mut pairs = self.surveying(|this| this.join(dated, right.clone(), keys.to_vec(), kind));
-        self.wishes = wishes;
+        self.candidates = candidates;
         if pairs.map.can_fail() || !self.is_built(pairs.node) {
             return None;
         }

@@ -3,8 +3,8 @@
 //! Both sides' rows go into one window, by key and in order of time. Each outer row then takes the last inner row
 //! before it, so a change costs only the outer rows up to the next inner one.
 
+use deltaflow_ir::{Edge, Fold, Framed, Framing, JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::{SortKey, Type};
-use deltaflow_plan::{Edge, Fold, Framed, Framing, JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 

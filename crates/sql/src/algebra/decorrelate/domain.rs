@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use deltaflow_plan::{Aggregate, JoinType, Operator, Relation};
+use deltaflow_ir::{Aggregate, JoinType, Operator, Relation};
 use deltaflow_scalar::Expr;
 
 use super::{Correlation, LiftedRows, for_each_key, or_empty};

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use deltaflow_plan::{JoinType, Operator, Relation};
+use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use itertools::Itertools;
 

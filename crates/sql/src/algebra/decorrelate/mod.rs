@@ -18,8 +18,8 @@ mod recursion;
 
 use std::collections::{BTreeSet, HashSet};
 
+use deltaflow_ir::{Aggregate, AggregateFunction, Framing, JoinType, Operator, Relation, Window};
 use deltaflow_model::{SortKey, Type};
-use deltaflow_plan::{Aggregate, AggregateFunction, Framing, JoinType, Operator, Relation, Window};
 use deltaflow_scalar::Expr;
 
 pub(crate) use self::recursion::recursion;

@@ -3,8 +3,8 @@
 //! It is bound as if the rows so far were one outer row. Lifting that correlation leaves just what is needed: the
 //! edges, the condition on which a row meets one, and the next row.
 
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::{Operator, Relation};
 use deltaflow_scalar::Expr;
 
 use super::{Correlation, LiftedRows, shifted};

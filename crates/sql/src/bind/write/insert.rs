@@ -1,7 +1,7 @@
 //! `INSERT`, and what `ON CONFLICT` makes of the rows that it proposes.
 
+use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Code, Error, Result, Table};
-use deltaflow_plan::{JoinType, Operator, Relation};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast::{self, ConflictTarget, OnConflictAction};

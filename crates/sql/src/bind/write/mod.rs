@@ -6,8 +6,9 @@ mod update;
 
 use std::sync::Arc;
 
+use deltaflow_catalog::Purge;
+use deltaflow_ir::{Operator, Ranking, Relation, Window};
 use deltaflow_model::{Code, Error, Field, Result, Table};
-use deltaflow_plan::{Operator, Purge, Ranking, Relation, Window};
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr};

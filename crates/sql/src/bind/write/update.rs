@@ -1,7 +1,7 @@
 //! `UPDATE` and `DELETE`, which choose their rows in the same way.
 
+use deltaflow_ir::{Aggregate, JoinType, Operator};
 use deltaflow_model::Result;
-use deltaflow_plan::{Aggregate, JoinType, Operator};
 use deltaflow_scalar::Expr;
 use sqlparser::ast::{self, FromTable, TableFactor, UpdateTableFromKind};
 

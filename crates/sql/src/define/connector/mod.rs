@@ -6,10 +6,10 @@ mod options;
 
 use std::sync::Arc;
 
-use deltaflow_model::{Code, Error, Result, Table};
-use deltaflow_plan::{
+use deltaflow_catalog::{
     Brokers, Catalog, Connector, ConnectorId, ConnectorKind, Edit, Envelope, Flow, Inflow, Item, Outflow,
 };
+use deltaflow_model::{Code, Error, Result, Table};
 use sqlparser::ast::Ident;
 
 use super::invalid;

@@ -3,8 +3,8 @@
 //! Invariant: only these reach the Kafka client, whose own would let SQL read the server's files and load its libraries.
 //! No error quotes a value, since it might be a password in the wrong place.
 
+use deltaflow_catalog::{Brokers, Connector, Envelope, Flow, Secret};
 use deltaflow_model::{Error, Result};
-use deltaflow_plan::{Brokers, Connector, Envelope, Flow, Secret};
 use itertools::Itertools;
 
 use super::super::invalid;

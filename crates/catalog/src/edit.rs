@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
+use deltaflow_ir::Choice;
 use deltaflow_model::{Code, Error, Result, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
-use super::{Build, Catalog, Item, Purge, Question, View};
-use crate::{AccessEdit, Choice, Connector};
+use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, Item, Purge, View};
 
 /// Edits that take effect together, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub enum Edit {
     Create(Item),
     /// Drops the item with this name, on which nothing depends.
     Drop(String),
-    /// From [`choose_plans`](crate::choose_plans).
+    /// Records the decisions that the planner made for some new views.
     Plan(Arc<Choice>),
     /// Stops maintaining a view, if it still exists, and with it every view that reads it.
     Suspend {
@@ -32,8 +32,8 @@ pub enum Edit {
         reason: String,
     },
     /// Has no effect if a table that it reads is gone. Its id is one that no view will ever have.
-    Ask(ViewId, Arc<Question>),
-    Withdraw(ViewId),
+    StartQuery(ViewId, Arc<AdHocQuery>),
+    EndQuery(ViewId),
     /// Begins the next [`Build`].
     Rebuild {
         base: u64,
@@ -71,8 +71,8 @@ impl Catalog {
         }
         let mut next = self.clone();
         change.edits.iter().try_for_each(|edit| next.edit(edit))?;
-        let only_asks = matches!(change.edits[..], [Edit::Ask(..) | Edit::Withdraw(_)]);
-        *self = Self { version: self.version + u64::from(!only_asks), first_draft_id: next.next_id, ..next };
+        let only_queries = matches!(change.edits[..], [Edit::StartQuery(..) | Edit::EndQuery(_)]);
+        *self = Self { version: self.version + u64::from(!only_queries), first_draft_id: next.next_id, ..next };
         Ok(())
     }
 
@@ -84,11 +84,11 @@ impl Catalog {
             Edit::Plan(choice) => Arc::make_mut(&mut self.choices).push(choice.clone()),
             Edit::Suspend { view, reason } => self.suspend(*view, reason),
             Edit::Resume(view) => self.resume(*view),
-            Edit::Ask(id, question) if question.tables().all(|table| self.table(table).is_some()) => {
-                Arc::make_mut(&mut self.questions).insert(*id, question.clone());
+            Edit::StartQuery(id, query) if query.tables().all(|table| self.table(table).is_some()) => {
+                Arc::make_mut(&mut self.ad_hoc_queries).insert(*id, query.clone());
             }
-            Edit::Ask(..) => {}
-            Edit::Withdraw(id) => drop(Arc::make_mut(&mut self.questions).remove(id)),
+            Edit::StartQuery(..) => {}
+            Edit::EndQuery(id) => drop(Arc::make_mut(&mut self.ad_hoc_queries).remove(id)),
             Edit::Rebuild { base } => self.build = Build { number: self.build.number + 1, base: *base },
             Edit::Connect(connector) => {
                 self.next_id = self.next_id.max(connector.id.0 + 1);
@@ -100,21 +100,6 @@ impl Catalog {
             Edit::Purge(purge) => self.purge(purge),
             Edit::Access(edit) => Arc::make_mut(&mut self.access).edit(edit)?,
         }
-        Ok(())
-    }
-
-    pub(super) fn create(&mut self, item: &Item) -> Result<()> {
-        let name = item.name();
-        if self.ids.contains_key(name) {
-            return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists")));
-        }
-        if let Some(reason) = item.as_view().and_then(|view| self.inherited_suspension(view)) {
-            return Err(Error::new(Code::ViewSuspended, format!("cannot create \"{name}\": {reason}")));
-        }
-        assert_eq!(item.id(), self.next_id, "\"{name}\" was bound against another catalog");
-        Arc::make_mut(&mut self.ids).insert(name.into(), self.next_id);
-        Arc::make_mut(&mut self.items).insert(self.next_id, item.clone());
-        self.next_id += 1;
         Ok(())
     }
 
@@ -134,15 +119,6 @@ impl Catalog {
         Ok(())
     }
 
-    pub(super) fn remove_item(&mut self, id: u64) {
-        Arc::make_mut(&mut self.items).remove(&id);
-        Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
-        Arc::make_mut(&mut self.origins).remove(&ViewId(id));
-        Arc::make_mut(&mut self.purges).retain(|_, purge| purge.table.id.0 != id);
-        Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
-        Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table.0 != id));
-    }
-
     fn suspend(&mut self, id: ViewId, reason: &str) {
         for view in self.items.clone().range(id.0..).filter_map(|(_, item)| item.as_view()) {
             let reason = if view.id == id { Some(reason.to_owned()) } else { self.inherited_suspension(view) };
@@ -150,12 +126,5 @@ impl Catalog {
                 Arc::make_mut(&mut self.suspensions).entry(view.id).or_insert(reason);
             }
         }
-    }
-
-    /// Why the view cannot run even if there is nothing wrong with it: it reads one that is suspended.
-    pub fn inherited_suspension(&self, view: &View) -> Option<String> {
-        let is_suspended =
-            |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
-        view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
     }
 }

@@ -3,13 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltaflow_model::{Result, Table, ViewId};
+use deltaflow_ir::{Operator, Relation};
+use deltaflow_model::{Chunk, Op, Result, Table, TableId, ViewId};
 
-use super::{Catalog, Item, View};
-use crate::{Operator, Relation};
-
-/// Comes between the name of a view and an id, in the name of its understudy.
-const UNDERSTUDY: &str = " (replacement ";
+use crate::{Catalog, Item, Purge, View};
 
 impl Catalog {
     /// The same for a view and for whichever views replace it, and for no other.
@@ -46,7 +43,7 @@ impl Catalog {
     }
 
     /// Materialized views go on reading the table as it was, since their plans never change.
-    pub(super) fn widen(&mut self, table: &Arc<Table>) {
+    pub(crate) fn widen(&mut self, table: &Arc<Table>) {
         let old = self.table(table.id).expect("it was bound against this catalog").clone();
         assert!(table.fields.starts_with(&old.fields) && table.placement() == old.placement(), "rows keep their place");
         Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table.clone()));
@@ -56,7 +53,7 @@ impl Catalog {
     }
 
     /// Grants and connectors go by name, and so pass to the new view.
-    pub(super) fn replace(&mut self, view: &Arc<View>) -> Result<()> {
+    pub(crate) fn replace(&mut self, view: &Arc<View>) -> Result<()> {
         let old = Arc::make_mut(&mut self.ids).remove(view.name.as_str()).expect("it was bound against this catalog");
         let origin = self.origin(ViewId(old));
         self.remove_item(old);
@@ -66,14 +63,14 @@ impl Catalog {
 
     /// A suspended view has a gap in its history, and its feeds have ended. Under a new id it begins afresh like any new
     /// view, so nothing downstream has to know of resuming.
-    pub(super) fn resume(&mut self, id: ViewId) {
+    pub(crate) fn resume(&mut self, id: ViewId) {
         let Some(first) = self.view(id).filter(|_| self.suspension(id).is_some()).cloned() else { return };
         self.renew_views(&first.name);
     }
 
     /// Gives a new id to the view with this `name`, if it is a view's, and to every view that depends on it, as if each had
     /// been replaced by itself. Returns the new ids by the old. Only a view that reads a suspended one stays suspended.
-    pub(super) fn renew_views(&mut self, name: &str) -> BTreeMap<ViewId, ViewId> {
+    pub(crate) fn renew_views(&mut self, name: &str) -> BTreeMap<ViewId, ViewId> {
         // Each view comes after all that it reads, so one pass finds indirect dependents too.
         let mut names = BTreeSet::from([name.to_owned()]);
         let mut affected = Vec::from_iter(self.get(name).and_then(Item::as_view).cloned());
@@ -90,7 +87,7 @@ impl Catalog {
             self.remove_item(old.id.0);
             Arc::make_mut(&mut self.ids).remove(old.name.as_str());
             // Whoever made an understudy knows it by its id, and so would never drop one that was made anew.
-            if old.is_understudy() {
+            if old.is_shadow() {
                 continue;
             }
             let id = ViewId(self.next_id);
@@ -113,13 +110,40 @@ impl Catalog {
     }
 }
 
-impl View {
-    /// The name under which it is kept while it catches up, before it takes the place of another.
-    pub fn understudy_name(&self) -> String {
-        format!("{}{UNDERSTUDY}{})", self.name, self.id.0)
+impl Catalog {
+    /// The purges that this catalog has had since it was `earlier`, oldest first.
+    pub fn purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
+        self.purges.range(earlier.build.number + 1..).map(|(_, purge)| purge)
     }
 
-    pub fn is_understudy(&self) -> bool {
-        self.name.ends_with(&format!("{UNDERSTUDY}{})", self.id.0))
+    /// Rewrites `batches`, which were written under the catalog `earlier`, to leave out the rows purged since then.
+    pub fn without_purged_rows(
+        &self,
+        earlier: &Self,
+        mut batches: Vec<(TableId, Op, Chunk)>,
+    ) -> Vec<(TableId, Op, Chunk)> {
+        for purge in self.purges_since(earlier) {
+            for (table, op, rows) in std::mem::take(&mut batches) {
+                let rewritten = if table == purge.table.id { purge.rewrite(op, rows) } else { vec![(op, rows)] };
+                let nonempty = rewritten.into_iter().filter(|(_, rows)| !rows.is_empty());
+                batches.extend(nonempty.map(|(op, rows)| (table, op, rows)));
+            }
+        }
+        batches
+    }
+
+    /// Records a purge. Plans assume that nothing is deleted from an append-only table, so the views that read its table
+    /// begin again under new ids, and the one-off queries that read it end.
+    pub(crate) fn purge(&mut self, purge: &Arc<Purge>) {
+        // A suspended view stays so, since it may be one that kills workers.
+        let suspensions = self.suspensions.clone();
+        for (old, new) in self.renew_views(&purge.table.name) {
+            if let Some(reason) = suspensions.get(&old) {
+                Arc::make_mut(&mut self.suspensions).insert(new, reason.clone());
+            }
+        }
+        self.build.number += 1;
+        Arc::make_mut(&mut self.purges).insert(self.build.number, purge.clone());
+        Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|table| table != purge.table.id));
     }
 }

@@ -27,7 +27,7 @@ impl Graph {
     pub fn add(&mut self, node: Node) -> NodeId {
         let (id, layouts, tier) = (node.id(), self.layouts_of(&node), self.tier_of(&node));
         let behind = node.inputs().into_iter().map(|input| self.round(input)).max().unwrap_or(0);
-        let round = behind + usize::from(self.crossing_of(&node).is_some());
+        let round = behind + usize::from(self.shard_exchange_of(&node).is_some());
         self.nodes.entry(id).or_insert(Entry { node, layouts, tier, round });
         id
     }
@@ -50,8 +50,8 @@ impl Graph {
     }
 
     /// The node's input and its route, if rows come to it from other shards.
-    pub fn crossing(&self, id: NodeId) -> Option<(NodeId, &Route)> {
-        self.crossing_of(self.node(id))
+    pub fn shard_exchange(&self, id: NodeId) -> Option<(NodeId, &Route)> {
+        self.shard_exchange_of(self.node(id))
     }
 
     pub fn contains(&self, id: NodeId) -> bool {
@@ -103,7 +103,7 @@ impl Graph {
     }
 
     /// Rows that every shard has need not be sent. Each keeps its own share of them.
-    fn crossing_of<'a>(&self, node: &'a Node) -> Option<(NodeId, &'a Route)> {
+    fn shard_exchange_of<'a>(&self, node: &'a Node) -> Option<(NodeId, &'a Route)> {
         let route = node.route().filter(|route| matches!(route, Route::Across { .. }))?;
         Some((node.inputs()[0], route)).filter(|&(input, _)| self.tier(input) != Tier::Every)
     }
@@ -128,7 +128,7 @@ impl Graph {
             Node::Failures { input, blame, .. } => {
                 blame.iter().map(|&column| self.layouts(*input)[column]).chain([Layout::Word, Layout::Bytes]).collect()
             }
-            Node::Broadcast { input } | Node::AtHome { input, .. } => all_but(*input, 0),
+            Node::Broadcast { input } | Node::OnWorker { input, .. } => all_but(*input, 0),
             Node::Repeat { input } => all_but(*input, 1),
             Node::Temporal { input } => all_but(*input, 2),
             Node::Clock { input, .. } | Node::Series { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),

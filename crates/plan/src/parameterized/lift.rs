@@ -1,34 +1,34 @@
 //! Turns a query with literals into one that has a column for each, and so answers for all their values at once.
 //!
-//! Invariant: for any member, the rows of a lifted part whose parameters have that member's values are exactly the
-//! rows that the part has in that member's own query.
+//! Invariant: for any instance, the rows of a lifted part whose parameters have that instance's values are exactly the
+//! rows that the part has in that instance's own query.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use deltaflow_ir::{Aggregate, AggregateFunction, Framing, JoinType, Operator, Relation, Window};
 use deltaflow_model::Value;
 use deltaflow_scalar::{Comparison, Expr};
 
 use super::{Site, as_site};
 use crate::exprs::{as_equality, same};
-use crate::{Aggregate, AggregateFunction, Framing, JoinType, Operator, Relation, Window};
 
 /// The part's own columns, followed by one for each of `parameters`.
 #[derive(Clone)]
 struct Lifted {
     relation: Relation,
     parameters: Vec<usize>,
-    /// Whether a row of the original may have become one for each of many values, most of which no member has.
+    /// Whether a row of the original may have become one for each of many values, most of which no instance has.
     is_multiplied: bool,
 }
 
 struct Lifter<'a> {
     sites: &'a HashMap<Site, usize>,
-    members: &'a [Vec<Value>],
+    instances: &'a [Vec<Value>],
 }
 
-/// The parameters come first in the result. `None` if some operator would need its input once for each member.
-pub(super) fn lift(root: &Relation, sites: &HashMap<Site, usize>, members: &[Vec<Value>]) -> Option<Relation> {
-    let lifter = Lifter { sites, members };
+/// The parameters come first in the result. `None` if some operator would need its input once for each instance.
+pub(super) fn lift(root: &Relation, sites: &HashMap<Site, usize>, instances: &[Vec<Value>]) -> Option<Relation> {
+    let lifter = Lifter { sites, instances };
     let mut lifted: HashMap<&Relation, Lifted> = HashMap::new();
     for part in root.parts() {
         let operator = part.operator().map_inputs(|input| lifted[input].clone());
@@ -111,10 +111,10 @@ impl Lifter<'_> {
         if kind != JoinType::Inner && !is_keyed && !covers(right, left) && can_fail(&left.relation) {
             return None;
         }
-        // Each row of the other side would otherwise be paired with every value, and not just with the members'.
+        // Each row of the other side would otherwise be paired with every value, and not just with the instances'.
         let [left, right] = [(left, right), (right, left)].map(|(this, that)| {
             if this.is_multiplied && !covers(that, this) && kind == JoinType::Inner {
-                self.only_members(this)
+                self.only_instances(this)
             } else {
                 this.clone()
             }
@@ -137,33 +137,34 @@ impl Lifter<'_> {
         Some(Lifted::assemble(joined, own, columns, left.is_multiplied || right.is_multiplied))
     }
 
-    /// An aggregate with no keys has a row even for a member that no input row mentions.
+    /// An aggregate with no keys has a row even for a instance that no input row mentions.
     fn total(&self, input: &Lifted, aggregates: &[Aggregate]) -> Lifted {
         let count = input.parameters.len();
         let totals = input.relation.clone().aggregate(input.parameter_columns().collect(), aggregates.to_vec());
-        let members = self.members(input);
-        let on = (0..count).map(|at| same(members.column(at), totals.column(at).remap(|at| count + at)));
-        let joined = members.clone().join(totals.clone(), JoinType::Left, Expr::and(on));
+        let instances = self.instances(input);
+        let on = (0..count).map(|at| same(instances.column(at), totals.column(at).remap(|at| count + at)));
+        let joined = instances.clone().join(totals.clone(), JoinType::Left, Expr::and(on));
         let results = aggregates.iter().zip(2 * count..).map(|(aggregate, column)| match aggregate.function {
             AggregateFunction::Count => Expr::Coalesce(vec![joined.column(column), Expr::bigint(0)]),
             _ => joined.column(column),
         });
-        let relation = joined.clone().project(results.chain(members.columns()).collect());
+        let relation = joined.clone().project(results.chain(instances.columns()).collect());
         Lifted { relation, parameters: input.parameters.clone(), is_multiplied: false }
     }
 
-    fn only_members(&self, input: &Lifted) -> Lifted {
-        let (relation, members) = (&input.relation, self.members(input));
+    fn only_instances(&self, input: &Lifted) -> Lifted {
+        let (relation, instances) = (&input.relation, self.instances(input));
         let is_theirs =
-            |(at, column)| same(relation.column(column), members.column(at).remap(|at| relation.width() + at));
+            |(at, column)| same(relation.column(column), instances.column(at).remap(|at| relation.width() + at));
         let on = Expr::and(input.parameter_columns().enumerate().map(is_theirs));
-        Lifted { relation: relation.clone().join(members, JoinType::Semi, on), is_multiplied: false, ..input.clone() }
+        Lifted { relation: relation.clone().join(instances, JoinType::Semi, on), is_multiplied: false, ..input.clone() }
     }
 
-    /// The values that the members have for the parameters of `part`, each once.
-    fn members(&self, part: &Lifted) -> Relation {
-        let values = |member: &Vec<Value>| part.parameters.iter().map(|&parameter| member[parameter].clone()).collect();
-        let rows: BTreeSet<Vec<Value>> = self.members.iter().map(values).collect();
+    /// The values that the instances have for the parameters of `part`, each once.
+    fn instances(&self, part: &Lifted) -> Relation {
+        let values =
+            |instance: &Vec<Value>| part.parameters.iter().map(|&parameter| instance[parameter].clone()).collect();
+        let rows: BTreeSet<Vec<Value>> = self.instances.iter().map(values).collect();
         let types = part.relation.types()[part.parameter_columns()].to_vec();
         Operator::Constant { types, rows: rows.into_iter().collect() }.into()
     }

@@ -1,7 +1,7 @@
 //! Shares one graph among many shards.
 //!
 //! ```text
-//!  rows ─▶ leaves ══ partial sums, candidates ══▶ mergers ══ each view's changes ══▶ its front
+//!  rows ─▶ leaves ══ partial sums, candidates ══▶ root_shards ══ each view's changes ══▶ its front
 //!           ╚═╝ large joins, latest rows           ╚═╝ later rounds
 //! ```
 //!
@@ -10,21 +10,19 @@
 //!
 //! Invariant: what a shard sends to another depends on the log and the [`Sharding`], and not on how many workers it has.
 
-mod rewrite;
-
 use std::ops::Range;
 
 use deltaflow_model::{Chunk, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Among, Route};
+use crate::{Among, Route, Tier};
 
 /// How many shards there are, not counting twins. They are numbered from 0, leaves first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sharding {
     pub leaves: usize,
     /// With none, the leaves merge among themselves. That spreads the work best, but each then writes to all the others.
-    pub mergers: usize,
+    pub root_shards: usize,
 }
 
 /// One shard of a cut. The default is a shard that does everything.
@@ -34,33 +32,24 @@ pub struct Place {
     pub shard: usize,
 }
 
-/// The shards that run a node. A node that reads two tiers is on the later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Tier {
-    /// Each shard has all of its rows, since they come from replicated tables and constants alone.
-    Every,
-    Mergers,
-    Leaves,
-}
-
 impl Sharding {
-    pub const WHOLE: Self = Self { leaves: 1, mergers: 0 };
+    pub const WHOLE: Self = Self { leaves: 1, root_shards: 0 };
 
     pub fn shards(self) -> usize {
-        self.leaves + self.mergers
+        self.leaves + self.root_shards
     }
 
     pub fn shards_of(self, tier: Tier) -> Range<usize> {
         match tier {
             Tier::Every => 0..self.shards(),
-            Tier::Mergers if self.mergers > 0 => self.leaves..self.shards(),
-            Tier::Mergers | Tier::Leaves => 0..self.leaves,
+            Tier::Roots if self.root_shards > 0 => self.leaves..self.shards(),
+            Tier::Roots | Tier::Leaves => 0..self.leaves,
         }
     }
 
     /// The shards that hold views.
     pub fn owners(self) -> Range<usize> {
-        self.shards_of(Tier::Mergers)
+        self.shards_of(Tier::Roots)
     }
 
     /// The one shard that puts the view together and publishes it.
@@ -76,9 +65,9 @@ impl Sharding {
     }
 
     /// The rows of `table` laid end to end by the shard that holds them, and where each shard's are.
-    pub fn deal_table(self, table: &Table, rows: &Chunk) -> (Chunk, Vec<(usize, Range<usize>)>) {
+    pub fn partition_table(self, table: &Table, rows: &Chunk) -> (Chunk, Vec<(usize, Range<usize>)>) {
         let (route, tier) = placement(table);
-        route.deal(rows, Among::Shards(self.shards_of(tier).len()))
+        route.partition(rows, Among::Shards(self.shards_of(tier).len()))
     }
 }
 
@@ -114,12 +103,6 @@ impl Place {
     pub fn share_of_table(self, table: &Table, rows: &Chunk) -> Chunk {
         let (route, tier) = placement(table);
         self.share(rows, &route, tier)
-    }
-}
-
-impl Tier {
-    pub(crate) fn of_table(table: &Table) -> Self {
-        if table.replicated { Self::Every } else { Self::Leaves }
     }
 }
 

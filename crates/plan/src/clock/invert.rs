@@ -10,7 +10,7 @@ use super::micros::{DAY, as_span, as_timestamp, instant, months_and_micros, nega
 use crate::exprs::{call, case};
 
 /// The instants at which `moving >= value` can turn.
-pub(super) struct Crossings {
+pub(super) struct TurningPoints {
     pub(super) points: Vec<Expr>,
     /// If there is just one: whether the comparison holds from then on, or else until then.
     is_rising: bool,
@@ -23,7 +23,7 @@ enum Domain {
     Number,
 }
 
-impl Crossings {
+impl TurningPoints {
     /// Those of `moving >= fixed`, and those of `moving > fixed`.
     pub(super) fn of_both(moving: &Expr, fixed: &Expr) -> Option<[Self; 2]> {
         let domain = Domain::of(moving).filter(|&domain| Domain::of(fixed) == Some(domain))?;

@@ -14,7 +14,7 @@ use deltaflow_model::{Layout, SortKey, Table, Value};
 use deltaflow_scalar::{Expr, Map, work};
 use serde::{Deserialize, Serialize};
 
-use crate::{Framing, Home, Ranking, Route, Top};
+use crate::{AssignedWorker, Framing, Ranking, Route, Top};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Node {
@@ -28,11 +28,11 @@ pub enum Node {
     Failures { input: NodeId, map: Map, blame: Vec<usize> },
     /// Each row without its last column, which says how many times to repeat it, and is not negative.
     Repeat { input: NodeId },
-    /// The rows of its input, whose changes every worker is told. It is only fit to be read by [`Node::AtHome`].
+    /// The rows of its input, whose changes every worker is told. It is only fit to be read by [`Node::OnWorker`].
     Broadcast { input: NodeId },
     /// The rows of a [`Node::Broadcast`], whose changes only one worker passes on. Its content stays where it was, so
-    /// whatever keeps these rows, or something made of them, must have them sent by a [`Route::Home`].
-    AtHome { input: NodeId, home: Home },
+    /// whatever keeps these rows, or something made of them, must have them sent by a [`Route::Assigned`].
+    OnWorker { input: NodeId, worker: AssignedWorker },
     /// The rows of all its inputs.
     Union(Vec<NodeId>),
     /// Each row without its last two columns, which are timestamps, for as long as `from <= now() < until`.
@@ -41,29 +41,29 @@ pub enum Node {
     /// Each row followed by `now()`, rounded down to a multiple of `grain_ms`. So all of them change that often.
     Clock { input: NodeId, grain_ms: u64 },
     /// The rows of its input, indexed by `key`.
-    Arrange { input: Input, key: Vec<usize> },
+    Arrange { input: RoutedInput, key: Vec<usize> },
     /// Matches the rows that two nodes hold on the same worker. Both are [arranged](crate::Graph::arranged_by), by keys of
     /// the same layouts. It keeps no state of its own.
     Join { left: NodeId, right: NodeId, kind: JoinKind },
     /// One copy of each row.
-    Distinct { input: Input },
+    Distinct { input: RoutedInput },
     /// For each group of rows that agree on the first `keys` columns: those, the number of rows, and the sum of each
     /// other column. Nulls count as zero. Words that overflow fail the view. Bytes are numerics, summed exactly.
     /// Each worker sums what it has before routing it, so the route may only name keys, and a hot key costs nothing.
-    Sum { input: Input, keys: usize },
+    Sum { input: RoutedInput, keys: usize },
     /// For each group of rows that agree on all but their last column: the [list](deltaflow_scalar::list) of that.
-    List { input: Input },
+    List { input: RoutedInput },
     /// The first rows of each group.
-    Top { input: Input, top: Top },
+    Top { input: RoutedInput, top: Top },
     /// Each row followed by its place in its group, from 1. A change renumbers the group, so keep groups small.
-    Number { input: Input, group: Vec<usize>, order: Vec<SortKey>, ranking: Ranking },
+    Number { input: RoutedInput, group: Vec<usize>, order: Vec<SortKey>, ranking: Ranking },
     /// Each row followed by the values of some window functions. A change touches only the rows near it.
-    Window { input: Input, framing: Framing },
+    Window { input: RoutedInput, framing: Framing },
     /// Each row followed in turn by each number from 1 up to its column `count`.
     Series { input: NodeId, count: usize },
     /// The rows that can be reached, each followed by two nulls; and for each step that fails, nulls followed by the last
     /// two columns of [`Node::Failures`].
-    Recursion { input: Input, recursion: Recursion },
+    Recursion { input: RoutedInput, recursion: Recursion },
 }
 
 /// Follows edges from some seeds for as long as there are any to follow.
@@ -81,7 +81,7 @@ pub struct Recursion {
 
 /// The input of a node that keeps state. Only here do rows change workers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Input {
+pub struct RoutedInput {
     pub node: NodeId,
     pub route: Route,
 }
@@ -104,11 +104,11 @@ pub struct ViewPlan {
     pub errors: Vec<Selection>,
 }
 
-/// The rows of `node` that begin with `member`, without those columns. The views of a family differ only in `member`.
+/// The rows of `node` that begin with `instance`, without those columns. The views of a parameterized differ only in `instance`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Selection {
     pub node: NodeId,
-    pub member: Vec<Value>,
+    pub instance: Vec<Value>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -135,7 +135,7 @@ impl Node {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![input.node],
             Self::Top { input, .. } | Self::Number { input, .. } => vec![input.node],
             Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => vec![input.node],
-            Self::Series { input, .. } | Self::Broadcast { input } | Self::AtHome { input, .. } => vec![*input],
+            Self::Series { input, .. } | Self::Broadcast { input } | Self::OnWorker { input, .. } => vec![*input],
         }
     }
 
@@ -149,7 +149,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn input_mut(&mut self) -> Option<&mut Input> {
+    pub fn input_mut(&mut self) -> Option<&mut RoutedInput> {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(input),
             Self::Top { input, .. } | Self::Number { input, .. } => Some(input),
@@ -159,7 +159,7 @@ impl Node {
     }
 
     /// The same operator on other inputs.
-    pub(crate) fn with_inputs(&self, mut replace: impl FnMut(NodeId) -> NodeId) -> Self {
+    pub fn with_inputs(&self, mut replace: impl FnMut(NodeId) -> NodeId) -> Self {
         let mut node = self.clone();
         let inputs = match &mut node {
             Self::Table(_) | Self::Constant { .. } => Vec::new(),
@@ -170,7 +170,7 @@ impl Node {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],
             Self::Top { input, .. } | Self::Number { input, .. } => vec![&mut input.node],
             Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => vec![&mut input.node],
-            Self::Series { input, .. } | Self::Broadcast { input } | Self::AtHome { input, .. } => vec![input],
+            Self::Series { input, .. } | Self::Broadcast { input } | Self::OnWorker { input, .. } => vec![input],
         };
         inputs.into_iter().for_each(|input| *input = replace(*input));
         node
@@ -188,15 +188,15 @@ impl ViewPlan {
 }
 
 impl Selection {
-    pub(crate) fn of<'a>(node: NodeId, member: impl IntoIterator<Item = &'a Value>) -> Self {
-        Self { node, member: member.into_iter().cloned().collect() }
+    pub fn of<'a>(node: NodeId, instance: impl IntoIterator<Item = &'a Value>) -> Self {
+        Self { node, instance: instance.into_iter().cloned().collect() }
     }
 }
 
 impl NodeId {
     /// As good as one drawn at random.
-    pub(crate) fn home(self) -> Home {
-        Home(self.0 as u16)
+    pub fn assigned_worker(self) -> AssignedWorker {
+        AssignedWorker(self.0 as u16)
     }
 }
 

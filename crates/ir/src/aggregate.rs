@@ -4,8 +4,6 @@ use deltaflow_model::Type;
 use deltaflow_scalar::Expr;
 use serde::{Deserialize, Serialize};
 
-use crate::exprs::case;
-
 /// One call of an aggregate function. Its expressions read the input of the aggregation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
@@ -42,7 +40,9 @@ impl Aggregate {
     /// The argument, or null for a row that the filter rejects.
     pub fn filtered_argument(&self) -> Expr {
         match &self.filter {
-            Some(filter) => case(filter.clone(), self.argument.clone(), Expr::null(self.argument.ty())),
+            Some(filter) => {
+                Expr::Case(vec![(filter.clone(), self.argument.clone())], Box::new(Expr::null(self.argument.ty())))
+            }
             None => self.argument.clone(),
         }
     }

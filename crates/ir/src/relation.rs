@@ -197,7 +197,7 @@ impl Relation {
     }
 
     /// The materialized views that it reads.
-    pub(crate) fn views(&self) -> impl Iterator<Item = ViewId> {
+    pub fn views(&self) -> impl Iterator<Item = ViewId> {
         self.parts().into_iter().filter_map(|part| match part.operator() {
             Operator::View { id, .. } => Some(*id),
             _ => None,
@@ -205,12 +205,12 @@ impl Relation {
     }
 
     /// Equal for equal relations, and in practice for no others.
-    pub(crate) fn digest(&self) -> u128 {
+    pub fn digest(&self) -> u128 {
         self.0.digest
     }
 
     /// Replaces each part, inputs first. `rewriter` is given the part, and its operator over the rewritten inputs.
-    pub(crate) fn rewrite(&self, mut rewriter: impl FnMut(&Self, Operator) -> Self) -> Self {
+    pub fn rewrite(&self, mut rewriter: impl FnMut(&Self, Operator) -> Self) -> Self {
         let mut rewritten: HashMap<&Self, Self> = HashMap::new();
         for part in self.parts() {
             let operator = part.operator().map_inputs(|input| rewritten[input].clone());
@@ -233,6 +233,13 @@ impl Relation {
             }
         }
         order
+    }
+}
+
+impl Window {
+    /// Puts first the row of each group with the least or the greatest value of `column` that is not null.
+    pub fn extreme(group: Vec<usize>, column: usize, descending: bool) -> Self {
+        Self { group, order: vec![SortKey { column, descending, nulls_first: false }], ranking: Ranking::RowNumber }
     }
 }
 
@@ -298,7 +305,7 @@ impl Operator {
         }
     }
 
-    pub(crate) fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         match self {
             Self::Filter { predicate, .. } | Self::Join { on: predicate, .. } => vec![predicate],
             Self::Project { exprs, .. } => exprs.iter_mut().collect(),

@@ -71,7 +71,7 @@ impl Framing {
         moved
     }
 
-    pub(crate) fn columns(&self) -> Vec<usize> {
+    pub fn columns(&self) -> Vec<usize> {
         let mut columns = Vec::new();
         self.remap(|column| {
             columns.push(column);

@@ -3,43 +3,36 @@
 //! Invariant: whatever an item depends on exists, and has a lower id. A change is bound against one version of the
 //! catalog and applies to that version alone, so everyone who applies the same changes holds the same catalog.
 
-mod alter;
-mod edit;
-mod item;
-mod purge;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_model::{Code, Error, Table, TableId, ViewId};
+use deltaflow_ir::Choice;
+use deltaflow_model::{Code, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-pub use self::edit::{CatalogChange, Edit};
-pub use self::item::{Item, Question, View};
-pub use self::purge::Purge;
-use crate::{Access, Choice, Connector, Role};
+use crate::{Access, AdHocQuery, Connector, Item, Purge, Role, View};
 
 /// A snapshot, which is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    version: u64,
-    next_id: u64,
-    items: Arc<BTreeMap<u64, Item>>,
-    ids: Arc<BTreeMap<Arc<str>, u64>>,
+    pub(crate) version: u64,
+    pub(crate) next_id: u64,
+    pub(crate) items: Arc<BTreeMap<u64, Item>>,
+    pub(crate) ids: Arc<BTreeMap<Arc<str>, u64>>,
     /// What `next_id` was when this version began. Later items are a draft's.
-    first_draft_id: u64,
-    choices: Arc<Vec<Arc<Choice>>>,
-    suspensions: Arc<BTreeMap<ViewId, String>>,
-    questions: Arc<BTreeMap<ViewId, Arc<Question>>>,
-    build: Build,
+    pub(crate) first_draft_id: u64,
+    pub(crate) choices: Arc<Vec<Arc<Choice>>>,
+    pub(crate) suspensions: Arc<BTreeMap<ViewId, String>>,
+    pub(crate) ad_hoc_queries: Arc<BTreeMap<ViewId, Arc<AdHocQuery>>>,
+    pub(crate) build: Build,
     /// Each purge of a table that still exists, by the number of the build that it began.
-    purges: Arc<BTreeMap<u64, Arc<Purge>>>,
+    pub(crate) purges: Arc<BTreeMap<u64, Arc<Purge>>>,
     /// They have names of their own.
-    connectors: Arc<BTreeMap<String, Arc<Connector>>>,
-    access: Arc<Access>,
+    pub(crate) connectors: Arc<BTreeMap<String, Arc<Connector>>>,
+    pub(crate) access: Arc<Access>,
     /// For each view that has taken the place of another, the first of that line.
-    origins: Arc<BTreeMap<ViewId, ViewId>>,
+    pub(crate) origins: Arc<BTreeMap<ViewId, ViewId>>,
 }
 
 /// One start of all the shards from the log's tables. The first is from the start of the log.
@@ -51,7 +44,7 @@ pub struct Build {
 }
 
 impl Catalog {
-    /// How many changes have been applied, leaving out questions, on which no statement's meaning depends.
+    /// How many changes have been applied, leaving out ad_hoc_queries, on which no statement's meaning depends.
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -96,8 +89,8 @@ impl Catalog {
         }
     }
 
-    pub fn questions(&self) -> &BTreeMap<ViewId, Arc<Question>> {
-        &self.questions
+    pub fn ad_hoc_queries(&self) -> &BTreeMap<ViewId, Arc<AdHocQuery>> {
+        &self.ad_hoc_queries
     }
 
     /// In the order of their names.
@@ -137,26 +130,26 @@ impl Catalog {
         }
     }
 
-    /// This catalog without the tables, views and questions that are gone in a `later` one, and with the views suspended
+    /// This catalog without the tables, views and ad_hoc_queries that are gone in a `later` one, and with the views suspended
     /// that are suspended there. `None` if that would change nothing. It is for planning, not for editing.
     pub fn surviving_in(&self, later: &Self) -> Option<Self> {
         let mut surviving = self.clone();
         Arc::make_mut(&mut surviving.items).retain(|id, _| later.items.contains_key(id));
         Arc::make_mut(&mut surviving.ids).retain(|_, id| later.items.contains_key(id));
-        Arc::make_mut(&mut surviving.questions).retain(|id, _| later.questions.contains_key(id));
+        Arc::make_mut(&mut surviving.ad_hoc_queries).retain(|id, _| later.ad_hoc_queries.contains_key(id));
         let suspended = later.suspensions.iter().filter(|&(&id, _)| self.view(id).is_some());
         Arc::make_mut(&mut surviving.suspensions).extend(suspended.map(|(&id, reason)| (id, reason.clone())));
-        let counts = |catalog: &Self| [catalog.items.len(), catalog.questions.len(), catalog.suspensions.len()];
+        let counts = |catalog: &Self| [catalog.items.len(), catalog.ad_hoc_queries.len(), catalog.suspensions.len()];
         (counts(&surviving) != counts(self)).then_some(surviving)
     }
 
     /// Each has a view that still exists.
-    pub(crate) fn choices(&self) -> impl Iterator<Item = &Arc<Choice>> {
+    pub fn choices(&self) -> impl Iterator<Item = &Arc<Choice>> {
         self.choices.iter()
     }
 
     /// The materialized views that this draft has gained, and made no choice for.
-    pub(crate) fn unplanned_views(&self) -> impl Iterator<Item = &Arc<View>> {
+    pub fn unplanned_views(&self) -> impl Iterator<Item = &Arc<View>> {
         let planned: BTreeSet<ViewId> = self.choices().flat_map(|choice| choice.views()).collect();
         self.materialized_views().filter(move |view| view.id.0 >= self.first_draft_id && !planned.contains(&view.id))
     }
@@ -183,5 +176,36 @@ impl Catalog {
             }
         }
         longest
+    }
+
+    /// Why the view cannot run even if there is nothing wrong with it: it reads one that is suspended.
+    pub fn inherited_suspension(&self, view: &View) -> Option<String> {
+        let is_suspended =
+            |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
+        view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
+    }
+
+    pub(crate) fn create(&mut self, item: &Item) -> Result<()> {
+        let name = item.name();
+        if self.ids.contains_key(name) {
+            return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists")));
+        }
+        if let Some(reason) = item.as_view().and_then(|view| self.inherited_suspension(view)) {
+            return Err(Error::new(Code::ViewSuspended, format!("cannot create \"{name}\": {reason}")));
+        }
+        assert_eq!(item.id(), self.next_id, "\"{name}\" was bound against another catalog");
+        Arc::make_mut(&mut self.ids).insert(name.into(), self.next_id);
+        Arc::make_mut(&mut self.items).insert(self.next_id, item.clone());
+        self.next_id += 1;
+        Ok(())
+    }
+
+    pub(crate) fn remove_item(&mut self, id: u64) {
+        Arc::make_mut(&mut self.items).remove(&id);
+        Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
+        Arc::make_mut(&mut self.origins).remove(&ViewId(id));
+        Arc::make_mut(&mut self.purges).retain(|_, purge| purge.table.id.0 != id);
+        Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
+        Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|table| table.0 != id));
     }
 }

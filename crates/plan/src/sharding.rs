@@ -4,9 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Sharding, Tier};
+use deltaflow_ir::{Graph, Node, NodeId, Route, RoutedInput, Sharding, Tier, ViewPlan};
+
 use crate::facts::{Facts, Placement};
-use crate::{Graph, Input, Node, NodeId, Route, ViewPlan};
 
 struct Rewriting<'a> {
     /// The tier that merges.
@@ -18,22 +18,20 @@ struct Rewriting<'a> {
     rewritten: BTreeMap<NodeId, NodeId>,
 }
 
-impl Sharding {
-    /// The graph that shards of this cut run in place of `graph`. The `plans` are made to refer to it, and tables keep
-    /// their ids.
-    pub fn apply<'a>(self, graph: Graph, plans: impl IntoIterator<Item = &'a mut ViewPlan>) -> Graph {
-        if self.shards() == 1 {
-            return graph;
-        }
-        let merging = if self.mergers > 0 { Tier::Mergers } else { Tier::Leaves };
-        let (facts, new, rewritten) = Default::default();
-        let mut rewriting = Rewriting { merging, old: &graph, facts, new, rewritten };
-        graph.reachable(graph.iter().map(|(id, _)| id)).into_iter().for_each(|id| rewriting.visit(id));
-        for selection in plans.into_iter().flat_map(|plan| std::iter::once(&mut plan.rows).chain(&mut plan.errors)) {
-            selection.node = rewriting.rewritten[&selection.node];
-        }
-        rewriting.new
+/// The graph that shards of this cut run in place of `graph`. The `plans` are made to refer to it, and tables keep
+/// their ids.
+pub fn shard_graph<'a>(sharding: Sharding, graph: Graph, plans: impl IntoIterator<Item = &'a mut ViewPlan>) -> Graph {
+    if sharding.shards() == 1 {
+        return graph;
     }
+    let merging = if sharding.root_shards > 0 { Tier::Roots } else { Tier::Leaves };
+    let (facts, new, rewritten) = Default::default();
+    let mut rewriting = Rewriting { merging, old: &graph, facts, new, rewritten };
+    graph.reachable(graph.iter().map(|(id, _)| id)).into_iter().for_each(|id| rewriting.visit(id));
+    for selection in plans.into_iter().flat_map(|plan| std::iter::once(&mut plan.rows).chain(&mut plan.errors)) {
+        selection.node = rewriting.rewritten[&selection.node];
+    }
+    rewriting.new
 }
 
 impl Rewriting<'_> {
@@ -61,7 +59,7 @@ impl Rewriting<'_> {
             Node::Top { input, top } if !top.group.is_empty() => {
                 !self.old.node(input.node).inputs().into_iter().any(is_table) || !self.is_second_round(node)
             }
-            _ => matches!(node.route(), Some(Route::Hash(by) | Route::Home { by, .. }) if by.is_empty()),
+            _ => matches!(node.route(), Some(Route::Hash(by) | Route::Assigned { by, .. }) if by.is_empty()),
         };
         if shrinks { from.min(self.merging) } else { from }
     }
@@ -70,7 +68,7 @@ impl Rewriting<'_> {
     fn meeting_place(&self, node: &Node) -> Tier {
         let claim = |side: NodeId| match self.free_input(side) {
             None => (self.tier(side) != Tier::Every, self.tier(side)),
-            Some(Input { node, route: Route::All }) => (false, self.tier(*node).min(self.merging)),
+            Some(RoutedInput { node, route: Route::All }) => (false, self.tier(*node).min(self.merging)),
             Some(input) => (false, self.tier(input.node)),
         };
         node.inputs().into_iter().map(claim).max().expect("it has inputs").1
@@ -88,8 +86,8 @@ impl Rewriting<'_> {
             _ => (0..self.old.layouts(id).len()).collect(),
         };
         let key = self.old.arranged_by(id).unwrap_or_else(|| by.clone());
-        let route = Route::Across { to: tier, route: Box::new(Route::by(by, self.facts[&id].home)) };
-        self.new.add(Node::Arrange { input: Input { node: self.rewritten[&id], route }, key })
+        let route = Route::Across { to: tier, route: Box::new(Route::by(by, self.facts[&id].worker)) };
+        self.new.add(Node::Arrange { input: RoutedInput { node: self.rewritten[&id], route }, key })
     }
 
     /// The node, with its route leading to `tier` if it has one.
@@ -108,7 +106,7 @@ impl Rewriting<'_> {
             let is_here_already = self.new.tier(input.node) == Tier::Every && input.route == Route::All;
             if tier != Tier::Every && !is_here_already {
                 let route = Route::Across { to: tier, route: Box::new(input.route.clone()) };
-                *input = Input { node: in_each_shard.unwrap_or(input.node), route };
+                *input = RoutedInput { node: in_each_shard.unwrap_or(input.node), route };
             }
         }
         self.new.add(node)
@@ -118,11 +116,11 @@ impl Rewriting<'_> {
     fn is_second_round(&self, node: &Node) -> bool {
         let Node::Top { input, .. } = node else { return false };
         let is_chosen = matches!(self.old.node(input.node), Node::Top { input, .. } if input.route == Route::Stay);
-        input.route.home().is_some() || input.route != Route::Stay && is_chosen
+        input.route.assigned_worker().is_some() || input.route != Route::Stay && is_chosen
     }
 
     /// The input of a node that only copies rows to where they are to be joined, and so will do on any tier.
-    fn free_input(&self, id: NodeId) -> Option<&Input> {
+    fn free_input(&self, id: NodeId) -> Option<&RoutedInput> {
         match self.old.node(id) {
             Node::Arrange { input, .. } if input.route != Route::Stay => Some(input),
             _ => None,

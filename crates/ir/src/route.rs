@@ -16,7 +16,7 @@ pub enum Route {
     /// Rows go where a hash of these columns, in this order, says. With no columns, they all go to one worker.
     Hash(Vec<usize>),
     /// Within a shard, all rows go to the one worker. Among shards, it is as [`Route::Hash`] of `by`.
-    Home { home: Home, by: Vec<usize> },
+    Assigned { worker: AssignedWorker, by: Vec<usize> },
     /// Each row goes to one of a few workers that these columns name, by a hash of the whole row. So a hot key's rows
     /// are shared among them.
     Scatter(Vec<usize>),
@@ -30,7 +30,7 @@ pub enum Route {
 
 /// One worker of each shard, however many that has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Home(pub(crate) u16);
+pub struct AssignedWorker(pub(crate) u16);
 
 /// How many places there are to choose from. The two kinds of choice are independent of each other.
 #[derive(Clone, Copy)]
@@ -44,40 +44,40 @@ enum Places {
     Each(Vec<u64>),
 }
 
-impl Home {
+impl AssignedWorker {
     pub fn among(self, workers: usize) -> usize {
         usize::from(self.0) % workers
     }
 }
 
 impl Route {
-    /// By a hash of these columns, but within a shard to the `home` if there is one.
-    pub(crate) fn by(by: Vec<usize>, home: Option<Home>) -> Self {
-        match home {
-            Some(home) => Self::Home { home, by },
+    /// By a hash of these columns, but within a shard to the `worker` if there is one.
+    pub fn by(by: Vec<usize>, worker: Option<AssignedWorker>) -> Self {
+        match worker {
+            Some(worker) => Self::Assigned { worker, by },
             None => Self::Hash(by),
         }
     }
 
     /// The only worker that is sent anything, if the route names one.
-    pub fn home(&self) -> Option<Home> {
+    pub fn assigned_worker(&self) -> Option<AssignedWorker> {
         match self {
-            Self::Home { home, .. } => Some(*home),
-            Self::Across { route, .. } => route.home(),
+            Self::Assigned { worker, .. } => Some(*worker),
+            Self::Across { route, .. } => route.assigned_worker(),
             _ => None,
         }
     }
 
     /// The share of each place that gets any, with the rows in their order.
     pub fn divide(&self, rows: &Chunk, among: Among) -> Vec<(usize, Chunk)> {
-        let (dealt, shares) = self.deal(rows, among);
-        shares.into_iter().map(|(place, share)| (place, dealt.slice(share))).collect()
+        let (sorted, shares) = self.partition(rows, among);
+        shares.into_iter().map(|(place, share)| (place, sorted.slice(share))).collect()
     }
 
     /// The same, with the shares laid end to end in one chunk.
-    pub fn deal(&self, rows: &Chunk, among: Among) -> (Chunk, Vec<(usize, Range<usize>)>) {
+    pub fn partition(&self, rows: &Chunk, among: Among) -> (Chunk, Vec<(usize, Range<usize>)>) {
         let (count, copies) = (among.count(), self.copies(among));
-        let (dealt, ends) = match self.first_places(rows, among) {
+        let (sorted, ends) = match self.first_places(rows, among) {
             Places::Each(firsts) => sort_by_place(rows, &firsts, count),
             Places::All(first) => (rows.clone(), std::iter::repeat_n(0, first).chain([rows.len()]).collect()),
         };
@@ -86,7 +86,7 @@ impl Route {
         let copy = |(first, rows): (usize, Range<usize>)| {
             (first..first + copies).map(move |place| (place % count, rows.clone()))
         };
-        (dealt, shares.flat_map(copy).collect())
+        (sorted, shares.flat_map(copy).collect())
     }
 
     /// What [`divide`](Self::divide) gives to one `place`.
@@ -106,14 +106,14 @@ impl Route {
             Self::All => Self::Hash(Vec::new()).share(rows, among, place),
             Self::Cover(columns) => Self::Hash(columns.clone()).share(rows, among, place),
             Self::Across { route, .. } => route.originals(rows, among, place),
-            Self::Stay | Self::Hash(_) | Self::Home { .. } | Self::Scatter(_) => rows.clone(),
+            Self::Stay | Self::Hash(_) | Self::Assigned { .. } | Self::Scatter(_) => rows.clone(),
         }
     }
 
     /// How many neighbouring places get each row.
     fn copies(&self, among: Among) -> usize {
         match self {
-            Self::Stay | Self::Hash(_) | Self::Home { .. } | Self::Scatter(_) => 1,
+            Self::Stay | Self::Hash(_) | Self::Assigned { .. } | Self::Scatter(_) => 1,
             Self::Cover(_) => among.scatter_ways(),
             Self::All => among.count(),
             Self::Across { route, .. } => route.copies(among),
@@ -131,9 +131,11 @@ impl Route {
             Self::Stay => unreachable!("rows that stay have no place to choose"),
             _ if count == 1 => Places::All(0),
             Self::All => Places::All(0),
-            Self::Home { home, .. } if matches!(among, Among::Workers(_)) => Places::All(home.among(among.count())),
-            Self::Hash(by) | Self::Home { by, .. } if by.is_empty() => Places::All(0),
-            Self::Hash(by) | Self::Home { by, .. } | Self::Cover(by) => Places::Each(hashed(by).collect()),
+            Self::Assigned { worker, .. } if matches!(among, Among::Workers(_)) => {
+                Places::All(worker.among(among.count()))
+            }
+            Self::Hash(by) | Self::Assigned { by, .. } if by.is_empty() => Places::All(0),
+            Self::Hash(by) | Self::Assigned { by, .. } | Self::Cover(by) => Places::Each(hashed(by).collect()),
             Self::Scatter(columns) => {
                 let ways = among.scatter_ways() as u64;
                 let steps = rows.hashes(0..rows.width()).into_iter().map(|hash| among.pick(hash.swap_bytes(), ways));

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::ViewId;
 
-use crate::{Catalog, Operator, Relation};
+use crate::Catalog;
 
 impl Catalog {
     /// The same rows, from tables alone.

@@ -2,39 +2,43 @@
 //!
 //! An operator costs each worker that runs it some microseconds a tick, however few rows it gets. With thousands of
 //! operators that is most of the work, and there are enough queries to keep all workers evenly busy. So workers then
-//! divide the queries among them, and not the rows. See `journal/a-crowd-of-queries.md`.
+//! divide the queries among them, and not the rows. See `journal/a-threshold-of-queries.md`.
 
+use deltaflow_ir::{AssignedWorker, Node, Route, RoutedInput};
 use deltaflow_scalar::{Expr, Map};
 
 use super::{Lowering, Stream};
-use crate::{Home, Input, Node, Route};
 
 /// Telling every worker of all a node's changes costs about as much as each of so many queries saves by it.
 const READERS_FOR_BROADCAST: f64 = 4.0;
 
 impl Lowering<'_> {
     /// The worker that is to group these rows by `keys`, if it is to be one. It follows from what is grouped, so equal
-    /// groupings are still one node. All of a query's groupings of the same rows get the home of the first.
-    pub(super) fn home_for(&mut self, rows: &Stream, keys: &[Expr]) -> Option<Home> {
+    /// groupings are still one node. All of a query's groupings of the same rows get the worker of the first.
+    pub(super) fn assign_worker(&mut self, rows: &Stream, keys: &[Expr]) -> Option<AssignedWorker> {
         let Stream { node, map: Map { filter, .. } } = rows.clone();
         let grouping = Node::Map { input: node, map: Map { filter: filter.clone(), project: keys.to_vec() } };
-        let is_crowded = self.surroundings.is_crowded;
-        self.facts(rows)
-            .home
-            .or_else(|| is_crowded.then(|| *self.homes.entry((node, filter)).or_insert(grouping.id().home())))
+        let places_per_query = self.context.places_per_query;
+        self.facts(rows).worker.or_else(|| {
+            places_per_query
+                .then(|| *self.assigned_workers.entry((node, filter)).or_insert(grouping.id().assigned_worker()))
+        })
     }
 
     /// The way into a node that groups `rows` by some of their columns. It takes exactly the stream's columns.
-    pub(super) fn gather(&mut self, rows: &Stream, group: &[usize]) -> Input {
+    pub(super) fn gather(&mut self, rows: &Stream, group: &[usize]) -> RoutedInput {
         let node = self.materialize(rows);
         let route = self.facts[&node].route_to(group);
         let keys: Vec<Expr> = group.iter().map(|&column| rows.map.project[column].clone()).collect();
-        let (Route::Hash(by), Some(home)) = (&route, self.home_for(rows, &keys)) else { return Input { node, route } };
-        let (broadcast, route) = (self.add(Node::Broadcast { input: rows.node }), Route::Home { home, by: by.clone() });
+        let (Route::Hash(by), Some(worker)) = (&route, self.assign_worker(rows, &keys)) else {
+            return RoutedInput { node, route };
+        };
+        let (broadcast, route) =
+            (self.add(Node::Broadcast { input: rows.node }), Route::Assigned { worker, by: by.clone() });
         if !self.shares(broadcast, 1.0 / READERS_FOR_BROADCAST) {
-            return Input { node, route };
+            return RoutedInput { node, route };
         }
-        let at_home = self.add(Node::AtHome { input: broadcast, home });
-        Input { node: self.materialize(&rows.on(at_home)), route }
+        let on_worker = self.add(Node::OnWorker { input: broadcast, worker });
+        RoutedInput { node: self.materialize(&rows.on(on_worker)), route }
     }
 }

@@ -1,17 +1,15 @@
 //! Removes rows from a table by a condition, without the help of any worker.
 //!
-//! A purge replaces every view that reads its table, and begins a new [`Build`](super::Build), so every shard starts again
+//! A purge replaces every view that reads its table, and begins a new [`Build`](crate::Build), so every shard starts again
 //! from the log's tables. On the way to the purge's tick, a shard leaves the rows out of whatever it reads. Nobody can
 //! tell that they left early, because the views that would have shown them are never built.
 //! See `journal/leaving-a-poisoned-log.md`.
 
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Column, Op, Table, TableId, ValueRef};
+use deltaflow_model::{Chunk, Column, Op, Table, ValueRef};
 use deltaflow_scalar::{Expr, Map};
 use serde::{Deserialize, Serialize};
-
-use super::Catalog;
 
 /// Removes the rows that a table holds at one tick, and for which a condition is true.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +43,7 @@ impl Purge {
     ///
     /// In a table with a key, a purged row has still replaced its predecessor, so it becomes a delete. If the rows `(1, 'ok')`
     /// and then `(1, 'bad')` were written, and `'bad'` is purged, no row must be left with the key 1.
-    fn rewrite(&self, op: Op, rows: Chunk) -> Vec<(Op, Chunk)> {
+    pub(crate) fn rewrite(&self, op: Op, rows: Chunk) -> Vec<(Op, Chunk)> {
         let key = &self.table.key;
         // A condition on the key alone says the same of every write to that key, as it does of every copy in a multiset.
         if key.is_empty() || self.condition.columns().iter().all(|column| key.contains(column)) {
@@ -71,43 +69,5 @@ impl Purge {
         };
         let deletes = purged.with_columns(purged.layouts().into_iter().enumerate().map(key_or_nulls).collect());
         vec![(Op::Delete, deletes), (Op::Upsert, rows.filter(|row| !is_purged[row]))]
-    }
-}
-
-impl Catalog {
-    /// The purges that this catalog has had since it was `earlier`, oldest first.
-    pub fn purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
-        self.purges.range(earlier.build.number + 1..).map(|(_, purge)| purge)
-    }
-
-    /// Rewrites `batches`, which were written under the catalog `earlier`, to leave out the rows purged since then.
-    pub fn without_purged_rows(
-        &self,
-        earlier: &Self,
-        mut batches: Vec<(TableId, Op, Chunk)>,
-    ) -> Vec<(TableId, Op, Chunk)> {
-        for purge in self.purges_since(earlier) {
-            for (table, op, rows) in std::mem::take(&mut batches) {
-                let rewritten = if table == purge.table.id { purge.rewrite(op, rows) } else { vec![(op, rows)] };
-                let nonempty = rewritten.into_iter().filter(|(_, rows)| !rows.is_empty());
-                batches.extend(nonempty.map(|(op, rows)| (table, op, rows)));
-            }
-        }
-        batches
-    }
-
-    /// Records a purge. Plans assume that nothing is deleted from an append-only table, so the views that read its table
-    /// begin again under new ids, and the one-off queries that read it end.
-    pub(super) fn purge(&mut self, purge: &Arc<Purge>) {
-        // A suspended view stays so, since it may be one that kills workers.
-        let suspensions = self.suspensions.clone();
-        for (old, new) in self.renew_views(&purge.table.name) {
-            if let Some(reason) = suspensions.get(&old) {
-                Arc::make_mut(&mut self.suspensions).insert(new, reason.clone());
-            }
-        }
-        self.build.number += 1;
-        Arc::make_mut(&mut self.purges).insert(self.build.number, purge.clone());
-        Arc::make_mut(&mut self.questions).retain(|_, question| question.tables().all(|table| table != purge.table.id));
     }
 }

@@ -19,7 +19,7 @@ pub const MONITOR: &str = "monitor";
 pub struct Access {
     roles: BTreeMap<String, Arc<Role>>,
     /// Apart, so that a grant doesn't copy a fleet's tokens.
-    tokens: Arc<BTreeMap<Arc<str>, Arc<Token>>>,
+    tokens: Arc<BTreeMap<Arc<str>, Arc<AccessToken>>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ pub enum Privilege {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Token {
+pub struct AccessToken {
     pub name: Arc<str>,
     pub role: String,
     pub verifier: Verifier,
@@ -72,7 +72,7 @@ pub enum AccessEdit {
     /// Its tokens go with it.
     DropRole(String),
     /// Each replaces any token of its name.
-    Issue(Vec<Arc<Token>>),
+    Issue(Vec<Arc<AccessToken>>),
     DropTokens(Vec<String>),
 }
 
@@ -82,7 +82,7 @@ impl Access {
         &self.roles
     }
 
-    pub fn tokens(&self) -> &BTreeMap<Arc<str>, Arc<Token>> {
+    pub fn tokens(&self) -> &BTreeMap<Arc<str>, Arc<AccessToken>> {
         &self.tokens
     }
 

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::exprs::columns_of;
+use deltaflow_scalar::{Expr, Map};
+
 use crate::{Graph, Node, NodeId};
 
 impl Graph {
@@ -17,13 +18,17 @@ impl Graph {
         for (id, reader) in inputs.chain(roots.into_iter().map(|root| (root, None))) {
             let Some(columns) = read.get_mut(&id) else { continue };
             match reader {
-                Some(Node::Map { map, .. }) => columns.extend(columns_of(map.filter.iter().chain(&map.project))),
+                Some(Node::Map { map, .. }) => columns.extend(columns_read(map)),
                 Some(Node::Failures { map, blame, .. }) => {
-                    columns.extend(columns_of(map.filter.iter().chain(&map.project)).iter().chain(blame));
+                    columns.extend(columns_read(map).chain(blame.iter().copied()));
                 }
                 _ => columns.extend(0..self.layouts(id).len()),
             }
         }
         read
     }
+}
+
+fn columns_read(map: &Map) -> impl Iterator<Item = usize> {
+    map.filter.iter().chain(&map.project).flat_map(Expr::columns)
 }

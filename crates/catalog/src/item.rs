@@ -1,12 +1,14 @@
-//! What a catalog holds: tables and views, which have names, and questions, which don't.
+//! What a catalog holds: tables and views, which have names, and ad_hoc_queries, which don't.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use deltaflow_ir::{Graph, Node, Relation, ViewPlan};
 use deltaflow_model::{CommitTime, Field, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Graph, Node, Relation, ViewPlan};
+/// Comes between the name of a view and an id, in the name of its understudy.
+const SHADOW_INFIX: &str = " (replacement ";
 
 /// Tables and views share one space of names, and one of ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,16 +38,27 @@ pub struct View {
 
 /// A one-off query that several shards must begin at one tick. It comes with its plan, and has no name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Question {
+pub struct AdHocQuery {
     pub graph: Graph,
     pub plan: ViewPlan,
     /// What it may hold on any one node, if its asker has a limit.
-    pub most_bytes: Option<u64>,
+    pub max_bytes: Option<u64>,
     /// The last tick that the shard that was asked had read, for an administrator to tell how old the query is.
     pub asked_at: CommitTime,
 }
 
-impl Question {
+impl View {
+    /// The name under which it is kept while it catches up, before it takes the place of another.
+    pub fn shadow_name(&self) -> String {
+        format!("{}{SHADOW_INFIX}{})", self.name, self.id.0)
+    }
+
+    pub fn is_shadow(&self) -> bool {
+        self.name.ends_with(&format!("{SHADOW_INFIX}{})", self.id.0))
+    }
+}
+
+impl AdHocQuery {
     /// The tables that it reads, directly or by way of views. One that has gained columns may come twice.
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.graph.iter().filter_map(|(_, node)| if let Node::Table(table) = node { Some(table.id) } else { None })
@@ -75,7 +88,7 @@ impl Item {
         if let Self::View(view) = self { Some(view) } else { None }
     }
 
-    pub(super) fn id(&self) -> u64 {
+    pub(crate) fn id(&self) -> u64 {
         match self {
             Self::Table(table) => table.id.0,
             Self::View(view) => view.id.0,

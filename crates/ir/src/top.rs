@@ -45,7 +45,7 @@ pub struct Expiry {
 
 impl Top {
     /// The same choice, among the winners of several such. Those leave whenever they are beaten.
-    pub(crate) fn among_winners(&self) -> Self {
+    pub fn among_winners(&self) -> Self {
         let losers = if let Losers::Outlasting(_) = self.losers { Losers::Kept } else { self.losers };
         Self { losers, ..self.clone() }
     }

@@ -1,0 +1,22 @@
+//! The tables, views, roles and connectors that exist, and the edits that change them.
+//!
+//! A [`Catalog`] is an immutable snapshot. The log carries each [`CatalogChange`], and every node applies the changes in
+//! the log's order with [`Catalog::apply`], so all nodes hold the same catalog at the same tick.
+//!
+//! Invariant: nothing here plans a query or does I/O. The catalog only stores what the binder and the planner produced.
+
+mod access;
+mod alter;
+mod catalog;
+mod connector;
+mod edit;
+mod inline;
+mod item;
+mod purge;
+
+pub use access::{ADMIN, Access, AccessEdit, AccessToken, Limits, MONITOR, Privilege, Role, Verifier};
+pub use catalog::{Build, Catalog};
+pub use connector::{Brokers, Connector, ConnectorId, ConnectorKind, Envelope, Flow, Inflow, Outflow, Secret};
+pub use edit::{CatalogChange, Edit};
+pub use item::{AdHocQuery, Item, View};
+pub use purge::Purge;

@@ -1,0 +1,33 @@
+//! The intermediate representations of a query, as plain data.
+//!
+//! A [`Relation`] is a logical plan: the binder produces it, and the catalog stores it. A [`Graph`] of [`Node`]s is a
+//! physical plan: the planner produces it, and workers run it. A [`Route`] and a [`Sharding`] say which worker and which
+//! shard each row belongs to.
+//!
+//! Invariant: nothing here plans or runs a query, so the log can store plans and partition rows without the planner.
+//!
+//! Most of these types are stored in the log by the positions of their fields and variants, and a [`NodeId`] is a hash
+//! of that encoding. Reordering fields or variants therefore changes the stored format.
+
+mod aggregate;
+mod choice;
+mod frames;
+mod graph;
+mod node;
+mod readers;
+mod relation;
+mod route;
+mod sharding;
+mod tier;
+mod top;
+
+pub use aggregate::{Aggregate, AggregateFunction};
+pub use choice::{Choice, Parameters, QueryTemplate, SharingCandidates};
+pub use frames::{Edge, Fold, Framed, Framing};
+pub use graph::Graph;
+pub use node::{JoinKind, Node, NodeId, Recursion, RoutedInput, Selection, ViewPlan};
+pub use relation::{JoinType, Operator, Relation, Window};
+pub use route::{Among, AssignedWorker, Route};
+pub use sharding::{Place, Sharding};
+pub use tier::Tier;
+pub use top::{Expiry, Losers, Ranking, Top};
