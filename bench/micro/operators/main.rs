@@ -15,7 +15,7 @@ use clap::Parser;
 use deltaflow_catalog::Item;
 use deltaflow_dataflow::{MemoryBudget, WorkerStats};
 use deltaflow_ir::{Graph, Node, NodeId, Route, Sharding};
-use deltaflow_marrow::Schema;
+use deltaflow_marrow::MarrowSchema;
 use deltaflow_model::CommitTime;
 use deltaflow_plan::{Migration, Planner};
 use itertools::Itertools;
@@ -56,7 +56,7 @@ struct Options {
     #[arg(long)]
     no_hints: bool,
     /// In seconds
-    #[arg(long, default_value_t = Schema::default().retention_s)]
+    #[arg(long, default_value_t = MarrowSchema::default().retention_s)]
     retention: u32,
     /// State that doesn't fit in this much goes to the temporary folder
     #[arg(long, default_value_t = ByteSize::pib(1))]

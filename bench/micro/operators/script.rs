@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, Edit, Item};
 use deltaflow_codec::decode::BatchFormat;
-use deltaflow_marrow::{Schema, rehearsal};
+use deltaflow_marrow::{MarrowSchema, rehearsal};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId};
 use deltaflow_plan::choose_plans;
 use deltaflow_sql::Statement;
@@ -18,13 +18,13 @@ pub(crate) const START: CommitTime = CommitTime(1_800_001_000_000);
 pub(crate) struct Script {
     pub(crate) sql: String,
     /// By rising due time.
-    pub(crate) batches: Box<dyn Iterator<Item = rehearsal::Batch>>,
+    pub(crate) batches: Box<dyn Iterator<Item = rehearsal::RehearsalBatch>>,
 }
 
 impl Script {
     pub(crate) fn marrow(rate: u64, retention_s: u32, seconds: u64) -> Self {
-        let lateness_s = Schema::default().lateness_s.min(retention_s * 4 / 5);
-        let schema = Schema { retention_s, lateness_s, ..Schema::default() };
+        let lateness_s = MarrowSchema::default().lateness_s.min(retention_s * 4 / 5);
+        let schema = MarrowSchema { retention_s, lateness_s, ..MarrowSchema::default() };
         let batches = rehearsal::batches(schema, rate, START.0, 1000 * seconds);
         Self { sql: schema.sql(), batches: Box::new(batches) }
     }
@@ -36,13 +36,13 @@ impl Script {
         let batch = |(heading, body): (String, Vec<u8>)| {
             let [due_ms, table, op] = heading.split(' ').collect::<Vec<_>>()[..] else { panic!("not a heading") };
             let due_ms = due_ms.parse().expect("a due time is a number");
-            rehearsal::Batch { due_ms, table: table.into(), deletes: op == "delete", body: Bytes::from(body) }
+            rehearsal::RehearsalBatch { due_ms, table: table.into(), deletes: op == "delete", body: Bytes::from(body) }
         };
         Self { sql: String::from_utf8_lossy(&sql).into(), batches: Box::new(parts.map(batch)) }
     }
 }
 
-pub(crate) fn decode(catalog: &Catalog, batch: rehearsal::Batch) -> (TableId, Op, Chunk) {
+pub(crate) fn decode(catalog: &Catalog, batch: rehearsal::RehearsalBatch) -> (TableId, Op, Chunk) {
     let table = catalog.get(&batch.table).and_then(Item::as_table).expect("the table exists");
     let op = if batch.deletes { Op::Delete } else { Op::Upsert };
     (table.id, op, BatchFormat::Arrow.decode(batch.body, table, op).expect("the batch is well formed").rows)

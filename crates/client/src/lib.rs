@@ -1,6 +1,7 @@
-//! A client of the HTTP API that outlives the failure of any gateway.
+//! A client of the HTTP API that fails over when a gateway fails.
 //!
-//! It uses nothing but what the API promises to anyone.
+//! The client uses only the public API. [`ApiClient`] runs SQL and reads views, [`BatchProducer`] sends rows exactly
+//! once, and [`ViewSubscription`] follows the changes of views.
 
 mod gateways;
 pub mod load;
@@ -21,46 +22,53 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use self::gateways::Gateways;
-pub use self::producer::{Producer, Receipt, Refused, Upload, arrow_stream};
-pub use self::subscription::{Changes, Progress, Subscription};
+pub use self::producer::{BatchProducer, BatchReceipt, BatchUpload, Refused, arrow_stream};
+pub use self::subscription::{CompletedTime, ViewChanges, ViewSubscription};
 use self::trust::Trust;
 
-/// How long a request is tried for.
+/// How long a request is retried before it fails.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
-/// With one gateway, at first.
-const FETCH_PATIENCE: Duration = Duration::from_secs(20);
-const GREETING_PATIENCE: Duration = Duration::from_secs(5);
+/// The timeout of the first attempt to fetch a file.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(200);
+const MAX_RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// Cheap to clone. Clones share their connections, and what they learn about the gateways.
+/// A client of one engine. Clones are cheap, and share their connections and their record of failed gateways.
 #[derive(Clone)]
-pub struct Client {
+pub struct ApiClient {
     http: reqwest::Client,
     gateways: Arc<Gateways>,
     token: Option<String>,
     trust: Trust,
 }
 
+/// The result of a query, or of a read of a view.
 #[derive(Deserialize)]
-pub struct Answer {
+pub struct QueryAnswer {
+    /// The commit time as of which the rows are right, in Unix milliseconds.
     pub time: u64,
-    pub columns: Vec<Column>,
+    /// The result's columns, in the order of the values in each row.
+    pub columns: Vec<AnswerColumn>,
+    /// The rows, with each value as the API writes it in JSON.
     pub rows: Vec<Vec<serde_json::Value>>,
 }
 
+/// A column of a [`QueryAnswer`].
 #[derive(Deserialize)]
-pub struct Column {
+pub struct AnswerColumn {
+    /// The name that the query gives the column.
     pub name: String,
 }
 
-/// A table or a view.
+/// A table or a view, as the catalog lists it.
 #[derive(Deserialize)]
-struct Definition {
+struct CatalogEntry {
     id: u64,
     name: String,
 }
 
+/// The body of an error response.
 #[derive(Deserialize)]
 struct Problem {
     code: String,
@@ -70,9 +78,9 @@ struct Problem {
     rows: Vec<Refused>,
 }
 
-/// The engine that a command talks to.
+/// The command-line flags that say how to reach an engine.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Target {
+pub struct ConnectOptions {
     /// The engine's address. Given several gateways, it carries on when one fails.
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', default_value = "127.0.0.1:7070")]
     http: Vec<String>,
@@ -84,15 +92,17 @@ pub struct Target {
     authority: Option<PathBuf>,
 }
 
-impl Target {
-    /// Later failures are waited out in silence, so a wrong address had better be reported now.
-    pub async fn connect(self) -> Result<Client> {
+impl ConnectOptions {
+    /// Returns a client once any of the gateways has answered a health check.
+    ///
+    /// The client retries later failures silently, so this is where a wrong address is reported.
+    pub async fn connect(self) -> Result<ApiClient> {
         let addresses = self.http.iter().map(|given| given.trim_end_matches('/').into());
         let (client, mut is_there) =
-            (Client::trusting(addresses.collect(), self.token, self.authority.as_deref())?, false);
+            (ApiClient::trusting(addresses.collect(), self.token, self.authority.as_deref())?, false);
         for address in &client.addresses() {
-            let greeting = client.request(Method::GET, address, "/healthz").timeout(GREETING_PATIENCE);
-            is_there = is_there || greeting.send().await.is_ok();
+            let health_check = client.request(Method::GET, address, "/healthz").timeout(HEALTH_CHECK_TIMEOUT);
+            is_there = is_there || health_check.send().await.is_ok();
         }
         ensure!(
             is_there,
@@ -103,98 +113,108 @@ impl Target {
     }
 }
 
-impl Client {
+impl ApiClient {
+    /// Creates a client of the gateways at `addresses`, which must not be empty. No connection is made yet.
     pub fn new(addresses: Vec<String>, token: Option<String>) -> Result<Self> {
         Self::trusting(addresses, token, None)
     }
 
-    /// It speaks TLS if it is given an `authority`, or if any address begins with `https://`.
+    /// Creates a client that trusts the certificates in the file `authority`.
+    ///
+    /// The client uses TLS if it is given an `authority`, or if any address begins with `https://`.
     pub fn trusting(addresses: Vec<String>, token: Option<String>, authority: Option<&Path>) -> Result<Self> {
         let trust = Trust::new(&addresses, authority)?;
         Ok(Self { http: trust.connection_pool()?, gateways: Arc::new(Gateways::new(addresses)), token, trust })
     }
 
-    /// A client as if on a device of its own, with its own connection. Such clients spread evenly over the gateways.
+    /// Returns a client with a connection of its own, as a separate device would have. Such clients are spread evenly
+    /// over the gateways.
     pub fn apart(&self) -> Result<Self> {
-        Ok(Self { http: self.trust.connection_pool()?, gateways: Arc::new(self.gateways.settle()), ..self.clone() })
+        Ok(Self { http: self.trust.connection_pool()?, gateways: Arc::new(self.gateways.pinned()), ..self.clone() })
     }
 
+    /// Returns the address of each gateway.
     pub fn addresses(&self) -> Vec<String> {
         self.gateways.addresses()
     }
 
+    /// Returns the token that is sent with each request, if there is one.
     pub fn token(&self) -> Option<&str> {
         self.token.as_deref()
     }
 
+    /// Returns the file of trusted certificates, if one was given.
     pub fn authority(&self) -> Option<&Path> {
         self.trust.authority()
     }
 
-    /// Runs a script. If its answer is lost it runs again, so a `CREATE` may be refused as a repeat, or an `UPDATE` apply twice.
-    pub async fn sql(&self, script: &str) -> Result<Answer> {
+    /// Runs a SQL script. If the response is lost the script is sent again, so a `CREATE` may be refused as a repeat,
+    /// or an `UPDATE` may apply twice.
+    pub async fn sql(&self, script: &str) -> Result<QueryAnswer> {
         let body = Bytes::copy_from_slice(script.as_bytes());
         self.ask(|address| self.request(Method::POST, address, "/v1/sql").body(body.clone())).await
     }
 
-    pub async fn read(&self, view: &str, as_of: Option<u64>) -> Result<Answer> {
+    /// Reads a view at the commit time `as_of`, or at a current time if that is `None`.
+    pub async fn read(&self, view: &str, as_of: Option<u64>) -> Result<QueryAnswer> {
         let path = format!("/v1/views/{view}{}", as_of.map(|time| format!("?as_of={time}")).unwrap_or_default());
         self.ask(|address| self.request(Method::GET, address, &path)).await.with_context(|| format!("reading {view}"))
     }
 
+    /// Asks one gateway whether it can take input and answer queries.
     pub async fn is_ready(&self) -> bool {
         let request = self.request(Method::GET, self.gateways.pick(), "/readyz").timeout(Duration::from_secs(1));
         request.send().await.is_ok_and(|response| response.status().is_success())
     }
 
-    /// What is at `path`, unless the engine says that it is gone.
+    /// Returns the body at `path`, or `None` if the engine answers 410 Gone.
     pub async fn fetch(&self, path: &str) -> Result<Option<Bytes>> {
-        match self.insist(FETCH_PATIENCE, |address| self.request(Method::GET, address, path)).await? {
+        match self.send_with_retries(FETCH_TIMEOUT, |address| self.request(Method::GET, address, path)).await? {
             (StatusCode::OK, body) => Ok(Some(body)),
             (StatusCode::GONE, _) => Ok(None),
             (status, body) => Err(refusal(status, &body)),
         }
     }
 
-    async fn definition(&self, name: &str) -> Result<Definition> {
+    async fn definition(&self, name: &str) -> Result<CatalogEntry> {
         #[derive(Deserialize)]
-        struct Catalog {
-            items: Vec<Definition>,
+        struct CatalogListing {
+            items: Vec<CatalogEntry>,
         }
-        let catalog: Catalog = self.ask(|address| self.request(Method::GET, address, "/v1/catalog")).await?;
+        let catalog: CatalogListing = self.ask(|address| self.request(Method::GET, address, "/v1/catalog")).await?;
         catalog.items.into_iter().find(|item| item.name == name).with_context(|| format!("\"{name}\" does not exist"))
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn(&str) -> RequestBuilder) -> Result<T> {
-        match self.insist(GIVE_UP_AFTER, request).await? {
+        match self.send_with_retries(GIVE_UP_AFTER, request).await? {
             (StatusCode::OK, body) => Ok(serde_json::from_slice(&body)?),
             (status, body) => Err(refusal(status, &body)),
         }
     }
 
-    /// Tries gateway after gateway until one gives a definite answer. `patience` doubles each time that it runs out.
-    async fn insist(
+    /// Tries one gateway after another until one gives a definite answer. `timeout` doubles each time that it runs out.
+    async fn send_with_retries(
         &self,
-        mut patience: Duration,
+        mut timeout: Duration,
         request: impl Fn(&str) -> RequestBuilder,
     ) -> Result<(StatusCode, Bytes)> {
         let (began, mut pause) = (Instant::now(), RETRY_PAUSE);
         loop {
             let address = self.gateways.pick();
-            let failure = match exchange(request(address).timeout(patience)).await {
-                Ok((status, body)) if is_passing(status) => refusal(status, &body),
+            let failure = match exchange(request(address).timeout(timeout)).await {
+                Ok((status, body)) if is_transient(status) => refusal(status, &body),
                 Ok(answer) => return Ok(answer),
                 Err(error) => {
-                    patience *= if error.is_timeout() { 2 } else { 1 };
+                    timeout *= if error.is_timeout() { 2 } else { 1 };
                     error.into()
                 }
             };
             if began.elapsed() > GIVE_UP_AFTER {
                 bail!("no gateway gave a definite answer in {GIVE_UP_AFTER:?}; the last was {address}: {failure:#}");
             }
-            self.gateways.shun(address);
+            self.gateways.avoid(address);
             tokio::time::sleep(pause).await;
-            pause = LONGEST_RETRY_PAUSE.min(pause * 3 / 2);
+            pause = MAX_RETRY_PAUSE.min(pause * 3 / 2);
         }
     }
 
@@ -212,8 +232,8 @@ async fn exchange(request: RequestBuilder) -> reqwest::Result<(StatusCode, Bytes
     Ok((response.status(), response.bytes().await?))
 }
 
-/// Whether the same request may fare better later, or elsewhere.
-fn is_passing(status: StatusCode) -> bool {
+/// Returns whether the same request may succeed later, or at another gateway.
+fn is_transient(status: StatusCode) -> bool {
     matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
 }
 
@@ -228,13 +248,13 @@ fn refusal(status: StatusCode, body: &[u8]) -> anyhow::Error {
 
 fn problem(body: &[u8]) -> Option<Problem> {
     #[derive(Deserialize)]
-    struct Envelope {
+    struct ProblemEnvelope {
         error: Problem,
     }
-    serde_json::from_slice(body).ok().map(|Envelope { error }| error)
+    serde_json::from_slice(body).ok().map(|ProblemEnvelope { error }| error)
 }
 
-/// Since the Unix epoch.
+/// Returns the wall-clock time in Unix milliseconds.
 pub fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -9,70 +9,78 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 
-use super::{Client, Problem, problem, refusal};
+use super::{ApiClient, Problem, problem, refusal};
 
 pub(crate) const ARROW: &str = "application/vnd.apache.arrow.stream";
 
-/// Numbers its batches, and has one under way at a time: so a resend is always of its latest, which the engine recalls.
-pub struct Producer {
-    client: Client,
+/// Sends numbered batches, one at a time. A resend is therefore always of the latest batch, whose outcome the engine
+/// remembers.
+pub struct BatchProducer {
+    client: ApiClient,
     name: String,
     sequence: u64,
 }
 
-/// A batch, ready to be sent.
-pub struct Upload {
+/// An encoded batch of rows for one table, ready to be sent.
+pub struct BatchUpload {
     pub(crate) path: String,
     pub(crate) content_type: &'static str,
     pub(crate) body: Bytes,
 }
 
-pub(crate) enum Outcome {
-    Applied(Receipt),
+pub(crate) enum UploadOutcome {
+    Applied(BatchReceipt),
     AppliedLongAgo,
     /// Other rows were applied under this name and sequence.
     Conflict,
-    /// Because of its rows, nothing was applied.
+    /// The batch was refused because of its rows, and nothing was applied.
     Refused(Problem),
 }
 
-/// The engine's word that a batch is durable.
+/// The engine's acknowledgement that a batch is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct BatchReceipt {
+    /// The commit time that the batch was given, in Unix milliseconds.
     #[serde(rename = "time")]
     pub stamp: u64,
-    /// Batches with one stamp apply in this order.
+    /// The batch's position among the batches that have the same stamp.
     pub order: u64,
+    /// How many of the batch's rows were applied.
     pub accepted: u64,
+    /// The rows that were left out.
     pub refused: Vec<Refused>,
+    /// Whether the batch had been applied before, so that this receipt repeats the first one.
     pub duplicate: bool,
 }
 
+/// A row that the engine did not apply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Refused {
+    /// The row's position in its batch, counted from 0.
     pub row: usize,
+    /// Why the row was refused.
     pub message: String,
 }
 
-impl Producer {
-    /// If the engine has heard the name before, the same batches must follow in the same order.
-    pub fn new(client: Client, name: String) -> Self {
+impl BatchProducer {
+    /// Creates a producer. If `name` has been used before, the same batches must follow in the same order.
+    pub fn new(client: ApiClient, name: String) -> Self {
         Self { client, name, sequence: 0 }
     }
 
-    /// Resends until the outcome is known. There is no receipt if every row was too late.
-    pub async fn send(&mut self, upload: &Upload) -> Result<Option<Receipt>> {
+    /// Sends a batch, and resends it until the outcome is known. Returns `None` if every row was too late.
+    pub async fn send(&mut self, upload: &BatchUpload) -> Result<Option<BatchReceipt>> {
         match self.offer(upload).await? {
-            Outcome::Applied(receipt) => Ok(Some(receipt)),
-            Outcome::Refused(problem) if problem.code == "too_late" => Ok(None),
-            Outcome::Refused(problem) => bail!("the batch was refused: {}", problem.message),
-            Outcome::AppliedLongAgo | Outcome::Conflict => {
+            UploadOutcome::Applied(receipt) => Ok(Some(receipt)),
+            UploadOutcome::Refused(problem) if problem.code == "too_late" => Ok(None),
+            UploadOutcome::Refused(problem) => bail!("the batch was refused: {}", problem.message),
+            UploadOutcome::AppliedLongAgo | UploadOutcome::Conflict => {
                 bail!("the producer's name, {}, has been used before", self.name)
             }
         }
     }
 
-    pub(crate) async fn offer(&mut self, upload: &Upload) -> Result<Outcome> {
+    pub(crate) async fn offer(&mut self, upload: &BatchUpload) -> Result<UploadOutcome> {
         self.sequence += 1;
         let request = |address: &str| {
             (self.client.request(Method::POST, address, &upload.path))
@@ -81,24 +89,26 @@ impl Producer {
                 .header("Deltaflow-Sequence", self.sequence)
                 .body(upload.body.clone())
         };
-        let (status, body) = self.client.insist(self.client.gateways.patience(), request).await?;
+        let (status, body) = self.client.send_with_retries(self.client.gateways.timeout(), request).await?;
         if status.is_success() {
-            return Ok(Outcome::Applied(serde_json::from_slice(&body)?));
+            return Ok(UploadOutcome::Applied(serde_json::from_slice(&body)?));
         }
         match problem(&body) {
-            Some(problem) if status == StatusCode::UNPROCESSABLE_ENTITY => Ok(Outcome::Refused(problem)),
-            Some(problem) if problem.code == "already_applied" => Ok(Outcome::AppliedLongAgo),
-            Some(problem) if problem.code == "sequence_conflict" => Ok(Outcome::Conflict),
+            Some(problem) if status == StatusCode::UNPROCESSABLE_ENTITY => Ok(UploadOutcome::Refused(problem)),
+            Some(problem) if problem.code == "already_applied" => Ok(UploadOutcome::AppliedLongAgo),
+            Some(problem) if problem.code == "sequence_conflict" => Ok(UploadOutcome::Conflict),
             _ => Err(refusal(status, &body)),
         }
     }
 }
 
-impl Upload {
+impl BatchUpload {
+    /// Encodes a batch that inserts `rows` into `table`, replacing any rows with the same keys.
     pub fn upsert(table: &str, rows: &RecordBatch) -> Self {
         Self::new(format!("/v1/tables/{table}/rows"), rows)
     }
 
+    /// Encodes a batch that deletes the rows of `table` that have these `keys`.
     pub fn delete(table: &str, keys: &RecordBatch) -> Self {
         Self::new(format!("/v1/tables/{table}/rows?op=delete"), keys)
     }
@@ -108,6 +118,7 @@ impl Upload {
     }
 }
 
+/// Encodes rows in Arrow's IPC stream format.
 pub fn arrow_stream(rows: &RecordBatch) -> Bytes {
     let write = || -> Result<Vec<u8>, ArrowError> {
         let mut writer = StreamWriter::try_new(Vec::new(), &rows.schema())?;

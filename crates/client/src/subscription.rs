@@ -1,7 +1,7 @@
-//! Follows views as if no connection ever broke.
+//! Follows the changes of views, and resumes at another gateway when a connection breaks.
 //!
-//! Invariant: changes are handed out only with the `complete` line that covers them. What came after the last such line
-//! is dropped with its connection, and asked for again from the next gateway.
+//! Invariant: changes are returned only together with the `complete` line that covers them. Changes that arrived after
+//! the last such line are dropped with their connection, and requested again from the next gateway.
 
 use std::mem;
 use std::time::Duration;
@@ -12,84 +12,94 @@ use reqwest::{Method, Response};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Client, RETRY_PAUSE, is_passing, refusal};
+use super::{ApiClient, RETRY_PAUSE, is_transient, refusal};
 
-/// The opening content may be long in coming.
-const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// The longest wait for a line. It is long because a view's initial snapshot can take a while to arrive.
+const MAX_SILENCE: Duration = Duration::from_secs(60);
 
-pub struct Subscription {
-    client: Client,
+/// A subscription to some views, which delivers each change exactly once.
+pub struct ViewSubscription {
+    client: ApiClient,
     views: String,
-    connection: Option<Connection>,
+    connection: Option<SubscriptionConnection>,
     complete: Option<u64>,
-    /// How long a gateway may have no news. It grows while resuming fails, since resuming takes time too.
-    patience: Duration,
+    /// How long a gateway may send no progress. The timeout doubles while resuming fails, since resuming takes time
+    /// too.
+    timeout: Duration,
 }
 
-/// A newly completed time, and the changes since the one before.
-pub struct Progress {
+/// A newly completed time, and the changes since the previous one.
+pub struct CompletedTime {
+    /// The commit time up to which all changes have now been delivered, in Unix milliseconds.
     pub complete: u64,
+    /// The event time before which no more rows will be accepted, if the gateway declared one.
     pub sealed: Option<u64>,
-    pub changes: Vec<Changes>,
+    /// The changes after the previous completed time, in the order in which they arrived.
+    pub changes: Vec<ViewChanges>,
 }
 
-/// One view's changes at one time. They stay text until asked for, since most readers want few of them.
-pub struct Changes {
+/// One view's changes at one time. They are parsed only on request, since most readers want few of them.
+pub struct ViewChanges {
+    /// The name of the view that changed.
     pub view: String,
     line: Bytes,
 }
 
-struct Connection {
+struct SubscriptionConnection {
     address: String,
     response: Response,
     unread: BytesMut,
-    /// This much of `unread` is known to hold no end of line.
+    /// The length of the prefix of `unread` that is known to contain no newline.
     searched: usize,
-    undeclared: Vec<Changes>,
-    last_news: Instant,
+    /// The changes that no `complete` line covers yet.
+    undeclared: Vec<ViewChanges>,
+    last_progress: Instant,
 }
 
 #[derive(Deserialize)]
-struct Line {
+struct SubscriptionLine {
     view: Option<String>,
     complete: Option<u64>,
     sealed: Option<u64>,
 }
 
-impl Subscription {
-    /// `views` is a list with commas, or `*`. Nothing is sent until the first call of [`Self::next`].
-    pub fn new(client: Client, views: &str) -> Self {
-        Self { client, views: views.into(), connection: None, complete: None, patience: LONGEST_SILENCE }
+impl ViewSubscription {
+    /// Creates a subscription to `views`, which is a comma-separated list or `*`. Nothing is sent until the first call
+    /// of [`Self::next`].
+    pub fn new(client: ApiClient, views: &str) -> Self {
+        Self { client, views: views.into(), connection: None, complete: None, timeout: MAX_SILENCE }
     }
 
-    /// Waits, through any outage, for a later time to be complete. Loses nothing if it is cancelled.
-    pub async fn next(&mut self) -> Result<Progress> {
+    /// Waits, through any outage, until a later time is complete. Cancelling the call loses no changes.
+    pub async fn next(&mut self) -> Result<CompletedTime> {
         loop {
             let Some(connection) = &mut self.connection else {
                 self.connection = self.connect().await?;
                 continue;
             };
-            if let Some(progress) = connection.progress(self.complete, self.patience).await? {
-                (self.complete, self.patience) = (Some(progress.complete), self.client.gateways.patience());
+            if let Some(progress) = connection.progress(self.complete, self.timeout).await? {
+                (self.complete, self.timeout) = (Some(progress.complete), self.client.gateways.timeout());
                 return Ok(progress);
             }
-            self.client.gateways.shun(&connection.address);
+            self.client.gateways.avoid(&connection.address);
             self.connection = None;
-            self.patience = LONGEST_SILENCE.min(2 * self.patience);
+            self.timeout = MAX_SILENCE.min(2 * self.timeout);
         }
     }
 
-    async fn connect(&self) -> Result<Option<Connection>> {
+    async fn connect(&self) -> Result<Option<SubscriptionConnection>> {
         let address = self.client.gateways.pick();
         let after = self.complete.map(|time| format!("&after={time}")).unwrap_or_default();
         let request = self.client.request(Method::GET, address, &format!("/v1/subscribe?views={}{after}", self.views));
-        match tokio::time::timeout(self.patience, request.send()).await {
-            Ok(Ok(response)) if response.status().is_success() => Ok(Some(Connection::new(address, response))),
-            Ok(Ok(response)) if !is_passing(response.status()) => {
+        match tokio::time::timeout(self.timeout, request.send()).await {
+            Ok(Ok(response)) if response.status().is_success() => {
+                Ok(Some(SubscriptionConnection::new(address, response)))
+            }
+            Ok(Ok(response)) if !is_transient(response.status()) => {
                 Err(refusal(response.status(), &response.bytes().await?).context("subscribing"))
             }
             _ => {
-                self.client.gateways.shun(address);
+                self.client.gateways.avoid(address);
                 tokio::time::sleep(RETRY_PAUSE).await;
                 Ok(None)
             }
@@ -97,7 +107,8 @@ impl Subscription {
     }
 }
 
-impl Changes {
+impl ViewChanges {
+    /// Returns the commit time of these changes, in Unix milliseconds.
     pub fn time(&self) -> Result<u64> {
         #[derive(Deserialize)]
         struct Timed {
@@ -106,19 +117,20 @@ impl Changes {
         Ok(serde_json::from_slice::<Timed>(&self.line)?.time)
     }
 
-    /// Each row, with how many copies of it came, or went if negative.
-    pub fn rows<'a, Row: Deserialize<'a>>(&'a self) -> Result<Vec<(i64, Row)>> {
+    /// Parses the changed rows. Each comes with the number of copies that were added, which is negative for a removal.
+    pub fn rows<'a, R: Deserialize<'a>>(&'a self) -> Result<Vec<(i64, R)>> {
         #[derive(Deserialize)]
-        struct Rows<Row> {
-            changes: Vec<(i64, Row)>,
+        struct ChangedRows<R> {
+            changes: Vec<(i64, R)>,
         }
-        let rows = serde_json::from_slice(&self.line).map(|rows: Rows<Row>| rows.changes);
+        let rows = serde_json::from_slice(&self.line).map(|rows: ChangedRows<R>| rows.changes);
         rows.with_context(|| format!("reading the changes of {}", self.view))
     }
 }
 
-impl Line {
-    /// A line that begins with a plain name of a view is read no further. Dashboards are sent gigabytes of those.
+impl SubscriptionLine {
+    /// Parses a line. Of a line of changes it reads only the view's name, because dashboards receive gigabytes of
+    /// those.
     fn skim(text: &[u8]) -> serde_json::Result<Self> {
         if let Some(rest) = text.strip_prefix(br#"{"view":""#)
             && let Some(end) = memchr::memchr2(b'"', b'\\', rest).filter(|&end| rest[end] == b'"')
@@ -129,25 +141,26 @@ impl Line {
     }
 }
 
-impl Connection {
+impl SubscriptionConnection {
     fn new(address: &str, response: Response) -> Self {
-        let (address, unread, last_news) = (address.into(), BytesMut::new(), Instant::now());
-        Self { address, response, unread, searched: 0, undeclared: Vec::new(), last_news }
+        let (address, unread, last_progress) = (address.into(), BytesMut::new(), Instant::now());
+        Self { address, response, unread, searched: 0, undeclared: Vec::new(), last_progress }
     }
 
-    /// Reads up to a declaration later than `known`. Gives nothing if the connection breaks or has no news for too long.
-    async fn progress(&mut self, known: Option<u64>, patience: Duration) -> Result<Option<Progress>> {
-        while let Some(text) = self.line(patience).await {
-            match Line::skim(&text).context("reading a line of the subscription")? {
-                Line { view: Some(view), .. } => {
-                    self.last_news = Instant::now();
-                    self.undeclared.push(Changes { view, line: text });
+    /// Reads until a time later than `known` is declared complete. Returns `None` if the connection breaks or times
+    /// out.
+    async fn progress(&mut self, known: Option<u64>, timeout: Duration) -> Result<Option<CompletedTime>> {
+        while let Some(text) = self.line(timeout).await {
+            match SubscriptionLine::skim(&text).context("reading a line of the subscription")? {
+                SubscriptionLine { view: Some(view), .. } => {
+                    self.last_progress = Instant::now();
+                    self.undeclared.push(ViewChanges { view, line: text });
                 }
-                Line { complete: Some(complete), sealed, .. } if Some(complete) > known => {
-                    self.last_news = Instant::now();
-                    return Ok(Some(Progress { complete, sealed, changes: mem::take(&mut self.undeclared) }));
+                SubscriptionLine { complete: Some(complete), sealed, .. } if Some(complete) > known => {
+                    self.last_progress = Instant::now();
+                    return Ok(Some(CompletedTime { complete, sealed, changes: mem::take(&mut self.undeclared) }));
                 }
-                Line { complete: Some(complete), .. } => {
+                SubscriptionLine { complete: Some(complete), .. } => {
                     ensure!(Some(complete) == known, "{} went back to declaring {complete} complete", self.address);
                 }
                 _ if is_worth_resuming(&text) => break,
@@ -157,19 +170,19 @@ impl Connection {
         Ok(None)
     }
 
-    async fn line(&mut self, patience: Duration) -> Option<Bytes> {
+    async fn line(&mut self, timeout: Duration) -> Option<Bytes> {
         loop {
             if let Some(end) = memchr::memchr(b'\n', &self.unread[self.searched..]) {
                 return Some(self.unread.split_to(mem::take(&mut self.searched) + end + 1).freeze());
             }
             self.searched = self.unread.len();
-            let chunk = timeout_at(self.last_news + patience, self.response.chunk()).await.ok()?.ok()??;
+            let chunk = timeout_at(self.last_progress + timeout, self.response.chunk()).await.ok()?.ok()??;
             self.unread.extend_from_slice(&chunk);
         }
     }
 }
 
-/// Whether an error line blames the gateway or the connection, and not a view.
+/// Returns whether an error line reports a failure of the gateway or the connection, rather than of a view.
 fn is_worth_resuming(line: &[u8]) -> bool {
     let line: serde_json::Value = serde_json::from_slice(line).unwrap_or_default();
     matches!(line["error"]["code"].as_str(), Some("unavailable" | "overloaded"))

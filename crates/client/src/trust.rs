@@ -1,6 +1,6 @@
-//! Whether a client speaks TLS, and whose word it takes for who a gateway is.
+//! Decides whether a client uses TLS, and which certificate authorities it trusts.
 //!
-//! Invariant: a client that speaks TLS does so to every gateway, so a slip in one address can't expose its token.
+//! Invariant: a client that uses TLS does so with every gateway, so a mistake in one address cannot expose its token.
 
 use std::path::{Path, PathBuf};
 
@@ -36,7 +36,8 @@ impl Trust {
         format!("{scheme}://{}{path}", address.split_once("://").map_or(address, |(_, bare)| bare))
     }
 
-    /// Reading the system's certificates for nothing would take milliseconds for each of thousands of pools.
+    /// Creates a connection pool. The system's certificates are read only if they are needed, because that takes
+    /// milliseconds and a benchmark creates thousands of pools.
     pub(super) fn connection_pool(&self) -> reqwest::Result<reqwest::Client> {
         let pool = reqwest::Client::builder().no_proxy();
         match self {

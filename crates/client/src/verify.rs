@@ -6,36 +6,38 @@ use anyhow::{Context, Result, bail};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 
-use crate::{Target, refusal};
+use crate::{ConnectOptions, refusal};
 
-/// It reads every row of the view's tables, on one core.
-const PATIENCE: Duration = Duration::from_hours(2);
+/// The timeout is long because `VERIFY` reads every row of the view's tables on one core.
+const VERIFY_TIMEOUT: Duration = Duration::from_hours(2);
 
+/// The arguments of `deltaflow verify`.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
+pub struct VerifyOptions {
     /// A materialized view.
     view: String,
     #[command(flatten)]
-    target: Target,
+    target: ConnectOptions,
 }
 
 #[derive(Deserialize)]
-struct Verdict {
-    /// The time, the rows that there should be, how many differ, and some of those.
+struct VerifyAnswer {
+    /// One row: the time that was checked, the expected number of rows, how many differ, and examples of those.
     rows: [(u64, u64, u64, String); 1],
 }
 
-/// Fails if the view is wrong.
-pub async fn run(Options { view, target }: Options) -> Result<()> {
+/// Verifies the view and prints the result. Fails if the view is wrong.
+pub async fn run(VerifyOptions { view, target }: VerifyOptions) -> Result<()> {
     let client = target.connect().await?;
     let statement = format!("VERIFY \"{}\"", view.replace('"', "\"\""));
     let request = |address: &str| client.request(Method::POST, address, "/v1/sql").body(statement.clone());
-    let Verdict { rows: [(time, rows, differences, examples)] } = match client.insist(PATIENCE, request).await? {
-        (StatusCode::OK, body) => serde_json::from_slice(&body)?,
-        (status, body) => return Err(refusal(status, &body)).with_context(|| format!("verifying {view}")),
-    };
+    let VerifyAnswer { rows: [(time, rows, differences, examples)] } =
+        match client.send_with_retries(VERIFY_TIMEOUT, request).await? {
+            (StatusCode::OK, body) => serde_json::from_slice(&body)?,
+            (status, body) => return Err(refusal(status, &body)).with_context(|| format!("verifying {view}")),
+        };
     if differences > 0 {
-        // A row's text must not be able to steer the terminal.
+        // Control characters are removed, so that a row's text cannot send commands to the terminal.
         examples.lines().for_each(|line| println!("{}", line.replace(char::is_control, " ")));
         bail!(
             "{view} is wrong at time {time}: of {rows} rows, {differences} differ. Please report this, and create it again"

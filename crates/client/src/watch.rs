@@ -1,6 +1,7 @@
 //! `deltaflow watch`: a view as a live table in the terminal.
 //!
-//! The subscription only says when to draw. What is drawn is read afresh, since only the engine knows the view's order.
+//! The subscription only signals that the view has changed. The rows are then read again, because only the engine knows
+//! the view's order.
 
 use std::time::Duration;
 
@@ -10,23 +11,24 @@ use itertools::Itertools;
 use serde_json::Value;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Client, Subscription, Target, now_ms};
+use crate::{ApiClient, ConnectOptions, ViewSubscription, now_ms};
 
 const FRAME: Duration = Duration::from_millis(250);
 const STALE_MS: u64 = 1000;
 
+/// The arguments of `deltaflow watch`.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
+pub struct WatchOptions {
     /// A materialized view.
     view: String,
     #[command(flatten)]
-    target: Target,
+    target: ConnectOptions,
 }
 
-/// A terminal is redrawn in place. A pipe gets the table again each time that it has changed.
-pub async fn run(Options { view, target }: Options) -> Result<()> {
+/// Shows the view until interrupted. A terminal is redrawn in place, and a pipe gets the whole table after each change.
+pub async fn run(WatchOptions { view, target }: WatchOptions) -> Result<()> {
     let (client, terminal) = (target.connect().await?, Term::buffered_stdout());
-    let mut subscription = Subscription::new(client.clone(), &view);
+    let mut subscription = ViewSubscription::new(client.clone(), &view);
     let (mut complete, mut has_changed) = (subscription.next().await?.complete, true);
     let (mut table, mut drawn) = (Vec::new(), 0);
     loop {
@@ -60,8 +62,8 @@ fn heading(view: &str, complete: u64) -> String {
     format!("{}  {state}, {age_ms} ms old", style(view).bold())
 }
 
-/// If a row breaks the view, that is shown in its place, since it may yet recover.
-async fn read(client: &Client, view: &str, time: u64) -> Vec<String> {
+/// Formats the view's rows as lines. If the view has an error, the error is shown instead, since the view may recover.
+async fn read(client: &ApiClient, view: &str, time: u64) -> Vec<String> {
     let answer = match client.read(view, Some(time)).await {
         Ok(answer) => answer,
         Err(error) => return vec![format!("{error:#}")],
@@ -77,7 +79,7 @@ async fn read(client: &Client, view: &str, time: u64) -> Vec<String> {
     rows.iter().map(line).collect()
 }
 
-/// A row's text must not be able to steer the terminal.
+/// Formats one value. Control characters are removed, so that a row's text cannot send commands to the terminal.
 fn cell(value: Value) -> (String, Alignment) {
     match value {
         Value::String(text) => (text.replace(char::is_control, " "), Alignment::Left),

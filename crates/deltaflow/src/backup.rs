@@ -1,10 +1,10 @@
-//! `deltaflow backup`, and the restoring that `serve` and `cluster up` do when they are given one.
+//! `deltaflow backup`, and the restore that `serve` and `cluster up` perform when they are given a backup.
 
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use deltaflow_client::{Client, Target};
+use deltaflow_client::{ApiClient, ConnectOptions};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobName, BlobStore, Clock, Inventory, Log};
 use deltaflow_model::{Code, CommitTime, Error};
@@ -12,20 +12,22 @@ use deltaflow_quorum::Bucket;
 
 use crate::process::{explain, keep_files_private};
 
-/// Each leaves less for the next to copy.
+/// How often a backup starts again because the engine deleted a file meanwhile. Each attempt keeps what it copied.
 const ATTEMPTS: usize = 5;
 pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup brings back any tokens and grants that were revoked after it \
     was made. Check SHOW TOKENS and SHOW GRANTS before you let clients in";
 
+/// The arguments of `deltaflow backup`.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
+pub struct BackupOptions {
     /// A folder, or s3://BUCKET/PREFIX, which the AWS_* variables say how to reach. What is there already isn't sent again.
     place: String,
     #[command(flatten)]
-    target: Target,
+    target: ConnectOptions,
 }
 
-pub async fn run(Options { place, target }: Options) -> Result<()> {
+/// Copies the engine's state as of one time to the backup location, and prints the backup's name.
+pub async fn run(BackupOptions { place, target }: BackupOptions) -> Result<()> {
     keep_files_private();
     let (client, backups) = (target.connect().await?, open(&place).await?);
     let is_gone = |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Error| it.code == Code::HistoryGone);
@@ -42,7 +44,8 @@ pub async fn run(Options { place, target }: Options) -> Result<()> {
     Ok(())
 }
 
-/// Begins `log` with `backup`, which is a place and perhaps `@TIME`. Says whether it did, and had not begun before.
+/// Initialises `log` from `backup`, which is a location with an optional `@TIME`. Returns `false`, and changes nothing,
+/// if the log was initialised already.
 pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock) -> Result<bool> {
     let timed = backup.rsplit_once('@').and_then(|(place, time)| Some((place, Some(CommitTime(time.parse().ok()?)))));
     let (place, time) = timed.unwrap_or((backup, None));
@@ -56,9 +59,9 @@ pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock) -> Resul
     Ok(restored.is_some())
 }
 
-async fn attempt(client: &Client, backups: &dyn BlobStore) -> Result<(CommitTime, u64)> {
+async fn attempt(client: &ApiClient, backups: &dyn BlobStore) -> Result<(CommitTime, u64)> {
     let gone = |what: &str| Error::new(Code::HistoryGone, format!("the engine no longer has {what}"));
-    let inventory = client.fetch("/v1/backup").await?.ok_or_else(|| gone("the fold"))?;
+    let inventory = client.fetch("/v1/backup").await?.ok_or_else(|| gone("the snapshot"))?;
     let inventory: Inventory = serde_json::from_slice(&inventory)?;
     let fetch = async |blob: &BlobName| {
         let bytes = client.fetch(&format!("/v1/backup/blob?name={blob}&tick={}", inventory.tick)).await?;
@@ -72,7 +75,7 @@ async fn open(place: &str) -> Result<Box<dyn BlobStore>> {
         return Ok(Box::new(Bucket::open(place, "").await.map_err(explain)?));
     }
     ensure!(!place.contains("://"), "{place} is neither a folder nor of the form s3://BUCKET/PREFIX");
-    // An engine deletes whatever in its folder it has no use for.
+    // An engine deletes the files in its folder that it does not need, which would include a backup.
     ensure!(
         !Path::new(place).join("ticks").try_exists()?,
         "{place} is an engine's own folder, and no place for backups"

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use deltaflow_launcher::Certificates;
 
+/// The arguments of `deltaflow certify`.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
+pub struct CertifyOptions {
     /// The folder for the certificates. If it has no authority, one is made.
     dir: PathBuf,
     /// Each machine's name or address, as the cluster will be given it.
@@ -16,7 +17,8 @@ pub struct Options {
     clients: Vec<String>,
 }
 
-pub fn run(Options { dir, hosts, clients }: Options) -> anyhow::Result<()> {
+/// Creates the certificate authority if there is none, and then a certificate for each host.
+pub fn run(CertifyOptions { dir, hosts, clients }: CertifyOptions) -> anyhow::Result<()> {
     let certificates = Certificates(&dir);
     certificates.create_authority()?;
     hosts.iter().try_for_each(|host| certificates.certify_host(host))?;

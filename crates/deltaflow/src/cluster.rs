@@ -1,4 +1,4 @@
-//! `deltaflow cluster`: this machine's nodes of a cluster, which may be all of them.
+//! `deltaflow cluster`: manages those nodes of a cluster that run on this machine, which may be all of them.
 
 use std::path::PathBuf;
 
@@ -7,12 +7,14 @@ use anyhow::ensure;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{ClusterShape, LocalCluster, NodeName, Resize};
 
+/// The subcommands of `deltaflow cluster`.
 #[derive(Clone, Debug, clap::Subcommand)]
-pub enum Command {
+pub enum ClusterCommand {
     /// Starts every node that isn't running, and waits until they have all caught up.
     Up {
         /// The folder that holds the cluster. If there is none in it, one is made.
         dir: PathBuf,
+        /// The size and settings of a cluster that is made anew.
         #[command(flatten)]
         shape: Box<ClusterShape>,
         /// The secret that clients must present. Without one, whoever can connect may do anything.
@@ -30,6 +32,7 @@ pub enum Command {
     Resize {
         /// The folder that holds the cluster.
         dir: PathBuf,
+        /// The size that the cluster should have.
         #[command(flatten)]
         resize: Resize,
     },
@@ -50,10 +53,11 @@ pub enum Command {
     },
 }
 
-pub async fn run(command: Command) -> anyhow::Result<()> {
+/// Runs one subcommand, and returns once the cluster has reached the state that it asks for.
+pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
     crate::process::keep_files_private();
     match command {
-        Command::Up { dir, shape, token } => {
+        ClusterCommand::Up { dir, shape, token } => {
             let cluster = LocalCluster::open_or_create(&dir, &shape)?;
             cluster.check_layout().await?;
             cluster.start(&cluster.names(), token.as_deref())?;
@@ -66,7 +70,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             }
             Ok(())
         }
-        Command::Start { dir, name } => {
+        ClusterCommand::Start { dir, name } => {
             let cluster = LocalCluster::open(&dir)?;
             cluster.check_layout().await?;
             cluster.start(&[name], None)?;
@@ -74,20 +78,20 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             println!("{name} has caught up");
             Ok(())
         }
-        Command::Resize { dir, resize } => {
+        ClusterCommand::Resize { dir, resize } => {
             LocalCluster::open(&dir)?.resize(&resize).await?;
             println!("{} nodes are ready", resize.nodes);
             Ok(())
         }
-        Command::Restart { dir } => {
+        ClusterCommand::Restart { dir } => {
             let announce = |wave: &[NodeName]| match wave {
                 [one] => println!("restarting {one}"),
                 _ => println!("restarting {} and {} workers of other shards", wave[0], wave.len() - 1),
             };
             LocalCluster::open(&dir)?.restart(announce).await
         }
-        Command::Down { dir } => LocalCluster::open(&dir)?.stop().await,
-        Command::Status { dir } => {
+        ClusterCommand::Down { dir } => LocalCluster::open(&dir)?.stop().await,
+        ClusterCommand::Status { dir } => {
             let status = LocalCluster::open(&dir)?.status().await?;
             print!("{status}");
             ensure!(status.has_caught_up(), "not every node has caught up");

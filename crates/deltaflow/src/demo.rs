@@ -15,13 +15,15 @@ use tempfile::TempDir;
 use crate::process;
 use crate::serve::{self, Server};
 
-/// Gentle enough to leave a laptop usable.
+/// The default rate for each worker thread, in scans a second. It is low enough to leave a laptop usable.
 const SCANS_PER_WORKER: u64 = 2_500;
-/// A stopped engine doesn't wait for the files that it was writing, and one that appears late would foil the deleting.
+/// How long to wait before deleting the folder. A stopped engine may still be writing files, and a file that appears
+/// during the deletion would make it fail.
 const LAST_WRITES: Duration = Duration::from_millis(250);
 
+/// The arguments of `deltaflow demo`.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
+pub struct DemoOptions {
     /// Scans a second. The default suits this machine.
     #[arg(long, default_value_t = default_rate(), value_parser = clap::value_parser!(u64).range(100..=1_000_000))]
     rate: u64,
@@ -36,17 +38,17 @@ pub struct Options {
     base_port: u16,
 }
 
-/// What `cluster up` makes by default.
+/// Parses an empty command line to obtain the defaults of `cluster up`.
 #[derive(Parser)]
-struct Usual {
+struct DefaultClusterOptions {
     #[command(flatten)]
     shape: ClusterShape,
 }
 
-struct Strikable(LocalCluster);
+struct DemoCluster(LocalCluster);
 
 /// Runs until the time is up or the operator interrupts, and then deletes the folder.
-pub async fn run(options: Options) -> Result<()> {
+pub async fn run(options: DemoOptions) -> Result<()> {
     let folder = TempDir::with_prefix("deltaflow-demo-").context("cannot make a temporary folder")?;
     let outcome = match options.cluster {
         true => on_a_cluster(&options, folder.path()).await,
@@ -57,21 +59,21 @@ pub async fn run(options: Options) -> Result<()> {
     outcome
 }
 
-async fn in_this_process(options: &Options, folder: &Path) -> Result<()> {
+async fn in_this_process(options: &DemoOptions, folder: &Path) -> Result<()> {
     let (http, pg, workers) = (usual_or_any(7070), usual_or_any(7432), serve::default_workers());
-    let engine = serve::Options { http, pg, ..serve::Options::local(folder.into(), workers) };
+    let engine = serve::ServeOptions { http, pg, ..serve::ServeOptions::local(folder.into(), workers) };
     let server = Server::start(&engine, Arc::new(SystemClock))?;
     let demo = options.demo(vec![server.http.to_string()], server.pg.to_string());
     tokio::select! {
-        outcome = demo.run(None::<&Strikable>) => outcome,
+        outcome = demo.run(None::<&DemoCluster>) => outcome,
         failure = server.failed() => Err(failure),
         outcome = process::interrupted() => outcome,
     }
 }
 
-async fn on_a_cluster(options: &Options, folder: &Path) -> Result<()> {
-    let shape = ClusterShape { base_port: options.base_port, ..Usual::parse_from([""]).shape };
-    let nodes = Strikable(LocalCluster::open_or_create(folder, &shape)?);
+async fn on_a_cluster(options: &DemoOptions, folder: &Path) -> Result<()> {
+    let shape = ClusterShape { base_port: options.base_port, ..DefaultClusterOptions::parse_from([""]).shape };
+    let nodes = DemoCluster(LocalCluster::open_or_create(folder, &shape)?);
     let show = async {
         nodes.0.start(&nodes.0.names(), None)?;
         nodes.0.wait_for(&nodes.0.names()).await?;
@@ -85,13 +87,13 @@ async fn on_a_cluster(options: &Options, folder: &Path) -> Result<()> {
     nodes.0.stop().await.and(outcome)
 }
 
-impl Options {
+impl DemoOptions {
     fn demo(&self, http: Vec<String>, pg: String) -> Demo {
         Demo { http, pg, rate: self.rate, length: self.seconds.map(Duration::from_secs) }
     }
 }
 
-impl Nodes for Strikable {
+impl Nodes for DemoCluster {
     async fn kill(&self, name: &str) -> Result<()> {
         let listing = self.0.listing()?;
         let node = listing.nodes.iter().find(|node| node.name.to_string() == name);
@@ -110,7 +112,7 @@ fn default_rate() -> u64 {
     SCANS_PER_WORKER * serve::default_workers() as u64
 }
 
-/// The port that `serve` uses by default, unless something else has it.
+/// Returns the local address with `port` if that is free, and otherwise with port 0, which picks any free port.
 fn usual_or_any(port: u16) -> SocketAddr {
     let is_free = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
     (Ipv4Addr::LOCALHOST, if is_free { port } else { 0 }).into()

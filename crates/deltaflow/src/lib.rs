@@ -1,4 +1,4 @@
-//! Wires the other crates into running processes. Nothing here decides anything about rows, plans or times.
+//! Assembles the other crates into running processes. This crate holds no logic about rows, plans or times.
 
 pub mod backup;
 pub mod certify;

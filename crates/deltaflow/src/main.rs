@@ -13,56 +13,57 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Keeps standing SQL queries exactly right, by passing along only changes.
 #[derive(Parser)]
 #[command(name = "deltaflow", version)]
-enum Command {
+enum CommandLine {
     /// Runs the whole engine in one process.
-    Serve(serve::Options),
+    Serve(serve::ServeOptions),
     /// Shows the engine at work on a parcel carrier's 600 views.
-    Demo(demo::Options),
+    Demo(demo::DemoOptions),
     /// Sends a CSV, NDJSON or Parquet file to a table. If it is stopped, run it again: no row is loaded twice.
-    Load(load::Options),
+    Load(load::LoadOptions),
     /// Shows a view as a live table.
-    Watch(watch::Options),
+    Watch(watch::WatchOptions),
     /// Works a view out afresh from its stored tables, and checks that it is what readers are given.
-    Verify(verify::Options),
+    Verify(verify::VerifyOptions),
     /// Copies all that a running engine holds, as of one time, to a folder or a bucket. `--restore` starts from it.
-    Backup(backup::Options),
+    Backup(backup::BackupOptions),
     /// Runs one node of a cluster.
-    Node(Box<node::Options>),
+    Node(Box<node::NodeOptions>),
     /// Runs a cluster on this machine, or this machine's share of one.
     #[command(subcommand)]
-    Cluster(cluster::Command),
+    Cluster(cluster::ClusterCommand),
     /// Makes the certificates for a cluster that spans machines.
-    Certify(certify::Options),
+    Certify(certify::CertifyOptions),
     /// Measures freshness and cost under Marrow's load, and checks the answers.
-    Bench(Box<bench::Options>),
+    Bench(Box<bench::BenchOptions>),
     /// Prints a script that teaches a shell to complete these commands.
     Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
-    // Until its size is known. Merely finding that out would take three of them, for good.
+    // Huge pages stay off until the process's size is known, since parsing the arguments alone would occupy three of
+    // them.
     process::use_huge_pages(false);
-    let command = Command::parse();
-    // These two speak to the terminal themselves, and routine news would get in their way.
+    let command = CommandLine::parse();
+    // These two commands write to the terminal themselves, and routine log lines would get in their way.
     let logging =
-        if matches!(command, Command::Demo(_) | Command::Cluster(_)) { "error" } else { "warn,deltaflow=info" };
-    let size = if let Command::Node(options) = &command { options.size() } else { process::Size::Usual };
+        if matches!(command, CommandLine::Demo(_) | CommandLine::Cluster(_)) { "error" } else { "warn,deltaflow=info" };
+    let size = if let CommandLine::Node(options) = &command { options.size() } else { process::ProcessSize::Usual };
     process::run(logging, size, async {
         match command {
-            Command::Serve(options) => serve::run(options).await,
-            Command::Demo(options) => demo::run(options).await,
-            Command::Load(options) => load::run(options).await,
-            Command::Verify(options) => verify::run(options).await,
-            Command::Backup(options) => backup::run(options).await,
-            Command::Watch(options) => watch::run(options).await,
-            Command::Completions { shell } => {
-                clap_complete::generate(shell, &mut Command::command(), "deltaflow", &mut std::io::stdout());
+            CommandLine::Serve(options) => serve::run(options).await,
+            CommandLine::Demo(options) => demo::run(options).await,
+            CommandLine::Load(options) => load::run(options).await,
+            CommandLine::Verify(options) => verify::run(options).await,
+            CommandLine::Backup(options) => backup::run(options).await,
+            CommandLine::Watch(options) => watch::run(options).await,
+            CommandLine::Completions { shell } => {
+                clap_complete::generate(shell, &mut CommandLine::command(), "deltaflow", &mut std::io::stdout());
                 Ok(())
             }
-            Command::Certify(options) => certify::run(options),
-            Command::Node(options) => node::run(*options).await,
-            Command::Cluster(command) => cluster::run(command).await,
-            Command::Bench(options) => tokio::select! {
+            CommandLine::Certify(options) => certify::run(options),
+            CommandLine::Node(options) => node::run(*options).await,
+            CommandLine::Cluster(command) => cluster::run(command).await,
+            CommandLine::Bench(options) => tokio::select! {
                 outcome = bench::run(*options) => outcome,
                 _ = process::interrupted() => anyhow::bail!("interrupted"),
             },
@@ -72,5 +73,5 @@ fn main() -> ExitCode {
 
 #[test]
 fn the_command_line_is_well_formed() {
-    Command::command().debug_assert();
+    CommandLine::command().debug_assert();
 }

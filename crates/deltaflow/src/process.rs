@@ -1,7 +1,7 @@
-//! What every command's process has in common: logging, a small runtime, and stopping loudly.
+//! What every command's process has in common: logging, a small async runtime, and aborting on a panic.
 //!
-//! Invariant: a process with a broken part does not live on. A panic in a task would otherwise end only that task, and
-//! leave a node that passes its health check while it does nothing.
+//! Invariant: a process with a failed part exits. A panic in a task would otherwise end only that task, and leave a
+//! node that passes its health check while it does nothing.
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -15,38 +15,42 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// These threads only move bytes and wait. More of them would take turns on the cores that the workers need.
-const MOST_ASYNC_THREADS: usize = 4;
+/// The async threads only move bytes and wait. More of them would compete for the cores that the workers need.
+const MAX_ASYNC_THREADS: usize = 4;
 const NICEST: i32 = 19;
 const SMALL_BLOCKING_THREADS: usize = 4;
-/// Threads for blocking work take jobs in turn, so with a long wait all those that one burst started would stay for good.
+/// How long an idle thread for blocking work is kept. These threads take jobs in rotation, so with a long timeout all
+/// the threads that one burst started would stay alive.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(250);
 const RUNTIME_THREAD_NAME: &str = "runtime";
 
+/// How many threads and how much memory a process should set aside for its runtime.
 #[derive(Clone, Copy, Debug)]
-pub enum Size {
+pub enum ProcessSize {
+    /// A process that has its machine to itself, or shares it with a few others.
     Usual,
-    /// One of perhaps a thousand on its machine, so that every thread and every page counts.
+    /// One of perhaps a thousand processes on its machine, which must use as few threads and pages as it can.
     Small {
-        /// Whether there are several to a core.
+        /// Whether the machine runs several such processes for each core.
         is_crowded: bool,
     },
 }
 
 /// Runs a command to its end, and reports its failure. `DELTAFLOW_LOG` overrides the filter in `logging`.
-pub fn run(logging: &str, size: Size, command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+pub fn run(logging: &str, size: ProcessSize, command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     start_logging(logging);
     exit_on_panic();
     allow_many_connections();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     match size {
-        Size::Usual => {
+        ProcessSize::Usual => {
             use_huge_pages(true);
-            runtime.worker_threads(cores().div_ceil(4).clamp(2, MOST_ASYNC_THREADS))
+            runtime.worker_threads(cores().div_ceil(4).clamp(2, MAX_ASYNC_THREADS))
         }
-        Size::Small { is_crowded } => {
+        ProcessSize::Small { is_crowded } => {
             if is_crowded {
-                // A tick wakes them all at once, and neither the log nor a client must queue behind them.
+                // A tick wakes all workers at once. Their priority is lowered so that the log and clients do not wait
+                // behind them.
                 rustix::process::nice(NICEST).ok();
             }
             runtime.worker_threads(1).max_blocking_threads(SMALL_BLOCKING_THREADS)
@@ -79,18 +83,20 @@ pub async fn interrupted() -> anyhow::Result<()> {
     }
 }
 
-/// From now on, other users of the machine can't read what this process writes, whoever made the folder that it is in.
+/// Sets the umask so that other users of the machine cannot read the files that this process creates from now on.
 pub fn keep_files_private() {
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
 }
 
-/// One of our errors in full, for an operator to read.
+/// Converts an engine error into one that shows an operator its message, detail and hint.
 pub fn explain(Error { message, detail, hint, .. }: Error) -> anyhow::Error {
     anyhow::anyhow!([Some(message), detail, hint].into_iter().flatten().collect::<Vec<_>>().join("\n"))
 }
 
-/// The allocator gives every thread huge pages of its own. That pays in a worker, but not where many threads each hold
-/// a few bytes in passing. See `journal/cluster-faults.md`.
+/// Turns transparent huge pages on or off for this process.
+///
+/// The allocator gives every thread huge pages of its own. That speeds up a worker, but wastes memory where many
+/// threads each hold a few bytes briefly. See `journal/cluster-faults.md`.
 pub fn use_huge_pages(is_wanted: bool) {
     #[cfg(target_os = "linux")]
     rustix::thread::disable_transparent_huge_pages(!is_wanted).ok();
@@ -116,12 +122,15 @@ fn allow_many_connections() {
     }
 }
 
-/// Spares the dataflow's own threads: timely panics when it loses a peer, and their replica hears of that and rebuilds.
-/// It also spares work for one view, whose panic is caught and stops that view.
+/// Makes a panic on an async thread abort the process.
+///
+/// Dataflow threads are exempt, because timely panics when it loses a peer, and the replica then rebuilds. Work for a
+/// single view is exempt too, because its panic is caught and stops only that view.
 fn exit_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        // Several threads in each of a replica's processes do so at once, and their backtraces take seconds to print.
+        // Losing a peer makes several threads in each process panic at once, and their backtraces take seconds to
+        // print.
         if panic.location().is_some_and(|location| location.file().contains("timely_communication")) {
             return tracing::debug!("{panic}");
         }

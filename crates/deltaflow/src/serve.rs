@@ -17,12 +17,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{backup, process};
 
-/// Each worker pays for every tick, however little it brings, so more than this must be asked for.
-const MOST_DEFAULT_WORKERS: usize = 12;
+/// The most workers that are started by default. Each worker has a fixed cost for every tick, even an empty one.
+const MAX_DEFAULT_WORKERS: usize = 12;
 const READY_POLL: Duration = Duration::from_millis(10);
 
+/// The arguments of `deltaflow serve`.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
+pub struct ServeOptions {
     /// The folder that holds everything. It is made if it is missing.
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
@@ -45,13 +46,16 @@ pub struct Options {
     /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
+    /// The settings for TLS.
     #[command(flatten)]
     pub security: Security,
 }
 
-/// A running engine. Dropping it stops every part, with no more ceremony than a crash.
+/// A running engine. Dropping it stops every part at once, as a crash would.
 pub struct Server {
+    /// The address on which the HTTP API is served.
     pub http: SocketAddr,
+    /// The address on which the PostgreSQL protocol is served.
     pub pg: SocketAddr,
     _serving: AbortOnDropHandle<Infallible>,
     gateway: Gateway,
@@ -60,7 +64,7 @@ pub struct Server {
 }
 
 /// Serves until the operator interrupts, or a part fails.
-pub async fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run(options: ServeOptions) -> anyhow::Result<()> {
     process::keep_files_private();
     let serve = async {
         if let Some(backup) = &options.restore {
@@ -83,7 +87,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     }
 }
 
-impl Options {
+impl ServeOptions {
     /// Serves from `data` on free ports of this machine, with no token.
     pub fn local(data: PathBuf, workers: usize) -> Self {
         let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
@@ -113,8 +117,9 @@ impl Options {
 }
 
 impl Server {
-    /// Returns once clients can connect, which may be well before it has recovered. Needs a tokio runtime.
-    pub fn start(options: &Options, clock: Arc<dyn Clock>) -> anyhow::Result<Self> {
+    /// Starts the engine, and returns once clients can connect, which may be well before recovery has finished. It must
+    /// be called within a tokio runtime.
+    pub fn start(options: &ServeOptions, clock: Arc<dyn Clock>) -> anyhow::Result<Self> {
         let log = Log::open(&options.data).map_err(process::explain)?;
         let (http, pg) = (options.listen(options.http)?, options.listen(options.pg)?);
 
@@ -133,7 +138,7 @@ impl Server {
         })
     }
 
-    /// Waits until it can take input and answer, or has failed.
+    /// Waits until the engine can take input and answer queries. Fails if a part of the engine fails first.
     pub async fn ready(&self) -> anyhow::Result<()> {
         let ready = async {
             while self.gateway.ready().await.is_err() {
@@ -146,7 +151,7 @@ impl Server {
         }
     }
 
-    /// Resolves if a part has stopped for good.
+    /// Waits until a part of the engine has stopped permanently, and returns the reason.
     pub async fn failed(&self) -> anyhow::Error {
         tokio::select! {
             error = self.sequencer.failed() => process::explain(error).context("the log has failed"),
@@ -155,19 +160,19 @@ impl Server {
     }
 }
 
-/// What a gateway at `host` shows to its clients.
+/// Loads the certificate and key that a gateway at `host` presents to its clients.
 pub(crate) fn load_tls(certificates: &Certificates<'_>, host: &str) -> anyhow::Result<Tls> {
     let file = certificates.for_clients(host);
     let tls = std::fs::read(&file).map_err(Into::into).and_then(|pem| Tls::from_pem(&pem));
     tls.map_err(|why| anyhow::anyhow!("cannot find a certificate and its key in {}: {why}", file.display()))
 }
 
-/// Half the cores, which leaves the rest to the gateway and the log.
+/// Returns the default number of workers: half the cores, which leaves the rest to the gateway and the log.
 pub fn default_workers() -> usize {
-    (deltaflow_launcher::cores() / 2).clamp(1, MOST_DEFAULT_WORKERS)
+    (deltaflow_launcher::cores() / 2).clamp(1, MAX_DEFAULT_WORKERS)
 }
 
-/// The budget for the views' state, given what the operator `asked` for.
+/// Returns the memory budget for the views' state: what the operator `asked` for, or else the default.
 pub fn memory_bytes(asked: Option<ByteSize>) -> usize {
     asked.unwrap_or_else(deltaflow_launcher::usual_memory).0.try_into().unwrap_or(usize::MAX)
 }

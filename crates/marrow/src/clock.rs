@@ -25,7 +25,7 @@ pub(crate) fn micros(ms: u64) -> Micros {
     ms as Micros * 1000
 }
 
-/// As `date_trunc` does.
+/// Rounds `time` down to a multiple of `unit`, as `date_trunc` does.
 pub(crate) fn truncate(time: Micros, unit: Micros) -> Micros {
     time - time.rem_euclid(unit)
 }

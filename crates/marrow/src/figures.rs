@@ -1,4 +1,4 @@
-//! Numbers, summed up and written for people.
+//! Summarises delays as percentiles, and formats numbers for people to read.
 
 use itertools::Itertools;
 use serde::Serialize;
@@ -12,7 +12,8 @@ pub(crate) struct Delays {
 }
 
 impl Delays {
-    /// From pairs of a delay and how many rows suffered it. Nothing if there were no rows.
+    /// Computes the percentiles from pairs of a delay and the number of rows that had it. Returns `None` if there were
+    /// no rows.
     pub(crate) fn of(delays: impl IntoIterator<Item = (u64, u64)>) -> Option<Self> {
         let delays = delays.into_iter().filter(|(_, rows)| *rows > 0).sorted_unstable().collect_vec();
         let total: u64 = delays.iter().map(|(_, rows)| rows).sum();
@@ -27,7 +28,7 @@ impl Delays {
     }
 }
 
-/// Such as `1,234,567`.
+/// Formats a count with separators, such as `1,234,567`.
 pub(crate) fn grouped(count: u64) -> String {
     match count {
         ..1000 => count.to_string(),

@@ -1,4 +1,4 @@
-//! The size and the words of Marrow's network, which the SQL and the traffic must agree on.
+//! The sizes and the names in Marrow's network, on which the SQL and the generated traffic must agree.
 
 pub(crate) const HUBS: usize = 400;
 pub(crate) const ROUTES: usize = 12_000;
@@ -13,7 +13,7 @@ pub(crate) const SERVICES: [&str; 4] = ["overnight", "express", "standard", "eco
 
 /// What a scan says happened to a parcel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Kind {
+pub(crate) enum ScanKind {
     Arrived,
     Sorted,
     Loaded,
@@ -23,7 +23,7 @@ pub(crate) enum Kind {
     Misrouted,
 }
 
-impl Kind {
+impl ScanKind {
     pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Arrived => "arrived",

@@ -3,31 +3,31 @@
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
-use deltaflow_client::Upload;
+use deltaflow_client::BatchUpload;
 
 use crate::clock::Micros;
-use crate::network::Kind;
+use crate::network::ScanKind;
 
 /// One batch for one table.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Rows {
-    Hubs(Vec<Hub>),
-    Routes(Vec<Route>),
-    Manifests(Vec<Manifest>),
+pub(crate) enum GeneratedRows {
+    Hubs(Vec<HubRow>),
+    Routes(Vec<RouteRow>),
+    Manifests(Vec<ManifestRow>),
     /// The parcels whose manifests are to be deleted.
     Cancellations(Vec<i64>),
-    Scans(Vec<Scan>),
+    Scans(Vec<ScanRow>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Hub {
+pub(crate) struct HubRow {
     pub hub_id: i32,
     pub name: String,
     pub region: &'static str,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Route {
+pub(crate) struct RouteRow {
     pub route_id: i32,
     pub origin_hub: i32,
     pub dest_hub: i32,
@@ -36,7 +36,7 @@ pub(crate) struct Route {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Manifest {
+pub(crate) struct ManifestRow {
     pub parcel_id: i64,
     pub route_id: i32,
     pub customer_id: i32,
@@ -47,15 +47,15 @@ pub(crate) struct Manifest {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Scan {
+pub(crate) struct ScanRow {
     pub parcel_id: i64,
     pub device_id: i32,
     pub hub_id: i32,
-    pub kind: Kind,
+    pub kind: ScanKind,
     pub scanned_at: Micros,
 }
 
-impl Rows {
+impl GeneratedRows {
     pub(crate) fn len(&self) -> usize {
         match self {
             Self::Hubs(hubs) => hubs.len(),
@@ -66,12 +66,16 @@ impl Rows {
         }
     }
 
-    pub(crate) fn encode(&self) -> Upload {
+    pub(crate) fn encode(&self) -> BatchUpload {
         let (table, rows) = self.to_arrow();
-        if let Self::Cancellations(_) = self { Upload::delete(table, &rows) } else { Upload::upsert(table, &rows) }
+        if let Self::Cancellations(_) = self {
+            BatchUpload::delete(table, &rows)
+        } else {
+            BatchUpload::upsert(table, &rows)
+        }
     }
 
-    /// With the name of their table.
+    /// Returns the name of the rows' table, and the rows as Arrow.
     pub(crate) fn to_arrow(&self) -> (&'static str, RecordBatch) {
         match self {
             Self::Hubs(hubs) => ("hubs", hub_columns(hubs)),
@@ -83,7 +87,7 @@ impl Rows {
     }
 }
 
-fn hub_columns(hubs: &[Hub]) -> RecordBatch {
+fn hub_columns(hubs: &[HubRow]) -> RecordBatch {
     batch([
         ("hub_id", ints(hubs, |hub| hub.hub_id)),
         ("name", texts(hubs, |hub| &hub.name)),
@@ -91,7 +95,7 @@ fn hub_columns(hubs: &[Hub]) -> RecordBatch {
     ])
 }
 
-fn route_columns(routes: &[Route]) -> RecordBatch {
+fn route_columns(routes: &[RouteRow]) -> RecordBatch {
     batch([
         ("route_id", ints(routes, |route| route.route_id)),
         ("origin_hub", ints(routes, |route| route.origin_hub)),
@@ -101,7 +105,7 @@ fn route_columns(routes: &[Route]) -> RecordBatch {
     ])
 }
 
-fn manifest_columns(manifests: &[Manifest]) -> RecordBatch {
+fn manifest_columns(manifests: &[ManifestRow]) -> RecordBatch {
     batch([
         ("parcel_id", bigints(manifests, |manifest| manifest.parcel_id)),
         ("route_id", ints(manifests, |manifest| manifest.route_id)),
@@ -113,7 +117,7 @@ fn manifest_columns(manifests: &[Manifest]) -> RecordBatch {
     ])
 }
 
-fn scan_columns(scans: &[Scan]) -> RecordBatch {
+fn scan_columns(scans: &[ScanRow]) -> RecordBatch {
     batch([
         ("parcel_id", bigints(scans, |scan| scan.parcel_id)),
         ("device_id", ints(scans, |scan| scan.device_id)),

@@ -13,12 +13,13 @@ const AFTERTHOUGHT: &str = include_str!("../sql/afterthought.sql");
 const HINTS: [&str; 2] = ["\n  WITH (replicated = true)", " partition_by = 'parcel_id',"];
 const CREATE_STANDING: &str = "CREATE MATERIALIZED VIEW";
 
-/// A parcel is scanned for a minute, and its manifest must outlive those scans.
+/// How much longer manifests are kept than scans. A parcel is scanned for a minute, and its manifest must outlive those
+/// scans.
 const MANIFEST_GRACE_S: u32 = 90;
 
-/// The few things about Marrow's SQL that can be varied.
+/// The parameters of Marrow's SQL.
 #[derive(Clone, Copy, Debug)]
-pub struct Schema {
+pub struct MarrowSchema {
     /// How late a scan may arrive.
     pub lateness_s: u32,
     /// How long a scan is held.
@@ -29,14 +30,14 @@ pub struct Schema {
     pub hints: bool,
 }
 
-impl Default for Schema {
+impl Default for MarrowSchema {
     fn default() -> Self {
         Self { lateness_s: 6 * 3600, retention_s: 8 * 3600, views: 600, hints: true }
     }
 }
 
-impl Schema {
-    /// One script that creates the tables, the plain views and the standing queries.
+impl MarrowSchema {
+    /// Returns one script that creates the tables, the plain views and the standing queries.
     pub fn sql(&self) -> String {
         let mut script = [&self.tables(), HELPERS, NATIONAL, ONE_OFFS].join("\n");
         script += &delayed_routes("delayed_routes", "");
@@ -47,7 +48,8 @@ impl Schema {
         script
     }
 
-    /// What is asked in the middle of the day: two more views of a kind that exists, and one of a new shape.
+    /// Returns the script for the views that are created under load: two more instances of existing templates, and one
+    /// view of a new shape.
     pub fn late_sql(&self) -> String {
         let overnight = delayed_routes("delayed_routes_overnight", " AND service = 'overnight'");
         format!("{}{overnight}\n{AFTERTHOUGHT}", hub_activity(self.watched_hubs()))
@@ -80,7 +82,7 @@ impl Schema {
 }
 
 fn regional_views(region: &str) -> String {
-    let throughput = format!(include_str!("../sql/families/hourly_throughput.sql"), region = region);
+    let throughput = format!(include_str!("../sql/templates/hourly_throughput.sql"), region = region);
     let mut script = standing(&format!("throughput_{region}"), &throughput);
     script += &delayed_routes(&format!("delayed_routes_{region}"), &format!(" AND region = '{region}'"));
     for service in SERVICES {
@@ -91,19 +93,19 @@ fn regional_views(region: &str) -> String {
 }
 
 fn delayed_routes(name: &str, narrowed: &str) -> String {
-    standing(name, &format!(include_str!("../sql/families/delayed_routes.sql"), narrowed = narrowed))
+    standing(name, &format!(include_str!("../sql/templates/delayed_routes.sql"), narrowed = narrowed))
 }
 
 fn hub_activity(hub: usize) -> String {
-    standing(&format!("hub_{hub}_activity"), &format!(include_str!("../sql/families/hub_activity.sql"), hub = hub))
+    standing(&format!("hub_{hub}_activity"), &format!(include_str!("../sql/templates/hub_activity.sql"), hub = hub))
 }
 
 fn hub_overdue(hub: usize) -> String {
-    standing(&format!("hub_{hub}_overdue"), &format!(include_str!("../sql/families/hub_overdue.sql"), hub = hub))
+    standing(&format!("hub_{hub}_overdue"), &format!(include_str!("../sql/templates/hub_overdue.sql"), hub = hub))
 }
 
 fn customer_status(customer: usize) -> String {
-    let query = format!(include_str!("../sql/families/customer_status.sql"), customer = customer);
+    let query = format!(include_str!("../sql/templates/customer_status.sql"), customer = customer);
     standing(&format!("customer_{customer}_status"), &query)
 }
 

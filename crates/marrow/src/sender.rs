@@ -1,46 +1,47 @@
 //! Sends traffic open loop: a batch leaves when it is due, whatever became of the ones before.
 //!
-//! A sender that waited for each answer would ease off just when the engine struggles, and so hide the struggle. This
-//! one waits only when all its producers are busy, and even then every delay is counted from the time that was due.
+//! A sender that waited for each answer would slow down when the engine is overloaded, and so hide the overload. This
+//! sender waits only when all its producers are busy, and even then it counts every delay from the batch's due time.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
-use deltaflow_client::{Client, Producer, Upload};
+use deltaflow_client::{ApiClient, BatchProducer, BatchUpload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::check::Applied;
+use crate::check::AppliedBatch;
 use crate::clock::{now_ms, sleep_until};
-use crate::traffic::{Dispatch, Traffic};
+use crate::traffic::{Dispatch, ParcelTraffic};
 
-/// Batches under way at once, and also made ahead: more than a second's worth.
+/// How many live batches may be in flight, and how many are generated ahead. It is more than a second's worth.
 pub(crate) const STREAMING: usize = 256;
-/// The same for batches that are all overdue, and large.
+/// The same limit as [`STREAMING`] for the initial load, whose batches are large and all overdue.
 pub(crate) const LOADING: usize = 12;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Sent {
-    pub applied: Applied,
-    /// How late the batch left through no fault of the engine's.
+pub(crate) struct SentBatch {
+    pub applied: AppliedBatch,
+    /// How late the batch was sent because of the sender itself, rather than the engine.
     pub own_delay_ms: u64,
-    /// From when it was due until it had its receipt.
+    /// The time from when the batch was due until its receipt arrived.
     pub receipt_ms: u64,
 }
 
 /// Sends every batch, by the producers in turn, and tells `record` of each that was applied, in no particular order.
 pub(crate) async fn send(
-    producers: Vec<Producer>,
-    traffic: Traffic,
+    producers: Vec<BatchProducer>,
+    traffic: ParcelTraffic,
     dispatches: impl Iterator<Item = Dispatch> + Send + 'static,
-    mut record: impl FnMut(Sent),
+    mut record: impl FnMut(SentBatch),
 ) -> Result<()> {
     let mut uploads = make_ahead(traffic, dispatches, producers.len());
     let mut idle = VecDeque::from(producers);
     let mut under_way = JoinSet::new();
-    // From the moment that the engine makes us wait until we are early again, lateness is its doing.
+    // Once the engine has made the sender wait, delays count against the engine until the sender is ahead of time
+    // again.
     let mut held_up = false;
 
     while let Some((dispatch, upload)) = uploads.recv().await {
@@ -56,9 +57,9 @@ pub(crate) async fn send(
         };
         let own_delay_ms = if held_up { 0 } else { now_ms().saturating_sub(dispatch.due_ms()) };
         under_way.spawn(async move {
-            let receipt = producer.send(&upload).await.with_context(|| format!("sending {:?}", dispatch.cargo))?;
+            let receipt = producer.send(&upload).await.with_context(|| format!("sending {:?}", dispatch.content))?;
             let receipt_ms = now_ms().saturating_sub(dispatch.due_ms());
-            let sent = |receipt| Sent { applied: Applied { dispatch, receipt }, own_delay_ms, receipt_ms };
+            let sent = |receipt| SentBatch { applied: AppliedBatch { dispatch, receipt }, own_delay_ms, receipt_ms };
             Ok((producer, receipt.map(sent)))
         });
     }
@@ -68,19 +69,19 @@ pub(crate) async fn send(
     Ok(())
 }
 
-/// Producers that share the client's connections.
-pub(crate) fn pool(client: &Client, size: usize) -> Vec<Producer> {
+/// Creates `size` producers that share the client's connections.
+pub(crate) fn pool(client: &ApiClient, size: usize) -> Vec<BatchProducer> {
     (0..size).map(|_| producer(client)).collect()
 }
 
-/// A producer whose name no other has, on any machine.
-pub(crate) fn producer(client: &Client) -> Producer {
+/// Creates a producer whose name is unique across machines.
+pub(crate) fn producer(client: &ApiClient) -> BatchProducer {
     static MADE: AtomicU64 = AtomicU64::new(0);
     let name = format!("marrow-{}-{}-{}", now_ms(), std::process::id(), MADE.fetch_add(1, Ordering::Relaxed));
-    Producer::new(client.clone(), name)
+    BatchProducer::new(client.clone(), name)
 }
 
-fn settle(outcome: Result<(Producer, Option<Sent>)>, record: impl FnMut(Sent)) -> Result<Producer> {
+fn settle(outcome: Result<(BatchProducer, Option<SentBatch>)>, record: impl FnMut(SentBatch)) -> Result<BatchProducer> {
     let (producer, sent) = outcome?;
     sent.map(record);
     Ok(producer)
@@ -88,10 +89,10 @@ fn settle(outcome: Result<(Producer, Option<Sent>)>, record: impl FnMut(Sent)) -
 
 /// Makes the batches on a thread of their own, so that making a large one delays none of its neighbours.
 fn make_ahead(
-    traffic: Traffic,
+    traffic: ParcelTraffic,
     dispatches: impl Iterator<Item = Dispatch> + Send + 'static,
     ahead: usize,
-) -> mpsc::Receiver<(Dispatch, Upload)> {
+) -> mpsc::Receiver<(Dispatch, BatchUpload)> {
     let (made, uploads) = mpsc::channel(ahead);
     std::thread::spawn(move || {
         for dispatch in dispatches {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use deltaflow::serve::{Options, Server};
+use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::Clock;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -45,7 +45,7 @@ impl TestServer {
     }
 
     fn start_in(folder: TempDir, workers: usize, clock: Arc<dyn Clock>, deadline: Instant) -> Result<Self> {
-        let options = Options::local(folder.path().into(), workers);
+        let options = ServeOptions::local(folder.path().into(), workers);
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let server = runtime.block_on(async {
             loop {

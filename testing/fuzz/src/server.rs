@@ -7,7 +7,7 @@ use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use deltaflow::serve::{Options, Server};
+use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::SystemClock;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -28,7 +28,7 @@ struct Running {
 
 static RUNNING: LazyLock<Running> = LazyLock::new(|| {
     let folder = TempDir::new().unwrap();
-    let options = Options::local(folder.path().into(), 1);
+    let options = ServeOptions::local(folder.path().into(), 1);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let server = runtime.block_on(async {
         // Rust's `main` would ignore it. Under libFuzzer's, a write to a closed socket would end the search.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use deltaflow::serve::{Options, Server};
+use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::ScriptedClock;
 use deltaflow_model::CommitTime;
 use reqwest::header::HeaderMap;
@@ -25,7 +25,7 @@ pub(crate) struct Engine {
 impl Engine {
     pub(crate) async fn with_token(token: Option<&str>) -> Self {
         let data = TempDir::new().unwrap();
-        let options = Options { token: token.map(Into::into), ..Options::local(data.path().into(), 2) };
+        let options = ServeOptions { token: token.map(Into::into), ..ServeOptions::local(data.path().into(), 2) };
         let clock = Arc::new(ScriptedClock::new(NOON));
         let server = Server::start(&options, clock.clone()).unwrap();
         server.ready().await.unwrap();

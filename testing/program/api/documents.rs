@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use deltaflow::serve::{Options, Server};
+use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::SystemClock;
 use itertools::Itertools;
 use tempfile::TempDir;
@@ -53,7 +53,7 @@ fn read(path: &str) -> String {
 async fn follow(document: &str) {
     let scratch = TempDir::new().unwrap();
     let data = scratch.path().join("data");
-    let options = Options::local(data, 2);
+    let options = ServeOptions::local(data, 2);
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
     server.ready().await.unwrap();
 

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow::serve::{Options, Server};
+use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
@@ -182,7 +182,7 @@ async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token
 async fn a_restored_engine_warns_of_lost_revocations_and_no_file_is_for_other_users() {
     let scratch = TempDir::new().unwrap();
     let [lost, backup, data] = ["lost", "backup", "data"].map(|name| scratch.path().join(name));
-    let lost = Server::start(&Options::local(lost, 1), Arc::new(SystemClock)).unwrap();
+    let lost = Server::start(&ServeOptions::local(lost, 1), Arc::new(SystemClock)).unwrap();
     let program = || Command::new(env!("CARGO_BIN_EXE_deltaflow"));
     let mut back_up = program();
     back_up.arg("backup").arg(&backup).arg(format!("--http={}", lost.http));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow::serve::{Options, Server};
+use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::SystemClock;
 use reqwest::Method;
 
@@ -96,7 +96,7 @@ async fn metrics_tell_of_a_worker_that_has_no_checkpoint() {
 async fn the_openapi_description_is_true_and_whole() {
     // A backup waits for a fold, which takes a clock that runs.
     let data = tempfile::tempdir().unwrap();
-    let options = Options { token: Some("sesame".into()), ..Options::local(data.path().into(), 2) };
+    let options = ServeOptions { token: Some("sesame".into()), ..ServeOptions::local(data.path().into(), 2) };
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
     server.ready().await.unwrap();
     let mut python = tokio::process::Command::new(deltaflow_tests::tools::python());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow::serve::{Options, Server};
+use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_launcher::Security;
 use deltaflow_log::SystemClock;
 use tempfile::TempDir;
@@ -12,7 +12,8 @@ use tokio::process::Command;
 async fn clients_are_served_over_tls_and_not_without() {
     let folder = TempDir::new().unwrap();
     let security = Security { tls: Some(folder.path().join("tls")), insecure: false };
-    let options = Options { token: Some("sesame".into()), security, ..Options::local(folder.path().join("data"), 1) };
+    let options =
+        ServeOptions { token: Some("sesame".into()), security, ..ServeOptions::local(folder.path().join("data"), 1) };
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
     server.ready().await.unwrap();
     let shell = async |script: &str| {
@@ -43,11 +44,11 @@ async fn clients_are_served_over_tls_and_not_without() {
 async fn going_beyond_loopback_takes_tls_and_a_token() {
     let folder = TempDir::new().unwrap();
     for (tls, token) in [(false, None), (true, None), (true, Some("short")), (false, Some("as long as it need be"))] {
-        let options = Options {
+        let options = ServeOptions {
             http: "0.0.0.0:0".parse().unwrap(),
             token: token.map(Into::into),
             security: Security { tls: tls.then(|| folder.path().join("tls")), insecure: false },
-            ..Options::local(folder.path().join("data"), 1)
+            ..ServeOptions::local(folder.path().join("data"), 1)
         };
         let refusal = Server::start(&options, Arc::new(SystemClock)).err().unwrap();
         assert!(refusal.to_string().contains("--insecure"), "{refusal}");

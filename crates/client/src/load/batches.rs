@@ -1,6 +1,7 @@
-//! Cuts a file into batches.
+//! Splits a file into batches.
 //!
-//! Invariant: where a batch ends depends only on what comes before that, so mending a later row changes no earlier batch.
+//! Invariant: where a batch ends depends only on the bytes before that point, so correcting a later row changes no
+//! earlier batch.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -15,49 +16,50 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use crate::arrow_stream;
 use crate::producer::ARROW;
 
-/// Well within what a gateway takes, unless rows of Parquet are over 3 kB each.
-const MOST_ROWS: usize = 20_000;
+/// The most rows in a batch. This is well within a gateway's limit, unless Parquet rows are over 3 kB each.
+const MAX_BATCH_ROWS: usize = 20_000;
+/// A batch of text ends with the row that takes it past this size.
 const ENOUGH_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub(super) enum Format {
+pub(super) enum FileFormat {
     Csv,
     #[value(alias = "jsonl")]
     Ndjson,
     Parquet,
 }
 
-pub(super) struct Batch {
+pub(super) struct FileBatch {
     pub body: Bytes,
     pub content_type: &'static str,
     pub rows: usize,
-    /// How much of the file is done with this, from 0 to 1.
+    /// The fraction of the file that has been read once this batch is sent, from 0 to 1.
     pub progress: f64,
 }
 
-type Batches = Box<dyn Iterator<Item = Result<Batch>>>;
+type Batches = Box<dyn Iterator<Item = Result<FileBatch>>>;
 
-/// Text is sent just as it is, so that the engine alone says what it means.
-struct Text {
+/// A CSV or NDJSON file. Its text is sent unchanged, so that only the engine interprets the values.
+struct TextFile {
     file: BufReader<File>,
-    /// The engine's own parser, so that we agree on where rows end. NDJSON needs none.
+    /// The CSV parser that the engine uses, so that both agree on where rows end. It is `None` for NDJSON.
     csv: Option<csv_core::Reader>,
     header: Vec<u8>,
     bytes_read: usize,
     length_bytes: u64,
 }
 
-pub(super) fn read(path: &Path, format: Option<Format>) -> Result<Batches> {
-    let by_extension = || Format::from_str(path.extension()?.to_str()?, true).ok();
+pub(super) fn read(path: &Path, format: Option<FileFormat>) -> Result<Batches> {
+    let by_extension = || FileFormat::from_str(path.extension()?.to_str()?, true).ok();
     let format = format.or_else(by_extension).context("its extension doesn't say what it is, so give --format")?;
     let file = File::open(path)?;
-    if format == Format::Parquet {
+    if format == FileFormat::Parquet {
         return parquet(file);
     }
     let length_bytes = file.metadata()?.len();
-    let csv = (format == Format::Csv).then(csv_core::Reader::new);
-    let mut text = Text { file: BufReader::new(file), csv, header: Vec::new(), bytes_read: 0, length_bytes };
-    if format == Format::Csv {
+    let csv = (format == FileFormat::Csv).then(csv_core::Reader::new);
+    let mut text = TextFile { file: BufReader::new(file), csv, header: Vec::new(), bytes_read: 0, length_bytes };
+    if format == FileFormat::Csv {
         let mut header = Vec::new();
         text.read_row(&mut header)?;
         text.header = header;
@@ -66,28 +68,28 @@ pub(super) fn read(path: &Path, format: Option<Format>) -> Result<Batches> {
 }
 
 fn parquet(file: File) -> Result<Batches> {
-    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(MOST_ROWS);
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(MAX_BATCH_ROWS);
     let (length_rows, mut rows_read) = (reader.metadata().file_metadata().num_rows(), 0);
     Ok(Box::new(reader.build()?.map(move |rows| {
         let rows = rows?;
         rows_read += rows.num_rows();
         let progress = rows_read as f64 / length_rows as f64;
-        Ok(Batch { body: arrow_stream(&rows), content_type: ARROW, rows: rows.num_rows(), progress })
+        Ok(FileBatch { body: arrow_stream(&rows), content_type: ARROW, rows: rows.num_rows(), progress })
     })))
 }
 
-impl Text {
-    fn read_batch(&mut self) -> Result<Option<Batch>> {
+impl TextFile {
+    fn read_batch(&mut self) -> Result<Option<FileBatch>> {
         let (mut body, mut rows) = (self.header.clone(), 0);
-        while rows < MOST_ROWS && body.len() < ENOUGH_BYTES && self.read_row(&mut body)? {
+        while rows < MAX_BATCH_ROWS && body.len() < ENOUGH_BYTES && self.read_row(&mut body)? {
             rows += 1;
         }
         let content_type = if self.csv.is_some() { "text/csv" } else { "application/x-ndjson" };
         let progress = self.bytes_read as f64 / self.length_bytes as f64;
-        Ok((rows > 0).then(|| Batch { body: body.into(), content_type, rows, progress }))
+        Ok((rows > 0).then(|| FileBatch { body: body.into(), content_type, rows, progress }))
     }
 
-    /// Appends the next row, if there is one, and any blank lines before it.
+    /// Appends the next row to `body`, with any blank lines before it. Returns `false` at the end of the file.
     fn read_row(&mut self, body: &mut Vec<u8>) -> Result<bool> {
         let start = body.len();
         let is_row = match &mut self.csv {
@@ -99,7 +101,8 @@ impl Text {
     }
 }
 
-/// Counting quotes would not find where a record ends, since one inside a bare field, as in `5" nails`, opens nothing.
+/// Appends one CSV record to `body`. Counting quotes would not find the record's end, because a quote inside an
+/// unquoted field, as in `5" nails`, does not open a quoted string.
 fn read_record(parser: &mut csv_core::Reader, file: &mut impl BufRead, body: &mut Vec<u8>) -> Result<bool> {
     let (mut fields, mut ends) = ([0; 256], [0; 16]);
     loop {

@@ -1,8 +1,9 @@
 //! `deltaflow load`: sends a file to a table, so that running it again carries on where it stopped.
 //!
-//! It keeps no state. The producer's name comes from the table and from how the file begins, and a batch's sequence
-//! from its place in the file, so the engine knows a repeat for what it is. A file whose first batch differs is
-//! another file. `--again` adds a label to the name, so that the same file counts as a new one.
+//! The command keeps no state. The producer's name is derived from the table and the file's first batch, and each
+//! batch's sequence number from its position in the file, so the engine recognises a batch that is sent again. A file
+//! with a different first batch counts as another file. `--again` adds a label to the producer's name, so that the same
+//! file counts as a new one.
 
 mod batches;
 
@@ -13,24 +14,25 @@ use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::batches::{Batch, Format};
-use crate::producer::{Outcome, Refused};
-use crate::{Producer, Target, Upload};
+use self::batches::{FileBatch, FileFormat};
+use crate::producer::{Refused, UploadOutcome};
+use crate::{BatchProducer, BatchUpload, ConnectOptions};
 
-const MOST_REFUSALS_SHOWN: u64 = 10;
+const MAX_REFUSALS_SHOWN: u64 = 10;
 
-/// After the tilde of a token that `CREATE TOKEN` made.
+/// The number of digits after the tilde in a token that `CREATE TOKEN` made.
 const SECRET_DIGITS: usize = 48;
 
+/// The arguments of `deltaflow load`.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
+pub struct LoadOptions {
     /// A table that exists.
     table: String,
-    /// Its columns are matched with the table's by name.
+    /// The file to load. Its columns are matched with the table's by name.
     file: PathBuf,
-    /// By default, the file's extension says.
+    /// The file's format. By default it is taken from the file's extension.
     #[arg(long)]
-    format: Option<Format>,
+    format: Option<FileFormat>,
     /// Leaves out malformed rows, in place of stopping at the first batch that has one. Refused rows are then no failure.
     #[arg(long)]
     skip_bad_rows: bool,
@@ -38,20 +40,21 @@ pub struct Options {
     #[arg(long, value_name = "LABEL", require_equals = true)]
     again: Option<Option<u64>>,
     #[command(flatten)]
-    target: Target,
+    target: ConnectOptions,
 }
 
-/// In rows of the file.
+/// Counts of the file's rows, by what happened to them.
 #[derive(Default)]
-struct Tally {
+struct LoadTally {
     passed: u64,
     loaded: u64,
     refused: u64,
-    /// Loaded so long ago that the engine no longer knows what they were.
+    /// Rows that were loaded so long ago that the engine can no longer compare them with the file.
     unchecked: u64,
 }
 
-pub async fn run(Options { table, file, format, skip_bad_rows, again, target }: Options) -> Result<()> {
+/// Loads the file. Fails if rows were refused without `--skip-bad-rows`, or if nothing was loaded.
+pub async fn run(LoadOptions { table, file, format, skip_bad_rows, again, target }: LoadOptions) -> Result<()> {
     let client = target.connect().await?;
     let id = client.definition(&table).await?.id;
     let mut batches =
@@ -61,33 +64,34 @@ pub async fn run(Options { table, file, format, skip_bad_rows, again, target }: 
     let owner = client.token().and_then(|token| token.split_once('~')).filter(|(_, it)| it.len() == SECRET_DIGITS);
     let owner = owner.map(|(name, _)| format!("{name}/")).unwrap_or_default();
     let label = again.map_or(String::new(), |label| format!("-{}", label.unwrap_or_else(new_label)));
-    let mut producer = Producer::new(client, format!("{owner}load-{:016x}{label}", xxh3_64_with_seed(beginning, id)));
+    let mut producer =
+        BatchProducer::new(client, format!("{owner}load-{:016x}{label}", xxh3_64_with_seed(beginning, id)));
 
-    let (path, mut tally) = (format!("/v1/tables/{table}/rows"), Tally::default());
+    let (path, mut tally) = (format!("/v1/tables/{table}/rows"), LoadTally::default());
     let path = if skip_bad_rows { path + "?on_error=skip" } else { path };
     let bar =
         ProgressBar::new(1000).with_style(ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?);
     for batch in batches {
-        let Batch { body, content_type, rows, progress } = batch?;
-        let outcome = producer.offer(&Upload { path: path.clone(), content_type, body }).await;
+        let FileBatch { body, content_type, rows, progress } = batch?;
+        let outcome = producer.offer(&BatchUpload { path: path.clone(), content_type, body }).await;
         let refused = match outcome.with_context(|| format!("sending the batch from row {}", tally.passed + 1))? {
-            Outcome::Applied(receipt) => {
+            UploadOutcome::Applied(receipt) => {
                 tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
                 receipt.refused
             }
-            Outcome::AppliedLongAgo => {
+            UploadOutcome::AppliedLongAgo => {
                 tally.unchecked += rows as u64;
                 Vec::new()
             }
-            Outcome::Refused(problem) if problem.code == "bad_row" && !skip_bad_rows => {
+            UploadOutcome::Refused(problem) if problem.code == "bad_row" && !skip_bad_rows => {
                 bar.suspend(|| tally.note(&problem.rows));
                 bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
             }
-            Outcome::Conflict => bail!(
+            UploadOutcome::Conflict => bail!(
                 "{}, but what follows is not as it was when it was loaded. Put new rows in a file of their own",
                 tally.so_far()
             ),
-            Outcome::Refused(problem) => problem.rows,
+            UploadOutcome::Refused(problem) => problem.rows,
         };
         bar.suspend(|| tally.note(&refused));
         tally.passed += rows as u64;
@@ -124,7 +128,7 @@ fn new_label() -> u64 {
     label
 }
 
-impl Tally {
+impl LoadTally {
     fn so_far(&self) -> String {
         match self.passed {
             0 => "no rows are loaded".into(),
@@ -132,11 +136,11 @@ impl Tally {
         }
     }
 
-    /// Takes the refusals of the batch that comes next.
+    /// Counts and prints the refused rows of the batch that follows the rows passed so far.
     fn note(&mut self, refusals: &[Refused]) {
         for Refused { row, message } in refusals {
             self.refused += 1;
-            if self.refused <= MOST_REFUSALS_SHOWN {
+            if self.refused <= MAX_REFUSALS_SHOWN {
                 eprintln!("row {}: {message}", self.passed + *row as u64 + 1);
             }
         }

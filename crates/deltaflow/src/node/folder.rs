@@ -1,6 +1,6 @@
 //! Keeps a node out of a folder that is in use, or that holds another node's data.
 //!
-//! A cluster mends an empty or an old disk. It can't tell that one holds the ticks of some other cluster.
+//! A cluster repairs an empty or an old disk, but it cannot tell that a disk holds the ticks of another cluster.
 
 use std::fs::File;
 use std::io::{Read, Seek, Write};
@@ -12,13 +12,14 @@ use deltaflow_wire::{Format, FormatError};
 
 const FORMAT: Format = Format::new("node's folder", 1);
 
-/// The sole use of a folder, until dropped.
-pub(super) struct Claim {
+/// An exclusive lock on a node's folder, which is released when it is dropped.
+pub(super) struct FolderLock {
     _locked: File,
 }
 
-impl Claim {
-    pub(super) fn stake(folder: &Path, cluster: &str, node: NodeName) -> Result<Self> {
+impl FolderLock {
+    /// Locks `folder`, and records `node` of `cluster` as its owner. Fails if it is locked or has another owner.
+    pub(super) fn acquire(folder: &Path, cluster: &str, node: NodeName) -> Result<Self> {
         let (place, us) = (folder.display(), format!("{node} of cluster {cluster}"));
         let open = || {
             deltaflow_log::local::create_folder(folder)?;
@@ -31,7 +32,7 @@ impl Claim {
         file.read_to_end(&mut sealed)?;
         match FORMAT.decode::<String>(&sealed) {
             Ok(owner) => ensure!(owner == us, "{place} holds the data of {owner}, not of {us}"),
-            // The folder is new, or this note was torn. Neither is a reason to stay down.
+            // The folder is new, or the write of its owner was torn. In either case the node may start.
             Err(FormatError::Damaged) => {
                 file.set_len(0)?;
                 file.rewind()?;

@@ -1,6 +1,7 @@
 //! Stops a node whose configuration differs from the layout in the cluster's log, and says how it differs.
 //!
-//! No answer depends on this check. Such a node is greeted by no other and is given no tick, so it would only wait.
+//! Correctness does not depend on this check. Other nodes refuse such a node's connections and it receives no tick, so
+//! without the check it would only wait.
 
 use std::path::Path;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use deltaflow_launcher::{ClusterConfig, health};
 
-/// This is how long a wrongly configured node may go on waiting once a witness is back.
+/// How often the witnesses are asked, which bounds how long a wrongly configured node waits once a witness is back.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// Fails if the node has a witness's ledger in `data`, and that states another layout. This needs no other node, so it
@@ -22,7 +23,7 @@ pub(super) async fn check_once(cluster_config: &ClusterConfig) -> Result<()> {
     health::ask_for_layout(cluster_config).await.map_or(Ok(()), |recorded| cluster_config.check_layout(&recorded))
 }
 
-/// Asks the witnesses until one of them knows the layout. Resolves only if that differs from the roster's.
+/// Asks the witnesses until one of them knows the layout. Resolves only if that differs from the node's configuration.
 pub(super) async fn refusal(cluster_config: &ClusterConfig) -> anyhow::Error {
     loop {
         match health::ask_for_layout(cluster_config).await.map(|recorded| cluster_config.check_layout(&recorded)) {

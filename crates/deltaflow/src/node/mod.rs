@@ -14,12 +14,13 @@ use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{ClusterConfig, NodeName, NodeRole, Security, health};
 
-use self::folder::Claim;
-use self::roles::Node;
-use crate::process::{self, Size};
+use self::folder::FolderLock;
+use self::roles::NodeProcess;
+use crate::process::{self, ProcessSize};
 
+/// The arguments of `deltaflow node`.
 #[derive(Clone, Debug, clap::Args)]
-pub struct Options {
+pub struct NodeOptions {
     /// The node's role (etcd, store, sequencer, worker or gateway) and its place in that role's list: worker-0.
     pub node: NodeName,
     /// The folder that holds this node's data. It is made if it is missing.
@@ -35,23 +36,28 @@ pub struct Options {
     #[arg(long)]
     pub refound: bool,
     /// A TOML file that describes the cluster, in place of the flags below. Workers can be added and drained by changing it.
-    #[arg(long, value_name = "FILE", conflicts_with = "Roster")]
+    #[arg(long, value_name = "FILE", conflicts_with = "ClusterConfig")]
     pub config: Option<PathBuf>,
+    /// The settings for TLS.
     #[command(flatten)]
     pub security: Security,
+    /// The description of the cluster, unless `--config` names a file that holds it.
     #[command(flatten, next_help_heading = "The cluster, described alike to every node")]
     pub cluster_config: ClusterConfig,
 }
 
-impl Options {
-    /// A worker of one thread, among many, is small. A roster that can't be read is reported when the node is run.
-    pub fn size(&self) -> Size {
+impl NodeOptions {
+    /// Returns the size of runtime that this node needs. A single-threaded worker in a cluster of several shards is
+    /// small.
+    ///
+    /// A configuration that cannot be read is reported later, by [`run`].
+    pub fn size(&self) -> ProcessSize {
         let is_small =
             |it: &ClusterConfig| self.node.role == NodeRole::Worker && it.shards() > 1 && it.threads == Some(1);
-        let Some(cluster_config) = self.read_cluster_config().ok().filter(is_small) else { return Size::Usual };
+        let Some(cluster_config) = self.read_cluster_config().ok().filter(is_small) else { return ProcessSize::Usual };
         let machine = cluster_config.address(self.node).ok().map(|address| &address.host);
         let neighbours = cluster_config.workers.iter().filter(|worker| Some(&worker.host) == machine).count();
-        Size::Small { is_crowded: neighbours > 2 * deltaflow_launcher::cores() }
+        ProcessSize::Small { is_crowded: neighbours > 2 * deltaflow_launcher::cores() }
     }
 
     fn read_cluster_config(&self) -> anyhow::Result<ClusterConfig> {
@@ -60,11 +66,11 @@ impl Options {
 }
 
 /// Serves until the operator interrupts, or a part fails.
-pub async fn run(options: Options) -> anyhow::Result<()> {
+pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     let mut cluster_config = options.read_cluster_config()?;
     cluster_config.security.tls = options.security.tls.or(cluster_config.security.tls);
     cluster_config.security.insecure |= options.security.insecure;
-    let Options { node: name, data, token, refound, config, .. } = options;
+    let NodeOptions { node: name, data, token, refound, config, .. } = options;
     cluster_config.check()?;
     let address = cluster_config.address(name)?.clone();
     if let Some(certificates) = cluster_config.security.certificates() {
@@ -77,7 +83,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     };
     cluster_config.check_exposure()?;
     process::keep_files_private();
-    let _claim = Claim::stake(&data, &cluster_config.name, name)?;
+    let _lock = FolderLock::acquire(&data, &cluster_config.name, name)?;
     layout::check_own_ledger(&cluster_config, &data)?;
     tracing::info!("starting {name} of cluster {} at {address}", cluster_config.name);
 
@@ -85,12 +91,18 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         process::use_huge_pages(false);
     }
 
-    let node =
-        Node { name, address, data, config, cluster_config: cluster_config.clone(), witness: Default::default() };
+    let node = NodeProcess {
+        name,
+        address,
+        data,
+        config,
+        cluster_config: cluster_config.clone(),
+        witness: Default::default(),
+    };
     let serving = async {
         match name.role {
             NodeRole::Etcd => {
-                // etcd takes over the process, after which nothing of ours is left to go on asking.
+                // etcd replaces this process, so the layout cannot be checked later.
                 layout::check_once(&cluster_config).await?;
                 node.become_etcd(refound).await
             }

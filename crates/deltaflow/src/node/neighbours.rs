@@ -1,4 +1,4 @@
-//! Tells a gateway's clients of the rest of the cluster, by way of the roster.
+//! Tells a gateway about the other nodes in the cluster's configuration, so that it can report them to clients.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use deltaflow_gateway::Neighbours;
 use deltaflow_launcher::{Address, ClusterConfig, NodeRole, health};
 use futures::future::join_all;
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct ConfiguredNeighbours(pub(super) ClusterConfig);
 
@@ -18,8 +18,9 @@ impl Neighbours for ConfiguredNeighbours {
 
     async fn check_nodes(&self) -> Vec<(String, Result<(), String>)> {
         let others = Vec::from_iter(self.0.nodes().map(|(name, _)| name).filter(|name| name.role != NodeRole::Worker));
-        let answers =
-            others.into_iter().map(async |name| (name.to_string(), health::ask_within(&self.0, name, PATIENCE).await));
+        let answers = others
+            .into_iter()
+            .map(async |name| (name.to_string(), health::ask_within(&self.0, name, HEALTH_TIMEOUT).await));
         join_all(answers).await
     }
 }

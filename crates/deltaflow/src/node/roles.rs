@@ -1,4 +1,4 @@
-//! What each role is made of. Each of these runs until a part fails.
+//! Starts the parts that each role consists of. Each `run_` function runs until a part fails.
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
@@ -25,19 +25,19 @@ use crate::serve::{load_tls, memory_bytes};
 
 const RESTORE_POLL: Duration = Duration::from_millis(250);
 
-pub(super) struct Node {
+pub(super) struct NodeProcess {
     pub(super) name: NodeName,
     pub(super) address: Address,
     pub(super) data: PathBuf,
-    /// The file that the roster came from.
+    /// The file that `cluster_config` was read from, if it did not come from flags.
     pub(super) config: Option<PathBuf>,
     pub(super) cluster_config: ClusterConfig,
-    /// Its witness, once that has started, if it has one.
+    /// This node's witness, if it has one and that has started.
     pub(super) witness: OnceLock<Arc<Witness>>,
 }
 
-impl Node {
-    /// etcd takes over this very process, so that whoever stops, pauses or watches the node does so to etcd.
+impl NodeProcess {
+    /// Replaces this process with etcd, so that stopping, pausing or monitoring the node acts on etcd itself.
     pub(super) async fn become_etcd(self, refound: bool) -> Result<()> {
         etcd::check_installed()?;
         // If this member is running already, find that out before taking its place and its disk.
@@ -79,7 +79,8 @@ impl Node {
         let tick = self.cluster_config.tick_ms.map_or(TICK, Duration::from_millis);
         if let Some(backup) = self.cluster_config.restore.as_ref().filter(|_| self.name.number == 0) {
             let log = self.reach_log().await?;
-            // Once it has begun, the backup may be deleted.
+            // The backup is read only while the log is uninitialised, because it may have been deleted since the
+            // restore.
             if !log.has_begun().await.map_err(explain)? {
                 backup::restore(&log, backup, &*clock).await?;
             }
@@ -109,7 +110,7 @@ impl Node {
         let check = {
             let worker = worker.clone();
             move || {
-                // Whoever has just changed the roster is asking about the new one.
+                // A health check that follows a change of the configuration must be answered for the new configuration.
                 topology.refresh();
                 let worker = worker.clone();
                 async move { worker.caught_up().await }
@@ -212,8 +213,8 @@ impl Node {
         SequencerLink::connect(self.cluster_config.sequencers.iter().map(Address::first), self.cluster_config.id())
     }
 
-    fn topology(&self) -> Arc<topology::Source> {
-        topology::Source::start(self.cluster_config.clone(), self.config.clone())
+    fn topology(&self) -> Arc<topology::TopologySource> {
+        topology::TopologySource::start(self.cluster_config.clone(), self.config.clone())
     }
 }
 
@@ -228,12 +229,12 @@ fn caught_up(outcome: deltaflow_model::Result<()>) -> CaughtUp {
     outcome.map_err(|error| error.message)
 }
 
-/// For other nodes.
+/// Listens for connections from other nodes.
 async fn listen(address: String) -> Result<TcpListener> {
     TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
-/// For clients.
+/// Listens for connections from clients.
 async fn admit(address: String, tls: Option<Tls>) -> Result<Listener> {
     let bind = async {
         let resolved: SocketAddr = lookup_host(&address).await?.next().context("the name has no address")?;

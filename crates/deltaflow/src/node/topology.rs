@@ -1,4 +1,4 @@
-//! Keeps a worker's or a gateway's topology in step with the roster's file.
+//! Keeps a worker's or a gateway's topology in step with the cluster's configuration file.
 //!
 //! Nodes need not see a change at the same moment, or in any order: what a replica computes doesn't depend on its size.
 
@@ -14,14 +14,14 @@ use crate::serve::default_workers;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-pub(super) struct Source {
+pub(super) struct TopologySource {
     file: Option<PathBuf>,
-    /// The roster in force, and when the file that was last read had been written.
+    /// The configuration in force, and the modification time of the file when it was last read.
     latest: Mutex<(ClusterConfig, Option<SystemTime>)>,
     topology: watch::Sender<Topology>,
 }
 
-impl Source {
+impl TopologySource {
     pub(super) fn start(cluster_config: ClusterConfig, file: Option<PathBuf>) -> Arc<Self> {
         let topology = watch::Sender::new(topology(&cluster_config));
         let source = Arc::new(Self { file, latest: Mutex::new((cluster_config, None)), topology });

@@ -1,33 +1,33 @@
-//! Dispatchers' screens: each follows ten views on a connection of its own, and notes how old its picture gets.
+//! Simulates dashboards. Each follows ten views on its own connection, and records how stale its data gets.
 //!
-//! Every view is watched equally often, the busiest included. Summing all that they are sent would cost more than the
-//! engine does, so only some dashboards do, and at the end each of those must agree with reads of its views.
+//! Every view is watched equally often, including the busiest. Summing all the changes would cost more CPU than the
+//! engine uses, so only some dashboards do, and at the end their sums must agree with reads of their views.
 
 use std::ops::Range;
 
 use anyhow::Result;
-use deltaflow_client::{Client, Subscription};
+use deltaflow_client::{ApiClient, ViewSubscription};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-use super::options::Load;
+use super::options::TrafficOptions;
 use crate::check::{self, Sums};
 use crate::clock::{now_ms, sleep_until};
 
 const VIEWS_EACH: usize = 10;
-/// A prime, so that the dashboards which are checked fall to all lanes, and have different views.
+/// One dashboard in this many is checked. It is a prime, so that the checked ones cover all lanes and different views.
 const CHECK_ONE_IN: u64 = 53;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Watched {
-    /// How often a dashboard's completed time was this far behind the clock, just before it was given a later one.
+    /// A histogram of how far a dashboard's completed time was behind the clock just before each update.
     pub ages_ms: HashMap<u64, u64>,
     pub wrong: Vec<String>,
 }
 
 struct Dashboard {
-    client: Client,
+    client: ApiClient,
     views: Vec<String>,
     is_checked: bool,
     opens_ms: u64,
@@ -35,7 +35,7 @@ struct Dashboard {
 }
 
 /// Opens this lane's dashboards during the first half of the warm-up, and keeps them until the measurement is over.
-pub(super) async fn watch(client: &Client, load: &Load, begin_ms: u64) -> Result<Watched> {
+pub(super) async fn watch(client: &ApiClient, load: &TrafficOptions, begin_ms: u64) -> Result<Watched> {
     let (names, mut dashboards) = (load.traffic().schema.view_names(), JoinSet::new());
     for number in load.lane.share(0..load.dashboards) {
         let dashboard = Dashboard {
@@ -66,7 +66,7 @@ impl Watched {
 impl Dashboard {
     async fn watch(self) -> Result<Watched> {
         sleep_until(self.opens_ms).await;
-        let mut subscription = Subscription::new(self.client.clone(), &self.views.join(","));
+        let mut subscription = ViewSubscription::new(self.client.clone(), &self.views.join(","));
         let mut sums = Sums::of(if self.is_checked { self.views } else { Vec::new() });
         let (mut ages_ms, mut shown) = (HashMap::default(), self.opens_ms);
         while shown < self.measured_ms.end {
@@ -82,7 +82,7 @@ impl Dashboard {
     }
 }
 
-/// One view from each tenth of the list. Each pass through a tenth pairs its views with others than before.
+/// Returns a dashboard's views, one from each tenth of the list, in combinations that differ between dashboards.
 fn views_of(dashboard: usize, names: &[String]) -> Vec<String> {
     let tenths = names.chunks(names.len().div_ceil(VIEWS_EACH)).enumerate();
     tenths.map(|(place, tenth)| tenth[(dashboard + place * (dashboard / tenth.len())) % tenth.len()].clone()).collect()

@@ -1,4 +1,4 @@
-//! What the engine's folder holds, as anyone with a Parquet reader could tell.
+//! Measures the engine's folder from outside, using only a Parquet reader.
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -8,17 +8,17 @@ use parquet::file::metadata::ParquetMetaDataReader;
 use serde::Serialize;
 use walkdir::WalkDir;
 
-/// In a cluster, every copy counts. Holes in files do not.
+/// The disk space that the engine uses. In a cluster every copy counts. Holes in sparse files do not count.
 #[derive(Debug, Default, Serialize)]
-pub(super) struct Disk {
+pub(super) struct DiskUsage {
     pub bytes: u64,
-    /// Of the table files of `scans`. The latest scans are not in those yet.
+    /// The size of the table files of `scans`, which do not yet hold the latest scans.
     pub scan_bytes: u64,
     pub scan_rows: u64,
 }
 
-impl Disk {
-    /// The engine is still running, so files that vanish meanwhile are passed over.
+impl DiskUsage {
+    /// Measures `folder`. The engine is still running, so files that are deleted meanwhile are skipped.
     pub(super) fn measure(folder: &Path) -> Self {
         let mut disk = Self::default();
         for entry in WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file()) {

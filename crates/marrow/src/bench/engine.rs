@@ -1,6 +1,6 @@
 //! Starts, kills and stops the engine under test, as an operator would: by its command line alone.
 //!
-//! So any version of the program can be measured by this version of the benchmark.
+//! Any version of the program can therefore be measured by this version of the benchmark.
 
 use std::convert::Infallible;
 use std::fs::{self, File};
@@ -9,52 +9,52 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use deltaflow_client::Client;
+use deltaflow_client::ApiClient;
 use itertools::Itertools;
 use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::options::Target;
-use super::usage::Meter;
+use super::options::EngineOptions;
+use super::usage::UsageMeter;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const START_WITHIN: Duration = Duration::from_secs(120);
 const LOG_LINES_SHOWN: usize = 20;
 
-/// Dropping it stops the engine and deletes its data.
-pub(super) struct Engine {
-    launcher: Launcher,
+/// The engine under test. Dropping it stops the engine and deletes its data.
+pub(super) struct BenchEngine {
+    launcher: EngineLauncher,
     /// The server itself, or the command that brings the cluster up and then exits.
     child: Child,
 }
 
-struct Launcher {
-    target: Target,
+struct EngineLauncher {
+    target: EngineOptions,
     program: PathBuf,
     scratch: TempDir,
 }
 
-/// What `cluster.json` says.
+/// The contents of the `cluster.json` that `cluster up` writes.
 #[derive(Default, Deserialize)]
-struct Roster {
+struct LaunchedCluster {
     token: Option<String>,
     http: Vec<String>,
-    nodes: Vec<Node>,
+    nodes: Vec<LaunchedNode>,
 }
 
 #[derive(Deserialize)]
-struct Node {
+struct LaunchedNode {
     pid: Option<u32>,
 }
 
-impl Engine {
-    pub(super) async fn start(target: &Target) -> Result<(Self, Client)> {
+impl BenchEngine {
+    pub(super) async fn start(target: &EngineOptions) -> Result<(Self, ApiClient)> {
         let program = target.bin.clone().map_or_else(std::env::current_exe, Ok)?;
         let scratch = TempDir::with_prefix_in("deltaflow-bench-", &target.scratch)
             .with_context(|| format!("making a folder in {}", target.scratch.display()))?;
-        let launcher = Launcher { target: target.clone(), program, scratch };
+        let launcher = EngineLauncher { target: target.clone(), program, scratch };
         let mut engine = Self { child: launcher.launch()?, launcher };
         let began = Instant::now();
         loop {
@@ -77,7 +77,7 @@ impl Engine {
     }
 
     /// Keeps the meter running, and on each signal kills the engine and starts it again. Fails if it dies by itself.
-    pub(super) async fn supervise(&mut self, meter: &mut Meter, kill: &Notify) -> Result<Infallible> {
+    pub(super) async fn supervise(&mut self, meter: &mut UsageMeter, kill: &Notify) -> Result<Infallible> {
         loop {
             self.has_exited()?;
             meter.sample(&self.pids());
@@ -92,21 +92,21 @@ impl Engine {
         }
     }
 
-    /// Nothing while a cluster is still coming up.
-    fn client(&mut self) -> Result<Option<Client>> {
+    /// Returns a client of the engine, or `None` while a cluster is still starting.
+    fn client(&mut self) -> Result<Option<ApiClient>> {
         let exited = self.has_exited()?;
         let (gateways, token) = match self.launcher.target.nodes {
             None => (vec![self.launcher.address()], self.launcher.target.token.clone()),
-            Some(_) if exited => self.launcher.roster().map(|roster| (roster.http, roster.token))?,
+            Some(_) if exited => self.launcher.config().map(|config| (config.http, config.token))?,
             Some(_) => return Ok(None),
         };
         match self.launcher.certificates().map(|folder| folder.join("authority.pem")) {
             Some(authority) if !authority.exists() => Ok(None),
-            authority => Client::trusting(gateways, token, authority.as_deref()).map(Some),
+            authority => ApiClient::trusting(gateways, token, authority.as_deref()).map(Some),
         }
     }
 
-    /// Fails unless the child is running, or has done its job.
+    /// Returns whether the child has exited, and fails if it should not have.
     fn has_exited(&mut self) -> Result<bool> {
         match self.child.try_wait()? {
             None => Ok(false),
@@ -118,12 +118,12 @@ impl Engine {
     fn pids(&self) -> Vec<u32> {
         match self.launcher.target.nodes {
             None => vec![self.child.id()],
-            Some(_) => self.launcher.roster().unwrap_or_default().nodes.iter().filter_map(|node| node.pid).collect(),
+            Some(_) => self.launcher.config().unwrap_or_default().nodes.iter().filter_map(|node| node.pid).collect(),
         }
     }
 }
 
-impl Drop for Engine {
+impl Drop for BenchEngine {
     fn drop(&mut self) {
         if let Err(error) = self.child.kill().and_then(|()| self.child.wait()) {
             eprintln!("could not stop the engine: {error}");
@@ -136,7 +136,7 @@ impl Drop for Engine {
     }
 }
 
-impl Launcher {
+impl EngineLauncher {
     fn launch(&self) -> Result<Child> {
         let mut command = self.command()?;
         match self.target.nodes {
@@ -165,7 +165,7 @@ impl Launcher {
         Ok(command)
     }
 
-    fn roster(&self) -> Result<Roster> {
+    fn config(&self) -> Result<LaunchedCluster> {
         Ok(serde_json::from_slice(&fs::read(self.folder().join("cluster.json"))?)?)
     }
 

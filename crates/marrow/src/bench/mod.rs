@@ -17,13 +17,14 @@ mod watcher;
 
 use anyhow::{Context, Result, bail, ensure};
 
-pub use self::options::Options;
-use self::report::Report;
+pub use self::options::BenchOptions;
+use self::report::TrialReport;
 
-/// Fails if an answer was wrong or a limit was missed. If this future is dropped, the engine that it started is stopped.
-pub async fn run(mut options: Options) -> Result<()> {
+/// Runs the benchmark and prints its report. Fails if an answer was wrong or a limit was missed. Dropping this future
+/// stops the engine that it started.
+pub async fn run(mut options: BenchOptions) -> Result<()> {
     options.load.lane.count *= options.load.processes;
-    let Options { load, target, .. } = &options;
+    let BenchOptions { load, target, .. } = &options;
     if options.sql {
         print!("{}", load.traffic().schema.sql());
         return Ok(());
@@ -47,7 +48,7 @@ pub async fn run(mut options: Options) -> Result<()> {
     judge(&report, options.max_p99_ms)
 }
 
-fn judge(report: &Report, max_p99_ms: Option<u64>) -> Result<()> {
+fn judge(report: &TrialReport, max_p99_ms: Option<u64>) -> Result<()> {
     ensure!(report.answers.wrong.is_empty(), "the engine gave wrong answers");
     match max_p99_ms {
         Some(limit_ms) if !report.holds(limit_ms) => bail!("the engine didn't hold the rate within {limit_ms} ms"),

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use clap::value_parser;
 
-use crate::Schema;
-use crate::traffic::{Lane, Traffic};
+use crate::MarrowSchema;
+use crate::traffic::{ParcelTraffic, TrafficLane};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(after_help = "\
@@ -17,7 +17,8 @@ Examples:
   deltaflow bench --hold 50000000 --steady --start-at $(($(date +%s) + 90)) -- --memory 1GiB     cold state
   deltaflow bench --producers 39000 --dashboards 2000 --processes 3 --nodes 14 -- --gateways 4     many clients
   deltaflow bench --http HOST:7070 --lane 1/4 --start-at TIME      one of four machines' share")]
-pub struct Options {
+/// The arguments of `deltaflow bench`.
+pub struct BenchOptions {
     /// Prints Marrow's tables and views, and does nothing else.
     #[arg(long)]
     pub(super) sql: bool,
@@ -32,15 +33,15 @@ pub struct Options {
     pub(super) find_max: bool,
 
     #[command(flatten, next_help_heading = "Load")]
-    pub(super) load: Load,
+    pub(super) load: TrafficOptions,
     #[command(flatten, next_help_heading = "Engine")]
-    pub(super) target: Target,
+    pub(super) target: EngineOptions,
 }
 
 #[derive(Clone, Debug, clap::Args)]
-pub(super) struct Load {
+pub(super) struct TrafficOptions {
     /// Scans a second, over all lanes.
-    #[arg(long, default_value_t = 50_000, value_parser = value_parser!(u64).range(100..=MOST_RATE))]
+    #[arg(long, default_value_t = 50_000, value_parser = value_parser!(u64).range(100..=MAX_RATE))]
     pub rate: u64,
     /// How long to measure.
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..))]
@@ -48,7 +49,7 @@ pub(super) struct Load {
     /// How long to send before measuring.
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     pub warmup: u64,
-    /// Decides every row.
+    /// The seed from which every row is generated.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// How many standing queries to create.
@@ -58,10 +59,10 @@ pub(super) struct Load {
     #[arg(long)]
     pub no_hints: bool,
     /// How late a scan may be.
-    #[arg(long, value_name = "SECONDS", default_value_t = Schema::default().lateness_s)]
+    #[arg(long, value_name = "SECONDS", default_value_t = MarrowSchema::default().lateness_s)]
     pub lateness: u32,
     /// How long a scan is held. Make it short to measure with rows expiring as fast as they come.
-    #[arg(long, value_name = "SECONDS", default_value_t = Schema::default().retention_s)]
+    #[arg(long, value_name = "SECONDS", default_value_t = MarrowSchema::default().retention_s)]
     pub retention: u32,
     /// How many trucks upload a backlog within one second, every 20 s. Each holds a fifth of a second's scans.
     #[arg(long, value_name = "N", default_value_t = 1)]
@@ -89,15 +90,15 @@ pub(super) struct Load {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u64).range(1..), conflicts_with = "lane")]
     pub processes: u64,
     /// This machine's share. Give all the same load options. Lane 0 creates the views, measures and checks.
-    #[arg(long, value_name = "I/N", default_value_t = Lane::ONLY, hide_default_value = true, requires = "start_at")]
-    pub lane: Lane,
+    #[arg(long, value_name = "I/N", default_value_t = TrafficLane::ONLY, hide_default_value = true, requires = "start_at")]
+    pub lane: TrafficLane,
     /// When all lanes begin, in Unix seconds. Leave lane 0 time to set up, and keep the machines' clocks in step.
     #[arg(long, value_name = "TIME")]
     pub start_at: Option<u64>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
-pub(super) struct Target {
+pub(super) struct EngineOptions {
     /// The gateways of an engine that is running and empty. Without this, the benchmark starts its own.
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', conflicts_with_all = ["bin", "nodes", "kill_after"])]
     pub http: Vec<String>,
@@ -130,15 +131,15 @@ pub(super) struct Target {
     pub arguments: Vec<String>,
 }
 
-/// At this rate one slot's scans are the most that a batch may hold.
-pub(super) const MOST_RATE: u64 = 5_000_000;
+/// The highest rate, at which one slot's scans fill the largest batch that the API takes.
+pub(super) const MAX_RATE: u64 = 5_000_000;
 
-impl Load {
-    pub(super) fn traffic(&self) -> Traffic {
+impl TrafficOptions {
+    pub(super) fn traffic(&self) -> ParcelTraffic {
         let held_s = (self.history_ms() / 1000) as u32;
         let (lateness_s, retention_s) = if self.steady { (held_s, held_s) } else { (self.lateness, self.retention) };
-        let schema = Schema { lateness_s, retention_s, views: self.views as usize, hints: !self.no_hints };
-        Traffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks, steady: self.steady }
+        let schema = MarrowSchema { lateness_s, retention_s, views: self.views as usize, hints: !self.no_hints };
+        ParcelTraffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks, steady: self.steady }
     }
 
     /// The options that another lane needs, to send its share of the same stream.
@@ -155,17 +156,17 @@ impl Load {
             ("dashboards", self.dashboards),
             ("hold", self.hold),
         ];
-        let crowd = [("producers", self.producers), ("requests", self.requests)];
-        let crowd = crowd.into_iter().filter_map(|(name, value)| Some((name, value?)));
-        always.into_iter().chain(crowd).map(|(name, value)| format!("--{name}={value}"))
+        let clients = [("producers", self.producers), ("requests", self.requests)];
+        let clients = clients.into_iter().filter_map(|(name, value)| Some((name, value?)));
+        always.into_iter().chain(clients).map(|(name, value)| format!("--{name}={value}"))
     }
 
-    /// Of a stream whose first batch is due at `begin_ms`.
+    /// Returns the span that is measured, for a stream whose first batch is due at `begin_ms`.
     pub(super) fn measured_ms(&self, begin_ms: u64) -> Range<u64> {
         begin_ms + self.warmup * 1000..begin_ms + (self.warmup + self.seconds) * 1000
     }
 
-    /// How much traffic it takes to make the scans that are loaded first.
+    /// Returns the length of traffic that contains the scans which `--hold` loads first.
     pub(super) fn history_ms(&self) -> u64 {
         self.hold * 1000 / self.rate
     }

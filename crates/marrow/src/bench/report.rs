@@ -6,53 +6,56 @@ use std::ops::Range;
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::disk::Disk;
-use super::options::Load;
-use super::usage::Usage;
+use super::disk::DiskUsage;
+use super::options::TrafficOptions;
+use super::usage::ResourceUsage;
 use super::watcher::Sightings;
-use crate::check::Verdict;
+use crate::check::CheckVerdict;
 use crate::figures::{Delays, grouped};
-use crate::sender::Sent;
-use crate::traffic::Cargo;
+use crate::sender::SentBatch;
+use crate::traffic::BatchContent;
 
 /// After a kill, answers count as fresh again once they are this recent.
 const FRESH_MS: u64 = 1000;
-/// If one batch in a hundred leaves later than this, the figures say too much about the benchmark itself.
-const MOST_OWN_DELAY_MS: u64 = 50;
+/// If one batch in a hundred is sent later than this, the figures reflect the benchmark's own delays too much to be
+/// valid.
+const MAX_OWN_DELAY_MS: u64 = 50;
 
-pub(super) struct Record {
+pub(super) struct TrialRecord {
     pub measured_ms: Range<u64>,
-    pub streamed: Vec<Sent>,
+    pub streamed: Vec<SentBatch>,
     pub sightings: Sightings,
+    /// How stale a dashboard's data was just before each update.
     pub dashboards: Option<Delays>,
     pub killed_at_ms: Option<u64>,
-    pub answers: Verdict,
+    pub answers: CheckVerdict,
 }
 
 #[derive(Debug, Serialize)]
-pub(super) struct Report {
+pub(super) struct TrialReport {
     pub seed: u64,
     pub views: u32,
     pub seconds: u64,
     pub offered_rate: u64,
     /// Of the scans that were due during the measurement, how many a second were ever accepted.
     pub accepted_rate: u64,
-    /// How many batches a second brought them.
+    /// How many batches of live scans were accepted each second.
     pub batch_rate: u64,
     pub live: Option<Delays>,
-    /// The worst of the live scans that were due in each second, to show when the tail comes, and whether it grows.
+    /// The worst freshness among the live scans due in each second. It shows when the tail occurs, and whether it
+    /// grows.
     pub worst_ms_by_second: Vec<u64>,
-    /// The part of `live` which passed before the live scans had their receipts.
+    /// The part of `live` that passed before the live scans were acknowledged.
     pub receipts: Option<Delays>,
     pub backlog: Option<Delays>,
     /// How old what a dashboard showed had become, each time that it was updated.
     pub dashboards: Option<Delays>,
     pub recovery: Option<Recovery>,
-    /// How late batches left through the benchmark's own fault.
+    /// How late batches were sent because of the benchmark itself.
     pub own_delay: Option<Delays>,
-    pub usage: Option<Usage>,
-    pub disk: Option<Disk>,
-    pub answers: Verdict,
+    pub usage: Option<ResourceUsage>,
+    pub disk: Option<DiskUsage>,
+    pub answers: CheckVerdict,
 }
 
 #[derive(Debug, Serialize)]
@@ -61,12 +64,18 @@ pub(super) struct Recovery {
     pub fresh_after_ms: Option<u64>,
 }
 
-impl Report {
-    pub(super) fn new(load: &Load, record: Record, usage: Option<Usage>, disk: Option<Disk>) -> Self {
-        let freshness = |wanted: fn(Cargo) -> bool| {
+impl TrialReport {
+    pub(super) fn new(
+        load: &TrafficOptions,
+        record: TrialRecord,
+        usage: Option<ResourceUsage>,
+        disk: Option<DiskUsage>,
+    ) -> Self {
+        let freshness = |wanted: fn(BatchContent) -> bool| {
             Delays::of(record.measured(wanted).map(|sent| (record.freshness_ms(sent), sent.applied.receipt.accepted)))
         };
-        let scans = || record.measured(|cargo| cargo == Cargo::Scans).map(|sent| sent.applied.receipt.accepted);
+        let scans =
+            || record.measured(|content| content == BatchContent::Scans).map(|sent| sent.applied.receipt.accepted);
         Self {
             seed: load.seed,
             views: load.views,
@@ -74,10 +83,12 @@ impl Report {
             offered_rate: load.rate,
             accepted_rate: scans().sum::<u64>() / load.seconds,
             batch_rate: scans().count() as u64 / load.seconds,
-            live: freshness(|cargo| !matches!(cargo, Cargo::Backlog(_))),
+            live: freshness(|content| !matches!(content, BatchContent::Backlog(_))),
             worst_ms_by_second: record.worst_ms_by_second(),
-            receipts: Delays::of(record.measured(|cargo| cargo == Cargo::Scans).map(|sent| (sent.receipt_ms, 1))),
-            backlog: freshness(|cargo| matches!(cargo, Cargo::Backlog(_))),
+            receipts: Delays::of(
+                record.measured(|content| content == BatchContent::Scans).map(|sent| (sent.receipt_ms, 1)),
+            ),
+            backlog: freshness(|content| matches!(content, BatchContent::Backlog(_))),
             dashboards: record.dashboards,
             recovery: record.killed_at_ms.map(|at_ms| Recovery { fresh_after_ms: record.fresh_after_ms(at_ms) }),
             own_delay: Delays::of(record.measured(|_| true).map(|sent| (sent.own_delay_ms, 1))),
@@ -93,30 +104,32 @@ impl Report {
     }
 
     pub(super) fn fell_behind_itself(&self) -> bool {
-        self.own_delay.is_some_and(|delay| delay.p99_ms > MOST_OWN_DELAY_MS)
+        self.own_delay.is_some_and(|delay| delay.p99_ms > MAX_OWN_DELAY_MS)
     }
 }
 
-impl Record {
-    fn measured(&self, wanted: fn(Cargo) -> bool) -> impl Iterator<Item = &Sent> {
+impl TrialRecord {
+    fn measured(&self, wanted: fn(BatchContent) -> bool) -> impl Iterator<Item = &SentBatch> {
         let counts =
-            move |sent: &&Sent| wanted(sent.applied.dispatch.cargo) && self.measured_ms.contains(&due_ms(sent));
+            move |sent: &&SentBatch| wanted(sent.applied.dispatch.content) && self.measured_ms.contains(&due_ms(sent));
         self.streamed.iter().filter(counts)
     }
 
-    fn freshness_ms(&self, sent: &Sent) -> u64 {
+    fn freshness_ms(&self, sent: &SentBatch) -> u64 {
         self.sightings.seen_ms(sent.applied.receipt.stamp).saturating_sub(due_ms(sent))
     }
 
     fn worst_ms_by_second(&self) -> Vec<u64> {
-        let second = |sent: &Sent| (due_ms(sent) - self.measured_ms.start) / 1000;
-        let scans = self.measured(|cargo| cargo == Cargo::Scans).map(|sent| (second(sent), self.freshness_ms(sent)));
+        let second = |sent: &SentBatch| (due_ms(sent) - self.measured_ms.start) / 1000;
+        let scans =
+            self.measured(|content| content == BatchContent::Scans).map(|sent| (second(sent), self.freshness_ms(sent)));
         scans.into_grouping_map().max().into_iter().sorted().map(|(_, worst_ms)| worst_ms).collect()
     }
 
-    /// Looks for a whole second of scans that were all fresh, since the first to get through may have jumped a queue.
+    /// Returns how long after the kill answers were fresh again. It requires a whole second of fresh scans, since the
+    /// first scan to get through may have overtaken others.
     fn fresh_after_ms(&self, killed_at_ms: u64) -> Option<u64> {
-        let later = self.measured(|cargo| cargo == Cargo::Scans).filter(|sent| due_ms(sent) > killed_at_ms);
+        let later = self.measured(|content| content == BatchContent::Scans).filter(|sent| due_ms(sent) > killed_at_ms);
         let by_freshness =
             later.sorted_by_key(|sent| due_ms(sent)).chunk_by(|sent| self.freshness_ms(sent) <= FRESH_MS);
         by_freshness.into_iter().filter(|(fresh, _)| *fresh).find_map(|(_, mut streak)| {
@@ -126,7 +139,7 @@ impl Record {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for TrialReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "\nMarrow, {} views, seed {}, measured for {} s", self.views, self.seed, self.seconds)?;
         writeln!(f, "  scans a second   {} of {}", grouped(self.accepted_rate), grouped(self.offered_rate))?;
@@ -154,7 +167,7 @@ impl fmt::Display for Report {
         if self.fell_behind_itself() {
             writeln!(f, "  WARNING          the benchmark sent late, so the engine may be better than this")?;
         }
-        let Verdict { views, rows, wrong, .. } = &self.answers;
+        let CheckVerdict { views, rows, wrong, .. } = &self.answers;
         match &wrong[..] {
             [] => write!(f, "  answers          right, in {views} views of {} rows", grouped(*rows as u64)),
             _ => write!(f, "  answers          WRONG\n    {}", wrong.join("\n    ")),
@@ -162,14 +175,14 @@ impl fmt::Display for Report {
     }
 }
 
-fn write_usage(f: &mut fmt::Formatter<'_>, usage: &Usage) -> fmt::Result {
+fn write_usage(f: &mut fmt::Formatter<'_>, usage: &ResourceUsage) -> fmt::Result {
     let (steady, peak) = (megabytes(usage.steady_bytes), megabytes(usage.peak_bytes));
     let ratio = usage.peak_bytes as f64 / usage.steady_bytes as f64;
     writeln!(f, "  cores            {:.2}", usage.cores)?;
     writeln!(f, "  memory           {steady} steady, {peak} at peak ({ratio:.2} times)")
 }
 
-fn write_disk(f: &mut fmt::Formatter<'_>, disk: &Disk) -> fmt::Result {
+fn write_disk(f: &mut fmt::Formatter<'_>, disk: &DiskUsage) -> fmt::Result {
     write!(f, "  disk             {}", megabytes(disk.bytes))?;
     if disk.scan_rows > 0 {
         let each = disk.scan_bytes as f64 / disk.scan_rows as f64;
@@ -182,6 +195,6 @@ fn megabytes(bytes: u64) -> String {
     format!("{} MB", grouped(bytes / 1_000_000))
 }
 
-fn due_ms(sent: &Sent) -> u64 {
+fn due_ms(sent: &SentBatch) -> u64 {
     sent.applied.dispatch.due_ms()
 }

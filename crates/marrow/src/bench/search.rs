@@ -1,47 +1,51 @@
-//! Finds the highest rate that the engine holds: doubles or halves until it has one that holds and one that doesn't,
-//! then closes the gap. Each trial has a new engine.
+//! Finds the highest rate that the engine sustains. The rate is doubled or halved until one trial passes and one fails,
+//! and the gap is then bisected. Each trial starts a new engine.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::options::{Load, MOST_RATE, Target};
-use super::report::Report;
+use super::options::{EngineOptions, MAX_RATE, TrafficOptions};
+use super::report::TrialReport;
 use super::trial;
 use crate::figures::grouped;
 
 const DEFAULT_P99_MS: u64 = 1000;
 /// An engine that is this far behind at the end has missed any sensible limit.
 const GRACE: Duration = Duration::from_secs(10);
-const LEAST_RATE: u64 = 1000;
+const MIN_RATE: u64 = 1000;
 
 /// Returns the best trial that held, or else the first with a wrong answer.
-pub(super) async fn highest_rate(load: &Load, target: &Target, p99_ms: Option<u64>) -> Result<Report> {
+pub(super) async fn highest_rate(
+    load: &TrafficOptions,
+    target: &EngineOptions,
+    p99_ms: Option<u64>,
+) -> Result<TrialReport> {
     let p99_ms = p99_ms.unwrap_or(DEFAULT_P99_MS);
     let (mut best, mut too_high, mut next) = (None, None, Some(load.rate));
     while let Some(rate) = next {
-        let report = trial::run(&Load { rate, ..load.clone() }, target, GRACE).await?;
+        let report = trial::run(&TrafficOptions { rate, ..load.clone() }, target, GRACE).await?;
         eprintln!("== {} scans a second: {}", grouped(rate), outcome(report.as_ref()));
         match report {
             Some(report) if !report.answers.wrong.is_empty() => return Ok(report),
             Some(report) if report.holds(p99_ms) => best = Some(report),
             _ => too_high = Some(rate),
         }
-        next = next_rate(best.as_ref().map(|best: &Report| best.offered_rate), too_high);
+        next = next_rate(best.as_ref().map(|best: &TrialReport| best.offered_rate), too_high);
     }
     best.with_context(|| format!("no rate was held with a p99 within {p99_ms} ms"))
 }
 
-/// Nothing once the answer is known to within a tenth.
+/// Returns the rate to try next, or `None` once the highest rate is known to within a tenth.
 fn next_rate(held: Option<u64>, too_high: Option<u64>) -> Option<u64> {
     match (held, too_high) {
         (Some(held), Some(too_high)) => (too_high - held > held / 10).then_some(held.midpoint(too_high)),
-        (Some(held), None) => (held < MOST_RATE).then_some(MOST_RATE.min(2 * held)),
-        (None, too_high) => too_high.map(|rate| rate / 2).filter(|&rate| rate >= LEAST_RATE),
+        (Some(held), None) => (held < MAX_RATE).then_some(MAX_RATE.min(2 * held)),
+        (None, too_high) => too_high.map(|rate| rate / 2).filter(|&rate| rate >= MIN_RATE),
     }
 }
 
-fn outcome(report: Option<&Report>) -> String {
+fn outcome(report: Option<&TrialReport>) -> String {
     let Some((report, live)) = report.and_then(|report| Some((report, report.live?))) else {
         return "too far behind to finish".into();
     };
@@ -55,7 +59,7 @@ mod tests {
 
     #[test]
     fn the_search_ends_within_a_tenth_of_the_truth_from_either_side() {
-        for (truth, first) in [(137_000, 20_000), (3_000, 400_000), (MOST_RATE, 50_000)] {
+        for (truth, first) in [(137_000, 20_000), (3_000, 400_000), (MAX_RATE, 50_000)] {
             let (mut held, mut too_high, mut next) = (None, None, Some(first));
             while let Some(rate) = next {
                 *(if rate <= truth { &mut held } else { &mut too_high }) = Some(rate);

@@ -1,36 +1,36 @@
 //! One lane's share of the load: the batches that it sends, and the dashboards that it keeps open.
 
 use anyhow::Result;
-use deltaflow_client::{Client, Producer};
+use deltaflow_client::{ApiClient, BatchProducer};
 use serde::{Deserialize, Serialize};
 
 use super::dashboards::{self, Watched};
-use super::options::Load;
-use crate::sender::{self, STREAMING, Sent};
-use crate::traffic::{Cargo, Dispatch};
+use super::options::TrafficOptions;
+use crate::sender::{self, STREAMING, SentBatch};
+use crate::traffic::{BatchContent, Dispatch};
 
-/// What came of it.
+/// What one lane sent, and what its dashboards saw.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Share {
-    pub streamed: Vec<Sent>,
+pub(super) struct ProcessShare {
+    pub streamed: Vec<SentBatch>,
     pub watched: Watched,
 }
 
-impl Share {
+impl ProcessShare {
     pub(super) fn add(&mut self, other: Self) {
         self.streamed.extend(other.streamed);
         self.watched.add(other.watched);
     }
 }
 
-/// The first batch is due at `begin_ms`.
-pub(super) async fn perform(client: &Client, load: &Load, begin_ms: u64) -> Result<Share> {
+/// Sends this lane's batches and runs its dashboards. The first batch is due at `begin_ms`.
+pub(super) async fn perform(client: &ApiClient, load: &TrafficOptions, begin_ms: u64) -> Result<ProcessShare> {
     let (streamed, watched) =
         tokio::try_join!(stream(client, load, begin_ms), dashboards::watch(client, load, begin_ms))?;
-    Ok(Share { streamed, watched })
+    Ok(ProcessShare { streamed, watched })
 }
 
-async fn stream(client: &Client, load: &Load, begin_ms: u64) -> Result<Vec<Sent>> {
+async fn stream(client: &ApiClient, load: &TrafficOptions, begin_ms: u64) -> Result<Vec<SentBatch>> {
     let history_ms = load.history_ms();
     let stretch = history_ms..history_ms + (load.warmup + load.seconds) * 1000;
     let dispatches = || load.traffic().stream(begin_ms - history_ms, stretch.clone(), load.lane);
@@ -39,7 +39,7 @@ async fn stream(client: &Client, load: &Load, begin_ms: u64) -> Result<Vec<Sent>
 
     let devices = load.lane.share(0..producers).map(|_| Ok(sender::producer(&client.apart()?)));
     let (is_live, requests) =
-        (|dispatch: &Dispatch| dispatch.cargo == Cargo::Scans, load.requests.unwrap_or(producers));
+        (|dispatch: &Dispatch| dispatch.content == BatchContent::Scans, load.requests.unwrap_or(producers));
     let live = dispatches().filter(is_live).flat_map(move |dispatch| dispatch.in_pieces(requests));
     let rest = dispatches().filter(move |dispatch| !is_live(dispatch));
     let (mut sent, rest) = tokio::try_join!(send(devices.collect::<Result<_>>()?, load, live), send(pool, load, rest))?;
@@ -48,10 +48,10 @@ async fn stream(client: &Client, load: &Load, begin_ms: u64) -> Result<Vec<Sent>
 }
 
 async fn send(
-    producers: Vec<Producer>,
-    load: &Load,
+    producers: Vec<BatchProducer>,
+    load: &TrafficOptions,
     dispatches: impl Iterator<Item = Dispatch> + Send + 'static,
-) -> Result<Vec<Sent>> {
+) -> Result<Vec<SentBatch>> {
     let mut ledger = Vec::new();
     sender::send(producers, load.traffic(), dispatches, |sent| ledger.push(sent)).await?;
     Ok(ledger)

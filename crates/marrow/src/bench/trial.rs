@@ -4,61 +4,61 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use deltaflow_client::Client;
+use deltaflow_client::ApiClient;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::disk::Disk;
-use super::engine::Engine;
+use super::disk::DiskUsage;
+use super::engine::BenchEngine;
 use super::lanes;
-use super::options::{Load, Target};
-use super::report::{Record, Report};
-use super::share::{self, Share};
-use super::usage::Meter;
+use super::options::{EngineOptions, TrafficOptions};
+use super::report::{TrialRecord, TrialReport};
+use super::share::{self, ProcessShare};
+use super::usage::UsageMeter;
 use super::watcher::Watcher;
 use crate::check;
 use crate::clock::{now_ms, sleep_until};
 use crate::figures::{Delays, grouped};
-use crate::sender::{self, LOADING, Sent};
+use crate::sender::{self, LOADING, SentBatch};
 
 pub(super) const LONG_GRACE: Duration = Duration::from_secs(120);
-/// Lets the first batches be made before they are due.
+/// The delay before the stream begins, in which the first batches are generated.
 const HEAD_START_MS: u64 = 300;
-/// Other lanes must also be started, and set up their producers.
+/// The delay before the stream begins when other lanes must start and set up their producers.
 const LANES_HEAD_START_S: u64 = 3;
 
-/// Gives no report if the engine is still behind, `grace` after the last row was due.
-pub(super) async fn run(load: &Load, target: &Target, grace: Duration) -> Result<Option<Report>> {
+/// Runs one trial. Returns `None` if the engine is still behind at `grace` after the last row was due.
+pub(super) async fn run(load: &TrafficOptions, target: &EngineOptions, grace: Duration) -> Result<Option<TrialReport>> {
     if !target.http.is_empty() {
-        let client = Client::trusting(target.http.clone(), target.token.clone(), target.authority.as_deref())?;
+        let client = ApiClient::trusting(target.http.clone(), target.token.clone(), target.authority.as_deref())?;
         let record = Trial { client, load, grace, kill_after_s: None, kill: Notify::new() }.drive().await?;
-        return Ok(record.map(|record| Report::new(load, record, None, None)));
+        return Ok(record.map(|record| TrialReport::new(load, record, None, None)));
     }
 
-    let (mut engine, client) = Engine::start(target).await?;
+    let (mut engine, client) = BenchEngine::start(target).await?;
     let trial = Trial { client, load, grace, kill_after_s: target.kill_after, kill: Notify::new() };
-    let mut meter = Meter::new()?;
+    let mut meter = UsageMeter::new()?;
     let record = tokio::select! {
         record = trial.drive() => record?,
         Err(failure) = engine.supervise(&mut meter, &trial.kill) => return Err(failure),
     };
     Ok(record.map(|record| {
         let usage = meter.usage(&record.measured_ms);
-        Report::new(load, record, usage, Some(Disk::measure(&engine.folder())))
+        TrialReport::new(load, record, usage, Some(DiskUsage::measure(&engine.folder())))
     }))
 }
 
 struct Trial<'a> {
-    client: Client,
-    load: &'a Load,
+    client: ApiClient,
+    load: &'a TrafficOptions,
     grace: Duration,
     kill_after_s: Option<u64>,
-    /// Tells the engine's supervisor that the moment has come.
+    /// Tells the engine's supervisor to kill the engine now.
     kill: Notify,
 }
 
 impl Trial<'_> {
-    async fn drive(&self) -> Result<Option<Record>> {
+    async fn drive(&self) -> Result<Option<TrialRecord>> {
         let (load, traffic) = (self.load, self.load.traffic());
         let loaded = self.set_up().await?;
         let mut watcher = Watcher::start(self.client.clone());
@@ -76,14 +76,14 @@ impl Trial<'_> {
         let Ok(outcome) = timeout(limit, self.measure(begin_ms, &measured_ms, &mut watcher)).await else {
             return Ok(None);
         };
-        let (Share { streamed, watched }, killed_at_ms) = outcome?;
+        let (ProcessShare { streamed, watched }, killed_at_ms) = outcome?;
         let (sightings, sums) = watcher.finish().await?;
 
         eprintln!("checking the answers");
         let ledger = loaded.iter().chain(&streamed).map(|sent| sent.applied.clone()).collect();
         let mut answers = check::judge(&self.client, traffic, ledger, sums, load.late_views).await?;
         answers.wrong.extend(watched.wrong);
-        Ok(Some(Record {
+        Ok(Some(TrialRecord {
             measured_ms,
             streamed,
             sightings,
@@ -93,7 +93,7 @@ impl Trial<'_> {
         }))
     }
 
-    async fn set_up(&self) -> Result<Vec<Sent>> {
+    async fn set_up(&self) -> Result<Vec<SentBatch>> {
         let (traffic, history_ms, began_ms) = (self.load.traffic(), self.load.history_ms(), now_ms());
         self.client.sql(&traffic.schema.sql()).await?;
         lanes::prepare(&self.client, self.load.lane).await?;
@@ -115,7 +115,7 @@ impl Trial<'_> {
         begin_ms: u64,
         measured_ms: &Range<u64>,
         watcher: &mut Watcher,
-    ) -> Result<(Share, Option<u64>)> {
+    ) -> Result<(ProcessShare, Option<u64>)> {
         let streaming = share::perform(&self.client, self.load, begin_ms);
         let others = lanes::run_others(&self.client, self.load, begin_ms);
         let everything =
@@ -130,7 +130,7 @@ impl Trial<'_> {
         Ok((share, killed_at_ms))
     }
 
-    /// Returns a time at which the late views can be read.
+    /// Creates the late views, if they were asked for, and returns a time at which they can be read.
     async fn ask_late(&self, measured_ms: &Range<u64>) -> Result<Option<u64>> {
         if !self.load.late_views {
             return Ok(None);
@@ -143,7 +143,7 @@ impl Trial<'_> {
         Ok(Some(readable_at))
     }
 
-    /// Returns the time of the kill.
+    /// Has the engine killed, if that was asked for, and returns the time of the kill.
     async fn strike(&self, measured_ms: &Range<u64>) -> Result<Option<u64>> {
         let Some(after_s) = self.kill_after_s else { return Ok(None) };
         sleep_until(measured_ms.start + after_s * 1000).await;

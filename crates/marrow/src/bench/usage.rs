@@ -1,4 +1,4 @@
-//! What the engine's processes cost, as the operating system tells it.
+//! Measures the CPU time and memory of the engine's processes, as the operating system reports them.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,29 +11,29 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System}
 
 use crate::clock::now_ms;
 
-pub(super) struct Meter {
+pub(super) struct UsageMeter {
     system: System,
-    /// Processes that have ended stay here, so that the total never falls.
+    /// The CPU time of each process. Processes that have ended are kept, so that the total never falls.
     cpu_ms: HashMap<Pid, u64>,
-    samples: Vec<Sample>,
+    samples: Vec<UsageSample>,
 }
 
-struct Sample {
+struct UsageSample {
     at_ms: u64,
     cpu_ms: u64,
     resident_bytes: u64,
 }
 
-/// Of all the engine's processes together.
+/// The CPU and memory that all the engine's processes used together.
 #[derive(Debug, Serialize)]
-pub(super) struct Usage {
+pub(super) struct ResourceUsage {
     pub cores: f64,
     /// The median of resident memory.
     pub steady_bytes: u64,
     pub peak_bytes: u64,
 }
 
-impl Meter {
+impl UsageMeter {
     pub(super) fn new() -> Result<Self> {
         Ok(Self { system: System::new()?, cpu_ms: HashMap::default(), samples: Vec::new() })
     }
@@ -46,10 +46,10 @@ impl Meter {
                 resident_bytes += process.memory();
             }
         }
-        self.samples.push(Sample { at_ms: now_ms(), cpu_ms: self.cpu_ms.values().sum(), resident_bytes });
+        self.samples.push(UsageSample { at_ms: now_ms(), cpu_ms: self.cpu_ms.values().sum(), resident_bytes });
     }
 
-    /// As `kill -9` does. Returns once the processes have let go of their ports and files.
+    /// Kills the processes with SIGKILL, and returns once they have released their ports and files.
     pub(super) fn kill(&mut self, pids: &[u32]) {
         loop {
             let living = self.refresh(pids).into_iter().filter_map(|pid| self.system.process(pid));
@@ -61,12 +61,12 @@ impl Meter {
         }
     }
 
-    /// Over a span of the run.
-    pub(super) fn usage(&self, span_ms: &Range<u64>) -> Option<Usage> {
+    /// Returns the resources that were used during a span of the run.
+    pub(super) fn usage(&self, span_ms: &Range<u64>) -> Option<ResourceUsage> {
         let samples = self.samples.iter().filter(|sample| span_ms.contains(&sample.at_ms)).collect_vec();
         let [first, .., last] = samples[..] else { return None };
         let memory = samples.iter().map(|sample| sample.resident_bytes).sorted_unstable().collect_vec();
-        Some(Usage {
+        Some(ResourceUsage {
             cores: last.cpu_ms.saturating_sub(first.cpu_ms) as f64 / (last.at_ms - first.at_ms) as f64,
             steady_bytes: memory[memory.len() / 2],
             peak_bytes: memory[memory.len() - 1],

@@ -1,7 +1,7 @@
 //! The subscriber to all views, which notes when it first saw each time complete.
 
 use anyhow::{Result, bail};
-use deltaflow_client::{Client, Subscription};
+use deltaflow_client::{ApiClient, ViewSubscription};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -13,7 +13,7 @@ const CAUGHT_UP_MS: u64 = 500;
 
 pub(super) struct Watcher {
     complete: watch::Receiver<u64>,
-    /// A set of one, since a set stops its tasks when it is dropped.
+    /// The subscriber's task. It is in a `JoinSet` because dropping that stops the task.
     task: JoinSet<Result<(Sightings, Sums)>>,
 }
 
@@ -26,13 +26,13 @@ struct Sighting {
 }
 
 impl Watcher {
-    pub(super) fn start(client: Client) -> Self {
+    pub(super) fn start(client: ApiClient) -> Self {
         let ((announce, complete), mut task) = (watch::channel(0), JoinSet::new());
-        task.spawn(follow(Subscription::new(client, "*"), Sums::new(), announce));
+        task.spawn(follow(ViewSubscription::new(client, "*"), Sums::new(), announce));
         Self { complete, task }
     }
 
-    /// Waits until the engine has digested what was loaded, or has stopped gaining on the clock.
+    /// Waits until the engine has processed what was loaded, or its lag has stopped shrinking.
     pub(super) async fn catch_up(&mut self) -> Result<()> {
         let mut last_lag_ms = u64::MAX;
         loop {
@@ -62,14 +62,14 @@ impl Watcher {
 }
 
 impl Sightings {
-    /// When the subscriber first had the effect of a batch with this stamp.
+    /// Returns when the subscriber first saw the effect of a batch with this stamp.
     pub(super) fn seen_ms(&self, stamp: u64) -> u64 {
         self.0[self.0.partition_point(|sighting| sighting.complete < stamp)].seen_ms
     }
 }
 
 async fn follow(
-    mut subscription: Subscription,
+    mut subscription: ViewSubscription,
     mut sums: Sums,
     announce: watch::Sender<u64>,
 ) -> Result<(Sightings, Sums)> {

@@ -3,34 +3,35 @@
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
-use super::Applied;
+use super::AppliedBatch;
 use crate::clock::{Micros, SECOND, micros};
-use crate::rows::{Hub, Manifest, Route, Rows, Scan};
-use crate::traffic::Traffic;
+use crate::rows::{GeneratedRows, HubRow, ManifestRow, RouteRow, ScanRow};
+use crate::traffic::ParcelTraffic;
 
 #[derive(Default)]
-pub(super) struct Tables {
+pub(super) struct RebuiltTables {
     pub now: Micros,
-    pub hubs: HashMap<i32, Hub>,
-    pub routes: HashMap<i32, Route>,
-    pub manifests: HashMap<i64, Manifest>,
-    pub scans: Vec<Scan>,
-    pub latest_scans: HashMap<i64, Scan>,
+    pub hubs: HashMap<i32, HubRow>,
+    pub routes: HashMap<i32, RouteRow>,
+    pub manifests: HashMap<i64, ManifestRow>,
+    pub scans: Vec<ScanRow>,
+    pub latest_scans: HashMap<i64, ScanRow>,
 }
 
-/// A scan with what it joins to.
-pub(super) struct Joined<'a> {
-    pub scan: &'a Scan,
-    pub manifest: &'a Manifest,
-    pub route: &'a Route,
+/// A scan together with the rows that it joins.
+pub(super) struct JoinedScan<'a> {
+    pub scan: &'a ScanRow,
+    pub manifest: &'a ManifestRow,
+    pub route: &'a RouteRow,
 }
 
-impl Tables {
-    pub(super) fn replay(traffic: &Traffic, ledger: &[Applied], time: u64) -> Self {
+impl RebuiltTables {
+    pub(super) fn replay(traffic: &ParcelTraffic, ledger: &[AppliedBatch], time: u64) -> Self {
         let mut tables = Self { now: micros(time), ..Self::default() };
         let expired_by = |retention_s: u32| micros(time) - Micros::from(retention_s) * SECOND;
         let stamped = ledger.iter().filter(|entry| entry.receipt.stamp <= time);
-        // Left to double, this would be the largest thing in a large run, twice over.
+        // The space is reserved exactly, because this is a large run's largest allocation and doubling would waste half
+        // of it.
         tables.scans.reserve_exact(stamped.clone().map(|entry| entry.receipt.accepted as usize).sum());
         for entry in stamped.sorted_by_key(|entry| (entry.receipt.stamp, entry.receipt.order)) {
             let refused = entry.receipt.refused.iter().map(|refused| refused.row).collect();
@@ -39,7 +40,7 @@ impl Tables {
 
         tables.manifests.retain(|_, manifest| manifest.created_at > expired_by(traffic.schema.manifest_retention_s()));
 
-        let recency = |scan: &Scan| (scan.scanned_at, scan.device_id, scan.hub_id, scan.kind.name());
+        let recency = |scan: &ScanRow| (scan.scanned_at, scan.device_id, scan.hub_id, scan.kind.name());
         for scan in &tables.scans {
             let latest = tables.latest_scans.entry(scan.parcel_id).or_insert(*scan);
             *latest = std::cmp::max_by_key(*latest, *scan, recency);
@@ -47,27 +48,31 @@ impl Tables {
         tables
     }
 
-    /// The view `parcels`.
-    pub(super) fn parcels(&self) -> impl Iterator<Item = Joined<'_>> {
+    /// Returns the rows of the view `parcels`.
+    pub(super) fn parcels(&self) -> impl Iterator<Item = JoinedScan<'_>> {
         self.latest_scans.values().filter_map(|scan| self.join(scan))
     }
 
-    pub(super) fn join<'a>(&'a self, scan: &'a Scan) -> Option<Joined<'a>> {
+    pub(super) fn join<'a>(&'a self, scan: &'a ScanRow) -> Option<JoinedScan<'a>> {
         let manifest = self.manifests.get(&scan.parcel_id)?;
-        Some(Joined { scan, manifest, route: self.routes.get(&manifest.route_id)? })
+        Some(JoinedScan { scan, manifest, route: self.routes.get(&manifest.route_id)? })
     }
 
-    fn apply(&mut self, rows: Rows, refused: &HashSet<usize>, scans_expired_by: Micros) {
+    fn apply(&mut self, rows: GeneratedRows, refused: &HashSet<usize>, scans_expired_by: Micros) {
         match rows {
-            Rows::Hubs(hubs) => self.hubs.extend(accepted(hubs, refused).map(|hub| (hub.hub_id, hub))),
-            Rows::Routes(routes) => self.routes.extend(accepted(routes, refused).map(|route| (route.route_id, route))),
-            Rows::Manifests(manifests) => self.manifests.extend(accepted(manifests, refused).map(|m| (m.parcel_id, m))),
-            Rows::Cancellations(parcels) => {
+            GeneratedRows::Hubs(hubs) => self.hubs.extend(accepted(hubs, refused).map(|hub| (hub.hub_id, hub))),
+            GeneratedRows::Routes(routes) => {
+                self.routes.extend(accepted(routes, refused).map(|route| (route.route_id, route)))
+            }
+            GeneratedRows::Manifests(manifests) => {
+                self.manifests.extend(accepted(manifests, refused).map(|m| (m.parcel_id, m)))
+            }
+            GeneratedRows::Cancellations(parcels) => {
                 for parcel in accepted(parcels, refused) {
                     self.manifests.remove(&parcel);
                 }
             }
-            Rows::Scans(scans) => {
+            GeneratedRows::Scans(scans) => {
                 self.scans.extend(accepted(scans, refused).filter(|scan| scan.scanned_at > scans_expired_by))
             }
         }

@@ -1,28 +1,28 @@
-//! All that the demo knows, which is only what it sent and what its one subscription told it.
+//! The state that the demo displays, which comes only from what it sent and from its one subscription.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result};
-use deltaflow_client::Progress;
+use deltaflow_client::CompletedTime;
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::de::IgnoredAny;
 
-use super::buttons::{REQUESTS, Request};
+use super::buttons::{ButtonRequest, REQUESTS};
 use super::story::{ROUTES_IN_THE_STORY, Truck};
 use crate::clock::{self, Micros};
 use crate::figures::Delays;
-use crate::sender::Sent;
-use crate::traffic::Cargo;
+use crate::sender::SentBatch;
+use crate::traffic::BatchContent;
 
 pub(super) const DELAYED_ROUTES: &str = "delayed_routes";
-/// The rates and the freshness are of this much of the recent past.
+/// The length of the window over which rates and freshness are computed.
 const RECENT_MS: u64 = 5000;
 
-/// Route, late parcels, oldest promise.
+/// A row of `delayed_routes`: the route, its late parcels and its oldest delivery promise.
 type DelayedRow<'a> = (i32, u64, &'a str);
-/// Route, hour, scans, weight.
+/// A row of a `throughput` view: the route, the hour, the scans and their weight.
 type ThroughputRow<'a> = (i32, &'a str, i64, IgnoredAny);
 
 #[derive(Default)]
@@ -31,12 +31,12 @@ pub(super) struct Board {
     pub sealed: Option<u64>,
     /// The actions that the console's buttons have asked for, until they are taken up.
     pub requests: HashMap<String, Option<String>>,
-    /// Copies of each row of the view `delayed_routes`.
+    /// The multiplicity of each row of the view `delayed_routes`.
     delayed: HashMap<Delayed, i64>,
     /// Scans by route and hour, from the `throughput` views.
     hourly: BTreeMap<(i32, Micros), i64>,
-    ticks: VecDeque<Tick>,
-    batches: VecDeque<Batch>,
+    ticks: VecDeque<PulseTick>,
+    batches: VecDeque<PendingBatch>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -46,7 +46,7 @@ pub(super) struct Delayed {
     pub oldest_promise: Micros,
 }
 
-/// The figures of the recent past.
+/// The rates and the freshness over the last [`RECENT_MS`].
 pub(super) struct Pulse {
     pub complete: u64,
     pub scans_a_second: u64,
@@ -54,27 +54,27 @@ pub(super) struct Pulse {
     pub freshness: Delays,
 }
 
-struct Tick {
+struct PulseTick {
     complete: u64,
     seen_ms: u64,
     changes: u64,
 }
 
-struct Batch {
+struct PendingBatch {
     stamp: u64,
     due_ms: u64,
     scans: u64,
 }
 
 impl Board {
-    pub(super) fn note(&mut self, Sent { applied, .. }: &Sent) {
-        if applied.dispatch.cargo == Cargo::Scans {
+    pub(super) fn note(&mut self, SentBatch { applied, .. }: &SentBatch) {
+        if applied.dispatch.content == BatchContent::Scans {
             let (stamp, scans) = (applied.receipt.stamp, applied.receipt.accepted);
-            self.batches.push_back(Batch { stamp, due_ms: applied.dispatch.due_ms(), scans });
+            self.batches.push_back(PendingBatch { stamp, due_ms: applied.dispatch.due_ms(), scans });
         }
     }
 
-    pub(super) fn apply(&mut self, progress: &Progress, seen_ms: u64) -> Result<()> {
+    pub(super) fn apply(&mut self, progress: &CompletedTime, seen_ms: u64) -> Result<()> {
         let mut count = 0;
         for changes in &progress.changes {
             count += changes.rows::<IgnoredAny>()?.len() as u64;
@@ -83,18 +83,18 @@ impl Board {
             } else if changes.view.starts_with("throughput_") {
                 self.change_hourly(changes.rows()?)?;
             } else if changes.view == REQUESTS {
-                self.requests.extend(changes.rows::<Request>()?.into_iter().map(|(_, request)| request));
+                self.requests.extend(changes.rows::<ButtonRequest>()?.into_iter().map(|(_, request)| request));
             }
         }
         self.sealed = progress.sealed;
-        self.ticks.push_back(Tick { complete: progress.complete, seen_ms, changes: count });
+        self.ticks.push_back(PulseTick { complete: progress.complete, seen_ms, changes: count });
         self.ticks.retain(|tick| tick.complete + RECENT_MS >= progress.complete);
         let oldest = self.ticks[0].complete;
         self.batches.retain(|batch| batch.stamp > oldest);
         Ok(())
     }
 
-    /// The most delayed first.
+    /// Returns the delayed routes, with the most delayed first.
     pub(super) fn delayed(&self) -> Vec<Delayed> {
         self.delayed.keys().copied().sorted_by_key(|row| (Reverse(row.parcels), row.route)).collect()
     }
@@ -108,7 +108,7 @@ impl Board {
         self.ticks.iter().find(|tick| tick.complete >= stamp).map(|tick| tick.seen_ms)
     }
 
-    /// Nothing until there has been time to measure.
+    /// Returns the recent figures, or `None` until there are enough measurements.
     pub(super) fn pulse(&self) -> Option<Pulse> {
         let (first, last) = (self.ticks.front()?, self.ticks.back()?);
         let a_second = |count: u64| (count * 1000).checked_div(last.complete - first.complete);

@@ -1,11 +1,11 @@
-//! The demo's side of the buttons on the console's board. Presses come as rows of one table, and news goes as rows of
-//! another.
+//! Handles the buttons on the console's board. Presses arrive as rows of one table, and the demo's announcements are
+//! written to another.
 
 use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
-use deltaflow_client::Client;
+use deltaflow_client::ApiClient;
 use tokio::time::sleep;
 
 use super::board::Board;
@@ -15,27 +15,28 @@ pub(super) const REQUESTS: &str = "board_requests";
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const TIME_DEAD: Duration = Duration::from_secs(8);
 
-/// The processes of a cluster that the demo may strike.
+/// The processes of a cluster, which the demo may kill and restart.
 pub trait Nodes {
+    /// Kills the node called `name`.
     fn kill(&self, name: &str) -> impl Future<Output = Result<()>>;
 
-    /// Returns once it has caught up.
+    /// Starts the node called `name` again, and returns once it has caught up.
     fn revive(&self, name: &str) -> impl Future<Output = Result<()>>;
 }
 
 /// An action, and the node that it concerns, if any.
-pub(super) type Request = (String, Option<String>);
+pub(super) type ButtonRequest = (String, Option<String>);
 
-pub(super) struct News<'a> {
+pub(super) struct Announcement<'a> {
     pub topic: &'a str,
     pub words: String,
     pub route: Option<i32>,
-    /// Whether its button is of any use now.
+    /// Whether the button for this topic should be enabled.
     pub takes_requests: bool,
 }
 
-impl News<'_> {
-    pub(super) async fn post(self, client: &Client) -> Result<()> {
+impl Announcement<'_> {
+    pub(super) async fn publish(self, client: &ApiClient) -> Result<()> {
         let Self { topic, words, route, takes_requests } = self;
         let (words, route) = (words.replace('\'', "''"), route.map_or("NULL".into(), |route| route.to_string()));
         let insert = format!("INSERT INTO demo_news VALUES ('{topic}', '{words}', {route}, {takes_requests})");
@@ -57,8 +58,9 @@ pub(super) fn asked(board: &RefCell<Board>, action: &str) -> impl Future<Output 
 }
 
 /// Kills whichever node is asked for, one at a time, and brings each back.
-pub(super) async fn strike(client: &Client, board: &RefCell<Board>, nodes: &impl Nodes) -> Result<()> {
-    let say = |words, takes_requests| News { topic: "node", words, route: None, takes_requests }.post(client);
+pub(super) async fn strike(client: &ApiClient, board: &RefCell<Board>, nodes: &impl Nodes) -> Result<()> {
+    let say =
+        |words, takes_requests| Announcement { topic: "node", words, route: None, takes_requests }.publish(client);
     let mut words = "Every node is up. Kill one, and watch the board not notice.".to_string();
     loop {
         let request = asked(board, "kill");

@@ -12,44 +12,51 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
-use deltaflow_client::{Client, Subscription};
+use deltaflow_client::{ApiClient, ViewSubscription};
 use futures::future::OptionFuture;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::board::Board;
 pub use self::buttons::Nodes;
 use self::screen::Screen;
-use crate::Schema;
+use crate::MarrowSchema;
 use crate::clock::now_ms;
 use crate::figures::grouped;
 use crate::sender::{self, LOADING, STREAMING};
-use crate::traffic::{Lane, Traffic};
+use crate::traffic::{ParcelTraffic, TrafficLane};
 
-/// The demo's own trucks are the only ones with backlogs, so that what it points at is all that happened.
+/// The ordinary traffic has no backlogs in the demo, so every correction on the screen comes from the demo's own
+/// trucks.
 const OTHER_BACKLOGS: u64 = 0;
 const FRAME: Duration = Duration::from_millis(200);
 
-/// An engine that is running and empty, and what to do with it.
+/// The settings of a demo, which runs against an engine that is running and empty.
 pub struct Demo {
     /// Each gateway's address.
     pub http: Vec<String>,
+    /// The address of the PostgreSQL protocol, which the demo shows to the user.
     pub pg: String,
-    /// Scans a second.
+    /// The rate of the live traffic, in scans a second.
     pub rate: u64,
-    /// Without one, it runs until it is dropped.
+    /// How long the demo runs. With `None` it runs until its future is dropped.
     pub length: Option<Duration>,
 }
 
 impl Demo {
-    /// Given a cluster's `nodes`, it lets the board kill them.
+    /// Runs the demo. If a cluster's `nodes` are given, the board's buttons can kill them.
     pub async fn run(&self, nodes: Option<&impl Nodes>) -> Result<()> {
-        let client = Client::new(self.http.clone(), None)?;
-        let traffic =
-            Traffic { seed: 1, rate: self.rate, schema: Schema::default(), trucks: OTHER_BACKLOGS, steady: false };
+        let client = ApiClient::new(self.http.clone(), None)?;
+        let traffic = ParcelTraffic {
+            seed: 1,
+            rate: self.rate,
+            schema: MarrowSchema::default(),
+            trucks: OTHER_BACKLOGS,
+            steady: false,
+        };
         set_up(&client, traffic).await?;
 
         let board = RefCell::new(Board::default());
-        let stream = traffic.stream(now_ms(), 0..u64::MAX, Lane::ONLY);
+        let stream = traffic.stream(now_ms(), 0..u64::MAX, TrafficLane::ONLY);
         let producers = sender::pool(&client, STREAMING);
         tokio::select! {
             outcome = sender::send(producers, traffic, stream, |sent| board.borrow_mut().note(&sent)) => outcome,
@@ -71,7 +78,7 @@ impl Demo {
     }
 }
 
-async fn set_up(client: &Client, traffic: Traffic) -> Result<()> {
+async fn set_up(client: &ApiClient, traffic: ParcelTraffic) -> Result<()> {
     let began_ms = now_ms();
     client.sql(&(traffic.schema.sql() + buttons::BOARD_SQL)).await?;
     println!("Created Marrow's tables and {} views in {} ms.", traffic.schema.views, now_ms().saturating_sub(began_ms));
@@ -83,8 +90,8 @@ async fn set_up(client: &Client, traffic: Traffic) -> Result<()> {
     client.read(board::DELAYED_ROUTES, None).await.map(drop)
 }
 
-async fn follow(client: &Client, board: &RefCell<Board>) -> Result<()> {
-    let mut subscription = Subscription::new(client.clone(), "*");
+async fn follow(client: &ApiClient, board: &RefCell<Board>) -> Result<()> {
+    let mut subscription = ViewSubscription::new(client.clone(), "*");
     loop {
         let progress = subscription.next().await?;
         board.borrow_mut().apply(&progress, now_ms())?;

@@ -8,12 +8,12 @@ use itertools::Itertools;
 
 use super::Demo;
 use super::board::{Board, Pulse};
-use super::story::{Correction, Truck};
-use crate::Schema;
+use super::story::{RankingCorrection, Truck};
+use crate::MarrowSchema;
 use crate::clock::{HOUR, Micros, micros, now_ms, truncate};
 use crate::figures::grouped;
 
-/// Of the two charts. It is also the hours that scans are held.
+/// The height of the two charts, which is also the number of hours for which scans are held.
 const CHART_ROWS: usize = 8;
 const LEFT_WIDTH: usize = 46;
 const BAR_WIDTH: u64 = 14;
@@ -86,7 +86,7 @@ fn heading(board: &Board, pulse: &Pulse) -> Vec<String> {
     let (p50, p99) = (figure(pulse.freshness.p50_ms), figure(pulse.freshness.p99_ms));
     let complete = time(micros(pulse.complete), "%T%.3f");
     let sealed = board.sealed.map_or_else(|| "nothing".into(), |sealed| time(micros(sealed), "%T"));
-    let (name, views) = (style(" DeltaFlow ").bold().reverse(), Schema::default().views);
+    let (name, views) = (style(" DeltaFlow ").bold().reverse(), MarrowSchema::default().views);
     vec![
         format!(" {name} keeping Marrow Logistics' {views} standing queries exactly right"),
         format!(" {scans} scans/s in, {changes} changes/s out, visible in {p50} ms (p99 {p99} ms)"),
@@ -119,7 +119,7 @@ fn scans_by_hour(board: &Board, truck: &Truck) -> Vec<String> {
     let this_hour = truncate(micros(now_ms()), HOUR);
     let hours = (0..CHART_ROWS as i64).map(|ago| this_hour - ago * HOUR);
     let hours = hours.map(|hour| (hour, board.scans_in_hour(truck.route, hour))).collect_vec();
-    // The present hour soon dwarfs the others, so it is left to run off the scale.
+    // The current hour soon has far more scans than the others, so it does not set the scale.
     let most = hours.iter().skip(1).map(|(_, scans)| *scans).max().unwrap_or(0);
     let mut lines = vec![
         style(format!("Route {}, hour by hour", truck.route)).bold().to_string(),
@@ -134,8 +134,9 @@ fn scans_by_hour(board: &Board, truck: &Truck) -> Vec<String> {
 
 fn story(truck: &Truck) -> Vec<String> {
     let (route, parcels, hour) = (truck.route, grouped(truck.parcels), time(truck.hour(), "%R"));
-    let headline = |news| emphasis(truck, true).apply_to(format!(" Truck {} {news}", truck.device)).to_string();
-    let Some(Correction { visible_after_ms, before, after }) = truck.correction else {
+    let headline =
+        |announcement| emphasis(truck, true).apply_to(format!(" Truck {} {announcement}", truck.device)).to_string();
+    let Some(RankingCorrection { visible_after_ms, before, after }) = truck.correction else {
         let seconds = truck.reconnects_ms.saturating_sub(now_ms()).div_ceil(1000);
         return vec![
             headline("has been out of signal for over five hours.".into()),
@@ -159,7 +160,7 @@ fn story(truck: &Truck) -> Vec<String> {
     ]
 }
 
-/// What the story is about stands out: yellow while it is wrong for lack of news, green once it is corrected.
+/// Highlights the rows that the truck affects: yellow while its scans are missing, and green once they have arrived.
 fn emphasis(truck: &Truck, in_the_story: bool) -> Style {
     match (in_the_story, truck.correction) {
         (false, _) => Style::new(),

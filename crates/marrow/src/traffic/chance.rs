@@ -1,7 +1,7 @@
 //! Seeded randomness that is the same on every machine and in every version.
 //!
-//! A batch is made twice, perhaps by different builds: once to be sent, and once to check the answers. Libraries keep
-//! the right to change their sequences, so the few lines that we need are here.
+//! A batch is generated twice, perhaps by different builds: once to be sent, and once to check the answers. Libraries
+//! may change their random sequences between versions, so the generator is written here.
 
 /// A sequence of random numbers (SplitMix64), determined by the numbers that it was made from.
 pub(super) struct Dice(u64);
@@ -18,17 +18,17 @@ impl Dice {
         mixed ^ (mixed >> 31)
     }
 
-    /// At least 0, and less than `end`.
+    /// Returns a number that is at least 0 and less than `end`.
     pub(super) fn below(&mut self, end: i64) -> i64 {
         ((u128::from(self.roll()) * end as u128) >> 64) as i64
     }
 
-    /// At least 0, and less than 1.
+    /// Returns a number that is at least 0 and less than 1.
     pub(super) fn fraction(&mut self) -> f64 {
         (self.roll() >> 11) as f64 / (1u64 << 53) as f64
     }
 
-    /// Between 0 and 1 too, but mostly small.
+    /// Returns a number between 0 and 1 that is skewed towards 0.
     pub(super) fn small_fraction(&mut self) -> f64 {
         let fraction = self.fraction();
         let square = fraction * fraction;
@@ -36,13 +36,13 @@ impl Dice {
     }
 }
 
-/// Deals out tickets by share, so that a skewed draw is one look-up.
+/// A table in which each value appears in proportion to its probability, so that a skewed draw is one lookup.
 pub(super) struct Lottery<T> {
     tickets: Vec<T>,
 }
 
 impl<T: Copy> Lottery<T> {
-    /// Enough for the rarest route to hold several.
+    /// The size of the table, which is large enough for the rarest route to appear several times.
     const TICKETS: usize = 1 << 20;
 
     /// The shares must sum to one.

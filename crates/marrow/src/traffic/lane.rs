@@ -8,31 +8,31 @@ use serde::{Deserialize, Serialize};
 
 /// One of several senders, written `0/4` to `3/4`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Lane {
+pub(crate) struct TrafficLane {
     pub index: u64,
     pub count: u64,
 }
 
-impl Lane {
+impl TrafficLane {
     pub(crate) const ONLY: Self = Self { index: 0, count: 1 };
 
     pub(crate) fn is_first(self) -> bool {
         self.index == 0
     }
 
-    /// The numbers that fall to this lane. Every number falls to exactly one.
+    /// Returns those of `numbers` that belong to this lane. Every number belongs to exactly one lane.
     pub(crate) fn share(self, numbers: Range<u64>) -> impl Iterator<Item = u64> + use<> {
         let first = numbers.start + (self.index + self.count - numbers.start % self.count) % self.count;
         (first..numbers.end).step_by(self.count as usize)
     }
 
-    /// Where this lane's turn begins, in a span that the lanes divide evenly.
+    /// Returns where this lane's part begins, in a span that the lanes divide evenly.
     pub(super) fn offset(self, span: u64) -> u64 {
         span * self.index / self.count
     }
 }
 
-impl FromStr for Lane {
+impl FromStr for TrafficLane {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -41,7 +41,7 @@ impl FromStr for Lane {
     }
 }
 
-impl fmt::Display for Lane {
+impl fmt::Display for TrafficLane {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}/{}", self.index, self.count)
     }

@@ -4,37 +4,39 @@ use itertools::Itertools;
 
 use super::*;
 use crate::clock::{HOUR, MINUTE, micros};
-use crate::rows::{Manifest, Scan};
+use crate::rows::{ManifestRow, ScanRow};
 
 const START_MS: u64 = 1_798_761_600_000;
 
-fn traffic() -> Traffic {
-    Traffic { seed: 1, rate: 12_345, schema: Schema::default(), trucks: 1, steady: false }
+fn traffic() -> ParcelTraffic {
+    ParcelTraffic { seed: 1, rate: 12_345, schema: MarrowSchema::default(), trucks: 1, steady: false }
 }
 
-fn cycle(traffic: Traffic, lanes: u64) -> impl Iterator<Item = Dispatch> {
-    (0..lanes).flat_map(move |index| traffic.stream(START_MS, 0..CYCLE_MS, Lane { index, count: lanes }))
+fn cycle(traffic: ParcelTraffic, lanes: u64) -> impl Iterator<Item = Dispatch> {
+    (0..lanes).flat_map(move |index| traffic.stream(START_MS, 0..CYCLE_MS, TrafficLane { index, count: lanes }))
 }
 
-fn scans(dispatch: &Dispatch) -> Vec<Scan> {
-    let Rows::Scans(scans) = traffic().rows(dispatch) else { return Vec::new() };
+fn scans(dispatch: &Dispatch) -> Vec<ScanRow> {
+    let GeneratedRows::Scans(scans) = traffic().rows(dispatch) else { return Vec::new() };
     scans
 }
 
-fn live_scans(lanes: u64) -> Vec<Scan> {
-    cycle(traffic(), lanes).filter(|dispatch| dispatch.cargo == Cargo::Scans).flat_map(|d| scans(&d)).collect()
+fn live_scans(lanes: u64) -> Vec<ScanRow> {
+    cycle(traffic(), lanes).filter(|dispatch| dispatch.content == BatchContent::Scans).flat_map(|d| scans(&d)).collect()
 }
 
-fn manifests(lanes: u64) -> Vec<Manifest> {
-    let of = |dispatch| if let Rows::Manifests(manifests) = traffic().rows(&dispatch) { manifests } else { Vec::new() };
+fn manifests(lanes: u64) -> Vec<ManifestRow> {
+    let of = |dispatch| {
+        if let GeneratedRows::Manifests(manifests) = traffic().rows(&dispatch) { manifests } else { Vec::new() }
+    };
     cycle(traffic(), lanes).flat_map(of).sorted_by_key(|manifest| manifest.parcel_id).collect()
 }
 
 #[test]
 fn the_seed_and_the_dispatch_decide_the_rows() {
-    let dispatch = cycle(traffic(), 1).find(|dispatch| dispatch.cargo == Cargo::Scans).unwrap();
+    let dispatch = cycle(traffic(), 1).find(|dispatch| dispatch.content == BatchContent::Scans).unwrap();
     assert_eq!(traffic().rows(&dispatch), traffic().rows(&dispatch));
-    assert_ne!(traffic().rows(&dispatch), Traffic { seed: 2, ..traffic() }.rows(&dispatch));
+    assert_ne!(traffic().rows(&dispatch), ParcelTraffic { seed: 2, ..traffic() }.rows(&dispatch));
 }
 
 #[test]
@@ -46,7 +48,7 @@ fn lanes_add_up_to_the_same_load() {
 
 #[test]
 fn pieces_add_up_to_the_same_load() {
-    let live = cycle(traffic(), 3).filter(|dispatch| dispatch.cargo == Cargo::Scans);
+    let live = cycle(traffic(), 3).filter(|dispatch| dispatch.content == BatchContent::Scans);
     let pieces = live.flat_map(|dispatch| dispatch.in_pieces(1000)).collect_vec();
     assert_eq!(pieces.len(), 20 * 1000);
     assert_eq!(pieces.iter().flat_map(scans).count(), 20 * 12_345);
@@ -64,12 +66,12 @@ fn some_manifests_are_rerouted_and_keep_the_rest() {
     let rerouted = manifests(1).into_iter().tuple_windows().filter(|(a, b)| a.parcel_id == b.parcel_id).collect_vec();
     // 2% of the parcels booked in the first 15 s.
     assert!((250..370).contains(&rerouted.len()), "{}", rerouted.len());
-    assert!(rerouted.iter().all(|(before, after)| *after == Manifest { route_id: after.route_id, ..*before }));
+    assert!(rerouted.iter().all(|(before, after)| *after == ManifestRow { route_id: after.route_id, ..*before }));
 }
 
 #[test]
 fn a_backlog_is_five_hours_old_and_from_a_truck_that_was_silent() {
-    let dispatch = cycle(traffic(), 1).find(|dispatch| dispatch.cargo == Cargo::Backlog(0)).unwrap();
+    let dispatch = cycle(traffic(), 1).find(|dispatch| dispatch.content == BatchContent::Backlog(0)).unwrap();
     let heard: HashSet<i32> = live_scans(1).iter().map(|scan| scan.device_id).collect();
     assert_eq!(scans(&dispatch).len(), 12_345 / 5);
     for scan in scans(&dispatch) {
@@ -80,7 +82,8 @@ fn a_backlog_is_five_hours_old_and_from_a_truck_that_was_silent() {
 
 #[test]
 fn a_storm_of_backlogs_lands_within_one_second() {
-    let storm = cycle(Traffic { trucks: 70, ..traffic() }, 3).filter(|d| matches!(d.cargo, Cargo::Backlog(_)));
+    let storm =
+        cycle(ParcelTraffic { trucks: 70, ..traffic() }, 3).filter(|d| matches!(d.content, BatchContent::Backlog(_)));
     let due = storm.map(|dispatch| dispatch.due_ms()).sorted().collect_vec();
     assert_eq!(due.len(), 70);
     assert!(due[69] - due[0] < 1000);

@@ -1,16 +1,16 @@
 //! Makes the rows of one batch.
 //!
-//! Parcels are numbered in booking order, and everything on a manifest follows from the number. That is how batches
-//! agree about a parcel though each is made alone.
+//! Parcels are numbered in booking order, and every field of a manifest is derived from that number. Batches that are
+//! generated separately therefore agree about each parcel.
 
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use super::chance::{Dice, Lottery, zipf};
-use super::{BULK_ROWS, CYCLE_MS, Cargo, Dispatch, Traffic};
+use super::{BULK_ROWS, BatchContent, CYCLE_MS, Dispatch, ParcelTraffic};
 use crate::clock::{HOUR, Micros, SECOND, micros};
-use crate::network::{CUSTOMERS, HUBS, Kind, REGIONS, ROUTES, SCANNERS, SERVICES, TRUCKS};
-use crate::rows::{Hub, Manifest, Route, Rows, Scan};
+use crate::network::{CUSTOMERS, HUBS, REGIONS, ROUTES, SCANNERS, SERVICES, ScanKind, TRUCKS};
+use crate::rows::{GeneratedRows, HubRow, ManifestRow, RouteRow, ScanRow};
 
 const SCANS_PER_PARCEL: u64 = 12;
 /// Hours from booking to the promised delivery, for each of `SERVICES`.
@@ -25,7 +25,7 @@ const LARGEST_BACKLOG: u64 = 100_000;
 static ODDS: LazyLock<Odds> = LazyLock::new(Odds::new);
 
 pub(super) struct World<'a> {
-    traffic: &'a Traffic,
+    traffic: &'a ParcelTraffic,
     dispatch: &'a Dispatch,
     odds: &'static Odds,
     dice: Dice,
@@ -57,17 +57,17 @@ struct Odds {
     routes: Lottery<u16>,
     customers: Lottery<u16>,
     services: Lottery<u8>,
-    kinds: Lottery<Kind>,
+    kinds: Lottery<ScanKind>,
     fates: Lottery<Fate>,
 }
 
 impl<'a> World<'a> {
-    pub(super) fn new(traffic: &'a Traffic, dispatch: &'a Dispatch) -> Self {
-        let Dispatch { slot, lane, cargo, .. } = dispatch;
-        let (purpose, number) = match *cargo {
-            Cargo::FirstScans(first) => (1, first),
-            Cargo::Backlog(truck) => (2, truck),
-            Cargo::Scans => (3, 0),
+    pub(super) fn new(traffic: &'a ParcelTraffic, dispatch: &'a Dispatch) -> Self {
+        let Dispatch { slot, lane, content, .. } = dispatch;
+        let (purpose, number) = match *content {
+            BatchContent::FirstScans(first) => (1, first),
+            BatchContent::Backlog(truck) => (2, truck),
+            BatchContent::Scans => (3, 0),
             _ => (0, 0),
         };
         let booked = booked_by(traffic, slot.start);
@@ -81,27 +81,33 @@ impl<'a> World<'a> {
         }
     }
 
-    pub(super) fn rows(mut self) -> Rows {
-        match self.dispatch.cargo {
-            Cargo::Hubs => Rows::Hubs((0..HUBS).map(hub).collect()),
-            Cargo::Routes => Rows::Routes((0..ROUTES).map(|route| self.route(route, false)).collect()),
-            Cargo::FirstManifests(first) => Rows::Manifests(self.bulk(first).map(|p| self.manifest(p)).collect()),
-            Cargo::FirstScans(first) => Rows::Scans(self.bulk(first).map(|parcel| self.first_scan(parcel)).collect()),
-            Cargo::Bookings => Rows::Manifests(self.bookings()),
-            Cargo::Cancellations => Rows::Cancellations(self.changing(Fate::Cancelled).map(|p| p as i64).collect()),
-            Cargo::Scans => Rows::Scans(self.fresh_scans()),
-            Cargo::RouteChange => Rows::Routes(vec![self.route_change()]),
-            Cargo::Backlog(_) => Rows::Scans(self.backlog()),
-            Cargo::TooLate => Rows::Scans(self.scans_past_the_limit(6..16)),
-            Cargo::PartlyTooLate => Rows::Scans(self.scans_past_the_limit(-10..10)),
+    pub(super) fn rows(mut self) -> GeneratedRows {
+        match self.dispatch.content {
+            BatchContent::Hubs => GeneratedRows::Hubs((0..HUBS).map(hub).collect()),
+            BatchContent::Routes => GeneratedRows::Routes((0..ROUTES).map(|route| self.route(route, false)).collect()),
+            BatchContent::FirstManifests(first) => {
+                GeneratedRows::Manifests(self.bulk(first).map(|p| self.manifest(p)).collect())
+            }
+            BatchContent::FirstScans(first) => {
+                GeneratedRows::Scans(self.bulk(first).map(|parcel| self.first_scan(parcel)).collect())
+            }
+            BatchContent::Bookings => GeneratedRows::Manifests(self.bookings()),
+            BatchContent::Cancellations => {
+                GeneratedRows::Cancellations(self.changing(Fate::Cancelled).map(|p| p as i64).collect())
+            }
+            BatchContent::Scans => GeneratedRows::Scans(self.fresh_scans()),
+            BatchContent::RouteChange => GeneratedRows::Routes(vec![self.route_change()]),
+            BatchContent::Backlog(_) => GeneratedRows::Scans(self.backlog()),
+            BatchContent::TooLate => GeneratedRows::Scans(self.scans_past_the_limit(6..16)),
+            BatchContent::PartlyTooLate => GeneratedRows::Scans(self.scans_past_the_limit(-10..10)),
         }
     }
 
     // Routes
 
-    fn route(&mut self, route: usize, moved: bool) -> Route {
+    fn route(&mut self, route: usize, moved: bool) -> RouteRow {
         let mut ends = self.fact(Fact::Ends, route as u64);
-        Route {
+        RouteRow {
             route_id: route as i32,
             origin_hub: ends.below(HUBS as i64) as i32,
             dest_hub: ends.below(HUBS as i64) as i32,
@@ -110,31 +116,33 @@ impl<'a> World<'a> {
         }
     }
 
-    fn route_change(&mut self) -> Route {
+    fn route_change(&mut self) -> RouteRow {
         let (route, moved) = (self.dice.below(ROUTES as i64), self.dice.below(10) == 0);
         self.route(route as usize, moved)
     }
 
     // Manifests
 
-    fn bookings(&self) -> Vec<Manifest> {
+    fn bookings(&self) -> Vec<ManifestRow> {
         let prompt = self.booked(0).filter(|&parcel| self.fate(parcel) != Fate::Delayed);
         let delayed = self.booked(MANIFEST_DELAY_MS).filter(|&parcel| self.fate(parcel) == Fate::Delayed);
-        let reroute = |parcel| Manifest { route_id: self.route_of(parcel, Fact::SecondRoute), ..self.manifest(parcel) };
+        let reroute =
+            |parcel| ManifestRow { route_id: self.route_of(parcel, Fact::SecondRoute), ..self.manifest(parcel) };
         let rerouted = self.changing(Fate::Rerouted).map(reroute);
         prompt.chain(delayed).map(|parcel| self.manifest(parcel)).chain(rerouted).collect()
     }
 
-    fn manifest(&self, parcel: u64) -> Manifest {
+    fn manifest(&self, parcel: u64) -> ManifestRow {
         let mut contents = self.fact(Fact::Contents, parcel);
         let service = usize::from(self.odds.services.draw(&mut contents));
-        // One promise in 30 is rash: two hours at most, and often seconds, so that some lapse in any run.
+        // One delivery promise in 30 is at most two hours away, and often only seconds, so that some are missed in any
+        // run.
         let allowed = match contents.below(30) {
             0 => (contents.small_fraction() * (2 * HOUR) as f64) as Micros,
             _ => PROMISED_HOURS[service] * HOUR,
         };
         let created_at = self.created_at(parcel);
-        Manifest {
+        ManifestRow {
             parcel_id: parcel as i64,
             route_id: self.route_of(parcel, Fact::Route),
             customer_id: self.odds.customers.draw(&mut contents).into(),
@@ -145,7 +153,8 @@ impl<'a> World<'a> {
         }
     }
 
-    /// The parcels that are live at the start were booked evenly over the scans' retention, unless history is to fill that.
+    /// Returns when a parcel was booked. The parcels that are live at the start are spread evenly over the scans'
+    /// retention, unless loaded history fills that span.
     fn created_at(&self, parcel: u64) -> Micros {
         let at_start = self.traffic.live_parcels();
         let seconds_apart = if parcel < at_start && !self.traffic.steady {
@@ -176,7 +185,7 @@ impl<'a> World<'a> {
 
     // Scans
 
-    fn fresh_scans(&mut self) -> Vec<Scan> {
+    fn fresh_scans(&mut self) -> Vec<ScanRow> {
         let Dispatch { slot, lane, .. } = self.dispatch;
         let (now, by) = (self.now(), |ms| self.traffic.rate * ms / 1000);
         let scan = |_| {
@@ -186,14 +195,14 @@ impl<'a> World<'a> {
         lane.share(by(slot.start)..by(slot.end)).map(scan).collect()
     }
 
-    fn first_scan(&mut self, parcel: u64) -> Scan {
+    fn first_scan(&mut self, parcel: u64) -> ScanRow {
         let earliest = self.created_at(parcel).max(self.now() - self.lateness() / 2);
         let scanned_at = earliest + self.dice.below(self.now() - earliest + 1);
         self.scan(parcel, scanned_at)
     }
 
-    /// One silent truck's scans of the parcels on three routes, from ten minutes that are five hours past.
-    fn backlog(&mut self) -> Vec<Scan> {
+    /// Generates a reconnected truck's scans: the parcels on three routes, during ten minutes that were five hours ago.
+    fn backlog(&mut self) -> Vec<ScanRow> {
         let count = (self.traffic.rate / 5).clamp(10, LARGEST_BACKLOG);
         let parcels = if self.traffic.steady { self.oldest_tenth() } else { self.live.clone() };
         let mut load: Vec<u64> = (0..2 * count).map(|_| self.one_of(&parcels)).collect();
@@ -205,12 +214,12 @@ impl<'a> World<'a> {
         let scan = |_| {
             let (parcel, scanned_at) =
                 (load[self.dice.below(load.len() as i64) as usize], from + self.dice.below(span));
-            Scan { device_id, ..self.scan(parcel, scanned_at) }
+            ScanRow { device_id, ..self.scan(parcel, scanned_at) }
         };
         (0..count).map(scan).collect()
     }
 
-    fn scans_past_the_limit(&mut self, seconds_over: Range<i64>) -> Vec<Scan> {
+    fn scans_past_the_limit(&mut self, seconds_over: Range<i64>) -> Vec<ScanRow> {
         let limit = self.now() - self.lateness();
         let scan = |seconds| {
             let parcel = self.live_parcel();
@@ -219,16 +228,16 @@ impl<'a> World<'a> {
         seconds_over.map(scan).collect()
     }
 
-    /// A parcel is delivered in the last twelfth of its life.
-    fn scan(&mut self, parcel: u64, scanned_at: Micros) -> Scan {
+    /// Generates one scan of `parcel`. A parcel is delivered in the last twelfth of its life.
+    fn scan(&mut self, parcel: u64, scanned_at: Micros) -> ScanRow {
         let leaving = parcel < self.live.start + (self.live.end - self.live.start) / SCANS_PER_PARCEL;
         let device = self.dice.below((SCANNERS + TRUCKS).into()) as i32;
         let silent = device >= SCANNERS && device % CONVOYS == self.silent_convoy;
-        Scan {
+        ScanRow {
             parcel_id: parcel as i64,
             device_id: if silent { device - TRUCKS } else { device },
             hub_id: self.odds.hubs.draw(&mut self.dice).into(),
-            kind: if leaving { Kind::Delivered } else { self.odds.kinds.draw(&mut self.dice) },
+            kind: if leaving { ScanKind::Delivered } else { self.odds.kinds.draw(&mut self.dice) },
             scanned_at,
         }
     }
@@ -252,7 +261,7 @@ impl<'a> World<'a> {
         first..self.live.end.min(first + BULK_ROWS)
     }
 
-    /// The dice that decide a fact, whichever batch asks.
+    /// Returns the random generator that decides one fact about a parcel or route, which is the same for every batch.
     fn fact(&self, fact: Fact, about: u64) -> Dice {
         Dice::new(&[self.traffic.seed, fact as u64, about])
     }
@@ -268,7 +277,7 @@ impl<'a> World<'a> {
 
 impl Odds {
     fn new() -> Self {
-        use {Fate::*, Kind::*};
+        use {Fate::*, ScanKind::*};
         let (routine, trouble) = (0.25, 0.001);
         Self {
             hubs: Lottery::new((0..).zip([0.3].into_iter().chain(zipf(HUBS - 1, 0.7)))),
@@ -288,11 +297,11 @@ impl Odds {
     }
 }
 
-/// How many parcels there have been, `ms` into the traffic.
-fn booked_by(traffic: &Traffic, ms: u64) -> u64 {
+/// Returns how many parcels have been booked after `ms` of traffic.
+fn booked_by(traffic: &ParcelTraffic, ms: u64) -> u64 {
     traffic.live_parcels() + ms * traffic.rate / (1000 * SCANS_PER_PARCEL)
 }
 
-fn hub(hub: usize) -> Hub {
-    Hub { hub_id: hub as i32, name: format!("Hub {hub}"), region: REGIONS[hub % REGIONS.len()] }
+fn hub(hub: usize) -> HubRow {
+    HubRow { hub_id: hub as i32, name: format!("Hub {hub}"), region: REGIONS[hub % REGIONS.len()] }
 }

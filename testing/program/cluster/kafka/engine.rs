@@ -2,7 +2,7 @@
 
 use std::fs::File;
 
-use deltaflow_client::Client;
+use deltaflow_client::ApiClient;
 use serde_json::{Map, Value};
 use tempfile::TempDir;
 use tokio::process::Child;
@@ -22,7 +22,7 @@ pub(super) struct Engine {
     trusted_broker: String,
 }
 
-pub(super) struct Sql(pub Client);
+pub(super) struct Sql(pub ApiClient);
 
 impl Engine {
     pub(super) fn beside(broker: &Broker) -> Self {
@@ -39,7 +39,7 @@ impl Engine {
 
 impl Sql {
     pub(super) fn at(addresses: Vec<String>) -> Self {
-        Self(Client::new(addresses, None).unwrap())
+        Self(ApiClient::new(addresses, None).unwrap())
     }
 
     /// Returns its time.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use deltaflow_client::Subscription;
+use deltaflow_client::ViewSubscription;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::sync::watch;
@@ -154,7 +154,7 @@ impl Traffic {
 /// How far the view is complete, and its changes.
 async fn record(sql: &Sql) -> watch::Receiver<(u64, History)> {
     let (mut subscription, (keep, kept)) =
-        (Subscription::new(sql.0.clone(), "totals"), watch::channel((0, History::new())));
+        (ViewSubscription::new(sql.0.clone(), "totals"), watch::channel((0, History::new())));
     subscription.next().await.unwrap();
     tokio::spawn(async move {
         loop {
