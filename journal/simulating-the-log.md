@@ -39,7 +39,7 @@ The simulation has since grown to run the stores, the witnesses, repair and plac
 | forget receipts | `receipts-are-forgotten` | catches it | catches it |
 | declare complete early | `time-is-complete-on-one-witness` | catches it | not tried |
 | | `views-are-complete-early` | runs no views; a unit test catches it | catches it |
-| delete a segment too soon | `unfolded-segment-is-deleted` | catches it | catches it in 150 s; in 60 s nothing is deleted |
+| delete a segment too soon | `uncompacted-segment-is-deleted` | catches it | catches it in 150 s; in 60 s nothing is deleted |
 | | `segment-is-deleted-too-soon`, by 6 s | catches it, at seed 365 | **misses it** |
 | trust an old disk | `store-trusts-its-disk`, `store-is-not-repaired` | catches both | catches both |
 | | `witness-trusts-its-disk` | catches it, at seed 1172 | not tried |

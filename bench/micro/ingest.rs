@@ -1,4 +1,4 @@
-//! What the log alone costs, in a real folder: the wait for a receipt, cores, and the speed of replay.
+//! Measures the log alone, in a real folder: the latency of a receipt, the CPU used, and the speed of replay.
 //!
 //! `cargo bench -p deltaflow-log -- --batches 40000 --rows 10 --producers 39000`
 

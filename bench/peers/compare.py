@@ -75,11 +75,11 @@ class Comparison:
         options = self._options
         return flink.run(options.flink, options.heap, self._folder / data, SETS[name], self._columns[name], sink)
 
-    def _write_csv(self, folder: Path, most_rows: int | None):
+    def _write_csv(self, folder: Path, max_rows: int | None):
         """Rows are dealt out to the files in turn, so that parallel readers keep abreast."""
         for table in COLUMNS:
             (folder / table).mkdir(parents=True)
-            rows = self._traffic.table(table).slice(0, most_rows).combine_chunks()
+            rows = self._traffic.table(table).slice(0, max_rows).combine_chunks()
             style = pyarrow.csv.WriteOptions(include_header=False, quoting_style="none")
             for part in range(WORKERS):
                 pyarrow.csv.write_csv(rows[part::WORKERS], folder / table / f"{part}.csv", style)

@@ -52,19 +52,19 @@ def measure(folder, seconds):
     nodes = {node["pid"]: node["role"] for node in json.loads(Path(folder, "cluster.json").read_text())["nodes"]}
     nodes = {pid: role for pid, role in nodes.items() if Path(f"/proc/{pid}").exists()}
     before, began = {pid: cpu_seconds(pid) for pid in nodes}, time.monotonic()
-    most_peers, most_threads = defaultdict(int), defaultdict(int)
+    max_peers, max_threads = defaultdict(int), defaultdict(int)
     while time.monotonic() - began < seconds:
         for pid, count in peers(nodes).items():
-            most_peers[pid] = max(most_peers[pid], count)
+            max_peers[pid] = max(max_peers[pid], count)
             with suppress(OSError):
-                most_threads[pid] = max(most_threads[pid], len(os.listdir(f"/proc/{pid}/task")))
+                max_threads[pid] = max(max_threads[pid], len(os.listdir(f"/proc/{pid}/task")))
         time.sleep(1)
 
     kinds, took = defaultdict(list), time.monotonic() - began
     for pid, role in nodes.items():
         with suppress(OSError):
             kind = "leader" if "collector" in thread_names(pid) else role
-            kinds[kind].append(((cpu_seconds(pid) - before[pid]) / took, most_threads[pid], private_mb(pid), most_peers[pid]))
+            kinds[kind].append(((cpu_seconds(pid) - before[pid]) / took, max_threads[pid], private_mb(pid), max_peers[pid]))
     return kinds
 
 

@@ -1,4 +1,4 @@
-"""Measures what a crowd of clients costs the gateway of an empty `deltaflow serve`. Needs Linux and pyarrow.
+"""Measures what many clients cost the gateway of an empty `deltaflow serve`. Needs Linux and pyarrow.
 
     many_clients.py producers COUNT PORT PID     400,000 rows a second, in batches of 40, over COUNT connections
     many_clients.py subscribers COUNT PORT PID   600 busy views; one subscriber follows them all, and the others three each
@@ -20,7 +20,7 @@ from pathlib import Path
 import pyarrow as pa
 
 WARM_UP_S, MEASURE_S, VIEWS = 6, 10, 600
-crowd, (count, port, pid) = sys.argv[1], map(int, sys.argv[2:])
+client_kind, (count, port, pid) = sys.argv[1], map(int, sys.argv[2:])
 
 
 def sql(script):
@@ -91,7 +91,7 @@ def drive(producers, subscribers, bodies, batches_per_s):
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 sql("CREATE TABLE t (id bigint, hub int, k int, status text, at timestamptz NOT NULL) WITH (append_only = true)")
-if crowd == "producers":
+if client_kind == "producers":
     drive([connect(number) for number in range(count)], [], [batch(40) for _ in range(64)], 10_000)
 else:
     query = "SELECT k, status, count(*) AS n, max(at) AS latest FROM t WHERE hub = {} GROUP BY 1, 2"

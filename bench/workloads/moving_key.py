@@ -1,4 +1,4 @@
-"""An exchange where the crowd moves on: 30% of trades are in one instrument, and every 12 s it is another.
+"""An exchange whose busiest instrument keeps changing: 30% of trades are in one instrument, and every 12 s it is another.
 
 The instrument is both a group key and the key of a join with 500,000 listings. Nothing warns of a move, and the fourth
 instrument is the first again, so a key that has cooled becomes hot once more.

@@ -12,7 +12,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parent))
 
-from parts.questions import Columns, Subject, questions
+from parts.queries import Columns, Subject, queries
 from parts.streams import SECOND, Slot, events, load, money, slots, times, trait, word_trait
 from referee.workload import Batch, Params, Table
 
@@ -52,7 +52,7 @@ def helper_views(p: Params) -> dict[str, str]:
 
 
 def views(p: Params) -> dict[str, str]:
-    return questions(subjects(), VIEWS, seed=0)
+    return queries(subjects(), VIEWS, seed=0)
 
 
 def subjects() -> list[Subject]:

@@ -55,7 +55,7 @@ test("the board, through a backlog, the death of its gateway and a silence", asy
     await page.waitForFunction((time) => document.querySelector(".freshness").dataset.complete > time, stopped);
   });
 
-  await t.test("the other pages show shared state, twins, and a node that is down", async () => {
+  await t.test("the other pages show shared state, replicas, and a node that is down", async () => {
     await page.getByRole("link", { name: "Views" }).click();
     await page.getByRole("cell", { name: "scans.hub_id = 0" }).waitFor();
     await page.locator(".tile.good", { hasText: "None" }).waitFor();

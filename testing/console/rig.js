@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 const { chromium } = createRequire(new URL("../../console/", import.meta.url))("playwright-core");
 
 /** Nothing here judges speed, so this only ends a test that hangs. */
-const PATIENCE_MS = 180_000;
+const TIMEOUT_MS = 180_000;
 const SCREENS = { laptop: { width: 1440, height: 810 }, wall: { width: 3840, height: 2160 } };
 
 /** Runs `deltaflow` in a `scratch` folder until the test ends, and waits until it serves on `port`. */
@@ -37,9 +37,9 @@ export async function engine(test, port, args, environment = {}) {
 /** `requests` gathers every address that the page asks for. */
 export async function browse(test, address) {
   const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
-  const browser = await chromium.launch({ executablePath, timeout: PATIENCE_MS });
+  const browser = await chromium.launch({ executablePath, timeout: TIMEOUT_MS });
   const [page, requests, crashes] = [await browser.newPage({ viewport: SCREENS.laptop }), [], []];
-  page.setDefaultTimeout(PATIENCE_MS);
+  page.setDefaultTimeout(TIMEOUT_MS);
   page.on("request", (request) => requests.push(request.url()));
   page.on("pageerror", (error) => crashes.push(error));
   test.after(async () => {

@@ -1,4 +1,4 @@
-//! Maps rot. These tests fail when the documents, or the comments that point into the journal, name a file that is gone.
+//! These tests fail when the documents, or the comments that point into the journal, name a file that does not exist.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,4 +1,4 @@
-//! Plots what a scan costs against how many are held.
+//! Plots the CPU cost of a scan against the number of scans that are held.
 
 use std::error::Error;
 use std::path::Path;

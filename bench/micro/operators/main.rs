@@ -1,4 +1,5 @@
-//! What each operator of a workload's plan costs: the dataflow alone, fed one tick after another as fast as it goes.
+//! Measures the cost of each operator in a workload's plan, by feeding ticks to the dataflow alone as fast as it takes
+//! them.
 //!
 //! `cargo bench --bench operators -- --help`. It ends with a checksum of all output, which no speed-up may change.
 
@@ -51,7 +52,7 @@ struct Options {
     #[arg(long, default_value_t = 1)]
     leaves: usize,
     #[arg(long, default_value_t = 0)]
-    mergers: usize,
+    root_shards: usize,
     /// Leave out the tables' `partition_by` and `replicated`
     #[arg(long)]
     no_hints: bool,
@@ -80,7 +81,7 @@ fn main() {
         None => Script::marrow(options.rate, options.retention, seconds),
     };
     let catalog = bind(&sql, !options.no_hints);
-    let sharding = Sharding { leaves: options.leaves, root_shards: options.mergers };
+    let sharding = Sharding { leaves: options.leaves, root_shards: options.root_shards };
     let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
     let memory = MemoryBudget::new(options.memory.0 as usize, std::env::temp_dir());
     let mut rig = Shards::start(sharding, options.workers, &memory, &graph, &tables, &views);

@@ -1,4 +1,4 @@
-//! What is played to the dataflow: Marrow's traffic, or a workload that `bench/workloads/record.py` has written down.
+//! The benchmark's input: Marrow's traffic, or a workload that `bench/workloads/record.py` has recorded.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};

@@ -1,4 +1,4 @@
-//! The engines that are measured: one, or those of a whole cut, whose parcels are encoded and handed straight over.
+//! The engines under measurement, one for each shard. Exchange messages are encoded and passed between them in memory.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -15,16 +15,16 @@ pub(crate) struct Shards {
     engines: Vec<Engine>,
     reports: mpsc::Receiver<EngineReport>,
     views: usize,
-    post: Arc<Post>,
+    network: Arc<ShardNetwork>,
     /// What the engines' threads had used when the measurement began.
     used_before: Duration,
     pub(crate) checksum: u64,
 }
 
 #[derive(Default)]
-struct Post {
+struct ShardNetwork {
     inboxes: OnceLock<Vec<Inbox>>,
-    parcels: AtomicUsize,
+    messages: AtomicUsize,
     bytes: AtomicUsize,
 }
 
@@ -37,16 +37,16 @@ impl Shards {
         tables: &[NodeId],
         views: &[(ViewId, ViewPlan)],
     ) -> Self {
-        let ((sender, reports), post) = (mpsc::channel(), Arc::<Post>::default());
+        let ((sender, reports), network) = (mpsc::channel(), Arc::<ShardNetwork>::default());
         let start = |shard| {
             let shape = Shape { place: Place { sharding, shard }, memory: memory.clone(), ..Shape::alone(workers) };
-            let (sender, post) = (sender.clone(), post.clone());
+            let (sender, network) = (sender.clone(), network.clone());
             Engine::start(shape, Vec::new(), move |report| match report {
-                EngineReport::Message { to, message: parcel } => {
-                    let bytes = postcard::to_stdvec(&parcel).expect("it encodes");
-                    post.parcels.fetch_add(1, Ordering::Relaxed);
-                    post.bytes.fetch_add(bytes.len(), Ordering::Relaxed);
-                    post.inboxes.wait()[to].put(postcard::from_bytes(&bytes).expect("it decodes"));
+                EngineReport::Message { to, message } => {
+                    let bytes = postcard::to_stdvec(&message).expect("it encodes");
+                    network.messages.fetch_add(1, Ordering::Relaxed);
+                    network.bytes.fetch_add(bytes.len(), Ordering::Relaxed);
+                    network.inboxes.wait()[to].put(postcard::from_bytes(&bytes).expect("it decodes"));
                 }
                 EngineReport::Completed { .. } | EngineReport::Failed(_) | EngineReport::ViewsFailed(_) => {
                     drop(sender.send(report))
@@ -55,13 +55,14 @@ impl Shards {
             })
         };
         let mut engines: Vec<Engine> = (0..sharding.shards()).map(start).collect();
-        post.inboxes.get_or_init(|| engines.iter().map(Engine::inbox).collect());
+        network.inboxes.get_or_init(|| engines.iter().map(Engine::inbox).collect());
         for engine in &mut engines {
             let views = views.iter().map(|(id, plan)| (*id, plan.clone(), Opening::Content)).collect();
             engine.send(Command::Tick { time: START, batches: Vec::new() });
             engine.send(Command::Install { graph: graph.clone(), tables: tables.to_vec(), views });
         }
-        let mut shards = Self { engines, reports, views: views.len(), post, used_before: Duration::ZERO, checksum: 0 };
+        let mut shards =
+            Self { engines, reports, views: views.len(), network, used_before: Duration::ZERO, checksum: 0 };
         shards.await_views();
         Self { checksum: 0, ..shards }
     }
@@ -80,17 +81,17 @@ impl Shards {
     }
 
     pub(crate) fn begin_measuring(&mut self) {
-        self.post.parcels.store(0, Ordering::Relaxed);
-        self.post.bytes.store(0, Ordering::Relaxed);
+        self.network.messages.store(0, Ordering::Relaxed);
+        self.network.bytes.store(0, Ordering::Relaxed);
         self.used_before = used_by_other_threads();
     }
 
     pub(crate) fn print_traffic(&self, ticks: usize, seconds: u64) {
-        let [parcels, bytes] =
-            [&self.post.parcels, &self.post.bytes].map(|count| count.load(Ordering::Relaxed) / ticks);
+        let [messages, bytes] =
+            [&self.network.messages, &self.network.bytes].map(|count| count.load(Ordering::Relaxed) / ticks);
         let cores = (used_by_other_threads() - self.used_before).as_secs_f64() / seconds as f64;
         println!(
-            "a tick sends {parcels} parcels of {bytes} bytes in all; workers and collectors take {cores:.2} cores"
+            "a tick sends {messages} parcels of {bytes} bytes in all; workers and collectors take {cores:.2} cores"
         );
     }
 

@@ -1,4 +1,4 @@
-//! The certificates that we make, put to use between two ends of a replica's connection.
+//! Tests the generated certificates on a connection between two processes of a replica.
 
 use std::io::{Read, Write};
 use std::thread;

@@ -1,4 +1,4 @@
-//! What only a caller of this crate sees. The meaning of queries is tested by the stories, against the whole engine.
+//! Tests the SQL crate's own interface. The meaning of queries is tested by the stories, against the whole engine.
 
 use deltaflow_catalog::Catalog;
 use deltaflow_model::{CommitTime, Result, Type, Value};

@@ -1,3 +1,5 @@
+//! Tests the messages and connections between nodes, and the envelope of stored files.
+
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};

@@ -1,4 +1,4 @@
-//! What the tests that span crates have in common. The tests themselves are in `testing/engine/tests`.
+//! The harnesses that tests across crates share. The tests themselves are in `testing/engine/tests`.
 
 pub mod dice;
 pub mod postgres;

@@ -28,7 +28,7 @@ Rows
       Top 1 per (#0) in order (#3 desc), forgetting losers  -- shared with by_region
         Table scans
 
-# Three or more views that differ only in a literal are one family, and run as one dataflow.
+# Three or more views that differ only in a literal share one parameterized plan, which runs as one dataflow.
 CREATE MATERIALIZED VIEW hub_6 AS SELECT kind, count(*) FROM latest WHERE hub = 6 GROUP BY kind;
 CREATE MATERIALIZED VIEW hub_7 AS SELECT kind, count(*) FROM latest WHERE hub = 7 GROUP BY kind;
 CREATE MATERIALIZED VIEW hub_8 AS SELECT kind, count(*) FROM latest WHERE hub = 8 GROUP BY kind

@@ -1,5 +1,6 @@
-//! Ticks and states that are far larger than the oracle's, so that operators take times in parts, runs merge aside and
-//! pages spill. Each view is held against the same query, asked once of an engine that maintains nothing.
+//! Tests with ticks and states far larger than the oracle's, so that operators process a time in parts, runs merge in
+//! the background and pages spill. Each view is compared with the same query, run once on an engine that maintains no
+//! views.
 
 use deltaflow_dataflow::Changes;
 use deltaflow_model::{Chunk, CommitTime, Op, ViewId};
@@ -26,7 +27,7 @@ fn play(dice: &Dice, seed: u64) {
     let size = || Size { memory_bytes: dice.pick(&[usize::MAX, 1 << 20]), ..Size::one_process(1 + dice.roll(3)) };
     let shards = dice.several(1..=dice.pick(&[1, 3]), || vec![size()]);
     let mut rig = Rig::layered(&shards, dice.roll(2).min(shards.len() - 1), Dice::new(seed), CommitTime(1));
-    rig.crowd = dice.pick(&[None, Some(0), Some(6)]);
+    rig.per_query_threshold = dice.pick(&[None, Some(0), Some(6)]);
     let mut plain = Rig::start(Size::one_process(1), CommitTime(1));
     rig.define(TABLES).unwrap();
     plain.define(TABLES).unwrap();
@@ -45,9 +46,9 @@ fn play(dice: &Dice, seed: u64) {
         if dice.percent(15) {
             rig.define(&format!("DROP MATERIALIZED VIEW {}", views.remove(dice.roll(views.len())).0)).unwrap();
         }
-        match (dice.roll(8), dice.roll(rig.twins())) {
-            (0 | 1, twin) => rig.checkpoint(twin),
-            (2, twin) => rig.crash(twin, dice.percent(70).then(size)),
+        match (dice.roll(8), dice.roll(rig.replicas())) {
+            (0 | 1, replica) => rig.checkpoint(replica),
+            (2, replica) => rig.crash(replica, dice.percent(70).then(size)),
             _ => {}
         }
         for (name, sql) in views.iter().filter(|_| dice.percent(25)) {

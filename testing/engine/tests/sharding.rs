@@ -1,4 +1,5 @@
-//! The oracle's tables are tiny. These are not, so they show how a cut shares out its work, and moves large states.
+//! Tests with tables larger than the oracle's, which show how work is divided among shards and how large states are
+//! rescaled.
 
 use std::ops::Range;
 
@@ -30,11 +31,11 @@ fn large_joins_off_the_key_are_shared_evenly_and_survive_doubling_and_halving() 
     assert!(most * 10 < least * 13, "the workers hold {held:?} rows");
 
     for (round, threads) in [(1, 4), (2, 1)] {
-        (0..sharding.twins()).for_each(|twin| sharding.checkpoint(twin));
+        (0..sharding.replicas()).for_each(|replica| sharding.checkpoint(replica));
         for rig in [&mut alone, &mut sharding] {
             rig.tick(rig.time().next(), &[batch("orders", 0..1000, round), batch("visits", 0..1000, round)]);
         }
-        (0..sharding.twins()).for_each(|twin| sharding.crash(twin, Some(Size::one_process(threads))));
+        (0..sharding.replicas()).for_each(|replica| sharding.crash(replica, Some(Size::one_process(threads))));
         for rig in [&mut alone, &mut sharding] {
             rig.tick(rig.time().next(), &[batch("orders", 1000..2000, round)]);
         }

@@ -42,7 +42,7 @@ pub(crate) struct Batch {
 impl Batch {
     /// Keys are few, so that batches of one stamp often touch the same one and their order matters.
     pub(crate) fn draw(name: BatchName, rng: &mut Rng) -> Self {
-        let (table, is_delete, most_rows) = match rng.u8(..106) {
+        let (table, is_delete, max_rows) = match rng.u8(..106) {
             0..22 => (Table::Members, false, 4),
             22..28 => (Table::Members, true, 3),
             28..40 => (Table::Stock, false, 4),
@@ -51,7 +51,7 @@ impl Batch {
             88..100 => (Table::Takings, false, 2),
             _ => (Table::Inbox, false, 2),
         };
-        let rows = (0..rng.usize(1..=most_rows)).map(|_| draw_row(table, is_delete, rng)).collect();
+        let rows = (0..rng.usize(1..=max_rows)).map(|_| draw_row(table, is_delete, rng)).collect();
         Self { name, table, is_delete, rows }
     }
 

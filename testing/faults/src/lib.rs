@@ -34,7 +34,7 @@ pub use crate::system::Shape;
 use crate::system::{System, TOKEN, disk};
 
 /// How long anything may take before it counts as never. Speed is the benchmark's business.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One run of the suite.
 #[derive(clap::Args, Clone)]
@@ -141,7 +141,7 @@ fn drive(options: &Options, folder: &Path, recorder: &Arc<Recorder>) -> Result<(
 /// now, so the log is given time to shrink.
 fn check_disk_use(system: &System, allowed_bytes: u64, recorder: &Recorder) -> Result<(), Violation> {
     let mut used_bytes = 0;
-    let is_in_proportion = wait_until(PATIENCE, || {
+    let is_in_proportion = wait_until(TIMEOUT, || {
         used_bytes = system.nodes.iter().map(|node| disk::log_bytes(&node.data)).max().unwrap_or(0);
         used_bytes <= allowed_bytes
     });
@@ -163,5 +163,5 @@ fn wait_until(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
 }
 
 fn stalled(what: &str) -> Violation {
-    Violation { promise: Promise::Progress, what: format!("waited {} s for {what}", PATIENCE.as_secs()) }
+    Violation { promise: Promise::Progress, what: format!("waited {} s for {what}", TIMEOUT.as_secs()) }
 }

@@ -1,4 +1,4 @@
-//! libFuzzer's way in. It owns the command line, so the target is named by `FUZZ_TARGET`.
+//! The entry point for libFuzzer. libFuzzer takes over the command line, so `FUZZ_TARGET` names the target.
 #![no_main]
 
 use std::sync::LazyLock;

@@ -1,4 +1,4 @@
-//! Whole conversations with a real server, which takes in the libraries that parse each protocol before we do.
+//! Fuzzes whole conversations with a real server, which also covers the libraries that parse each protocol.
 //!
 //! The server outlives each input, so a failure may owe something to the inputs before it.
 
@@ -16,9 +16,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::sql::SCHEMA;
 
 const STARTUP: &[u8] = b"\0\0\0\x18\0\x03\0\0user\0deltaflow\0\0";
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 /// A subscription never ends by itself.
-const MOST_ANSWER_BYTES: u64 = 1 << 10;
+const MAX_ANSWER_BYTES: u64 = 1 << 10;
 
 struct Running {
     server: Server,
@@ -42,19 +42,19 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
 });
 
 pub(crate) fn http(bytes: &[u8]) {
-    converse(RUNNING.server.http, bytes, PATIENCE).ok();
+    converse(RUNNING.server.http, bytes, TIMEOUT).ok();
 }
 
 /// A startup message begins with a zero. Any other input is given a good one first.
 pub(crate) fn postgres(bytes: &[u8]) {
     let startup = if bytes.starts_with(&[0]) { &[] } else { STARTUP };
-    converse(RUNNING.server.pg, &[startup, bytes].concat(), PATIENCE).ok();
+    converse(RUNNING.server.pg, &[startup, bytes].concat(), TIMEOUT).ok();
 }
 
-fn converse(address: SocketAddr, bytes: &[u8], patience: Duration) -> io::Result<()> {
+fn converse(address: SocketAddr, bytes: &[u8], timeout: Duration) -> io::Result<()> {
     let mut socket = TcpStream::connect(address)?;
-    socket.set_read_timeout(Some(patience))?;
+    socket.set_read_timeout(Some(timeout))?;
     socket.write_all(bytes)?;
     socket.shutdown(Shutdown::Write)?;
-    socket.take(MOST_ANSWER_BYTES).read_to_end(&mut Vec::new()).map(drop)
+    socket.take(MAX_ANSWER_BYTES).read_to_end(&mut Vec::new()).map(drop)
 }

@@ -1,4 +1,4 @@
-//! What is read back from a disk by way of a public door.
+//! Fuzzes the stored formats that can be read through a crate's public interface.
 
 use std::fs;
 

@@ -1,4 +1,4 @@
-//! Types the documents' examples into a shell, and expects what they show.
+//! Runs the documents' examples in a shell, and compares the output with what the documents show.
 //!
 //! In a `console` block, `$` begins a command and `>` continues it. The other lines are its output, where `...` stands
 //! for anything. The program, the usual ports and `/tmp` are replaced by the test's own.

@@ -2,11 +2,11 @@
 
 mod client;
 mod commands;
-mod crowd;
 mod documents;
 mod ingest;
 mod intruders;
 mod limits;
+mod many_clients;
 mod openings;
 mod postgres;
 mod restart;

@@ -1,4 +1,4 @@
-//! Openings and updates that are too long for one piece, and subscribers who are slow to read them.
+//! Initial snapshots and updates that are too large for one message, and subscribers that read them slowly.
 
 use std::collections::BTreeMap;
 

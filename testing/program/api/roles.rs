@@ -134,7 +134,7 @@ async fn changing_rows_takes_its_own_privilege_and_the_right_to_read_them() {
 }
 
 #[tokio::test]
-async fn copy_the_system_catalog_and_connectors_obey_roles_and_reach_no_files() {
+async fn copy_the_system_catalog_and_connectors_respect_roles_and_reach_no_files() {
     let depot = Depot::open().await;
     let token = depot.issue("wall", "dashboard").await;
     let run = async |user: &str, password: &str, command: &str| {

@@ -94,7 +94,7 @@ async fn metrics_tell_of_a_worker_that_has_no_checkpoint() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_openapi_description_is_true_and_whole() {
-    // A backup waits for a fold, which takes a clock that runs.
+    // A backup waits for a snapshot, which takes a clock that runs.
     let data = tempfile::tempdir().unwrap();
     let options = ServeOptions { token: Some("sesame".into()), ..ServeOptions::local(data.path().into(), 2) };
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();

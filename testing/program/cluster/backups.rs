@@ -10,7 +10,7 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::load::{self, Load};
-use crate::rig::{Cluster, PATIENCE, Ports, deltaflow};
+use crate::rig::{Cluster, Ports, TIMEOUT, deltaflow};
 use crate::servers::Server;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -89,7 +89,7 @@ fn serve(backup: &str, data: &Path, ports: &Ports) -> Command {
 
 /// Whether it succeeded, and all that it said, its complaints first.
 async fn outcome(mut command: Command) -> (bool, String) {
-    let output = timeout(PATIENCE, command.output()).await.expect("the command ends").unwrap();
+    let output = timeout(TIMEOUT, command.output()).await.expect("the command ends").unwrap();
     (output.status.success(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
 }
 

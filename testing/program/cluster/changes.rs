@@ -7,7 +7,7 @@ use serde_json::Value;
 use tokio::time::timeout;
 
 use crate::load::Load;
-use crate::rig::{Cluster, PATIENCE};
+use crate::rig::{Cluster, TIMEOUT};
 
 /// Each definition says which it is, and has the same rows otherwise.
 fn definition(edition: usize) -> String {
@@ -83,7 +83,7 @@ async fn columns_are_added_and_views_replaced_among_shards() {
         }
         is_done.store(true, SeqCst);
     };
-    timeout(PATIENCE, async { tokio::join!(changes, second.read(&is_done), second.subscribe(3)) }).await.unwrap();
+    timeout(TIMEOUT, async { tokio::join!(changes, second.read(&is_done), second.subscribe(3)) }).await.unwrap();
 
     for loses_disks in [false, true] {
         cluster.run("down", &[]).await;

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Cluster, PATIENCE};
+use crate::rig::{Cluster, TIMEOUT};
 
 const CLIENTS: usize = 6;
 const SCHEMA: &str = "
@@ -81,7 +81,7 @@ async fn no_increment_is_lost(shape: &str) {
     };
     let clients = join_all((0..CLIENTS).map(|client| office.take_tickets(client)));
     let streams = join_all((0..CLIENTS).map(|client| office.stream(client)));
-    let (tickets, ..) = timeout(PATIENCE, async { tokio::join!(clients, streams, faults) }).await.unwrap();
+    let (tickets, ..) = timeout(TIMEOUT, async { tokio::join!(clients, streams, faults) }).await.unwrap();
 
     assert!(tickets.iter().all(|own| own.is_sorted() && !own.is_empty()), "{tickets:?}");
     assert!(tickets.iter().flatten().all_unique(), "{tickets:?}");

@@ -1,4 +1,5 @@
-//! People's own tools, against a cluster. `./test` installs them, and their programs are in `testing/program/drivers`.
+//! Runs common drivers and tools against a cluster. `./test` installs them, and their programs are in
+//! `testing/program/drivers`.
 //!
 //! Each tool takes a *tour* of the cluster and of a real PostgreSQL with the same tables, and must print the same of both.
 //! Then each follows a view, which PostgreSQL can't do, under load and with a worker dead.
@@ -13,7 +14,7 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::load::Load;
-use crate::rig::{Cluster, PATIENCE, Ports};
+use crate::rig::{Cluster, Ports, TIMEOUT};
 
 const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/program/drivers");
 const TOKEN: &str = "sesame";
@@ -103,7 +104,7 @@ fn client(program: impl AsRef<std::ffi::OsStr>, address: &str) -> Command {
 
 /// What it printed, and then what it complained of.
 async fn output(mut command: Command) -> String {
-    let output = timeout(PATIENCE, command.output()).await.expect("it ends").expect("./test installs it");
+    let output = timeout(TIMEOUT, command.output()).await.expect("it ends").expect("./test installs it");
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success(), "{:?} failed:\n{text}", command.as_std().get_args());
     text

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use tokio::time::timeout;
 
 use crate::load::Load;
-use crate::rig::{Cluster, PATIENCE, deltaflow};
+use crate::rig::{Cluster, TIMEOUT, deltaflow};
 
 const MORE_SHARDS: &str = "`shards` is 3, but the cluster was created with 2";
 
@@ -14,10 +14,10 @@ const MORE_SHARDS: &str = "`shards` is 3, but the cluster was created with 2";
 async fn a_node_with_another_layout_is_refused_and_the_right_file_mends_it() {
     let cluster = Cluster::up("--nodes 16 --shards 2 --processes-per-replica 1", &[]).await;
     let load = Load::start(&cluster).await;
-    let right = fs::read_to_string(cluster.roster_file()).unwrap();
+    let right = fs::read_to_string(cluster.config_file()).unwrap();
     let more_shards = right.replace("shards = 2", "shards = 3");
     let [first, second, _] =
-        cluster.roster().stores.iter().map(|store| format!("\"{store}\"")).collect_array().unwrap();
+        cluster.config().stores.iter().map(|store| format!("\"{store}\"")).collect_array().unwrap();
     let swapped_stores = right.replace(&first, "FIRST").replace(&second, &first).replace("FIRST", &second);
 
     // One node at a time, with an empty disk, so that only the other nodes can tell it.
@@ -34,7 +34,7 @@ async fn a_node_with_another_layout_is_refused_and_the_right_file_mends_it() {
     // The commands refuse the edit, and stop nothing.
     let process_ids = || Vec::from_iter(cluster.listing().nodes.iter().map(|node| node.process.pid));
     let before = process_ids();
-    fs::write(cluster.roster_file(), &more_shards).unwrap();
+    fs::write(cluster.config_file(), &more_shards).unwrap();
     for verb in ["restart", "up"] {
         let said = cluster.try_run(verb, &[]).await.unwrap_err();
         assert!(said.contains(MORE_SHARDS), "{said}");
@@ -47,7 +47,7 @@ async fn a_node_with_another_layout_is_refused_and_the_right_file_mends_it() {
     assert!(cluster.try_run("up", &[]).await.unwrap_err().contains(MORE_SHARDS));
     assert_refused(&cluster, "store-0", &more_shards, MORE_SHARDS).await;
 
-    fs::write(cluster.roster_file(), right).unwrap();
+    fs::write(cluster.config_file(), right).unwrap();
     cluster.run("up", &[]).await;
     load.carries_on().await;
     load.finish().await;
@@ -55,11 +55,11 @@ async fn a_node_with_another_layout_is_refused_and_the_right_file_mends_it() {
 
 /// Runs a node with this text as its configuration file, and expects it to exit with the `reason`.
 async fn assert_refused(cluster: &Cluster, node: &str, configuration: &str, reason: &str) {
-    let file = cluster.roster_file().with_file_name("wrong.toml");
+    let file = cluster.config_file().with_file_name("wrong.toml");
     fs::write(&file, configuration).unwrap();
     let mut command = deltaflow();
     command.args(["node", node, "--config"]).arg(file).arg("--data").arg(cluster.node(node).data);
-    let output = timeout(PATIENCE, command.output()).await.expect("the node exits").unwrap();
+    let output = timeout(TIMEOUT, command.output()).await.expect("the node exits").unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains(reason), "{node}: {said}");
 }

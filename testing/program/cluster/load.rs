@@ -16,11 +16,11 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Cluster, PATIENCE};
+use crate::rig::{Cluster, TIMEOUT};
 
 const PRODUCERS: usize = 4;
 const ROWS_PER_BATCH: u64 = 50;
-const MOST_RESENT: usize = 10;
+const MAX_RESENT: usize = 10;
 const SCHEMA: &str = "
     CREATE TABLE scans (producer int NOT NULL, sequence bigint NOT NULL, parcel int NOT NULL)
         WITH (append_only = true, partition_by = 'parcel');
@@ -77,7 +77,7 @@ impl Load {
                 sleep(Duration::from_millis(10)).await;
             }
         };
-        timeout(PATIENCE, progress).await.expect("batches are still acknowledged");
+        timeout(TIMEOUT, progress).await.expect("batches are still acknowledged");
         self.record.check().await;
     }
 
@@ -104,7 +104,7 @@ impl Stamps {
 
         let last = self.0.iter().flatten().max().unwrap();
         let resend = async |(producer, stamps): (usize, &Vec<u64>)| {
-            for (sequence, &stamp) in (1..).zip(stamps).skip(kept[producer] as usize - 1).take(MOST_RESENT) {
+            for (sequence, &stamp) in (1..).zip(stamps).skip(kept[producer] as usize - 1).take(MAX_RESENT) {
                 let receipt = record.send(producer, sequence).await;
                 assert_eq!(receipt.duplicate, stamp <= time);
                 assert!(if receipt.duplicate { receipt.time == stamp } else { receipt.time > *last }, "{receipt:?}");
@@ -209,6 +209,6 @@ impl Gateways {
             }
             unreachable!("there is always another gateway to try")
         };
-        timeout(PATIENCE, tries).await.expect("some gateway answers")
+        timeout(TIMEOUT, tries).await.expect("some gateway answers")
     }
 }

@@ -1,4 +1,4 @@
-//! Real clusters, started as a user would start them, and struck under load.
+//! Tests real clusters, which are started as a user would start them and made to fail under load.
 //!
 //! Each test ends by checking that every acknowledged batch counts exactly once.
 
@@ -77,7 +77,7 @@ async fn either_gateway_may_fail() {
 }
 
 #[tokio::test]
-async fn either_twin_may_fail() {
+async fn either_replica_may_fail() {
     survives_losing_each("--nodes 12", &["worker-0", "worker-1"]).await;
 }
 
@@ -153,7 +153,7 @@ async fn a_bucket_can_stand_in_for_the_stores() {
     let load = Load::start(&cluster).await;
     strike_each(&cluster, &load, &["sequencer-0"]).await;
 
-    // With both twins' disks gone, the views can come only from the bucket.
+    // With both replicas' disks gone, the views can come only from the bucket.
     cluster.run("down", &[]).await;
     cluster.wipe("worker-0");
     cluster.wipe("worker-1");

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Cluster, PATIENCE, Ports, deltaflow};
+use crate::rig::{Cluster, Ports, TIMEOUT, deltaflow};
 
 const SCHEMA: &str = "
     CREATE TABLE scans (hub int NOT NULL, n int NOT NULL, kind text) WITH (append_only = true);
@@ -263,7 +263,7 @@ impl Subscriber {
     async fn read_through(&mut self, time: u64) -> Vec<String> {
         while self.complete < time {
             let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') else {
-                let piece = timeout(PATIENCE, self.response.chunk()).await.unwrap().unwrap();
+                let piece = timeout(TIMEOUT, self.response.chunk()).await.unwrap().unwrap();
                 self.unread.extend(piece.expect("the subscription goes on"));
                 continue;
             };
@@ -286,5 +286,5 @@ async fn until(mut holds: impl AsyncFnMut() -> bool) {
             sleep(Duration::from_millis(100)).await;
         }
     };
-    timeout(PATIENCE, waiting).await.expect("it happens in the end");
+    timeout(TIMEOUT, waiting).await.expect("it happens in the end");
 }

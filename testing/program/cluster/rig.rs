@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 /// Only a test that has failed waits this long.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(180);
 const PROGRAM: &str = env!("CARGO_BIN_EXE_deltaflow");
 
 /// A dozen processes are enough for ten cores.
@@ -53,7 +53,7 @@ impl Cluster {
         println!("cluster {verb} {}", arguments.join(" "));
         let mut command = deltaflow();
         command.args(["cluster", verb]).arg(self.folder.path()).args(arguments).envs(self.variables.clone());
-        let output = timeout(PATIENCE, command.output()).await.expect("the command ends").unwrap();
+        let output = timeout(TIMEOUT, command.output()).await.expect("the command ends").unwrap();
         let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         if output.status.success() { Ok(()) } else { Err(said) }
     }
@@ -66,11 +66,11 @@ impl Cluster {
         ClusterListing::read(self.folder.path()).unwrap()
     }
 
-    pub(crate) fn roster(&self) -> ClusterConfig {
-        ClusterConfig::read(&self.roster_file()).unwrap()
+    pub(crate) fn config(&self) -> ClusterConfig {
+        ClusterConfig::read(&self.config_file()).unwrap()
     }
 
-    pub(crate) fn roster_file(&self) -> PathBuf {
+    pub(crate) fn config_file(&self) -> PathBuf {
         self.folder.path().join("cluster.toml")
     }
 

@@ -1,4 +1,4 @@
-//! Clusters that let in nobody who can't prove that they belong.
+//! Tests that a secured cluster refuses every peer and client that cannot authenticate itself.
 
 use std::path::Path;
 
@@ -28,8 +28,8 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
     Certificates(&theirs).certify_host("127.0.0.2").unwrap();
     Certificates(&ours).certify_for_clients(&["127.0.0.2".into()]).unwrap();
     let (member, impostors) = (ours.join("127.0.0.2.pem"), [theirs.join("127.0.0.2.pem"), ours.join("clients.pem")]);
-    let roster = cluster.roster();
-    for (name, address) in roster.nodes() {
+    let config = cluster.config();
+    for (name, address) in config.nodes() {
         let ports = match name.role {
             NodeRole::Gateway => vec![address.health()],
             // The second is listened to only while a replica forms, or not at all.
@@ -53,13 +53,13 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
 async fn without_tls_etcd_answers_nothing_that_a_browser_could_send() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let put =
-        Client::builder().no_proxy().build().unwrap().post(format!("http://{}/v3/kv/put", cluster.roster().etcd[0]));
+        Client::builder().no_proxy().build().unwrap().post(format!("http://{}/v3/kv/put", cluster.config().etcd[0]));
     assert_eq!(put.body(r#"{"key": "eA==", "value": "eA=="}"#).send().await.unwrap().status(), 421);
     let members = Client::builder()
         .no_proxy()
         .build()
         .unwrap()
-        .get(format!("http://{}/members", cluster.roster().etcd[0].second()));
+        .get(format!("http://{}/members", cluster.config().etcd[0].second()));
     assert!(!members.send().await.is_ok_and(|answer| answer.status().is_success()));
 }
 

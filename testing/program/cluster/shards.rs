@@ -56,15 +56,15 @@ async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
 async fn a_resize_ends_though_workers_pause_and_die_during_it() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let load = Load::start(&cluster).await;
-    let once_the_roster_has = async |processes_per_replica| {
-        while cluster.roster().processes_per_replica() != processes_per_replica {
+    let once_the_config_has = async |processes_per_replica| {
+        while cluster.config().processes_per_replica() != processes_per_replica {
             sleep(Duration::from_millis(10)).await;
         }
         sleep(Duration::from_millis(500)).await;
     };
 
     let kill_one_that_stays = async {
-        once_the_roster_has(2).await;
+        once_the_config_has(2).await;
         cluster.kill(&["worker-1"]).await;
     };
     tokio::join!(cluster.run("resize", &["--nodes", "14", "--processes-per-replica", "2"]), kill_one_that_stays);
@@ -73,7 +73,7 @@ async fn a_resize_ends_though_workers_pause_and_die_during_it() {
     cluster.run("down", &[]).await;
     cluster.run("up", &[]).await;
     let pause_one_that_drains = async {
-        once_the_roster_has(1).await;
+        once_the_config_has(1).await;
         cluster.signal("worker-3", Signal::STOP);
     };
     tokio::join!(cluster.run("resize", &["--nodes", "12"]), pause_one_that_drains);

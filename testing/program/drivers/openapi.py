@@ -115,9 +115,9 @@ def answers():
         assert "error" in check(200, "GET", "/v1/subscribe?views=inverse,brief", meanwhile=drop, Accept=kind)
 
     plain = [path for path, operations in PATHS.items() if "parameters" not in operations.get("get", {"parameters"})]
-    fold = {path: check(200, "GET", path) for path in plain}["/v1/backup"]
-    for status, name in (200, fold["manifest"]), (410, "tables/1.0123456789abcdef.parquet"), (400, "../lock"):
-        check(status, "GET", f"/v1/backup/blob?name={name}&tick={fold['tick']}")
+    snapshot = {path: check(200, "GET", path) for path in plain}["/v1/backup"]
+    for status, name in (200, snapshot["manifest"]), (410, "tables/1.0123456789abcdef.parquet"), (400, "../lock"):
+        check(status, "GET", f"/v1/backup/blob?name={name}&tick={snapshot['tick']}")
 
 
 def doors():

@@ -1,4 +1,4 @@
-//! Runs many seeds, each in a process of its own, so that none can leave a trace on the next.
+//! Runs many seeds, each in its own process, so that no run can affect the next.
 
 use std::ops::Range;
 use std::process::{Command, ExitCode};
@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 
 use crate::schedule::Summary;
 
-pub(crate) fn run(seeds: Range<u64>, twice: bool, most_failures: usize) -> ExitCode {
+pub(crate) fn run(seeds: Range<u64>, twice: bool, max_failures: usize) -> ExitCode {
     let (began, seeds) = (Instant::now(), Mutex::new(seeds));
     let (passed, failed) = (Mutex::new(Vec::new()), Mutex::new(0));
-    let unclaimed = || seeds.lock().next().filter(|_| *failed.lock() < most_failures);
+    let unclaimed = || seeds.lock().next().filter(|_| *failed.lock() < max_failures);
     let work = || {
         while let Some(seed) = unclaimed() {
             match if twice { run_twice(seed) } else { run_once(seed) } {

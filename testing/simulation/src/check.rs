@@ -1,4 +1,4 @@
-//! Holds what the clients were told, and what is left on the disks, against the log's whole history.
+//! Compares what the clients were told, and what is left on the disks, with the log's whole history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

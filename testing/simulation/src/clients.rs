@@ -1,4 +1,4 @@
-//! Those who use the log: they write down what they were told, to be held against it afterwards.
+//! The simulated clients of the log. They record every response, to be checked afterwards.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! A real folder, and what of it would outlast a loss of power.
+//! A real folder, with a record of which of its writes would survive a loss of power.
 //!
 //! A file's bytes are durable once the file is synced, and its name once its folder is. Anything else may or may not
 //! be there. A node's files only ever grow, so a sync need only note the new end of one.
@@ -151,7 +151,7 @@ pub(crate) struct Paced {
 }
 
 impl Paced {
-    async fn pace<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+    async fn delay<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
         self.wait().await?;
         let outcome = call.await;
         self.wait().await?;
@@ -176,11 +176,11 @@ impl BlobStore for Paced {
         if self.process.machine.ailments.lock().full_disk.lasts() {
             return Err(Error::new(Code::DiskFull, "the disk is full"));
         }
-        self.pace(self.folder.put(name, bytes)).await
+        self.delay(self.folder.put(name, bytes)).await
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let outcome = self.pace(self.folder.get(name)).await;
+        let outcome = self.delay(self.folder.get(name)).await;
         if self.process.machine.ailments.lock().failing_reads.lasts() {
             return Err(Error::new(Code::Unavailable, format!("cannot read {name}: too many open files")));
         }
@@ -188,10 +188,10 @@ impl BlobStore for Paced {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
-        self.pace(self.folder.list(folder)).await
+        self.delay(self.folder.list(folder)).await
     }
 
     async fn delete(&self, names: &[BlobName]) -> Result<()> {
-        self.pace(self.folder.delete(names)).await
+        self.delay(self.folder.delete(names)).await
     }
 }

@@ -19,7 +19,7 @@ use crate::machine::{Machine, Process, millis};
 
 const ELECTION: Duration = Duration::from_millis(250);
 /// How many elections a member keeps a request for.
-const PATIENCE: usize = 8;
+const TIMEOUT: usize = 8;
 
 /// Values are left in base64.
 pub(crate) type Keys = BTreeMap<Vec<u8>, Value>;
@@ -62,7 +62,7 @@ impl Connection {
     async fn deliver(self, method: String, request: Value) -> Option<Value> {
         (!self.client.ended.is_cancelled()).then_some(())?;
         self.client.machine.travel_to(&self.member).await;
-        for _ in 0..PATIENCE {
+        for _ in 0..TIMEOUT {
             self.member.is_up().then_some(())?;
             if self.etcd.has_quorum(&self.member) {
                 let answer = apply(&mut self.etcd.keys.lock(), &method, &request);

@@ -1,4 +1,4 @@
-//! Whatever strikes the cluster.
+//! The faults that are injected into the simulated cluster.
 //!
 //! Invariant: it never does what the cluster is not meant to survive. Only one clock is ever wrong, and a disk goes bad
 //! only once the last has been mended, by the cluster's own account. Everything else may happen at once.

@@ -1,4 +1,4 @@
-//! Looks over every node's shoulder as it uses the two stores, and holds them to their contracts on the spot.
+//! Observes every node's calls to the blob store and the tick store, and checks each against that store's contract.
 //!
 //! What it has seen is also the log as if nothing had ever been deleted, against which the clients' records are checked.
 

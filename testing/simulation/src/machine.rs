@@ -1,4 +1,4 @@
-//! A machine, what ails it, and the process that runs on it.
+//! A simulated machine, its current faults, and the process that runs on it.
 //!
 //! Every ailment lasts until a set time, so all of them heal by themselves.
 

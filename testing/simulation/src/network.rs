@@ -1,4 +1,4 @@
-//! Connections between processes that behave as TCP's do: in order, but late, held up by a cut, or broken.
+//! Simulated connections that behave as TCP's do: they keep order, but may be slow, stalled by a partition, or reset.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};

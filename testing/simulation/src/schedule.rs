@@ -1,4 +1,4 @@
-//! One run: clients work while faults strike, the faults stop, and then everything that anyone was told is checked.
+//! One run: clients work while faults are injected, the faults stop, and then every response is checked.
 //!
 //! Each seed has its own few kinds of fault, at its own pace. With all kinds at once the cluster would mostly be down,
 //! and the rare states that need a run of luck would never be reached.
@@ -34,7 +34,7 @@ pub(crate) struct Summary {
 }
 
 pub(crate) async fn run(scratch: PathBuf) -> Summary {
-    // The log is folded every 10 s, but nothing is deleted for 80 s. Few runs can afford to see that.
+    // The log is compacted every 10 s, but nothing is deleted for 80 s. Few runs can afford to see that.
     let is_long = one_in(40);
     let length = if is_long { millis(100_000..200_000) } else { millis(2_000..any(&[6_000, 6_000, 25_000])) };
     let cluster = Cluster::new(&scratch);

@@ -91,12 +91,12 @@ impl Worker {
     /// Ends when the replica does.
     async fn gather(&self, members: &[usize]) -> Option<()> {
         let invite = async |&member: &usize| {
-            let mut news = self.peers[member].stream(&Request::Join).await.ok()?;
-            news.next().await.ok()?.map(|_| news)
+            let mut updates = self.peers[member].stream(&Request::Join).await.ok()?;
+            updates.next().await.ok()?.map(|_| updates)
         };
         let invitations: Option<Vec<_>> = join_all(members[1..].iter().map(invite)).await.into_iter().collect();
         let mut departures: FuturesUnordered<_> =
-            invitations?.into_iter().map(async |mut news| news.next().await).collect();
+            invitations?.into_iter().map(async |mut updates| updates.next().await).collect();
         let catch_up = async {
             sleep(millis(..3_000)).await;
             self.leading.lock().iter_mut().for_each(|replica| replica.caught_up = true);
@@ -120,7 +120,7 @@ impl LeaderActions for Worker {
     }
 
     async fn lead(&self, members: Vec<usize>) -> Error {
-        tracing::info!("founding a replica of {members:?}");
+        tracing::info!("forming a replica of {members:?}");
         *self.leading.lock() =
             Some(Replica { members: members.clone(), caught_up: false, incarnation: fastrand::u64(..) });
         self.gather(&members).await;

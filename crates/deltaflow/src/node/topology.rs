@@ -83,6 +83,6 @@ fn topology(cluster_config: &ClusterConfig) -> Topology {
 }
 
 pub(super) fn sharding(cluster_config: &ClusterConfig) -> Sharding {
-    let mergers = cluster_config.root_shards.unwrap_or(0);
-    Sharding { leaves: cluster_config.shards() - mergers, root_shards: mergers }
+    let root_shards = cluster_config.root_shards.unwrap_or(0);
+    Sharding { leaves: cluster_config.shards() - root_shards, root_shards: root_shards }
 }

@@ -1,4 +1,4 @@
-//! What a node holds, worked out from scratch in the most obvious way.
+//! Computes the rows of a plan node from scratch, in the most obvious way, as the reference for the operators.
 
 use std::collections::BTreeMap;
 

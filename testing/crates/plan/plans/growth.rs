@@ -50,7 +50,7 @@ fn sixty_tables_in_any_order_make_no_product() {
 }
 
 #[test]
-fn a_family_made_one_view_at_a_time_stops_growing_and_survives_a_checkpoint() {
+fn a_parameterized_plan_made_one_view_at_a_time_stops_growing_and_survives_a_checkpoint() {
     let instance =
         |b| format!("CREATE MATERIALIZED VIEW v{b} AS SELECT a % 10, count(*) FROM t WHERE b = {b} GROUP BY 1");
     let mut database = Database::with(TABLE);

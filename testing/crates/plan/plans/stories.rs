@@ -42,7 +42,7 @@ fn sharing() {
 
 #[test]
 fn sharding() {
-    tell_of(Database { sharding: Sharding { leaves: 4, root_shards: 2 }, ..Database::with(SCHEMA) }, "cut");
+    tell_of(Database { sharding: Sharding { leaves: 4, root_shards: 2 }, ..Database::with(SCHEMA) }, "sharding");
 }
 
 #[test]

@@ -1,3 +1,5 @@
+//! Tests the replicated blob store and tick store against real stores, witnesses and etcd members.
+
 mod stores;
 mod support;
 mod ticks;

@@ -1,3 +1,5 @@
+//! Helpers that the tests of the stores and of the ticks share.
+
 use std::fmt::Debug;
 use std::net::{Ipv4Addr, Shutdown, TcpStream};
 use std::os::fd::OwnedFd;
@@ -10,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
 /// Only a test that has failed waits this long.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Addresses that stay free while their server is down: each test process has a loopback address of its own.
 pub(crate) fn reserve_addresses<const N: usize>() -> [String; N] {
@@ -24,7 +26,7 @@ pub(crate) async fn eventually<T, E: Debug, F: Future<Output = Result<T, E>>>(at
     loop {
         match attempt().await {
             Ok(value) => return value,
-            Err(error) => assert!(began.elapsed() < PATIENCE, "still failing: {error:?}"),
+            Err(error) => assert!(began.elapsed() < TIMEOUT, "still failing: {error:?}"),
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
     }

@@ -1,11 +1,11 @@
-//! SQL in, changes out: the binder, the planner and the engines of one shard or many, with commit times that the test
+//! A test rig that runs the binder, the planner and the engines of one or more shards, at commit times that the test
 //! chooses.
 //!
 //! Nothing waits unless it says so, so ticks, new views and checkpoints overlap as they do in a cluster.
 
 mod faults;
-mod post;
-mod twin;
+mod network;
+mod replica;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
@@ -20,18 +20,18 @@ use deltaflow_scalar::text;
 use deltaflow_sql::{SelectSource, Statement};
 use itertools::Itertools;
 
-use self::post::Post;
-pub use self::twin::Size;
-use self::twin::Twin;
+use self::network::ShardNetwork;
+use self::replica::Replica;
+pub use self::replica::Size;
 use crate::dice::Dice;
 
 /// Only a hung engine is silent for this long.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct Rig {
-    twins: Vec<Twin>,
-    post: Post,
-    /// Each with the twin that it is from.
+    replicas: Vec<Replica>,
+    network: ShardNetwork,
+    /// Each with the replica that it is from.
     reports: mpsc::Receiver<(usize, EngineReport)>,
     reporter: mpsc::Sender<(usize, EngineReport)>,
     /// Stands in for the log.
@@ -43,8 +43,8 @@ pub struct Rig {
     /// A log changes the catalog once a tick at most. Shards rely on that, so these wait for the next tick.
     due_drops: Vec<Migration>,
     due_checkpoints: Vec<usize>,
-    /// How many queries are to be planned as a crowd, in place of the usual hundreds.
-    pub crowd: Option<usize>,
+    /// How many queries it takes for per-query placement to be used, in place of the usual hundreds.
+    pub per_query_threshold: Option<usize>,
 }
 
 /// Every view's changes at each time that it has completed.
@@ -72,23 +72,24 @@ enum Entry {
 }
 
 impl Rig {
-    /// One shard, with no twin.
+    /// One shard, with no replica.
     pub fn start(size: Size, time: CommitTime) -> Self {
         Self::layered(&[vec![size]], 0, Dice::new(0), time)
     }
 
-    /// `shards` has the size of each twin of each shard, of which the last few are `mergers`. The `dice` shuffle the post.
-    pub fn layered(shards: &[Vec<Size>], mergers: usize, dice: Dice, time: CommitTime) -> Self {
+    /// `shards` has the size of each replica of each shard, of which the last few are `root_shards`. The `dice` shuffle the exchange messages.
+    pub fn layered(shards: &[Vec<Size>], root_shards: usize, dice: Dice, time: CommitTime) -> Self {
         let (sharding, (reporter, reports)) =
-            (Sharding { leaves: shards.len() - mergers, root_shards: mergers }, mpsc::channel());
-        let twins = shards.iter().enumerate().flat_map(|(shard, sizes)| sizes.iter().map(move |&size| (shard, size)));
-        let start = |(name, (shard, size))| Twin::start(Place { sharding, shard }, size, None, name, &reporter);
-        let (twins, post) = (twins.enumerate().map(start).collect(), Post::new(dice));
+            (Sharding { leaves: shards.len() - root_shards, root_shards: root_shards }, mpsc::channel());
+        let replicas =
+            shards.iter().enumerate().flat_map(|(shard, sizes)| sizes.iter().map(move |&size| (shard, size)));
+        let start = |(name, (shard, size))| Replica::start(Place { sharding, shard }, size, None, name, &reporter);
+        let (replicas, network) = (replicas.enumerate().map(start).collect(), ShardNetwork::new(dice));
         let position = Position { time, catalog: Catalog::default(), planner: Planner::default() };
-        let (journal, running, history, due_drops, due_checkpoints, crowd) = Default::default();
+        let (journal, running, history, due_drops, due_checkpoints, per_query_threshold) = Default::default();
         let mut rig = Self {
-            twins,
-            post,
+            replicas,
+            network,
             reports,
             reporter,
             journal,
@@ -97,7 +98,7 @@ impl Rig {
             history,
             due_drops,
             due_checkpoints,
-            crowd,
+            per_query_threshold,
         };
         rig.tick(time, &[]);
         rig
@@ -122,8 +123,8 @@ impl Rig {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             change.edits.extend(edits);
         }
-        change.edits.extend(match self.crowd {
-            Some(crowd) => choose_plans_with_threshold(crowd, &mut draft),
+        change.edits.extend(match self.per_query_threshold {
+            Some(per_query_threshold) => choose_plans_with_threshold(per_query_threshold, &mut draft),
             None => choose_plans(&mut draft),
         });
         self.position.catalog.apply(&change)?;
@@ -152,8 +153,8 @@ impl Rig {
         };
         let batches = batches.iter().map(encode).collect();
         std::mem::take(&mut self.due_drops).into_iter().for_each(|drops| self.append(Entry::Migration(drops)));
-        for twin in std::mem::take(&mut self.due_checkpoints).into_iter().unique() {
-            self.begin_checkpoint(twin);
+        for replica in std::mem::take(&mut self.due_checkpoints).into_iter().unique() {
+            self.begin_checkpoint(replica);
         }
         self.append(Entry::Tick(time, batches));
         self.position.time = time;
@@ -162,7 +163,7 @@ impl Rig {
     /// Waits for every view to complete the last tick.
     pub fn settle(&mut self) -> &History {
         self.wait_until(|rig| {
-            let is_applied = rig.twins.iter().all(|twin| twin.applied == rig.time());
+            let is_applied = rig.replicas.iter().all(|replica| replica.applied == rig.time());
             is_applied && rig.running.iter().all(|&view| rig.has_completed(view, rig.time()))
         });
         &self.history
@@ -175,9 +176,9 @@ impl Rig {
         self.define(&format!("CREATE TABLE {marker} (unused int) WITH (replicated = true)")).expect("the name is free");
         let marker = Node::Table(self.table(&marker).clone()).id();
         loop {
-            let stats = self.twins.iter().flat_map(|twin| &twin.engines).flat_map(Engine::stats);
+            let stats = self.replicas.iter().flat_map(|replica| &replica.engines).flat_map(Engine::stats);
             let fresh = stats.filter(|worker| worker.nodes.iter().any(|it| it.node == marker)).collect_vec();
-            if fresh.len() == self.twins.iter().map(|twin| twin.size.workers()).sum::<usize>() {
+            if fresh.len() == self.replicas.iter().map(|replica| replica.size.workers()).sum::<usize>() {
                 return fresh;
             }
             std::thread::sleep(Duration::from_millis(20));
@@ -189,7 +190,7 @@ impl Rig {
     }
 
     fn is_whole(&self) -> bool {
-        self.twins[0].place.is_whole()
+        self.replicas[0].place.is_whole()
     }
 
     fn has_completed(&self, view: ViewId, time: CommitTime) -> bool {
@@ -208,59 +209,69 @@ impl Rig {
     }
 
     fn append(&mut self, entry: Entry) {
-        self.twins.iter_mut().for_each(|twin| twin.follow(&entry));
+        self.replicas.iter_mut().for_each(|replica| replica.follow(&entry));
         self.journal.push(entry);
     }
 
     fn wait_until(&mut self, done: impl Fn(&Self) -> bool) {
         while !done(self) {
-            let heard = match self.post.next() {
-                Some((twin, parcel)) => {
-                    self.twins[twin].engines[0].inbox().put(parcel);
+            let reports = match self.network.next() {
+                Some((replica, message)) => {
+                    self.replicas[replica].engines[0].inbox().put(message);
                     self.reports.try_recv().ok()
                 }
-                None => self.reports.recv_timeout(PATIENCE).ok().or_else(|| panic!("it hangs: {}", self.outstanding())),
+                None => self.reports.recv_timeout(TIMEOUT).ok().or_else(|| panic!("it hangs: {}", self.outstanding())),
             };
-            heard.into_iter().for_each(|(twin, report)| self.hear(twin, report));
+            reports.into_iter().for_each(|(replica, report)| self.handle_report(replica, report));
         }
     }
 
     fn outstanding(&self) -> String {
         let completed = |view| self.history.get(view).and_then(|times| times.keys().next_back().copied());
         let behind = self.running.iter().map(|view| (view, completed(view))).filter(|&(_, at)| at != Some(self.time()));
-        let twin = |twin: &Twin| {
-            let checkpoint = twin.taking.as_ref().map(|it| (it.position.time, it.states.keys().collect_vec()));
-            format!("\n  applied {}, sent before {}, checkpoint {checkpoint:?}", twin.applied, twin.sent_before)
+        let replica = |replica: &Replica| {
+            let checkpoint = replica.taking.as_ref().map(|it| (it.position.time, it.states.keys().collect_vec()));
+            format!("\n  applied {}, sent before {}, checkpoint {checkpoint:?}", replica.applied, replica.sent_before)
         };
-        format!("at {}, views behind {:?}{}", self.time(), behind.collect_vec(), self.twins.iter().map(twin).join(""))
+        format!(
+            "at {}, views behind {:?}{}",
+            self.time(),
+            behind.collect_vec(),
+            self.replicas.iter().map(replica).join("")
+        )
     }
 
-    fn hear(&mut self, from: usize, report: EngineReport) {
+    fn handle_report(&mut self, from: usize, report: EngineReport) {
         const ASKED: &str = "each worker answers once for each checkpoint";
-        let twin = &mut self.twins[from];
+        let replica = &mut self.replicas[from];
         match report {
             EngineReport::Completed { time, views } => {
                 for (view, Changes { rows, errors }) in views {
-                    assert!(twin.place.is_owner_of(view), "{view:?} was reported by {:?}", twin.place);
+                    assert!(replica.place.is_owner_of(view), "{view:?} was reported by {:?}", replica.place);
                     let (times, changes) =
                         (self.history.entry(view).or_default(), Changes { rows: rows.sort(&[]), errors });
                     let is_in_order = times.contains_key(&time) || times.keys().next_back() < Some(&time);
                     assert!(is_in_order, "{view:?} completed {time} out of order");
                     assert!(
                         *times.entry(time).or_insert(changes.clone()) == changes,
-                        "twins differ on {view:?} at {time}"
+                        "replicas differ on {view:?} at {time}"
                     );
                 }
             }
-            EngineReport::Applied(time) => twin.applied = time,
-            EngineReport::Exchanged { sent_before, .. } => twin.sent_before = sent_before,
-            EngineReport::Message { to, message: parcel } => {
-                self.post.send(from, to, self.twins.iter().positions(|twin| twin.place.shard == to), &parcel);
+            EngineReport::Applied(time) => replica.applied = time,
+            EngineReport::Exchanged { sent_before, .. } => replica.sent_before = sent_before,
+            EngineReport::Message { to, message } => {
+                self.network.send(
+                    from,
+                    to,
+                    self.replicas.iter().positions(|replica| replica.place.shard == to),
+                    &message,
+                );
             }
             EngineReport::Checkpoint { worker, state, .. } => {
-                drop(twin.taking.as_mut().expect(ASKED).states.insert(worker, state))
+                drop(replica.taking.as_mut().expect(ASKED).states.insert(worker, state))
             }
-            EngineReport::CheckpointAbandoned { .. } => twin.taking.as_mut().expect(ASKED).abandoned += 1,
+            EngineReport::CheckpointAbandoned { .. } => replica.taking.as_mut().expect(ASKED).abandoned += 1,
             EngineReport::ViewsFailed(views) => panic!("views failed: {views:?}"),
             EngineReport::Failed(reason) => panic!("the engine failed: {reason}"),
         }

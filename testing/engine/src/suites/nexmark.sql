@@ -1,4 +1,4 @@
--- Nexmark's questions in our SQL. Where one leaves a choice among tied rows, the ORDER BY goes on until it has none.
+-- Nexmark's queries in our SQL. Where one leaves a choice among tied rows, the ORDER BY goes on until it has none.
 
 -- q0: every bid, unchanged
 SELECT auction, bidder, price, date_time, extra FROM bid;

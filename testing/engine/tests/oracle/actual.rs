@@ -1,4 +1,5 @@
-//! Our answers: a script played to some shards, which may crash and go back to a checkpoint, perhaps at another size.
+//! Produces DeltaFlow's answers by running a script on shards that may crash and restart from a checkpoint, perhaps
+//! rescaled.
 
 use std::collections::BTreeMap;
 
@@ -8,11 +9,11 @@ use deltaflow_model::{CommitTime, Type, ViewId};
 use deltaflow_tests::dice::Dice;
 use deltaflow_tests::rig::{Rig, Size};
 
-use crate::script::{Question, Step};
+use crate::script::{OracleQuery, Step};
 
 /// All that was reported of one view or one-off query.
 pub(crate) struct Record<'a> {
-    pub(crate) question: &'a Question,
+    pub(crate) statement: &'a OracleQuery,
     pub(crate) types: Vec<Type>,
     pub(crate) changes: BTreeMap<CommitTime, Changes>,
     /// Whether it lasted to the end, and so must have been reported at every time since it opened.
@@ -27,9 +28,11 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice
         let rig = &mut player.rig;
         match faults.map(|dice| (dice.roll(20), dice)) {
             None | Some((0..5, _)) => drop(rig.settle()),
-            Some((5..9, dice)) => (0..rig.twins()).filter(|_| dice.percent(80)).for_each(|twin| rig.checkpoint(twin)),
+            Some((5..9, dice)) => {
+                (0..rig.replicas()).filter(|_| dice.percent(80)).for_each(|replica| rig.checkpoint(replica))
+            }
             Some((9..12, dice)) if crashes < 6 && index > script.len() / 4 => {
-                rig.crash(dice.roll(rig.twins()), dice.percent(40).then(|| any_size(dice)));
+                rig.crash(dice.roll(rig.replicas()), dice.percent(40).then(|| any_size(dice)));
                 crashes += 1;
             }
             _ => {}
@@ -58,25 +61,25 @@ struct Player<'a> {
 
 impl<'a> Player<'a> {
     fn take(&mut self, step: &'a Step, index: usize) {
-        let record = |question, types, changes| Record { question, types, changes, lasted: false };
+        let record = |statement, types, changes| Record { statement, types, changes, lasted: false };
         match step {
             Step::CreateTable(_) | Step::CreateView { materialized: false, .. } => self.define(&step.to_string()),
-            Step::CreateView { question, .. } => {
+            Step::CreateView { statement, .. } => {
                 self.define(&step.to_string());
-                let view = self.rig.catalog().get(&question.name).and_then(Item::as_view).expect("it was just made");
+                let view = self.rig.catalog().get(&statement.name).and_then(Item::as_view).expect("it was just made");
                 let types = view.fields.iter().map(|field| field.ty).collect();
-                self.records.insert(view.id, record(question, types, BTreeMap::new()));
+                self.records.insert(view.id, record(statement, types, BTreeMap::new()));
             }
             Step::DropView(name) => {
                 let materialized = self.rig.catalog().materialized_views().any(|view| view.name == *name);
                 self.define(&format!("DROP {}VIEW {name}", if materialized { "MATERIALIZED " } else { "" }));
             }
-            Step::Ask(question) => {
+            Step::Ask(statement) => {
                 let id = ViewId(u64::MAX - index as u64);
                 let answer =
-                    self.rig.query(id, &question.sql).unwrap_or_else(|error| panic!("refused {step}\n{error:?}"));
+                    self.rig.query(id, &statement.sql).unwrap_or_else(|error| panic!("refused {step}\n{error:?}"));
                 if let Some((types, changes)) = answer {
-                    self.records.insert(id, record(question, types, [(self.rig.time(), changes)].into()));
+                    self.records.insert(id, record(statement, types, [(self.rig.time(), changes)].into()));
                 }
             }
             Step::Tick(time, batches) => self.rig.tick(*time, batches),

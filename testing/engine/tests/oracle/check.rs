@@ -1,4 +1,4 @@
-//! Holds what an engine reported to what PostgreSQL answered, and to what another engine reported.
+//! Compares what an engine reported with what PostgreSQL answered, and with what another engine reported.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ use crate::script::{Comparison, Row, tuple};
 
 /// At every time that the view completed, its changes so far sum to the right answer.
 pub(crate) fn against_postgres(record: &Record<'_>, answers: &BTreeMap<CommitTime, Answer>) {
-    let name = &record.question.name;
+    let name = &record.statement.name;
     if let (true, Some((opened, _))) = (record.lasted, record.changes.first_key_value()) {
         assert!(record.changes.keys().eq(answers.range(opened..).map(|(time, _)| time)), "{name} skipped a time");
     }
@@ -36,7 +36,7 @@ pub(crate) fn against_postgres(record: &Record<'_>, answers: &BTreeMap<CommitTim
             "whether {moment} fails; its errors changed by {:?}",
             changes.errors
         );
-        match (&answers[time], record.question.comparison) {
+        match (&answers[time], record.statement.comparison) {
             (None, _) => {}
             (Some(rows), Comparison::Ambiguous) => {
                 assert_eq!(sum.diffs().iter().sum::<Diff>(), rows.len() as Diff, "the size of {moment}")
@@ -47,12 +47,12 @@ pub(crate) fn against_postgres(record: &Record<'_>, answers: &BTreeMap<CommitTim
     }
 }
 
-/// Twins take turns to feed a subscriber, so their changes must be the very same, down to the scale of a numeric.
-pub(crate) fn against_twin(record: &Record<'_>, twin: &Record<'_>) {
-    let opened_together = record.changes.keys().next() == twin.changes.keys().next();
+/// Replicas take turns to feed a subscriber, so their changes must be the very same, down to the scale of a numeric.
+pub(crate) fn against_replica(record: &Record<'_>, replica: &Record<'_>) {
+    let opened_together = record.changes.keys().next() == replica.changes.keys().next();
     for (time, changes) in record.changes.iter().skip(usize::from(!opened_together)) {
-        let moment = format!("{} at +{:?}", record.question.name, time.since(START));
-        assert!(twin.changes[time] == *changes, "twins differ on {moment}");
+        let moment = format!("{} at +{:?}", record.statement.name, time.since(START));
+        assert!(replica.changes[time] == *changes, "replicas differ on {moment}");
     }
 }
 
@@ -65,7 +65,7 @@ fn same_rows(record: &Record<'_>, ours: &Chunk, theirs: &[Row], moment: &str) {
         .map(|(row, &diff)| (ours.row(row).zip(&record.types).map(print).collect(), diff));
     let mut surplus = BTreeMap::<Row, Diff>::new();
     for (row, diff) in ours.chain(theirs.iter().map(|row| (row.clone(), -1))) {
-        let values = row.into_iter().zip_eq(&record.question.kinds);
+        let values = row.into_iter().zip_eq(&record.statement.kinds);
         *surplus
             .entry(values.map(|(value, &kind)| value.map(|value| canonical(value, kind))).collect())
             .or_default() += diff;

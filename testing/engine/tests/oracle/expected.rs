@@ -10,7 +10,7 @@ use postgres::error::SqlState;
 use postgres::{Client, SimpleQueryMessage};
 
 use crate::generate::START;
-use crate::script::{Comparison, Question, Row, Step, TableDefinition, tuple};
+use crate::script::{Comparison, OracleQuery, Row, Step, TableDefinition, tuple};
 
 /// Some rows, or `None` if the query fails.
 pub(crate) type Answer = Option<Vec<Row>>;
@@ -63,11 +63,11 @@ impl Expected {
             .filter(|(_, answers)| answers.values().all(|answer| *answer == Some(Vec::new())))
             .skip(1)
         {
-            let questions = || self.script.iter().filter_map(Step::question);
-            if !questions().any(|question| question.sql.contains(&format!("{name} "))) {
+            let statements = || self.script.iter().filter_map(Step::oracle_query);
+            if !statements().any(|statement| statement.sql.contains(&format!("{name} "))) {
                 self.script.retain(|step| match step {
                     Step::DropView(dropped) => dropped != name,
-                    _ => step.question().is_none_or(|question| question.name != *name),
+                    _ => step.oracle_query().is_none_or(|statement| statement.name != *name),
                 });
             }
         }
@@ -79,7 +79,7 @@ struct Session<'a> {
     client: &'a mut Client,
     now: CommitTime,
     tables: BTreeMap<&'a str, Table<'a>>,
-    views: Vec<&'a Question>,
+    views: Vec<&'a OracleQuery>,
     expected: Expected,
     timed_out: bool,
 }
@@ -101,13 +101,13 @@ impl<'a> Session<'a> {
                 let indexes = indexed.iter().map(|column| format!("CREATE INDEX ON {name} ({column});")).join("");
                 self.run(&format!("CREATE UNLOGGED TABLE {name} ({columns}); {indexes}"))
             }
-            Step::CreateView { question, materialized } => {
+            Step::CreateView { statement, materialized } => {
                 // Some queries are refused only when they are planned.
                 let created =
-                    self.run(&format!("EXPLAIN {1}; CREATE VIEW {} AS {1}", question.name, question.in_postgres));
+                    self.run(&format!("EXPLAIN {1}; CREATE VIEW {} AS {1}", statement.name, statement.in_postgres));
                 if created && *materialized {
-                    self.views.push(question);
-                    self.ask(question);
+                    self.views.push(statement);
+                    self.ask(statement);
                 }
                 created
             }
@@ -116,9 +116,9 @@ impl<'a> Session<'a> {
                 self.views.retain(|view| !dropped || view.name != *name);
                 dropped
             }
-            Step::Ask(question) => {
-                let is_valid = self.run(&format!("EXPLAIN {}", question.in_postgres));
-                is_valid.then(|| self.ask(question)).is_some()
+            Step::Ask(statement) => {
+                let is_valid = self.run(&format!("EXPLAIN {}", statement.in_postgres));
+                is_valid.then(|| self.ask(statement)).is_some()
             }
             Step::Tick(time, batches) => {
                 let has_tables = batches.iter().all(|batch| self.tables.contains_key(&*batch.table));
@@ -142,23 +142,23 @@ impl<'a> Session<'a> {
         self.views.clone().into_iter().for_each(|view| self.ask(view));
     }
 
-    fn ask(&mut self, question: &Question) {
+    fn ask(&mut self, statement: &OracleQuery) {
         let row = |message: SimpleQueryMessage| match message {
             SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|index| row.get(index).map(Into::into)).collect()),
             _ => None,
         };
-        let answer = match self.client.simple_query(&question.in_postgres) {
+        let answer = match self.client.simple_query(&statement.in_postgres) {
             Ok(messages) => Some(messages.into_iter().filter_map(row).collect()),
             Err(error)
-                if question.comparison == Comparison::MayFail
+                if statement.comparison == Comparison::MayFail
                     && error.code().is_some_and(|code| ROW_ERRORS.contains(code)) =>
             {
                 None
             }
             Err(error) if error.code() == Some(&SqlState::QUERY_CANCELED) => return self.timed_out = true,
-            Err(error) => panic!("the generator wrote a query that fails: {}\n{error:?}", question.sql),
+            Err(error) => panic!("the generator wrote a query that fails: {}\n{error:?}", statement.sql),
         };
-        self.expected.answers.entry(question.name.clone()).or_default().insert(self.now, answer);
+        self.expected.answers.entry(statement.name.clone()).or_default().insert(self.now, answer);
     }
 
     fn run(&mut self, sql: &str) -> bool {

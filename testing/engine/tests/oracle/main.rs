@@ -4,7 +4,7 @@
 //! seed ─▶ script ─┬─▶ PostgreSQL, after every tick ───────────────────────┐
 //!                 ├─▶ one worker, a step at a time ───────────────────────┼─▶ compare
 //!                 ├─▶ several, in a hurry, with checkpoints and crashes ──┤
-//!                 └─▶ the same, cut among several shards and their twins ──┘
+//!                 └─▶ the same, divided among several shards and their replicas ──┘
 //! ```
 //! `DELTAFLOW_SEEDS=100..5000` runs other seeds. Given just one, a failing script is shortened before it is printed.
 
@@ -70,7 +70,7 @@ fn try_seed(client: &mut Client, seed: u64, shorten: bool) -> Result<(), String>
             (script, failure) = shorter;
         }
     }
-    let concerns_it = |step: &&Step| step.question().is_some_and(|it| failure.contains(&format!("{} ", it.name)));
+    let concerns_it = |step: &&Step| step.oracle_query().is_some_and(|it| failure.contains(&format!("{} ", it.name)));
     let steps = script.iter().filter(|step| shorten || concerns_it(step)).join("\n");
     let replay = format!("DELTAFLOW_SEEDS={seed} cargo test -p deltaflow-tests --test oracle");
     Err(format!("\nSeed {seed}: {failure}\n{steps}\nReplay and shorten it with: {replay}\n"))
@@ -86,25 +86,27 @@ fn play(client: &mut Client, script: &[Step], seed: u64) -> Result<(), String> {
 
 fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
     let dice = Dice::new(!seed);
-    let mergers = dice.roll(3);
-    let count = dice.within(1..=4).max(2 - mergers as i64) + mergers as i64;
+    let root_shards = dice.roll(3);
+    let count = dice.within(1..=4).max(2 - root_shards as i64) + root_shards as i64;
     let shards = dice.several(count..=count, || dice.several(1..=2, || actual::any_size(&dice)));
-    let run = |shards: &[Vec<Size>], mergers, faults, twins: Option<&[Record<'_>]>| {
+    let run = |shards: &[Vec<Size>], root_shards, faults, replicas: Option<&[Record<'_>]>| {
         let with = if Option::is_some(&faults) { "with" } else { "without" };
-        attempt(&format!("on {shards:?}, {mergers} of them mergers, {with} faults"), || {
-            let mut rig = Rig::layered(shards, mergers, Dice::new(seed), generate::START);
-            rig.crowd = [None, Some(0), None, Some(8)][seed as usize % 4];
+        attempt(&format!("on {shards:?}, {root_shards} of them root shards, {with} faults"), || {
+            let mut rig = Rig::layered(shards, root_shards, Dice::new(seed), generate::START);
+            rig.per_query_threshold = [None, Some(0), None, Some(8)][seed as usize % 4];
             let records = actual::from_engine(&expected.script, rig, faults);
-            records.iter().for_each(|record| check::against_postgres(record, &expected.answers[&record.question.name]));
-            if let Some(twins) = twins {
-                records.iter().zip_eq(twins).for_each(|(record, twin)| check::against_twin(record, twin));
+            records
+                .iter()
+                .for_each(|record| check::against_postgres(record, &expected.answers[&record.statement.name]));
+            if let Some(replicas) = replicas {
+                records.iter().zip_eq(replicas).for_each(|(record, replica)| check::against_replica(record, replica));
             }
             records
         })
     };
     let calm = run(&[vec![Size::one_process(1)]], 0, None, None)?;
-    for (shards, mergers) in [(&[vec![actual::any_size(&dice)]][..], 0), (&shards, mergers)] {
-        run(shards, mergers, Some(&dice), Some(&calm))?;
+    for (shards, root_shards) in [(&[vec![actual::any_size(&dice)]][..], 0), (&shards, root_shards)] {
+        run(shards, root_shards, Some(&dice), Some(&calm))?;
     }
     Ok(())
 }

@@ -15,12 +15,12 @@ pub(crate) type Row = Vec<Option<String>>;
 pub(crate) enum Step {
     CreateTable(TableDefinition),
     CreateView {
-        question: Question,
+        statement: OracleQuery,
         materialized: bool,
     },
     DropView(String),
     /// A one-off query.
-    Ask(Question),
+    Ask(OracleQuery),
     Tick(CommitTime, Vec<Batch>),
 }
 
@@ -38,7 +38,7 @@ pub(crate) struct TableDefinition {
 }
 
 #[derive(Clone)]
-pub(crate) struct Question {
+pub(crate) struct OracleQuery {
     pub(crate) name: String,
     pub(crate) sql: String,
     pub(crate) in_postgres: String,
@@ -57,8 +57,8 @@ pub(crate) enum Comparison {
 }
 
 impl Step {
-    pub(crate) fn question(&self) -> Option<&Question> {
-        if let Self::CreateView { question, .. } | Self::Ask(question) = self { Some(question) } else { None }
+    pub(crate) fn oracle_query(&self) -> Option<&OracleQuery> {
+        if let Self::CreateView { statement, .. } | Self::Ask(statement) = self { Some(statement) } else { None }
     }
 }
 
@@ -87,17 +87,17 @@ impl fmt::Display for Step {
             Self::CreateTable(table) => {
                 write!(f, "CREATE TABLE {} ({}) WITH ({});", table.name, table.columns, table.options)
             }
-            Self::CreateView { question, materialized } => {
+            Self::CreateView { statement, materialized } => {
                 write!(
                     f,
                     "CREATE {}VIEW {} AS {};",
                     if *materialized { "MATERIALIZED " } else { "" },
-                    question.name,
-                    question.sql
+                    statement.name,
+                    statement.sql
                 )
             }
             Self::DropView(name) => write!(f, "-- drop {name}"),
-            Self::Ask(question) => write!(f, "{}; -- {}", question.sql, question.name),
+            Self::Ask(statement) => write!(f, "{}; -- {}", statement.sql, statement.name),
             Self::Tick(time, batches) => {
                 write!(f, "-- tick at +{:?}", time.since(START))?;
                 batches.iter().try_for_each(|Batch { table, op, rows }| {

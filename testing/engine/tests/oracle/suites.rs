@@ -7,7 +7,7 @@ use deltaflow_tests::suites::{Query, Suite, Table, nexmark, tpch};
 use itertools::Itertools;
 
 use crate::generate::{Kind, START};
-use crate::script::{Comparison, Question, Step, TableDefinition};
+use crate::script::{Comparison, OracleQuery, Step, TableDefinition};
 use crate::{expected, hold_engines_to, hush_timely};
 
 /// After each round, each row has this chance in a hundred of being there, whether or not it was before.
@@ -38,11 +38,11 @@ fn check(suite: &Suite) {
     let mut expected = expected::from_postgres(&mut client, &script).expect("PostgreSQL has no time limit");
     assert_eq!(expected.script.len(), script.len(), "PostgreSQL takes every statement");
     for step in &mut expected.script {
-        let Step::CreateView { question, .. } = step else { continue };
-        let answers = expected.answers[&question.name].values().flatten();
-        assert!(!answers.clone().all_equal(), "{} never changes, which proves little", question.name);
+        let Step::CreateView { statement, .. } = step else { continue };
+        let answers = expected.answers[&statement.name].values().flatten();
+        assert!(!answers.clone().all_equal(), "{} never changes, which proves little", statement.name);
         // As text, so that even the scale of a numeric must be PostgreSQL's.
-        question.kinds = vec![Kind::Text; answers.flatten().next().expect("it changes").len()];
+        statement.kinds = vec![Kind::Text; answers.flatten().next().expect("it changes").len()];
     }
     hold_engines_to(&expected, SEED).unwrap_or_else(|failure| panic!("{failure}"));
 }
@@ -78,6 +78,6 @@ fn create_table(table: &Table) -> Step {
 
 fn create_view(Query { name, sql, in_postgres }: &Query) -> Step {
     let (name, sql, in_postgres) = (name.clone(), sql.clone(), in_postgres.clone());
-    let question = Question { name, sql, in_postgres, kinds: Vec::new(), comparison: Comparison::Rows };
-    Step::CreateView { question, materialized: true }
+    let statement = OracleQuery { name, sql, in_postgres, kinds: Vec::new(), comparison: Comparison::Rows };
+    Step::CreateView { statement, materialized: true }
 }

@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::clock::time_of_day;
 
 /// Only so that a hang ends as a failure.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct Client {
     http: reqwest::blocking::Client,
@@ -29,7 +29,7 @@ pub(crate) struct Subscription {
 
 impl Client {
     pub(crate) fn new(address: SocketAddr) -> Result<Self> {
-        Ok(Self { http: reqwest::blocking::Client::builder().no_proxy().timeout(PATIENCE).build()?, address })
+        Ok(Self { http: reqwest::blocking::Client::builder().no_proxy().timeout(TIMEOUT).build()?, address })
     }
 
     pub(crate) fn sql(&self, script: &str) -> Result<Value> {

@@ -1,4 +1,5 @@
-//! Tables that gain columns, in shards that crash and change size, against tables that had them all along.
+//! Compares tables that gain columns, on shards that crash and rescale, with tables that had those columns from the
+//! start.
 
 use deltaflow_model::{CommitTime, Op};
 use deltaflow_tests::dice::{Dice, seeds};
@@ -48,9 +49,9 @@ fn play(dice: &Dice, seed: u64) {
         };
         plain.define(&definition).unwrap();
         altered.define(&(alteration + &definition)).unwrap();
-        match (dice.roll(6), dice.roll(altered.twins())) {
-            (0 | 1, twin) => altered.checkpoint(twin),
-            (2, twin) => altered.crash(twin, dice.percent(50).then(size)),
+        match (dice.roll(6), dice.roll(altered.replicas())) {
+            (0 | 1, replica) => altered.checkpoint(replica),
+            (2, replica) => altered.crash(replica, dice.percent(50).then(size)),
             _ => {}
         }
     }

@@ -1,4 +1,4 @@
-//! `COPY` writes the bytes that PostgreSQL does, and makes of any bytes what it does.
+//! `COPY` writes the same bytes as PostgreSQL, and interprets any input as PostgreSQL does.
 
 use std::io::{Read, Write};
 

@@ -1,5 +1,5 @@
-//! The statements that change rows, held against PostgreSQL, and against each other when they race.
-//! Also the queries that need a whole server to compare, such as those whose rows have an order.
+//! Compares the statements that change rows with PostgreSQL's, alone and when they race. It also compares the queries
+//! that need a whole server, such as those whose rows have an order.
 
 mod columns;
 mod copy;

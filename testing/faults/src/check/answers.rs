@@ -1,4 +1,5 @@
-//! Every answer is the right answer: it becomes a claim about a view's content, which SQLite must bear out.
+//! Checks that every answer is right. Each answer becomes a claim about a view's content, which is compared with
+//! SQLite's.
 
 use std::ops::RangeInclusive;
 

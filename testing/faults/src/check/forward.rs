@@ -1,4 +1,5 @@
-//! Time only moves forward: whatever begins after a time was told is answered at that time or later.
+//! Checks that time only moves forward: a request that begins after a time was reported is answered at that time or
+//! later.
 
 use std::collections::BTreeSet;
 

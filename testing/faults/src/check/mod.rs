@@ -1,4 +1,5 @@
-//! Judges a record against the promises. It needs nothing but the record, so it can be done again, later, elsewhere.
+//! Checks a run's record against the promises. It needs only the record, so the check can be repeated later or
+//! elsewhere.
 //!
 //! One pass checks what can be told from the entries alone, and boils every answer down to a `Claim`. SQLite then
 //! works out the views at every time that any client was told of, and each claim is compared with that.

@@ -1,4 +1,5 @@
-//! A subscription's lines are well formed and in order, and its seals hold. What they add up to becomes claims.
+//! Checks that a subscription's lines are well formed and in order, and that no change falls behind a sealed time. The
+//! sums of the changes become claims about the views.
 
 use std::collections::{BTreeMap, HashMap};
 

@@ -1,4 +1,5 @@
-//! The checks can fail: a short, honest record passes, and each way of falsifying it is caught as what it is.
+//! Tests the checks themselves: a short correct record passes, and each way of falsifying it is reported as the right
+//! violation.
 
 use serde_json::{Value, json};
 

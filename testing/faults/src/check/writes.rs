@@ -1,4 +1,5 @@
-//! Each batch has one fate, which every answer about it agrees on, and its late rows were judged by the rule.
+//! Checks that all responses about a batch agree on its outcome, and that its late rows were judged by the lateness
+//! rule.
 
 use std::collections::HashMap;
 

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use super::{ANY_ROLE, Nemesis};
 use crate::record::{Millis, Promise, Violation};
 use crate::system::{Stray, disk};
-use crate::{PATIENCE, stalled, wait_until};
+use crate::{TIMEOUT, stalled, wait_until};
 
 /// All the run's backups go to one place, so each builds on the last, and on what a killed one left.
 pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
@@ -24,7 +24,7 @@ pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
         nemesis.recover()?;
         backup = nemesis.system.back_up(&place)?;
     }
-    ensure!(wait_until(PATIENCE, || backup.ending().is_some()), stalled("a backup to end"));
+    ensure!(wait_until(TIMEOUT, || backup.ending().is_some()), stalled("a backup to end"));
     let what = "a backup failed for the loss of one node; see backup.log".to_owned();
     ensure!(backup.ending().is_some_and(|it| it.success()), Violation { promise: Promise::Progress, what });
 
@@ -34,10 +34,10 @@ pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
     Ok(nemesis.load.read_restored(&address, time, began_after)?)
 }
 
-/// Mostly returns as it writes its first file, and else while it is still waiting for a fold.
+/// Mostly returns as it writes its first file, and else while it is still waiting for a snapshot.
 fn amid_backup(nemesis: &mut Nemesis, place: &Path) -> Result<Stray> {
     let (files, mut backup) = (disk::files(place).len(), nemesis.system.back_up(place)?);
-    let limit = if nemesis.rng.u8(..4) == 0 { Duration::from_millis(200) } else { PATIENCE };
+    let limit = if nemesis.rng.u8(..4) == 0 { Duration::from_millis(200) } else { TIMEOUT };
     wait_until(limit, || disk::files(place).len() > files || backup.ending().is_some());
     Ok(backup)
 }

@@ -9,7 +9,7 @@ use super::{ANY_ROLE, Nemesis};
 use crate::load::Stream;
 use crate::record::{Millis, Promise, Protocol, Violation, clock};
 use crate::schema::Table;
-use crate::{PATIENCE, stalled, wait_until};
+use crate::{TIMEOUT, stalled, wait_until};
 
 pub(super) fn overload(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.announce(&[]);
@@ -24,7 +24,7 @@ pub(super) fn upload_backlog(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.crash(&[node])?;
     nemesis.endure()?;
     nemesis.restart_the_dead()?;
-    ensure!(wait_until(PATIENCE, is_taken), stalled("a backlog to be taken"));
+    ensure!(wait_until(TIMEOUT, is_taken), stalled("a backlog to be taken"));
     Ok(())
 }
 
@@ -35,7 +35,7 @@ pub(super) fn stop_reading(nemesis: &mut Nemesis) -> Result<()> {
     let query = "SELECT *, repeat('x', 100) AS padding FROM flood";
     execute(nemesis, &format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}"))?;
     let (views, wanted) = ([view.clone(), "roll".into(), "tills".into()], 3 * nemesis.load.gateways().len());
-    let _unread = nemesis.load.within_patience("subscriptions to open", async |mut client| {
+    let _unread = nemesis.load.within_timeout("subscriptions to open", async |mut client| {
         let mut streams = Vec::new();
         while streams.len() < wanted {
             if let (_, Some(stream)) = Stream::open(&mut client, Protocol::Ndjson, &views, None).await {
@@ -77,7 +77,7 @@ pub(super) fn explode(nemesis: &mut Nemesis) -> Result<()> {
 pub(super) fn explode_once(nemesis: &mut Nemesis) -> Result<()> {
     let Bomb { table, insert, query } = Bomb::plant(nemesis)?;
     execute(nemesis, &insert)?;
-    nemesis.load.within_patience("a query to time out", async |mut client| {
+    nemesis.load.within_timeout("a query to time out", async |mut client| {
         for _ in 0..3 {
             client.sql(&query).await;
         }
@@ -107,7 +107,7 @@ impl Bomb {
 }
 
 fn await_suspension(nemesis: &Nemesis, view: &str) -> Result<()> {
-    let answer = nemesis.load.within_patience("an exploding view to be suspended", async |mut client| {
+    let answer = nemesis.load.within_timeout("an exploding view to be suspended", async |mut client| {
         loop {
             let answer = client.get(&format!("/v1/views/{view}")).await;
             if !answer.is_in_doubt() {
@@ -123,7 +123,7 @@ fn await_suspension(nemesis: &Nemesis, view: &str) -> Result<()> {
 
 /// Returns the time at which it took effect.
 pub(super) fn execute(nemesis: &Nemesis, script: &str) -> Result<Millis> {
-    let (answer, _) = nemesis.load.within_patience("a script", async |mut client| client.insist(script).await)?;
+    let (answer, _) = nemesis.load.within_timeout("a script", async |mut client| client.insist(script).await)?;
     let what = format!("{script:.60} was answered {}", answer.body);
     Ok(answer.time().ok_or(Violation { promise: Promise::Catalog, what })?)
 }

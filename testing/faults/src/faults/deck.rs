@@ -1,4 +1,4 @@
-//! Every fault by name, with what it needs and how often it is dealt.
+//! Lists every fault by name, with what it requires and how often it is chosen.
 
 use anyhow::Result;
 
@@ -41,7 +41,7 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("stutter", Needs::Nothing, 2, processes::stutter),
     fault("crash-recovering", Needs::Nothing, 4, processes::crash_while_recovering),
     fault("crash-checkpointing", Needs::Nothing, 1, processes::crash_while_checkpointing),
-    fault("crash-folding", Needs::Nothing, 1, processes::crash_while_folding),
+    fault("crash-compacting", Needs::Nothing, 1, processes::crash_while_compacting),
     fault("crash-defining", Needs::Nothing, 2, processes::crash_while_defining),
     fault("kill-role", Needs::Cluster, 4, processes::kill_role),
     fault("kill-all", Needs::Cluster, 2, processes::kill_all),

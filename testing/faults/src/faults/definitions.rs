@@ -12,7 +12,7 @@ use super::clients::execute;
 use super::{ANY_ROLE, Nemesis, meanwhile};
 use crate::load::{Client, Stream};
 use crate::record::{Promise, Protocol, Violation, clock};
-use crate::{PATIENCE, stalled};
+use crate::{TIMEOUT, stalled};
 
 /// No producer is told, so every view must go on as if nothing had happened.
 pub(super) fn alter_table(nemesis: &mut Nemesis) -> Result<()> {
@@ -56,7 +56,7 @@ fn amid_crash(nemesis: &mut Nemesis, work: impl AsyncFnOnce(Client) -> Result<()
     nemesis.announce(&victims);
     let load = nemesis.load;
     let (outcome, recovery) = meanwhile(
-        || load.within(2 * PATIENCE, work),
+        || load.within(2 * TIMEOUT, work),
         || {
             nemesis.sleep(0..700);
             nemesis.crash(&victims)?;

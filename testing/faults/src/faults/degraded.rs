@@ -1,4 +1,4 @@
-//! A worker that is ill but not dead. Its shard's other replica is well, so no view may be suspended on its account.
+//! Faults that degrade a worker without stopping it. The shard's other replica is healthy, so no view may be suspended.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -11,7 +11,7 @@ use super::clients::execute;
 use super::disks::allowing_exit;
 use super::{Nemesis, meanwhile};
 use crate::record::{Exchange, Promise, Violation, clock};
-use crate::{PATIENCE, wait_until};
+use crate::{TIMEOUT, wait_until};
 
 /// Half as long again as the 100 s after which a replica gives up on a view that keeps falling behind.
 const SLOW_FOR: Duration = Duration::from_secs(150);
@@ -62,7 +62,7 @@ pub(super) fn full_worker(nemesis: &mut Nemesis) -> Result<()> {
     for _ in 0..8 {
         view.add(nemesis, 50_000)?;
     }
-    ensure!(wait_until(PATIENCE, || has_spilled(nemesis, node)), "no state has spilled: run this with --memory 16MiB");
+    ensure!(wait_until(TIMEOUT, || has_spilled(nemesis, node)), "no state has spilled: run this with --memory 16MiB");
 
     nemesis.excuse(&[node]);
     allowing_exit(nemesis, node, |nemesis| {
@@ -122,7 +122,7 @@ impl Counter {
 }
 
 fn get(nemesis: &Nemesis, path: &str) -> Result<Exchange, Violation> {
-    nemesis.load.within_patience(&format!("an answer for {path}"), async |mut client| {
+    nemesis.load.within_timeout(&format!("an answer for {path}"), async |mut client| {
         loop {
             let answer = client.get(path).await;
             if !answer.is_in_doubt() {

@@ -14,7 +14,7 @@ use crate::record::{Promise, Violation, clock};
 use crate::schema::Table;
 use crate::system::disk::{self, Damage};
 use crate::system::shim::{Switch, Syncs};
-use crate::{PATIENCE, stalled, wait_until};
+use crate::{TIMEOUT, stalled, wait_until};
 
 /// The roles whose disks hold something, stores twice over since theirs hold the data.
 pub(super) const KEEPERS: &[&str] = &["store", "store", "etcd", "worker"];
@@ -84,7 +84,7 @@ pub(super) fn refound_etcd(nemesis: &mut Nemesis) -> Result<()> {
     let victims = if nemesis.rng.bool() { nemesis.everyone() } else { members.clone() };
     nemesis.crash(&victims)?;
     members.iter().try_for_each(|&member| wipe(nemesis, member))?;
-    let _founders: Vec<_> = members.iter().map(|&member| nemesis.system.refound(member)).try_collect()?;
+    let _refounded: Vec<_> = members.iter().map(|&member| nemesis.system.refound(member)).try_collect()?;
     victims.iter().filter(|node| !members.contains(node)).try_for_each(|&node| nemesis.system.launch(node))?;
     nemesis.endure()
 }
@@ -239,7 +239,7 @@ pub(super) fn allowing_exit(
     harm(nemesis)?;
     nemesis.sleep(500..501);
     let node = nemesis.node(node);
-    let is_settled = node.panics() == panics || wait_until(PATIENCE, || !node.is_alive());
+    let is_settled = node.panics() == panics || wait_until(TIMEOUT, || !node.is_alive());
     ensure!(is_settled, stalled(&format!("{} to exit after its panic", node.name)));
     Ok(())
 }

@@ -13,7 +13,7 @@ const SLOW_SUBSCRIBERS: usize = 100;
 const STRANGERS: usize = 500;
 /// How far the attacks may raise any process's peak of resident memory. A copy of the view for each slow subscriber
 /// would take three times this.
-const MOST_GROWTH_BYTES: u64 = 1 << 30;
+const MAX_GROWTH_BYTES: u64 = 1 << 30;
 
 pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.announce(&[]);
@@ -39,7 +39,7 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     let peaks_before = Vec::from_iter(nemesis.system.nodes.iter().map(|node| node.peak_resident_bytes()));
 
     // The subscribers and the strangers stay connected while the other attacks are made.
-    let held = nemesis.load.within_patience("slow subscribers and strangers to connect", async |client| {
+    let held = nemesis.load.within_timeout("slow subscribers and strangers to connect", async |client| {
         let subscriptions = client.subscribe_slowly(&dashboard, &format!("wide_{id}"), SLOW_SUBSCRIBERS).await;
         (subscriptions, client.send_endless_headers(STRANGERS).await)
     })?;
@@ -53,7 +53,7 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     for (node, before) in nemesis.system.nodes.iter().zip(peaks_before) {
         let growth_bytes = node.peak_resident_bytes().saturating_sub(before);
         let what = format!("hostile tokens made {} grow by {} MiB", node.name, growth_bytes >> 20);
-        ensure!(growth_bytes <= MOST_GROWTH_BYTES, Violation { promise: Promise::NoCrash, what });
+        ensure!(growth_bytes <= MAX_GROWTH_BYTES, Violation { promise: Promise::NoCrash, what });
     }
     drop(held);
 
@@ -66,7 +66,7 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
 fn send(nemesis: &Nemesis, token: &str, path: &str, attack: &Attack) -> Result<()> {
     let name = attack.name;
     let answers =
-        nemesis.load.within_patience(name, async |mut client| client.attack_each_gateway(token, path, attack).await)?;
+        nemesis.load.within_timeout(name, async |mut client| client.attack_each_gateway(token, path, attack).await)?;
     if let Some(node) = nemesis.system.nodes.iter().find(|node| !node.is_alive()) {
         let what = format!("{} died of {name}: {}", node.name, node.last_words());
         return Err(Violation { promise: Promise::NoCrash, what }.into());
@@ -84,6 +84,6 @@ fn send(nemesis: &Nemesis, token: &str, path: &str, attack: &Attack) -> Result<(
 /// Issues a token that has its role's name.
 fn issue_token(nemesis: &Nemesis, role: &str) -> Result<String> {
     let script = format!("CREATE OR REPLACE TOKEN {role} FOR ROLE {role}");
-    let (answer, _) = nemesis.load.within_patience("a token", async |mut client| client.insist(&script).await)?;
+    let (answer, _) = nemesis.load.within_timeout("a token", async |mut client| client.insist(&script).await)?;
     Ok(answer.body["rows"][0][1].as_str().with_context(|| format!("{script} was answered {}", answer.body))?.to_owned())
 }

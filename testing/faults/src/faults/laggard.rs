@@ -10,9 +10,9 @@ use super::clients::execute;
 use super::{Nemesis, meanwhile};
 use crate::load::{Client, Load, Stream};
 use crate::record::{Event, Millis, Promise, Protocol, Violation, clock};
-use crate::{PATIENCE, stalled};
+use crate::{TIMEOUT, stalled};
 
-/// Past the 70 s for which the log keeps its folds, and short of the 100 s after which a view is suspended.
+/// Past the 70 s for which the log keeps its snapshots, and short of the 100 s after which a view is suspended.
 const LAG: Duration = Duration::from_secs(95);
 /// How many rows each new row joins. At 1,000 the view would count as exploding.
 const PARTNERS: i64 = 400;
@@ -32,7 +32,7 @@ pub(super) fn crash_behind(nemesis: &mut Nemesis) -> Result<()> {
 
     // The subscriber keeps trying throughout, since its time goes out of date once the view has caught up.
     let load = nemesis.load;
-    let (is_settled, recovery) = meanwhile(|| laggard.follow(load, 3 * PATIENCE), || timed(|| nemesis.recover()));
+    let (is_settled, recovery) = meanwhile(|| laggard.follow(load, 3 * TIMEOUT), || timed(|| nemesis.recover()));
     check_unhindered(nemesis, "recovery", recovery?);
     ensure!(is_settled?, stalled("a slow view to catch up, or be suspended"));
     execute(nemesis, &format!("DROP TABLE IF EXISTS {0}_rows, {0}_partners CASCADE", laggard.view)).map(drop)

@@ -55,7 +55,7 @@ pub(super) fn cut_at_random(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 /// A sequencer is cut off while the log goes on, and etcd then forgets all that it missed. So once it is back
-/// it can win places that are taken. It is then the only sequencer, for long enough to fold the log.
+/// it can win places that are taken. It is then the only sequencer, for long enough to compact the log.
 pub(super) fn stale_sequencer(nemesis: &mut Nemesis) -> Result<()> {
     let stale = nemesis.victim(&["sequencer"]);
     let mut members = nemesis.system.with_role("etcd");

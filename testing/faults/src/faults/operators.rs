@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use super::{Nemesis, OUR_ROLES};
 use crate::record::{Promise, Violation};
 use crate::system::{Layout, disk};
-use crate::{PATIENCE, stalled, wait_until};
+use crate::{TIMEOUT, stalled, wait_until};
 
 /// What a node says when it is refused for its configuration.
 const REFUSAL: &str = "the configuration differs from the cluster's";
@@ -58,7 +58,7 @@ pub(super) fn misconfigure(nemesis: &mut Nemesis) -> Result<()> {
         }
         let earlier_refusals = nemesis.node(node).mentions(REFUSAL);
         let mut process = nemesis.system.run_node(node, &wrong_file, &[])?;
-        let has_exited = wait_until(PATIENCE, || process.ending().is_some());
+        let has_exited = wait_until(TIMEOUT, || process.ending().is_some());
         let victim = nemesis.node(node);
         let what = format!("{} was not refused for its configuration: {}", victim.name, victim.last_words());
         ensure!(
@@ -74,7 +74,7 @@ pub(super) fn misconfigure(nemesis: &mut Nemesis) -> Result<()> {
     let process_ids = |nemesis: &Nemesis| Vec::from_iter(nemesis.system.nodes.iter().map(|node| node.pid));
     let before = process_ids(nemesis);
     fs::write(nemesis.system.configuration_file(), &wrong)?;
-    let status = nemesis.system.operate("restart", &[], PATIENCE);
+    let status = nemesis.system.operate("restart", &[], TIMEOUT);
     fs::write(nemesis.system.configuration_file(), &right)?;
     let is_refused = status?.is_some_and(|status| !status.success()) && process_ids(nemesis) == before;
     let what = "`cluster restart` did not refuse an edited configuration; see launcher.log".to_owned();
@@ -82,11 +82,13 @@ pub(super) fn misconfigure(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// The text of a configuration file, with one more shard, merger or store.
+/// The text of a configuration file, with one more shard, root shard or store.
 fn edit_configuration(nemesis: &mut Nemesis, text: &str) -> String {
-    let Layout { shards, mergers, .. } = nemesis.system.shape.layout();
+    let Layout { shards, root_shards, .. } = nemesis.system.shape.layout();
     let (old, new) = match nemesis.rng.u8(..3) {
-        0 if mergers + 1 < shards => (format!("root-shards = {mergers}"), format!("root-shards = {}", mergers + 1)),
+        0 if root_shards + 1 < shards => {
+            (format!("root-shards = {root_shards}"), format!("root-shards = {}", root_shards + 1))
+        }
         1 if nemesis.system.bucket.is_none() => ("]\nsequencers".into(), "\"127.0.0.9:9000\"]\nsequencers".into()),
         _ => (format!("shards = {shards}"), format!("shards = {}", shards + 1)),
     };
@@ -95,7 +97,7 @@ fn edit_configuration(nemesis: &mut Nemesis, text: &str) -> String {
 }
 
 fn see_through(nemesis: &mut Nemesis, verb: &str, arguments: &[String]) -> Result<()> {
-    let status = nemesis.system.operate(verb, arguments, PATIENCE)?;
+    let status = nemesis.system.operate(verb, arguments, TIMEOUT)?;
     let status = status.ok_or_else(|| stalled(&format!("`cluster {verb}` to return")))?;
     let what = format!("`cluster {verb}` failed; see launcher.log");
     ensure!(status.success(), Violation { promise: Promise::Progress, what });

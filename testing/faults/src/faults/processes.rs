@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use super::{ANY_ROLE, Nemesis, OUR_ROLES};
 use crate::system::disk;
 use crate::system::shim::Switch;
-use crate::{PATIENCE, stalled, wait_until};
+use crate::{TIMEOUT, stalled, wait_until};
 
 pub(super) fn kill(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(ANY_ROLE);
@@ -25,7 +25,7 @@ pub(super) fn terminate(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.excuse(&[node]);
     nemesis.node(node).signal(Signal::TERM);
     nemesis.endure()?;
-    wait_until(PATIENCE, || !nemesis.node(node).is_alive());
+    wait_until(TIMEOUT, || !nemesis.node(node).is_alive());
     Ok(())
 }
 
@@ -38,10 +38,10 @@ pub(super) fn pause_for_long(nemesis: &mut Nemesis) -> Result<()> {
     pause_for(nemesis, 5_000)
 }
 
-fn pause_for(nemesis: &mut Nemesis, least_millis: u64) -> Result<()> {
+fn pause_for(nemesis: &mut Nemesis, min_millis: u64) -> Result<()> {
     let node = nemesis.victim(ANY_ROLE);
     nemesis.node(node).pause();
-    nemesis.sleep(least_millis..least_millis + 1);
+    nemesis.sleep(min_millis..min_millis + 1);
     nemesis.endure()?;
     nemesis.node(node).signal(Signal::CONT);
     Ok(())
@@ -82,7 +82,7 @@ pub(super) fn crash_while_checkpointing(nemesis: &mut Nemesis) -> Result<()> {
     crash(nemesis, &[writer])
 }
 
-pub(super) fn crash_while_folding(nemesis: &mut Nemesis) -> Result<()> {
+pub(super) fn crash_while_compacting(nemesis: &mut Nemesis) -> Result<()> {
     let store = nemesis.pick(&["store"]);
     let stage = ["tables/", "snapshots/"][nemesis.rng.usize(..2)];
     let is_folder = nemesis.is_cluster() && nemesis.rng.u8(..3) > 0;
@@ -98,7 +98,7 @@ pub(super) fn crash_while_defining(nemesis: &mut Nemesis) -> Result<()> {
     crash(nemesis, &[victim])
 }
 
-/// Both twins, two or three stores, every sequencer, and so on.
+/// Both replicas, two or three stores, every sequencer, and so on.
 pub(super) fn kill_role(nemesis: &mut Nemesis) -> Result<()> {
     let role = ANY_ROLE[nemesis.rng.usize(..ANY_ROLE.len())];
     let mut nodes = nemesis.system.with_role(role);
@@ -188,7 +188,7 @@ fn restart_unheard_by_bucket(nemesis: &mut Nemesis, skewed: usize, killed: usize
     nemesis.system.launch(killed)?;
     if killed == skewed {
         let what = format!("{} to say that the bucket refuses its clock", nemesis.node(skewed).name);
-        ensure!(wait_until(PATIENCE, || reasons(nemesis) > earlier), stalled(&what));
+        ensure!(wait_until(TIMEOUT, || reasons(nemesis) > earlier), stalled(&what));
     } else {
         nemesis.may_be_dead.remove(&killed);
     }

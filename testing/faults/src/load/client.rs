@@ -1,4 +1,4 @@
-//! One client's way of calling the gateways: it wanders among them, and leaves one that fails it.
+//! One client's calls to the gateways. It switches among them at random, and leaves a gateway that fails.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ pub(crate) struct Client {
     pub(super) rng: Rng,
     pub(super) gateway: usize,
     /// How long it waits for an answer at first.
-    pub(super) least_wait: Duration,
+    pub(super) min_wait: Duration,
     http: reqwest::Client,
     /// In a row. Each makes the client wait longer, so that an engine that is only slow gets to answer.
     timeouts: u32,
@@ -26,8 +26,8 @@ impl Client {
     pub(super) fn new(shared: Arc<Shared>, mut rng: Rng) -> Self {
         let http = reqwest::Client::builder().no_proxy().tls_backend_preconfigured(shared.credentials.tls.clone());
         let http = http.build().expect("both use the same rustls");
-        let least_wait = Duration::from_millis(700);
-        Self { least_wait, gateway: rng.usize(..shared.gateways.len()), shared, rng, http, timeouts: 0 }
+        let min_wait = Duration::from_millis(700);
+        Self { min_wait, gateway: rng.usize(..shared.gateways.len()), shared, rng, http, timeouts: 0 }
     }
 
     /// A second client, at the next gateway.
@@ -43,7 +43,7 @@ impl Client {
     }
 
     pub(super) fn time_limit(&self) -> Duration {
-        self.least_wait * 2u32.pow((self.timeouts / 2).min(5))
+        self.min_wait * 2u32.pow((self.timeouts / 2).min(5))
     }
 
     pub(super) fn request(&self, method: Method, path: &str) -> RequestBuilder {

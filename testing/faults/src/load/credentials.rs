@@ -1,4 +1,4 @@
-//! What the clients need to be let in, and to know that it is the engine that they have reached.
+//! The token and certificates with which the clients authenticate themselves and the engine.
 
 use std::path::Path;
 use std::sync::Arc;

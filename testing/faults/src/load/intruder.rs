@@ -1,4 +1,4 @@
-//! The clients that mean harm: holders of stolen tokens, and strangers with none.
+//! The hostile clients, which have a stolen token or none.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -36,7 +36,7 @@ use self::subscriber::Habit;
 use self::volume::Volume;
 use crate::record::{Event, Line, Manner, Millis, Protocol, Reading, Recorder, Violation, clock};
 use crate::schema::Table;
-use crate::{PATIENCE, stalled, wait_until};
+use crate::{TIMEOUT, stalled, wait_until};
 
 const PRODUCERS: usize = 6;
 /// How far back the clients ask. It passes the promised minute, to see the history end honestly.
@@ -87,7 +87,7 @@ impl Load {
         });
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let load = Self { runtime, shared, rng: Mutex::new(rng), finishing: TaskTracker::new() };
-        load.within_patience("making the tables", catalog::set_up)??;
+        load.within_timeout("making the tables", catalog::set_up)??;
         for _ in 0..PRODUCERS {
             load.finishing.spawn_on(producer::produce(load.client()), load.runtime.handle());
         }
@@ -122,7 +122,7 @@ impl Load {
 
     /// Adds a source and sinks, and the clients at their other ends.
     pub(crate) fn connect(&self, broker: &str) -> Result<()> {
-        self.within_patience("making the connectors", async |client| kafka::set_up(client, broker).await)??;
+        self.within_timeout("making the connectors", async |client| kafka::set_up(client, broker).await)??;
         self.finishing.spawn_on(kafka::feed(self.client(), broker.to_owned()), self.runtime.handle());
         for view in kafka::SUNK {
             self.finishing.spawn_on(kafka::drain(self.client(), broker.to_owned(), view), self.runtime.handle());
@@ -142,7 +142,7 @@ impl Load {
     /// Waits for a batch that is sent from now on to be acknowledged, and then declared complete.
     pub(crate) fn await_progress(&self, when: &str) -> Result<(), Violation> {
         let now = clock();
-        if !wait_until(PATIENCE, || self.shared.acknowledged.lock().0 > now) {
+        if !wait_until(TIMEOUT, || self.shared.acknowledged.lock().0 > now) {
             return Err(stalled(&format!("an acknowledgement {when}")));
         }
         self.await_complete(when)
@@ -159,23 +159,23 @@ impl Load {
     /// The other clients would just avoid a gateway that never recovers.
     pub(crate) fn await_every_gateway(&self, when: &str) -> Result<(), Violation> {
         let read = async |mut client| reader::read_from_each_gateway(&mut client, "tills", Reading::Latest).await;
-        self.within_patience(&format!("every gateway to answer {when}"), read)
+        self.within_timeout(&format!("every gateway to answer {when}"), read)
     }
 
     /// Reads from the engine at `address`, which was restored from a backup that began after that line of the record.
     pub(crate) fn read_restored(&self, address: &str, time: Millis, began_after: Line) -> Result<(), Violation> {
         let read = async |client| reader::read_restored(client, address, time, began_after).await;
-        self.within_patience("a restored engine to answer", read)
+        self.within_timeout("a restored engine to answer", read)
     }
 
     /// Offers three times what the engine has just been seen to take, and waits until it has taken it all.
     pub(crate) fn overload(&self) -> Result<(), Violation> {
-        self.within_patience("taking a flood", producer::overload)
+        self.within_timeout("taking a flood", producer::overload)
     }
 
     /// Runs one more client to its end.
-    pub(crate) fn within_patience<T>(&self, what: &str, work: impl AsyncFnOnce(Client) -> T) -> Result<T, Violation> {
-        self.within(PATIENCE, work).ok_or_else(|| stalled(what))
+    pub(crate) fn within_timeout<T>(&self, what: &str, work: impl AsyncFnOnce(Client) -> T) -> Result<T, Violation> {
+        self.within(TIMEOUT, work).ok_or_else(|| stalled(what))
     }
 
     pub(crate) fn within<T>(&self, limit: Duration, work: impl AsyncFnOnce(Client) -> T) -> Option<T> {
@@ -187,15 +187,15 @@ impl Load {
     pub(crate) fn finish(&self) -> Result<(), Violation> {
         self.shared.stop.cancel();
         self.finishing.close();
-        self.within_patience("the last batches and records to be settled", async |_| self.finishing.wait().await)?;
+        self.within_timeout("the last batches and records to be settled", async |_| self.finishing.wait().await)?;
         self.await_complete("at the end")?;
-        self.within_patience("listing the transactions", teller::audit)?;
-        self.within_patience("reading every view from every gateway", reader::read_everything)
+        self.within_timeout("listing the transactions", teller::audit)?;
+        self.within_timeout("reading every view from every gateway", reader::read_everything)
     }
 
     fn await_complete(&self, when: &str) -> Result<(), Violation> {
         let stamp = self.shared.acknowledged.lock().1;
-        let is_complete = wait_until(PATIENCE, || self.shared.complete.load(SeqCst) >= stamp);
+        let is_complete = wait_until(TIMEOUT, || self.shared.complete.load(SeqCst) >= stamp);
         if is_complete { Ok(()) } else { Err(stalled(&format!("stamp {stamp} to be complete {when}"))) }
     }
 

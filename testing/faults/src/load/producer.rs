@@ -56,7 +56,7 @@ pub(super) async fn pour(mut client: Client, rows_per_second: u32) {
 
 pub(super) async fn overload(mut client: Client) {
     // Resending whatever is merely queued would offer far more than three times, and measure less than capacity.
-    client.least_wait = Duration::from_secs(10);
+    client.min_wait = Duration::from_secs(10);
     let measured_until = Instant::now() + Duration::from_secs(2);
     let mut senders = JoinSet::new();
     for mut sender in (0..64).map(|_| client.fork()) {

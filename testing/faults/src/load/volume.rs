@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// The log keeps its segments, and the files of earlier folds, for about 90 s.
+/// The log keeps its segments, and the files of earlier snapshots, for about 90 s.
 const KEPT_FOR: Duration = Duration::from_secs(100);
-/// That is ten folds, each of which may have rewritten a table whole.
+/// That is ten snapshots, each of which may have rewritten a table whole.
 const COPIES_OF_HELD: u64 = 10;
 /// A new row is in a segment, and perhaps in a file of changes too.
 const COPIES_OF_WRITTEN: u64 = 2;
@@ -17,7 +17,7 @@ const OVERHEAD_BYTES: u64 = 24 << 20;
 pub(super) struct Volume {
     /// Oldest first, and no older than `KEPT_FOR`.
     written: VecDeque<(Instant, u64)>,
-    most_held: u64,
+    max_held: u64,
 }
 
 impl Volume {
@@ -29,12 +29,12 @@ impl Volume {
 
     /// The table of wide rows now holds so many `bytes`.
     pub(super) fn note_held(&mut self, bytes: u64) {
-        self.most_held = self.most_held.max(bytes);
+        self.max_held = self.max_held.max(bytes);
     }
 
     /// The most that one copy of the log may take, once nothing keeps it from being trimmed.
     pub(super) fn allowed_bytes(&self) -> u64 {
         let written: u64 = self.written.iter().map(|(_, bytes)| bytes).sum();
-        OVERHEAD_BYTES + COPIES_OF_HELD * self.most_held + COPIES_OF_WRITTEN * written
+        OVERHEAD_BYTES + COPIES_OF_HELD * self.max_held + COPIES_OF_WRITTEN * written
     }
 }

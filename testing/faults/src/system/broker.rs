@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Stray, run};
-use crate::{PATIENCE, wait_until};
+use crate::{TIMEOUT, wait_until};
 
 const SETTINGS: &str = "
     process.roles=broker,controller
@@ -53,7 +53,7 @@ impl Broker {
         let log = File::options().create(true).append(true).open(self.folder.with_extension("log"))?;
         self.process =
             Some(Stray(self.java("kafka.Kafka").arg("settings").stdout(log.try_clone()?).stderr(log).spawn()?));
-        ensure!(wait_until(PATIENCE, || TcpStream::connect(&self.address).is_ok()), "the broker did not start");
+        ensure!(wait_until(TIMEOUT, || TcpStream::connect(&self.address).is_ok()), "the broker did not start");
         Ok(())
     }
 

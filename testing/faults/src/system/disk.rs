@@ -1,4 +1,4 @@
-//! What can be done to a node's folder.
+//! The operations on a node's folder that the disk faults use.
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;

@@ -26,7 +26,7 @@ pub(crate) use self::process::{Node, Stray};
 pub(crate) use self::shape::Layout;
 pub use self::shape::Shape;
 use self::shim::Shim;
-use crate::{Options, PATIENCE, stalled, wait_until};
+use crate::{Options, TIMEOUT, stalled, wait_until};
 
 /// The engine's own, if it is secured.
 pub(crate) const TOKEN: &str = "the-fault-suite-lets-itself-in";
@@ -98,13 +98,13 @@ impl System {
         if self.shape == Shape::Serve {
             self.launch_server()?;
             let (node, address) = (&self.nodes[0], &self.gateways[0]);
-            if !wait_until(PATIENCE, || !node.is_alive() || TcpStream::connect(address).is_ok()) {
+            if !wait_until(TIMEOUT, || !node.is_alive() || TcpStream::connect(address).is_ok()) {
                 bail!(stalled("the server to listen"));
             }
             return Ok(node.is_alive());
         }
-        let arguments = if self.nodes.is_empty() { self.founding_arguments() } else { Vec::new() };
-        let status = self.operate("up", &arguments, PATIENCE)?;
+        let arguments = if self.nodes.is_empty() { self.creation_arguments() } else { Vec::new() };
+        let status = self.operate("up", &arguments, TIMEOUT)?;
         Ok(status.ok_or_else(|| stalled("`cluster up` to return"))?.success())
     }
 
@@ -130,7 +130,7 @@ impl System {
         }
         let old_pid = self.nodes[node].pid;
         let mut start = self.cluster_command("start")?.arg(&self.nodes[node].name).spawn()?;
-        wait_until(PATIENCE, || {
+        wait_until(TIMEOUT, || {
             let has_ended = !matches!(start.try_wait(), Ok(None));
             (self.reread_listing().is_ok() && self.nodes[node].pid != old_pid) || has_ended
         });
@@ -139,7 +139,7 @@ impl System {
         Ok(())
     }
 
-    /// Runs an etcd member as a founder.
+    /// Runs an etcd member so that it creates the etcd cluster anew.
     pub(crate) fn refound(&self, member: usize) -> Result<Stray> {
         self.run_node(member, &self.configuration_file(), &["--refound"])
     }
@@ -199,10 +199,10 @@ impl System {
         self.is_secure.then(|| format!("--tls={}", self.certificates().display()))
     }
 
-    fn founding_arguments(&self) -> Vec<String> {
+    fn creation_arguments(&self) -> Vec<String> {
         let layout = self.shape.layout();
         let mut arguments = self.size_arguments(layout);
-        arguments.extend([format!("--shards={}", layout.shards), format!("--root-shards={}", layout.mergers)]);
+        arguments.extend([format!("--shards={}", layout.shards), format!("--root-shards={}", layout.root_shards)]);
         arguments.push("--threads=2".to_owned());
         arguments.extend([format!("--memory={}", self.memory), format!("--base-port={}", self.base_port)]);
         arguments.extend(self.bucket.iter().map(|bucket| format!("--bucket={bucket}")));

@@ -8,7 +8,7 @@ use anyhow::Result;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde::Deserialize;
 
-use crate::{PATIENCE, wait_until};
+use crate::{TIMEOUT, wait_until};
 
 #[derive(Deserialize, Clone)]
 pub(crate) struct Node {
@@ -33,12 +33,12 @@ impl Node {
 
     pub(crate) fn kill(&self) {
         self.signal(Signal::KILL);
-        wait_until(PATIENCE, || !self.is_alive());
+        wait_until(TIMEOUT, || !self.is_alive());
     }
 
     pub(crate) fn pause(&self) {
         self.signal(Signal::STOP);
-        wait_until(PATIENCE, || self.thread_states().iter().all(|state| "TZX".contains(*state)));
+        wait_until(TIMEOUT, || self.thread_states().iter().all(|state| "TZX".contains(*state)));
     }
 
     pub(crate) fn signal(&self, signal: Signal) {

@@ -12,7 +12,7 @@ pub enum Shape {
     /// Fifteen nodes: two shards that share the work, and a spare.
     Shards,
     /// Seventeen nodes: two such shards, and a third that only merges what they find, as in the largest clusters.
-    Mergers,
+    RootShards,
     /// Twenty-five nodes: five such shards, two that merge, and a spare.
     ManyShards,
 }
@@ -22,18 +22,18 @@ pub enum Shape {
 pub(crate) struct Layout {
     pub workers: usize,
     pub shards: usize,
-    pub mergers: usize,
+    pub root_shards: usize,
     pub processes_per_replica: usize,
 }
 
 impl Shape {
     pub(crate) fn layout(self) -> Layout {
         match self {
-            Self::Serve | Self::Cluster => Layout { workers: 2, shards: 1, mergers: 0, processes_per_replica: 1 },
-            Self::WideCluster => Layout { workers: 5, shards: 1, mergers: 0, processes_per_replica: 2 },
-            Self::Shards => Layout { workers: 5, shards: 2, mergers: 0, processes_per_replica: 1 },
-            Self::Mergers => Layout { workers: 7, shards: 3, mergers: 1, processes_per_replica: 1 },
-            Self::ManyShards => Layout { workers: 15, shards: 7, mergers: 2, processes_per_replica: 1 },
+            Self::Serve | Self::Cluster => Layout { workers: 2, shards: 1, root_shards: 0, processes_per_replica: 1 },
+            Self::WideCluster => Layout { workers: 5, shards: 1, root_shards: 0, processes_per_replica: 2 },
+            Self::Shards => Layout { workers: 5, shards: 2, root_shards: 0, processes_per_replica: 1 },
+            Self::RootShards => Layout { workers: 7, shards: 3, root_shards: 1, processes_per_replica: 1 },
+            Self::ManyShards => Layout { workers: 15, shards: 7, root_shards: 2, processes_per_replica: 1 },
         }
     }
 }

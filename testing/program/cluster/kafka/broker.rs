@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use super::until;
-use crate::rig::{PATIENCE, Ports};
+use crate::rig::{Ports, TIMEOUT};
 
 pub(super) const PASSWORD: &str = "correct-horse-battery";
 const GLANCE: Duration = Duration::from_secs(1);
@@ -215,10 +215,10 @@ impl Producer {
     }
 
     pub(super) fn flush(&self) {
-        self.0.flush(PATIENCE).unwrap();
+        self.0.flush(TIMEOUT).unwrap();
     }
 }
 
 fn patiently() -> AdminOptions {
-    AdminOptions::new().request_timeout(Some(PATIENCE)).operation_timeout(Some(PATIENCE))
+    AdminOptions::new().request_timeout(Some(TIMEOUT)).operation_timeout(Some(TIMEOUT))
 }

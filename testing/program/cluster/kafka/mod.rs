@@ -10,7 +10,7 @@ mod topic;
 
 use std::time::{Duration, Instant};
 
-use crate::rig::PATIENCE;
+use crate::rig::TIMEOUT;
 
 async fn until<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let began = Instant::now();
@@ -18,7 +18,7 @@ async fn until<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T 
         if let Some(outcome) = attempt().await {
             return outcome;
         }
-        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(began.elapsed() < TIMEOUT, "gave up waiting until {what}");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }

@@ -7,7 +7,7 @@ use super::broker::Broker;
 use super::engine::Engine;
 use super::topic::Topic;
 use super::until;
-use crate::rig::PATIENCE;
+use crate::rig::TIMEOUT;
 
 const SCHEMA: &str = "
     CREATE TABLE parcels (id int PRIMARY KEY, hub int, weight int);
@@ -30,15 +30,15 @@ async fn a_sink_fences_a_rival_and_its_successor_carries_on_from_it() {
     println!("a zombie has a long transaction open");
     sql.run("ALTER SINK k PAUSE").await;
     engine.crash_and_restart().await;
-    // It outlasts our patience, so only a fence can end it.
+    // It outlasts our timeout, so only a fence can end it.
     let settings = [("transactional.id", "deltaflow-sink-loads"), ("transaction.timeout.ms", "600000")];
     let (sql, zombie) = (&engine.sql, broker.producer(&settings));
-    zombie.0.init_transactions(PATIENCE).and_then(|()| zombie.0.begin_transaction()).unwrap();
+    zombie.0.init_transactions(TIMEOUT).and_then(|()| zombie.0.begin_transaction()).unwrap();
     (0..200).for_each(|_| zombie.send("loads", 0, "", r#"{"complete": 1, "checksum": "0"}"#));
     zombie.flush();
     let moved_at = sql.run("INSERT INTO parcels VALUES (2, 8, 0)").await;
     sql.has_delivered("k", sql.run("ALTER SINK k RESUME").await).await;
-    zombie.0.commit_transaction(PATIENCE).unwrap_err();
+    zombie.0.commit_transaction(TIMEOUT).unwrap_err();
     let topic = Topic::read(&broker, "loads");
     assert_eq!(topic.history.keys().collect::<Vec<_>>(), [topic.resets.first().unwrap(), &moved_at]);
     assert_eq!(topic.content(), json!([load(1, 7, 1), load(1, 8, 2), load(1, 9, 1)]));

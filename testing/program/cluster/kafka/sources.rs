@@ -8,7 +8,7 @@ use serde_json::json;
 use super::broker::{Broker, PASSWORD};
 use super::engine::{Engine, WRONG_PASSWORD};
 use super::until;
-use crate::rig::PATIENCE;
+use crate::rig::TIMEOUT;
 
 #[tokio::test]
 async fn every_record_ends_up_in_the_table_or_among_the_refused() {
@@ -33,12 +33,12 @@ async fn every_record_ends_up_in_the_table_or_among_the_refused() {
 
     println!("only a transaction that commits counts");
     let transactor = broker.producer(&[("transactional.id", "upstream")]);
-    transactor.0.init_transactions(PATIENCE).unwrap();
+    transactor.0.init_transactions(TIMEOUT).unwrap();
     for (id, commits) in [(4, true), (5, false)] {
         transactor.0.begin_transaction().unwrap();
         transactor.send("scans", 1, "", scan(id));
         transactor.flush();
-        if commits { transactor.0.commit_transaction(PATIENCE) } else { transactor.0.abort_transaction(PATIENCE) }
+        if commits { transactor.0.commit_transaction(TIMEOUT) } else { transactor.0.abort_transaction(TIMEOUT) }
             .unwrap();
     }
     engine.sql.shows("s", |line| line["offsets"] == json!([5, 4, 0]) && line["lag_records"] == 0).await;

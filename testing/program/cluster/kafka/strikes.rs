@@ -1,4 +1,4 @@
-//! A topic, through an engine, to another topic, while each side is struck.
+//! Sends a topic through an engine to another topic, while both the engine and the brokers are made to fail.
 //!
 //! Each partition's records are numbered, so a view can tell whether one was lost or doubled. A subscriber records that
 //! view's changes, and the sink's topic must hold the very same ones at the very same times.

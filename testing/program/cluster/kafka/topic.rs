@@ -8,7 +8,7 @@ use rdkafka::{Message, Offset, TopicPartitionList};
 use serde_json::Value;
 
 use super::broker::Broker;
-use crate::rig::PATIENCE;
+use crate::rig::TIMEOUT;
 
 /// How many copies of each row, as JSON, came or went at each time.
 pub(super) type History = BTreeMap<u64, BTreeMap<String, i64>>;
@@ -68,7 +68,7 @@ fn committed(broker: &Broker, topic: &str, partition: i32) -> Vec<(Option<String
     start.add_partition_offset(topic, partition, Offset::Beginning).unwrap();
     consumer.assign(&start).unwrap();
     loop {
-        let record = match consumer.poll(PATIENCE).expect("the broker answers") {
+        let record = match consumer.poll(TIMEOUT).expect("the broker answers") {
             Err(KafkaError::PartitionEOF(_)) => return records,
             record => record.unwrap(),
         };

@@ -111,8 +111,8 @@ impl Writer<'_> {
         }
     }
 
-    fn named_item(&self, most_rows: usize) -> Option<Item> {
-        let source = self.dice.among(self.sources.iter().filter(|source| source.size <= most_rows))?;
+    fn named_item(&self, max_rows: usize) -> Option<Item> {
+        let source = self.dice.among(self.sources.iter().filter(|source| source.size <= max_rows))?;
         Some(self.aliased(&source.name, &source.kinds, source.size))
     }
 

@@ -110,7 +110,7 @@ impl Author<'_> {
 
     fn add_view(&mut self, query: Query, comparison: Comparison, materialized: bool) {
         let name = self.fresh_name();
-        self.steps.push(Step::CreateView { question: query.question(name.clone(), comparison), materialized });
+        self.steps.push(Step::CreateView { statement: query.oracle_query(name.clone(), comparison), materialized });
         self.views.push(View { name, query, comparison });
     }
 
@@ -129,7 +129,7 @@ impl Author<'_> {
             _ => self.writer().top_level(),
         };
         let name = self.fresh_name();
-        self.steps.push(Step::Ask(query.question(name, comparison)));
+        self.steps.push(Step::Ask(query.oracle_query(name, comparison)));
     }
 
     fn writer(&self) -> Writer<'_> {

@@ -10,7 +10,7 @@ use deltaflow_tests::dice::Dice;
 use itertools::Itertools;
 
 use super::values::Kind;
-use crate::script::{Comparison, Question};
+use crate::script::{Comparison, OracleQuery};
 
 /// About the most rows, or pairs of rows, that any step of a query may handle.
 const BUDGET: usize = 40_000;
@@ -80,8 +80,8 @@ impl<'a> Writer<'a> {
     }
 
     pub(super) fn top_level(&self) -> (Query, Comparison) {
-        let most_rows = if self.budget > BUDGET { self.budget } else { ANSWER_BUDGET };
-        let query = std::iter::repeat_with(|| self.query(None)).find(|query| query.size <= most_rows);
+        let max_rows = if self.budget > BUDGET { self.budget } else { ANSWER_BUDGET };
+        let query = std::iter::repeat_with(|| self.query(None)).find(|query| query.size <= max_rows);
         let query = query.expect("the attempts never end");
         let sql = &query.sql;
         let ambiguous = |sql| (Query { sql, ..query.clone() }, Comparison::Ambiguous);
@@ -104,8 +104,8 @@ impl<'a> Writer<'a> {
         let (sql, rest) = match self.dice.roll(5) {
             0 => (format!("{}({quotient})::bigint", self.dice.pick(&["sum", "max"])), format!("{filter} GROUP BY 1")),
             1 | 2 if query.size < 200 => {
-                let same_key = format!("{} IS NOT DISTINCT FROM {}", key.sql.replace('q', "twin"), key.sql);
-                let only = format!("(SELECT c{divisor} FROM q twin WHERE {same_key})");
+                let same_key = format!("{} IS NOT DISTINCT FROM {}", key.sql.replace('q', "peer"), key.sql);
+                let only = format!("(SELECT c{divisor} FROM q peer WHERE {same_key})");
                 let guard = format!("{} = {}", member.sql, self.literal(member.kind));
                 match self.dice.roll(6) {
                     0 => {
@@ -114,7 +114,7 @@ impl<'a> Writer<'a> {
                     1 => (format!("({guard} OR {only} = 1)::int"), String::new()),
                     2 => (format!("max({only}) FILTER (WHERE {guard})"), "GROUP BY 1".into()),
                     3 => {
-                        let (within, same_key) = (only.replace("q.", "p."), same_key.replace("twin", "p"));
+                        let (within, same_key) = (only.replace("q.", "p."), same_key.replace("peer", "p"));
                         (format!("(SELECT max({within}) FROM q p WHERE {same_key})"), filter.into())
                     }
                     _ => (only, filter.into()),
@@ -267,7 +267,7 @@ impl Query {
         Source { name, kinds: self.kinds.clone(), size: self.size, unique_first: false }
     }
 
-    pub(super) fn question(&self, name: String, comparison: Comparison) -> Question {
+    pub(super) fn oracle_query(&self, name: String, comparison: Comparison) -> OracleQuery {
         let sql = with_fixed_literals(&self.sql);
         let spelled = |skipped| {
             sql.split(['⟦', '¦', '⟧'])
@@ -276,7 +276,7 @@ impl Query {
                 .map(|(_, piece)| piece)
                 .collect()
         };
-        Question { name, sql: spelled(2), in_postgres: spelled(1), kinds: self.kinds.clone(), comparison }
+        OracleQuery { name, sql: spelled(2), in_postgres: spelled(1), kinds: self.kinds.clone(), comparison }
     }
 
     pub(super) fn siblings(&self, dice: &Dice) -> Vec<Self> {

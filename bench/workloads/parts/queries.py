@@ -1,6 +1,6 @@
-"""Makes up questions about a schema, as many different people might ask them.
+"""Makes up queries about a schema, as many different people might ask them.
 
-Invariant: no two questions share a template. They differ even with every constant blanked out, so an engine can't
+Invariant: no two queries share a template. They differ even with every constant blanked out, so an engine can't
 serve two of them by one query with a parameter. Each has one right answer, of a size that a person might look at.
 """
 
@@ -40,7 +40,7 @@ class Subject:
     columns: Columns
 
 
-def questions(subjects: list[Subject], count: int, seed: int) -> dict[str, str]:
+def queries(subjects: list[Subject], count: int, seed: int) -> dict[str, str]:
     random, by_template = Random(seed), {}
     while len(by_template) < count:
         [form] = random.choices(list(FORMS), list(FORMS.values()))
@@ -55,7 +55,7 @@ def template(sql: str) -> tuple[str, ...]:
 
 
 class Asker:
-    """Draws the pieces of one question."""
+    """Draws the pieces of one query."""
 
     def __init__(self, subject: Subject, random: Random):
         self.subject, self.columns, self.random = subject, subject.columns, random

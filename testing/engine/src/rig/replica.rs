@@ -1,4 +1,4 @@
-//! One copy of one shard: its processes, though all in this one, joined by real sockets.
+//! One replica of one shard. Its engines all run in the test's process, and are joined by real sockets.
 
 use std::collections::BTreeMap;
 use std::net::{TcpListener, TcpStream};
@@ -22,7 +22,7 @@ pub struct Size {
     pub memory_bytes: usize,
 }
 
-pub(super) struct Twin {
+pub(super) struct Replica {
     pub(super) place: Place,
     pub(super) size: Size,
     /// One for each process.
@@ -55,7 +55,7 @@ impl Size {
     }
 }
 
-impl Twin {
+impl Replica {
     /// Its reports go to `reports` under its `name`.
     pub(super) fn start(
         place: Place,
@@ -83,12 +83,12 @@ impl Twin {
         };
         let engines = mesh(processes).into_iter().enumerate().map(start).collect();
         let (applied, sent_before) = Default::default();
-        let mut twin = Self { place, size, engines, applied, sent_before, taking: None, taken: from.clone() };
+        let mut replica = Self { place, size, engines, applied, sent_before, taking: None, taken: from.clone() };
         if let Some(Checkpoint { position, opened, .. }) = from {
-            twin.send(Command::Tick { time: position.time, batches: Vec::new() });
-            twin.migrate(position.planner.everything(), &opened);
+            replica.send(Command::Tick { time: position.time, batches: Vec::new() });
+            replica.migrate(position.planner.everything(), &opened);
         }
-        twin
+        replica
     }
 
     pub(super) fn follow(&mut self, entry: &Entry) {
