@@ -134,7 +134,8 @@ fn drive(options: &Options, folder: &Path, recorder: &Arc<Recorder>) -> Result<(
     }
     load.await_progress("at the end")?;
     load.finish()?;
-    Ok(system.map_or(Ok(()), |system| check_disk_use(&system, load.allowed_log_bytes(), recorder))?)
+    // The system must outlive the clients. Once its network is gone, their requests would take the default route.
+    Ok(system.as_ref().map_or(Ok(()), |system| check_disk_use(system, load.allowed_log_bytes(), recorder))?)
 }
 
 /// Checks that no node's copy of the log is out of proportion to the data. A fault may have held back trimming until just
