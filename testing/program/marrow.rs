@@ -26,7 +26,7 @@ fn bench(first_port: u16, arguments: &str) -> String {
 
 #[test]
 fn marrows_answers_are_right_with_backlogs_expiry_and_late_views() {
-    let report = bench(10_000, "--seconds 12 --lateness 60 --retention 30 --late-views");
+    let report = bench(10_000, "--seconds 12 --lateness 24 --retention 24 --late-views");
     assert!(report.contains("right, in 25 views"), "{report}");
 }
 
