@@ -1,12 +1,15 @@
-//! Carries letters between replicas. Each replica's first process collects its own, from both twins of every other shard.
+//! Moves exchange messages between shards. The leader of each replica fetches its messages from both replicas of every
+//! other shard.
 //!
 //! ```text
-//!   reader ── collect, after this time ──▶ each twin of the writer
-//!          ◀── letters; and every second, how far back that twin's own checkpoints go
+//!   receiver ── collect, after this time ──▶ each replica of the sending shard
+//!            ◀── messages; and every second, the time of that replica's oldest checkpoint
 //! ```
 //!
-//! The second is how a replica learns which of the letters that it wrote may go, since every reader is a writer too.
-//! Invariant: letters that go too soon cost only time. Their reader is told so, and starts again from a later checkpoint.
+//! Every receiver is also a sender, so the checkpoint times that it hears tell it which of its own messages to release.
+//!
+//! Invariant: releasing messages too soon costs only time. The receiver is told that they are gone, and restarts from a
+//! later checkpoint.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,40 +30,42 @@ use crate::placement::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use crate::replica::Replica;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-/// Letters are kept this long for a twin that has gone, which is time enough for it to restart.
+/// How long messages are kept for a replica that has stopped reporting, which is long enough for it to restart.
 const KEPT_FOR: Duration = Duration::from_secs(30);
-/// When one twin has released the letters that we need, the other is sought for this long.
+/// How long to look for a shard's other replica, once one replica has released the messages that this one needs.
 const SEEK_OTHER_REPLICA_FOR: Duration = Duration::from_secs(10);
 
-/// No twin of some shard has the letters that follow this time.
+/// No replica of `shard` still has the messages that follow the time `after`.
 pub(crate) struct MessagesLost {
     pub(crate) shard: usize,
     pub(crate) after: CommitTime,
 }
 
-/// One replica's dealings with another shard.
+/// Fetches one replica's messages from one other shard.
 struct ShardFetcher {
     exchange: ExchangeEndpoint,
     shard: usize,
     leaders: Leaders,
-    /// What each of its leaders has said of its checkpoints, and when.
+    /// For each of that shard's leaders, by name, the checkpoint time that it last reported and when it did so.
     saved: Mutex<HashMap<String, (CommitTime, Instant)>>,
     refusal: Mutex<Option<FetchRefusal>>,
     lost: mpsc::Sender<MessagesLost>,
 }
 
+/// The first reply saying that the messages after a given time have been released.
 struct FetchRefusal {
     by: String,
     after: CommitTime,
     at: Instant,
 }
 
-/// Collects a replica's letters from all the other shards, for as long as they can be had.
+/// Fetches a replica's messages from all other shards. Returns only when messages that it needs are lost.
 pub(crate) async fn collect(exchange: &ExchangeEndpoint, topology: &watch::Receiver<Topology>) -> MessagesLost {
     let (place, mut fetchers, (lost, mut first_lost)) = (exchange.place(), JoinSet::new(), mpsc::channel(1));
     exchange.wanted_after().await;
     for shard in (0..place.sharding.shards()).filter(|&shard| shard != place.shard) {
-        // Until both twins have had time to be found, any letter may be wanted.
+        // Until there has been time to find both replicas, a placeholder at time zero keeps every message from being
+        // released.
         let unheard = (String::new(), (CommitTime::default(), Instant::now()));
         let fetcher = Arc::new(ShardFetcher {
             exchange: exchange.clone(),
@@ -77,7 +82,7 @@ pub(crate) async fn collect(exchange: &ExchangeEndpoint, topology: &watch::Recei
     first_lost.recv().await.expect("we hold a sender")
 }
 
-/// Hands over this replica's letters for the replica `to`, until they run out or the reader hangs up.
+/// Streams this replica's messages for the shard `to`, until the receiver disconnects or falls behind their release.
 pub(crate) async fn hand_over(
     replica: Replica,
     to: usize,
@@ -85,7 +90,8 @@ pub(crate) async fn hand_over(
     after: CommitTime,
     replies: &Replies<WorkerProtocol>,
 ) {
-    // Even a replica that has yet to open must say something, or the reader would look no further for its twin.
+    // Even a replica that is still starting must report, or the receiver would wait for it and never try the other
+    // replica.
     let reporting = async {
         let report =
             || WorkerResponse::Saved { through: replica.exchange.saved(build), caught_up: replica.is_caught_up() };
@@ -139,7 +145,8 @@ impl ShardFetcher {
         self.exchange.release(self.shard, saved.values().map(|&(through, _)| through).min().unwrap_or_default());
     }
 
-    /// Notes that `leader` has refused, and says whether there is nobody left to ask.
+    /// Records that `leader` has released the messages after `after`, and returns whether no other replica is left to
+    /// ask.
     fn is_lost(&self, leader: &ReplicaLeader, after: CommitTime) -> bool {
         let mut refusal = self.refusal.lock();
         refusal.take_if(|earlier| earlier.after != after);

@@ -1,4 +1,4 @@
-//! What a node gives to each replica that it takes part in.
+//! The resources that a node provides to each replica that it takes part in.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,12 +11,13 @@ use deltaflow_log::{Log, SequencerLink};
 use crate::checkpoint::CheckpointFolder;
 use crate::stats::{Resource, Usage};
 
-/// A restart replays about this much of the log, and that is most of what it costs.
+/// The interval between checkpoints. A restart replays about this much of the log, which is most of its cost.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
-/// Indexes never spill, so they alone can pass the budget. By half of it, or by this much, that is borne.
+/// Page indexes never spill, so they can exceed the memory budget. An excess is tolerated up to half of the budget or
+/// this many bytes, whichever is more.
 const MIN_GRACE_BYTES: usize = 256 << 20;
 
-/// A node's way to the log, its disk and its memory.
+/// A node's connection to the log, its checkpoint folder and its memory budget.
 #[derive(Clone)]
 pub struct Host {
     pub(crate) place: Place,
@@ -29,7 +30,8 @@ pub struct Host {
 }
 
 impl Host {
-    /// Checkpoints go in `data`, and so does whatever state doesn't fit in `memory_bytes`. Nothing there is precious.
+    /// Creates a host that keeps its checkpoints under `data`, with any state that does not fit in `memory_bytes`.
+    /// Everything in that folder can be recomputed from the log.
     pub fn new(log: Log, link: SequencerLink, data: &Path, memory_bytes: usize) -> Self {
         let spill_folder = data.join("spill");
         if let Err(error) = std::fs::create_dir_all(&spill_folder) {
@@ -44,7 +46,8 @@ impl Host {
         Self { place, ..self }
     }
 
-    /// The most that one view's content may take, packed. It can't spill, and a read unpacks it to several times that.
+    /// The largest packed size allowed for one view's content, which cannot spill, and which a read unpacks to several
+    /// times that size.
     pub(crate) fn most_content_bytes(&self) -> usize {
         MIN_GRACE_BYTES.max(self.memory.budget_bytes() / 8)
     }
@@ -54,7 +57,7 @@ impl Host {
         Usage { shortage: self.shortage(nodes.iter().map(|node| node.spilled_bytes).sum()), nodes }
     }
 
-    /// What the state is about to run out of, if anything, now that so much of it has spilled.
+    /// The resource that the node is about to run out of, if any, given how much state has spilled to disk.
     fn shortage(&self, spilled_bytes: usize) -> Option<Resource> {
         let (used, budget) = (self.memory.used_bytes(), self.memory.budget_bytes());
         if used.saturating_sub(budget) > MIN_GRACE_BYTES.max(budget / 2) {

@@ -1,8 +1,9 @@
-//! Finds the workers that lead a shard's replicas, and listens to them all at once.
+//! Finds the workers that lead a shard's replicas, and listens to all of them at once.
 //!
-//! Nobody announces who leads. While fewer than two replicas of the shard are heard to be current, its workers are tried
-//! one at a time, and any that doesn't lead just hangs up. So listening to a shard takes two links, however many workers
-//! it has, and there is no failing over: a twin that dies or pauses is just one that is never first.
+//! Leaders do not announce themselves. While fewer than two of the shard's replicas report that they have caught up,
+//! its workers are tried one at a time, and any that is not a leader closes the stream. So listening to a shard takes
+//! two connections, however many workers it has. There is no failover step: when a replica dies or pauses, the other's
+//! messages simply arrive first.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,35 +19,38 @@ use tokio::time::{sleep, timeout};
 use crate::Topology;
 use crate::placement::{REPLICAS, WorkerProtocol};
 
-/// Between tries while a replica is missing. Everyone seeks it at once, so in a large cluster each goes more slowly.
+/// The interval between attempts while a replica is missing. All nodes search at once, so the interval grows by this
+/// much for every [`SHARDS_PER_SEEK_STEP`] shards.
 const SEEK_EVERY: Duration = Duration::from_millis(25);
 const SHARDS_PER_SEEK_STEP: usize = 8;
-/// Between tries while both replicas are heard but one is behind, since a third may have taken its place.
+/// The interval between attempts while two replicas answer but one is behind, since a third may have replaced it.
 const RECHECK_EVERY: Duration = Duration::from_secs(1);
-/// A replica that has been quiet this long is stuck.
+/// A replica that has been silent for this long counts as stuck.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
 
-/// Those of one shard that are being listened to, or tried, by name. Clones share them.
+/// The workers of one shard that are being listened to or tried, by name. Clones refer to the same set.
 #[derive(Clone, Default)]
 pub(crate) struct Leaders(Arc<Mutex<HashMap<String, Arc<ReplicaLeader>>>>);
 
+/// A worker that leads a replica, or that is being tried to find out whether it does.
 pub(crate) struct ReplicaLeader {
     pub(crate) name: String,
     pub(crate) client: Client<WorkerProtocol>,
     heard: Mutex<Option<Heard>>,
 }
 
-/// Of a leader's last word.
+/// A leader's latest report.
 #[derive(Clone, Copy)]
 pub(crate) struct Heard {
     pub(crate) at: Instant,
-    /// How far it said that its replica had got.
+    /// The time that the leader said its replica had reached.
     pub(crate) time: CommitTime,
     caught_up: bool,
 }
 
 impl Leaders {
-    /// Runs `listen` for each worker that is tried. It should call [`ReplicaLeader::note`] whenever it hears something.
+    /// Keeps searching for the shard's leaders, and runs `listen` for each worker that it tries. `listen` should call
+    /// [`ReplicaLeader::note`] for each report that it receives.
     pub(crate) async fn keep_listening<F>(
         self,
         topology: watch::Receiver<Topology>,
@@ -75,17 +79,18 @@ impl Leaders {
         }
     }
 
-    /// Those that have said something.
+    /// The workers that have reported as leaders, each with its latest report.
     pub(crate) fn heard(&self) -> Vec<(Arc<ReplicaLeader>, Heard)> {
         self.0.lock().values().filter_map(|leader| Some((leader.clone(), leader.heard()?))).collect()
     }
 
-    /// How many lead a replica that has caught up, and have said so lately.
+    /// The number of leaders that have recently reported that their replica has caught up.
     pub(crate) fn current(&self) -> usize {
         self.heard().iter().filter(|(_, heard)| heard.caught_up && heard.at.elapsed() < MAX_SILENCE).count()
     }
 
-    /// `rank` is where the last search left off.
+    /// Adds and returns the next worker to try, if a replica is missing and no attempt is pending. `rank` is where the
+    /// last search left off.
     fn next_to_try(&self, topology: &Topology, shard: usize, rank: &mut usize) -> Option<Arc<ReplicaLeader>> {
         if self.current() >= REPLICAS {
             return None;

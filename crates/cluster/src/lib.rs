@@ -1,7 +1,8 @@
-//! Turns the log into views, and keeps doing so while machines fail.
+//! Runs the replicas that compute views from the log, and keeps them running while machines fail.
 //!
-//! A replica follows the log through a dataflow, and writes a [`Feed`]. A gateway reads that through [`Replicas`]: either
-//! the feed of a replica in its own process, or a mirror of those of the twin replicas that [`ClusterWorker`]s form.
+//! A replica follows the log through a dataflow, and writes a [`Feed`]. A gateway reads views through [`Replicas`],
+//! which holds either the feed of a replica in its own process, or a mirror of the feeds of the replicas that
+//! [`ClusterWorker`]s form.
 
 mod checkpoint;
 mod exchange;

@@ -1,6 +1,7 @@
-//! A gateway's copy of the feeds, each written by every replica of its shard that can be heard.
+//! A gateway's copy of the feeds of the shards that own views.
 //!
-//! Both twins send everything, all the time, and each view takes each time from whichever brings it first.
+//! Both replicas of a shard send everything all the time, and each view takes each time from whichever delivers it
+//! first.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -21,17 +22,20 @@ use crate::placement::{WorkerRequest, WorkerResponse};
 use crate::stats::ProcessStats;
 use crate::{Topology, WorkerAddress};
 
-/// A replica sends a bulletin at every tick. Once it has been quiet this long, its twin is asked the same queries.
+/// A replica sends a feed message at every tick. Once it has been silent for this long, the queries that it was given
+/// are also sent to the other replica.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
-/// Workers are asked how they are doing only when somebody wants to know, and so many at a time.
+/// How many workers are asked for their statistics at a time. They are asked only on demand.
 const STATS_AT_ONCE: usize = 4;
 const STATS_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Follows every owner shard's replicas, and forwards ad-hoc queries to them.
 pub(crate) struct Mirror {
     topology: watch::Receiver<Topology>,
     pub(crate) sharding: Sharding,
-    /// One for each of the cut's fronts.
+    /// The mirrored feed and the leaders of each owner shard.
     owners: Vec<(Feed, Leaders)>,
+    /// Counts ad-hoc queries, so that they go to the owner shards in turn.
     queries: AtomicUsize,
     _tasks: JoinSet<()>,
 }
@@ -51,7 +55,8 @@ impl Mirror {
         &self.owners[self.sharding.owner_of(view) - self.sharding.owners().start].0
     }
 
-    /// Asks the replica that is furthest along, and the next if that one is lost or falls quiet. Fronts take turns.
+    /// Runs an ad-hoc query on the next owner shard. It asks the replica that is furthest along, and then the other if
+    /// the first is lost or falls silent.
     pub(crate) async fn query(
         &self,
         relation: Relation,
@@ -92,7 +97,7 @@ impl Mirror {
 
     pub(crate) async fn stats(&self) -> Vec<ProcessStats> {
         let Topology { cluster, workers, .. } = self.topology.borrow().clone();
-        // A stream's link closes with it, where a call's would linger.
+        // A stream is used because its connection closes when it ends, whereas that of a call would stay open.
         let ask = move |worker: WorkerAddress| async move {
             let answer = async { worker.client(cluster).stream(&WorkerRequest::Stats).await?.next().await };
             if let Ok(Ok(Some(WorkerResponse::Stats(stats)))) = timeout(STATS_TIMEOUT, answer).await {
@@ -105,6 +110,7 @@ impl Mirror {
     }
 }
 
+/// Applies one leader's feed messages to `feed`, until the stream ends.
 async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_wire::WireError> {
     let mut messages = leader.client.stream(&WorkerRequest::Follow(feed.positions())).await?;
     let mut encoded = Vec::new();
@@ -122,7 +128,7 @@ async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_
     }
 }
 
-/// `None` if the replica was lost first.
+/// Sends a query to one leader. Returns `None` if its replica was lost before it answered.
 async fn ask(leader: &ReplicaLeader, query: &WorkerRequest) -> Option<Result<Content>> {
     match leader.client.call(query).await {
         Ok(WorkerResponse::Answer(Err(error))) if error.code == Code::Unavailable => None,
@@ -131,6 +137,7 @@ async fn ask(leader: &ReplicaLeader, query: &WorkerRequest) -> Option<Result<Con
     }
 }
 
+/// Resolves once `leader` has been silent for [`HEDGE_AFTER`].
 async fn fall_quiet(leader: &ReplicaLeader) {
     while let Some(heard) = leader.heard().filter(|heard| heard.at.elapsed() < HEDGE_AFTER) {
         tokio::time::sleep_until((heard.at + HEDGE_AFTER).into()).await;

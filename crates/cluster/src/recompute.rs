@@ -1,7 +1,7 @@
-//! Works a view out afresh, on an engine of its own, from what the log has stored.
+//! Recomputes a view from the log on a separate engine, so that its maintained content can be verified.
 //!
-//! Invariant: it takes nothing from any replica: no arrangement, no checkpoint, and no change. The view is computed once, from
-//! whole tables, where the replicas have come to theirs by every change since it was made. Only the plan is the same.
+//! Invariant: the recomputation uses no arrangement, checkpoint or change from any replica. It computes the view once
+//! from whole tables, whereas the replicas have maintained it incrementally. Only the plan is the same.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,23 +16,25 @@ use tokio::sync::mpsc;
 use crate::Content;
 use crate::threads::blocking;
 
-/// Beyond this, state goes to the system's temporary folder.
+/// The memory budget of a recomputation. State beyond it spills to the system's temporary folder.
 const MEMORY_BYTES: usize = 512 << 20;
-/// What can't go there may take this much.
+/// The recomputation fails if the state that cannot spill exceeds this.
 const MAX_BYTES: usize = 4 * MEMORY_BYTES;
 const STEPS_IN_FLIGHT: u64 = 4;
 
-/// The content of a materialized view of `catalog` at `time`, a tick no earlier than the opening of `replay`.
+/// Computes the content of a materialized view of `catalog` at `time`, a tick no earlier than the start of `replay`.
 pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, time: CommitTime) -> Result<Content> {
     let planned = catalog.clone();
     let Migration { graph, tables, views, .. } = blocking(move || Planner::alone(&planned, view)).await;
     let mut run = Recomputation::start();
+    // Load the tables first, with no view installed.
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
     run.send(Command::Install { graph: graph.clone(), tables: tables.clone(), views: Vec::new() });
     while let Some(batches) = replay.next(time, &catalog).await? {
         let fit = |(id, op, rows): Write| (id, op, catalog.table(id).expect("it was asked for").fit(rows));
         run.load(batches.into_iter().map(fit).collect()).await?;
     }
+    // Then install the view at `time`. Its first report is its whole content.
     run.send(Command::Tick { time, batches: Vec::new() });
     let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
     run.send(Command::Install { graph, tables, views });
@@ -45,12 +47,13 @@ pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, 
     }
 }
 
+/// A single-threaded engine, and how far it has got in loading the tables.
 struct Recomputation {
-    /// Until it is dropped.
+    /// It is `None` only while the recomputation is being dropped.
     engine: Option<Engine>,
     memory: Arc<MemoryBudget>,
     reports: mpsc::UnboundedReceiver<EngineReport>,
-    /// Tables are filled at made-up times, long before any row expires.
+    /// The last tick sent. Tables are loaded at artificial times near zero, at which no row has expired.
     sent: CommitTime,
     applied: CommitTime,
 }
@@ -100,7 +103,7 @@ impl Recomputation {
 }
 
 impl Drop for Recomputation {
-    /// The engine waits for its worker, which may be in the middle of a long step.
+    /// Drops the engine on another thread, since that waits for its worker, which may be in the middle of a long step.
     fn drop(&mut self) {
         let engine = self.engine.take();
         std::thread::spawn(move || drop(engine));

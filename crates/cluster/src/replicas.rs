@@ -1,4 +1,4 @@
-//! What a gateway sees of the computation, whether that runs in its own process or on other machines.
+//! A gateway's access to the replicas, whether they run in its own process or on other machines.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -15,10 +15,11 @@ use crate::stats::SharedHealth;
 use crate::threads::BackgroundTask;
 use crate::{Content, Feed, Host, ProcessStats, Topology, ViewFeed};
 
-/// What a lone process is called in metrics.
+/// The node name that metrics give to a replica in the gateway's own process.
 const LOCAL: &str = "local";
 
-/// A handle on the replicas. Clones share it, and what it started stops when the last is dropped.
+/// A handle through which a gateway reads views and runs ad-hoc queries. The tasks that it started stop when its last
+/// clone is dropped.
 #[derive(Clone)]
 pub struct Replicas(Arc<ReplicaLocation>);
 
@@ -65,6 +66,7 @@ impl Replicas {
         replica.exchange.clone()
     }
 
+    /// How the computation is divided among shards.
     pub fn sharding(&self) -> Sharding {
         match &*self.0 {
             ReplicaLocation::Local(..) => Sharding::WHOLE,
@@ -77,13 +79,13 @@ impl Replicas {
         self.feed_of(id).view(id, listed_at).await
     }
 
-    /// The same, if it has been heard of yet.
+    /// The view with this `id`, if the feed lists it now. Unlike [`Self::view`], this does not wait.
     pub fn view_if_heard(&self, id: ViewId) -> Option<Arc<ViewFeed>> {
         self.feed_of(id).watch().borrow().views.get(&id).cloned()
     }
 
-    /// Runs a one-off query at one complete time, `at_least` or later. Dropping the future cancels it, and so does its
-    /// holding more than `most_bytes` on any node.
+    /// Runs an ad-hoc query at one complete time, `at_least` or later. The query is cancelled if the future is dropped,
+    /// or if it holds more than `max_bytes` on any node.
     pub async fn query(&self, relation: Relation, at_least: CommitTime, most_bytes: Option<u64>) -> Result<Content> {
         match &*self.0 {
             ReplicaLocation::Local(replica, _) => replica.query(relation, at_least, most_bytes).await,
@@ -91,7 +93,7 @@ impl Replicas {
         }
     }
 
-    /// Whether every view is being heard of, from a replica that has caught up with the log.
+    /// Whether every shard that owns views has a replica that is reachable and has caught up with the log.
     pub fn is_ready(&self) -> bool {
         match &*self.0 {
             ReplicaLocation::Local(replica, _) => replica.is_caught_up(),
@@ -107,7 +109,7 @@ impl Replicas {
         }
     }
 
-    /// The latest from each worker that answers.
+    /// The latest statistics of each worker that answers.
     pub async fn stats(&self) -> Vec<ProcessStats> {
         match &*self.0 {
             ReplicaLocation::Local(replica, _) => vec![replica.health.lock().stats(LOCAL, vec![0])],
@@ -115,7 +117,8 @@ impl Replicas {
         }
     }
 
-    /// Resolves if a local replica stops for good. The process should then exit. Remote ones replace themselves.
+    /// Resolves if a local replica stops for good, after which the process should exit. Remote replicas are replaced
+    /// automatically, so for them it never resolves.
     pub async fn failed(&self) -> Error {
         match &*self.0 {
             ReplicaLocation::Local(_, task) => task.failed().await,
@@ -131,7 +134,7 @@ impl Replicas {
     }
 }
 
-/// The latest checkpoint in the host's folder that will load, or else nothing.
+/// Restores the best checkpoint in the host's folder that loads, or returns empty state if none does.
 async fn restore_best(host: &Host, incarnation: Incarnation, health: &SharedHealth) -> Restored {
     let held: Vec<_> = host.folder.parts().await.into_iter().map(|part| (0, part)).collect();
     let mut skipped = HashSet::new();

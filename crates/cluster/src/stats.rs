@@ -1,4 +1,4 @@
-//! What a replica's processes say about themselves.
+//! The health and statistics that a replica's processes report.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,38 +15,40 @@ use crate::replica::Condition;
 /// input is held back, so that overload alone doesn't make a replica unready.
 pub(crate) const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
 
-/// One process of a replica, for `/metrics`.
+/// The statistics of one worker process, for `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProcessStats {
-    /// The name of its node.
+    /// The name of the node that runs the process.
     pub node: String,
-    /// If it leads a replica, the ranks in its shard of that replica's processes.
+    /// If the process leads a replica, the ranks of that replica's members in their shard. Otherwise it is empty.
     pub members: Vec<usize>,
+    /// The statistics of each of the process's worker threads.
     pub workers: Vec<WorkerStats>,
-    /// Whether it is a spare, which is in no replica and so has no state to save.
+    /// Whether the process is a spare, which is in no replica and so has no state to save.
     pub is_spare: bool,
-    /// Whether it is a spare, or else has a checkpoint, saved the last that it tried to, and if it leads is current.
+    /// Whether the process is healthy. A spare always is. Any other must have a checkpoint and have saved the last one
+    /// that it attempted, and a leader's replica must also have caught up.
     pub is_in_order: bool,
-    /// How long ago the latest checkpoint on its own disk was taken. None if it has none for its present replica.
+    /// The age of the latest checkpoint on the process's own disk, or `None` if it has none for its current replica.
     pub checkpoint_age: Option<Duration>,
-    /// How far the replica trails the log. Only its first process knows.
+    /// How far the replica trails the log. It is `None` except in the replica's leader.
     pub lag: Option<Duration>,
-    /// The views that have yet to begin, and the rows that each has absorbed so far. Only from the first process.
+    /// The views that are backfilling, and the rows that each has taken in so far. Only a leader reports them.
     pub backfilling: Vec<(ViewId, u64)>,
 }
 
 impl ProcessStats {
-    /// Of a worker that is in no replica.
+    /// The statistics of a worker that is in no replica.
     pub(crate) fn of_spare(node: &str) -> Self {
         Self { is_spare: true, is_in_order: true, ..HealthReadings::default().stats(node, Vec::new()) }
     }
 }
 
-/// What one process's workers hold, for judging views against their budgets.
+/// The state that one process's workers hold, for checking views against their budgets.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub(crate) nodes: Vec<NodeStats>,
-    /// What its machine is running out of.
+    /// The resource that the process's machine is running out of, if any.
     pub(crate) shortage: Option<Resource>,
 }
 
@@ -57,23 +59,24 @@ pub(crate) enum Resource {
     Disk,
 }
 
-/// Where the parts of a process note how they are doing.
+/// The health readings that a process's tasks share and update.
 pub(crate) type SharedHealth = Arc<Mutex<HealthReadings>>;
 
+/// The latest measurements of one process, and in a leader also of its whole replica.
 #[derive(Default)]
 pub(crate) struct HealthReadings {
     pub(crate) workers: Vec<WorkerStats>,
-    /// The latest from each of the replica's other processes, in its first.
+    /// In a leader, the latest usage that each other process of the replica has reported.
     pub(crate) members: BTreeMap<usize, Usage>,
-    /// Of the latest checkpoint that this process saved, or that it restored from its own disk.
+    /// When the latest checkpoint was taken that this process saved, or restored from its own disk.
     pub(crate) checkpoint_taken: Option<Instant>,
-    /// Why its latest attempt to save a checkpoint failed, if it did.
+    /// Why the latest attempt to save a checkpoint failed, if it did.
     pub(crate) checkpoint_failure: Option<String>,
     pub(crate) lag: Option<Duration>,
     pub(crate) backfilling: Vec<(ViewId, u64)>,
     /// The replica has completed all that the log held at this moment.
     pub(crate) current_as_of: Option<Instant>,
-    /// As of the driver's last rounds. Read it through [`Self::condition`].
+    /// The replica's condition at the driver's last periodic check. Read it through [`Self::condition`].
     pub(crate) condition: Condition,
     /// Whether another replica serves a view that this one has trouble with.
     pub(crate) is_degraded: bool,

@@ -1,4 +1,4 @@
-//! The ways in which this crate hands off work. In each, a panic is as fatal as it would have been in place.
+//! Runs work on other tasks and threads. A panic in that work is as fatal as it would have been in the caller.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
@@ -6,7 +6,7 @@ use deltaflow_model::Error;
 use tokio::sync::{oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Work that goes on until it fails, or this is dropped.
+/// A task that runs until it fails, or until this handle is dropped.
 pub(crate) struct BackgroundTask {
     failure: watch::Receiver<Option<Error>>,
     _running: AbortOnDropHandle<()>,
@@ -26,16 +26,16 @@ impl BackgroundTask {
     }
 }
 
-/// Runs occasional `work` on a thread of its own, whose heap goes when it does. Each of the runtime's pooled threads
-/// would in turn keep what a checkpoint had used.
+/// Runs occasional `work` on a new thread, whose heap is freed when it exits. On the runtime's thread pool, each thread
+/// would in turn retain the memory that a checkpoint had used.
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (finish, finished) = oneshot::channel();
     spawn_vital("background", move || drop(finish.send(work())));
     finished.await.expect("a panic would have ended the process")
 }
 
-/// For frequent work, which is usually too slight to be worth another thread. If the runtime is shutting down, it may
-/// never resolve.
+/// Runs `work` on the runtime's blocking pool if it `is_heavy`, and otherwise in place. This suits frequent work that
+/// is usually small. If the runtime is shutting down, the future may never resolve.
 pub(crate) async fn blocking_if<T: Send + 'static>(is_heavy: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
     if !is_heavy {
         return work();
@@ -47,7 +47,8 @@ pub(crate) async fn blocking_if<T: Send + 'static>(is_heavy: bool, work: impl Fn
     }
 }
 
-/// Starts a thread without which the process would go on looking healthy, and answer nothing.
+/// Starts a thread that aborts the process if it panics, since without the thread the process would look healthy and
+/// answer nothing.
 pub(crate) fn spawn_vital(name: &str, work: impl FnOnce() + Send + 'static) {
     let run = move || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort());
     std::thread::Builder::new().name(name.into()).spawn(run).expect("the system can start a thread");

@@ -1,12 +1,13 @@
-//! Which workers there are, and which share of the work each helps with.
+//! The list of a cluster's workers, and the shard that each belongs to.
 //!
 //! ```text
-//!   workers   0 1 2 3 4 5 6 7 8 9 …      are dealt in turn to
-//!   shards    0 1 2 0 1 2 0 1 2 0 …      each of which forms a replica and its twin, for one place in the cut
+//!   workers   0 1 2 3 4 5 6 7 8 9 …      are assigned in turn to
+//!   shards    0 1 2 0 1 2 0 1 2 0 …      each of which forms two replicas
 //! ```
 //!
-//! Invariant: the cut is fixed for a cluster's life, and workers come and go only at the end of the list. So a worker
-//! never changes shards, and nodes that hold different versions of the topology still agree on who does what.
+//! Invariant: the sharding is fixed for a cluster's life, and workers come and go only at the end of the list. So a
+//! worker never changes shards, and nodes that hold different versions of the topology still agree on each worker's
+//! shard.
 
 use std::time::Duration;
 
@@ -20,18 +21,20 @@ use crate::placement::{Slots, WorkerProtocol};
 const POLL_MEMBERSHIP_EVERY: Duration = Duration::from_millis(200);
 const WORKERS_PER_POLL_STEP: usize = 200;
 
-/// The same on every node, but for a moment while it changes.
+/// The cluster's workers and the shape of their replicas. It is the same on every node, except briefly during a change.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
+    /// The id with which the cluster's nodes identify themselves to each other.
     pub cluster: ClusterId,
-    /// There is a shard for each of its replicas.
+    /// How the computation is divided among shards.
     pub sharding: Sharding,
-    /// Those that their shard's two replicas have no need of are spares.
+    /// All workers, which are assigned to the shards in turn. Those that a shard's two replicas do not need are spares.
     pub workers: Vec<WorkerAddress>,
-    /// How many at the end of the list are leaving, and so join no new replica.
+    /// How many workers at the end of the list are leaving, and so join no new replica.
     pub draining: usize,
+    /// How many workers form one replica.
     pub processes_per_replica: usize,
-    /// In each process.
+    /// The number of worker threads in each process.
     pub threads: usize,
 }
 
@@ -47,12 +50,12 @@ pub struct WorkerAddress {
 }
 
 impl Topology {
-    /// The place that a worker's shard fills, and the worker's rank in that shard.
+    /// A worker's shard, and its rank in that shard.
     pub(crate) fn place_and_rank_of(&self, worker: usize) -> (Place, usize) {
         (Place { sharding: self.sharding, shard: worker % self.sharding.shards() }, worker / self.sharding.shards())
     }
 
-    /// By rank.
+    /// The workers of one shard, by rank.
     pub(crate) fn shard(&self, shard: usize) -> impl ExactSizeIterator<Item = &WorkerAddress> {
         self.workers.iter().skip(shard).step_by(self.sharding.shards())
     }

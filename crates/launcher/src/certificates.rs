@@ -1,13 +1,13 @@
-//! A folder of certificates, and the making of those that it lacks.
+//! A folder of TLS certificates, and the creation of those that are missing.
 //!
 //! ```text
-//! authority.pem   whom nodes trust, and clients may
-//! authority.key   what signs the others; needed only where they are made
-//! HOST.pem        a host's certificate and key, with which its nodes prove that they belong
-//! clients.pem     if it is there, what gateways show to clients in place of that
+//! authority.pem   the certificate authority that nodes trust, and that clients may trust
+//! authority.key   the key that signs the other certificates; needed only where they are created
+//! HOST.pem        a host's certificate and key, with which its nodes prove that they belong to the cluster
+//! clients.pem     optional: the certificate that gateways present to clients in place of HOST.pem
 //! ```
 //!
-//! Invariant: a file appears whole, only its owner can read a key, and none is ever replaced.
+//! Invariant: a file appears atomically, only its owner can read a key, and no file is ever replaced.
 
 use std::fs;
 use std::io::{ErrorKind, Write};
@@ -26,30 +26,34 @@ const CLIENTS: &str = "clients";
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
+/// The folder that holds a cluster's certificates.
 pub struct Certificates<'a>(pub &'a Path);
 
 impl Certificates<'_> {
+    /// The path of the certificate authority's own certificate.
     pub fn authority(&self) -> PathBuf {
         self.pem(AUTHORITY)
     }
 
+    /// The path of the file that holds a host's certificate and key.
     pub fn of_host(&self, host: &str) -> PathBuf {
         self.pem(bare(host))
     }
 
-    /// What a gateway at `host` shows to its clients.
+    /// The path of the certificate that a gateway at `host` presents to its clients.
     pub fn for_clients(&self, host: &str) -> PathBuf {
         Some(self.pem(CLIENTS)).filter(|file| file.exists()).unwrap_or_else(|| self.of_host(host))
     }
 
-    /// From now on, this process speaks to nodes as one at `host`, and only to those that prove who they are.
+    /// Makes this process use the certificate of `host` for all later connections to nodes, and require a certificate
+    /// of them.
     pub fn assume_identity(&self, host: &str) -> Result<()> {
         let (authority, own) = (self.read(&self.authority())?, self.read(&self.of_host(host))?);
         let identity = Identity::from_pem(authority.as_bytes(), own.as_bytes());
         identity.map(Identity::assume).map_err(|why| anyhow!("cannot use {}: {why}", self.of_host(host).display()))
     }
 
-    /// Makes an authority, unless there is one.
+    /// Creates the certificate authority, unless there is one.
     pub fn create_authority(&self) -> Result<()> {
         if self.authority().try_exists()? {
             return Ok(());
@@ -100,7 +104,7 @@ impl Certificates<'_> {
         fs::read_to_string(file).map_err(|error| anyhow!("cannot read {}: {error}\nhint: {hint}.", file.display()))
     }
 
-    /// Of two processes that make a file at once, the first wins.
+    /// Creates `file` atomically. If two processes create it at once, the first one's content stays.
     fn write(&self, file: &Path, mode: u32, text: &str) -> Result<()> {
         let mut draft = tempfile::NamedTempFile::new_in(self.0)?;
         draft.write_all(text.as_bytes())?;
@@ -129,7 +133,7 @@ fn authority() -> CertificateParams {
     authority
 }
 
-/// The default curve is larger, and slower to shake hands with, which after an outage every node does at once.
+/// Generates a P-256 key. The default curve makes handshakes slower, and after an outage every node does them at once.
 fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }

@@ -1,4 +1,4 @@
-//! Who is in a cluster, and where. Every node is given the same roster.
+//! The configuration of a cluster: its nodes, their addresses and their settings. Every node is given the same one.
 
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, NodeName, NodeRole, Security};
 
-/// The flags have the names of the TOML file's keys.
+/// A cluster's configuration, from a TOML file or from flags that have the same names as the file's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub struct ClusterConfig {
@@ -41,13 +41,13 @@ pub struct ClusterConfig {
     /// The nodes that clients talk to.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub gateways: Vec<Address>,
-    /// The nodes that maintain the views. Each shard of them forms a replica and its twin, and the rest are spares.
+    /// The nodes that maintain the views. Each shard's workers form two replicas, and the rest are spares.
     #[arg(long, value_delimiter = ',', value_name = "ADDRS")]
     pub workers: Vec<Address>,
-    /// Among how many shards the workers are dealt, in turn, and the work divided [default: 1].
+    /// The number of shards, among which the workers and the work are divided [default: 1].
     #[arg(long, value_name = "N")]
     pub shards: Option<usize>,
-    /// How many of the shards hold no tables, and only merge what the others find [default: 0].
+    /// How many of the shards are root shards, which hold no tables and merge the others' results [default: 0].
     #[arg(long, value_name = "N")]
     pub root_shards: Option<usize>,
     /// How many workers, at the end of their list, are to leave their replicas so that they can be removed [default: 0].
@@ -66,17 +66,19 @@ pub struct ClusterConfig {
     /// The time between ticks. Each costs every worker something, however few rows it brings [default: 50].
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<u64>,
-    /// Its flags are each command's own, so that they can be given beside a file.
+    /// The security settings. Each command has its own flags for them, so that they can be combined with a file.
     #[arg(skip)]
     pub security: Security,
 }
 
 impl ClusterConfig {
+    /// Parses a configuration file, without [checking](Self::check) it.
     pub fn read(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         toml::from_str(&text).with_context(|| format!("{} does not describe a cluster", path.display()))
     }
 
+    /// Fails, naming the key at fault, unless the configuration describes a cluster that can run.
     pub fn check(&self) -> Result<()> {
         ensure!(!self.name.is_empty(), "the cluster needs a `name`");
         ensure!(self.etcd.is_empty() != self.etcd_urls.is_empty(), "give either `etcd` nodes or `etcd-urls`");
@@ -103,13 +105,13 @@ impl ClusterConfig {
         Ok(())
     }
 
-    /// Whether what nodes say to each other is safe from the network, or the operator has said that it needn't be.
+    /// Fails if traffic between nodes would be exposed to the network, unless the operator has allowed that.
     pub fn check_exposure(&self) -> Result<()> {
         self.nodes().try_for_each(|(_, address)| self.security.check_node(&address.host))?;
         self.etcd_urls.iter().try_for_each(|url| self.security.check_url(url))
     }
 
-    /// Whether running nodes can go over to the workers of the `next` roster, or else why not.
+    /// Fails unless running nodes can switch from this configuration to `next`.
     pub fn check_change(&self, next: &Self) -> Result<()> {
         next.check()?;
         ensure!(self.name == next.name, "a cluster's `name` can't change");
@@ -119,6 +121,7 @@ impl ClusterConfig {
         Ok(())
     }
 
+    /// The number of shards, root shards included.
     pub fn shards(&self) -> usize {
         self.shards.unwrap_or(1)
     }
@@ -128,7 +131,7 @@ impl ClusterConfig {
         self.layout().cluster_id(&self.name)
     }
 
-    /// The part of the roster that the cluster's log records, and that every node must agree on.
+    /// The part of the configuration that the cluster's log records, and that every node must agree on.
     pub fn layout(&self) -> ClusterLayout {
         let listed = |addresses: &[Address]| Vec::from_iter(addresses.iter().map(Address::first));
         let mut witnesses = listed(self.addresses(self.witness_role()));
@@ -143,36 +146,40 @@ impl ClusterConfig {
         }
     }
 
-    /// Fails, with the keys that differ and what to do, unless this roster has the `recorded` layout.
+    /// Fails, with the keys that differ and what to do, unless this configuration has the `recorded` layout.
     pub fn check_layout(&self, recorded: &ClusterLayout) -> Result<()> {
         let outcome = self.layout().check_against(recorded);
         outcome.map_err(|error| anyhow!("{}\nhint: {}", error.message, error.hint.unwrap_or_default()))
     }
 
+    /// How many workers form one replica.
     pub fn processes_per_replica(&self) -> usize {
         self.processes_per_replica.unwrap_or(1)
     }
 
+    /// The name and address of every node, ordered by role and then by number.
     pub fn nodes(&self) -> impl Iterator<Item = (NodeName, &Address)> {
         NodeRole::value_variants().iter().flat_map(|&role| {
             self.addresses(role).iter().enumerate().map(move |(number, address)| (NodeName { role, number }, address))
         })
     }
 
+    /// The address of the node with this `name`. Fails if the cluster has no such node.
     pub fn address(&self, name: NodeName) -> Result<&Address> {
         self.addresses(name.role).get(name.number).with_context(|| format!("this cluster has no node named {name}"))
     }
 
-    /// The first three nodes of this role are also the witnesses of the log's ticks.
+    /// The role whose first three nodes are also the witnesses of the log's ticks.
     pub fn witness_role(&self) -> NodeRole {
         if self.bucket.is_some() { NodeRole::Sequencer } else { NodeRole::Store }
     }
 
+    /// The `host:port` of each witness.
     pub fn witness_addresses(&self) -> [String; Witnesses::COUNT] {
         std::array::from_fn(|number| self.addresses(self.witness_role())[number].second())
     }
 
-    /// Of our own etcd nodes or of the user's, whichever there are.
+    /// The client URLs of the cluster's own etcd nodes, or of the operator's etcd if it has none.
     pub fn etcd_client_urls(&self) -> Vec<String> {
         let scheme = if self.security.tls.is_some() { "https" } else { "http" };
         self.etcd.iter().map(|member| format!("{scheme}://{}", member.first())).chain(self.etcd_urls.clone()).collect()
@@ -197,12 +204,13 @@ pub fn layout_on_disk(data: &Path) -> Option<ClusterLayout> {
     Witness::layout_in(&data.join(WITNESS_FOLDER))
 }
 
-/// Beyond this, a replica spends its ticks on keeping its processes in step.
+/// A larger replica would spend most of each tick on keeping its processes in step.
 pub(crate) const MAX_PROCESSES_PER_REPLICA: usize = 16;
-/// A batch must be admitted within a few seconds, and a replica that is silent for two counts as stuck.
+/// The allowed tick intervals. A batch must be admitted within a few seconds, and a replica that is silent for two
+/// seconds counts as stuck.
 pub(crate) const TICKS_MS: RangeInclusive<u64> = 10..=1000;
 
-/// A size would otherwise be written rounded.
+/// Writes a size as an exact number of bytes, since its default form is rounded.
 fn in_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
     size.map(|size| size.0).serialize(serializer)
 }

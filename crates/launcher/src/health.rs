@@ -1,6 +1,7 @@
 //! Asks a node whether it has caught up, so that the cluster could lose another, and asks the witnesses for its layout.
 //!
-//! The answer is worked out afresh for each question. A node that was paused or cut off doesn't know that it is behind.
+//! The answer is computed anew for each request, since a node that was paused or cut off does not know that it is
+//! behind.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,16 +18,16 @@ use tokio::time::timeout;
 
 use crate::{ClusterConfig, NodeName, NodeRole};
 
-/// If not, why not.
+/// `Ok` if a node has caught up, or else the reason why it has not.
 pub type CaughtUp = Result<(), String>;
 
 /// Says how far a node has got, while its check is still running.
 pub type DescribeProgress = Box<dyn Fn() -> String + Send + Sync>;
 
-/// Short enough that the most impatient caller, a gateway that waits 2 s, has heard something.
+/// Short enough that the caller with the shortest timeout, a gateway that waits 2 s, has received a progress report.
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 const NO_PROGRESS_HEARD: &str = "it is slow to answer, or still catching up";
-/// A witness answers from memory, so one that takes longer than this to tell the layout is taken to be away.
+/// A witness answers from memory, so one that takes longer than this to return the layout counts as unavailable.
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct HealthProtocol;
@@ -46,13 +47,13 @@ enum HealthRequest {
 #[derive(Serialize, Deserialize)]
 enum HealthResponse {
     CaughtUp(CaughtUp),
-    /// Only a witness that holds a tick knows it.
+    /// The cluster's layout, which only a witness that holds a tick knows.
     Layout(Option<ClusterLayout>),
-    /// Any number of these may come before the answer.
+    /// How far the node has got. Any number of these may come before the answer.
     Progress(String),
 }
 
-/// Answers for `node` with what `check` finds, and with the `layout` that its ticks state, until dropped.
+/// Serves the health protocol for `node` until dropped, answering with the results of `check` and `layout`.
 ///
 /// While a check runs, the caller is sent the node's `progress`.
 pub async fn serve<F>(
@@ -165,8 +166,9 @@ async fn call(
     }
 }
 
-/// Unlike [`ClusterConfig::id`], this leaves out the layout, so that a node with the wrong one can learn the right one. It
-/// names a worker, whose place in its list decides its shard but is not part of the layout.
+/// The id that a health connection must present. Unlike [`ClusterConfig::id`], it leaves out the layout, so that a node
+/// with the wrong one can learn the right one. It includes a worker's name, since a worker's position in its list
+/// decides its shard but is not part of the layout.
 fn greeting(config: &ClusterConfig, node: NodeName) -> ClusterId {
     let cluster = ClusterId::named(&config.name);
     if node.role == NodeRole::Worker { cluster.qualified(node.to_string().as_bytes()) } else { cluster }

@@ -1,7 +1,7 @@
-//! Says which nodes make up a cluster, and runs those that are on this machine.
+//! Describes which nodes make up a cluster, and runs those that are on this machine.
 //!
-//! A [`ClusterConfig`] is all that a node needs to know of the others. [`LocalCluster`] writes one, starts a `deltaflow node`
-//! process for each entry that has one of this machine's addresses, and asks after their [`health`].
+//! A [`ClusterConfig`] is all that a node needs to know about the others. [`LocalCluster`] writes one, starts a
+//! `deltaflow node` process for each entry that has one of this machine's addresses, and checks their [`health`].
 //!
 //! Invariant: nothing that keeps data safe happens here, since nodes may be run without a launcher.
 

@@ -1,10 +1,10 @@
-//! What this machine has to offer.
+//! The memory, cores and addresses of this machine.
 
 use std::net::UdpSocket;
 
 use bytesize::ByteSize;
 
-/// For a system that won't say what it has.
+/// The memory that is assumed if the system does not report it.
 const ASSUMED_MEMORY: ByteSize = ByteSize::gib(8);
 
 /// How much memory the workers may take unless the operator says: half of the machine's, or of the container's.

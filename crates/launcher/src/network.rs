@@ -1,4 +1,4 @@
-//! A private network for one cluster: a bridge on this machine, and on it a namespace for each node.
+//! A private network for one cluster: a bridge on this machine, with a network namespace attached for each node.
 //!
 //! Subnets come from 198.18.0.0/15, which is set aside for testing networks. The bridge is named after its subnet, and
 //! only one of that name can exist, so creating it is what reserves the subnet.
@@ -24,7 +24,8 @@ pub(crate) struct IsolatedNetwork {
 }
 
 impl IsolatedNetwork {
-    /// The search starts at random, so that a cluster that is down is likely to find its subnet still free.
+    /// Finds a free subnet. The search starts at a hash of the name, so that a cluster that is down is likely to find
+    /// its subnet still free.
     pub(crate) fn unused(cluster_name: &str) -> Result<Self> {
         let start = xxh3_64(cluster_name.as_bytes()) as u32 % SUBNETS;
         let mut networks =
@@ -32,7 +33,7 @@ impl IsolatedNetwork {
         networks.find(|network| network.owner().is_none()).context("too many isolated clusters are running")
     }
 
-    /// `None` if the cluster's nodes are not isolated.
+    /// The network that `config` describes, or `None` if the cluster's nodes are not isolated.
     pub(crate) fn of(config: &ClusterConfig) -> Option<Self> {
         let address: Ipv4Addr = config.gateways.first()?.host.parse().ok()?;
         let subnet = address.to_bits().checked_sub(RANGE.to_bits())? / SUBNET_SIZE;
@@ -47,7 +48,7 @@ impl IsolatedNetwork {
         format!("{}-{node}", self.cluster_name)
     }
 
-    /// Makes whatever is missing.
+    /// Creates the bridge and the nodes' namespaces, where they are missing.
     pub(crate) fn create(&self, config: &ClusterConfig) -> Result<()> {
         ensure!(config.nodes().count() as u32 + 3 <= SUBNET_SIZE, "too many nodes to isolate on one machine");
         let (bridge, subnet) = (self.bridge(), self.subnet);
@@ -90,7 +91,7 @@ impl IsolatedNetwork {
         Ok(())
     }
 
-    /// Removes whatever is there.
+    /// Removes the nodes' namespaces and the bridge, where they exist.
     pub(crate) fn remove(&self, config: &ClusterConfig) -> Result<()> {
         self.remove_nodes(config, |_| true)?;
         if self.is_ours() { ip(&[], format!("link delete {}", self.bridge())) } else { Ok(()) }

@@ -1,4 +1,4 @@
-//! What a node is called, and where it listens.
+//! The names and addresses of nodes.
 
 use std::fmt;
 use std::str::FromStr;
@@ -8,25 +8,33 @@ use deltaflow_quorum::etcd::MemberAddress;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+/// The job that a node does in its cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeRole {
+    /// Serves clients over HTTP and the PostgreSQL protocol.
     Gateway,
+    /// Runs a member of etcd, which orders the log's ticks.
     Etcd,
+    /// Stores the log's segments.
     Store,
+    /// Gives stamps to batches, while it is the active sequencer.
     Sequencer,
+    /// Maintains views as part of a replica, or waits as a spare.
     Worker,
 }
 
-/// A role, and a place in the roster's list for that role: `worker-0`.
+/// A node's name, such as `worker-0`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct NodeName {
+    /// The job that the node does.
     pub role: NodeRole,
+    /// The node's position, from zero, in the configuration's list for its role.
     pub number: usize,
 }
 
-/// `HOST:PORT`. The node listens on that port and on the two after it.
+/// A node's address, written `HOST:PORT`. The node listens on that port and on the two after it.
 ///
 /// | role      | first   | second   | third  |
 /// | --------- | ------- | -------- | ------ |
@@ -38,25 +46,32 @@ pub struct NodeName {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Address {
+    /// A host name or an IP address.
     pub host: String,
+    /// The first of the node's ports.
     pub port: u16,
 }
 
 impl Address {
+    /// How many consecutive ports a node takes.
     pub const PORTS: u16 = 3;
 
+    /// The `host:port` of the node's main service.
     pub fn first(&self) -> String {
         self.to_string()
     }
 
+    /// The `host:port` of the node's second service.
     pub fn second(&self) -> String {
         format!("{}:{}", self.host, self.port + 1)
     }
 
+    /// The `host:port` at which the node answers health checks.
     pub fn health(&self) -> String {
         format!("{}:{}", self.host, self.port + 2)
     }
 
+    /// The client and peer addresses of an etcd node at this address.
     pub fn as_etcd_member(&self) -> MemberAddress {
         MemberAddress { client: self.first(), peer: self.second() }
     }
@@ -105,7 +120,7 @@ impl fmt::Display for Address {
     }
 }
 
-/// Has files spell a value as the command line does.
+/// Makes files store a value as the same text that the command line takes.
 macro_rules! stored_as_text {
     ($($name:ty),*) => {$(
         impl TryFrom<String> for $name {

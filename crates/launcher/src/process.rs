@@ -1,4 +1,4 @@
-//! A process that outlives the command that started it.
+//! Watches and signals a node's process, which outlives the command that started it.
 
 use std::fs;
 use std::time::{Duration, Instant};
@@ -10,18 +10,20 @@ const POLL_EVERY: Duration = Duration::from_millis(10);
 /// The kernel's `PF_EXITING`, among a thread's flags.
 const EXITING_FLAG: u64 = 0x4;
 
-/// The system hands out a dead process's id again, so the id alone could lead us to signal a stranger.
+/// Identifies a process by its id and its start time. The system reuses ids, so the id alone could name an unrelated
+/// process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeProcess {
+    /// The system's id for the process.
     pub pid: u32,
-    /// In clock ticks since the machine booted.
+    /// When the process started, in clock ticks since the machine booted.
     started: u64,
 }
 
-/// What we need of `/proc/PID/stat`.
+/// The fields of `/proc/PID/stat` that the launcher uses.
 struct Stat {
     has_exited: bool,
-    /// Its first thread has begun to exit, which in a node happens only when the whole process does.
+    /// Whether the first thread has begun to exit, which in a node happens only when the whole process does.
     has_begun_to_exit: bool,
     is_paused: bool,
     started: u64,
@@ -32,12 +34,13 @@ impl NodeProcess {
         Self { pid, started: stat(pid).map_or(0, |stat| stat.started) }
     }
 
-    /// A paused process is alive. One that has exited is not, even if nobody has waited for it.
+    /// Whether the process is running or paused. One that has exited is not alive, even if it has not been reaped.
     pub fn is_alive(self) -> bool {
         stat(self.pid).is_some_and(|stat| stat.started == self.started && !stat.has_exited)
     }
 
-    /// If it has been killed or has begun to exit, blocks until it has gone. False if it is still exiting at `deadline`.
+    /// If the process has been killed or has begun to exit, blocks until it is gone. Returns false if it is still
+    /// exiting at `deadline`.
     ///
     /// Giving back gigabytes of memory takes a process seconds, during which it [is alive](Self::is_alive).
     pub(crate) fn wait_while_exiting(self, deadline: Instant) -> bool {
@@ -54,7 +57,7 @@ impl NodeProcess {
         stat(self.pid).is_some_and(|stat| stat.is_paused)
     }
 
-    /// Returns once it has gone.
+    /// Kills the process, and returns once it is gone.
     pub async fn kill(self) {
         self.signal(Signal::KILL);
         while self.is_alive() {
@@ -62,7 +65,7 @@ impl NodeProcess {
         }
     }
 
-    /// Does nothing to a process that has gone.
+    /// Sends `signal` to the process, unless it has exited.
     pub fn signal(self, signal: Signal) {
         if let Some(pid) = Pid::from_raw(self.pid.cast_signed()).filter(|_| self.is_alive()) {
             kill_process(pid, signal).ok();

@@ -1,4 +1,4 @@
-//! Keeps an engine that is not locked from being opened to a network by accident.
+//! Keeps an engine without TLS or a token from being exposed to a network by accident.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Certificates;
 
-/// Nothing slows down those who guess, so a token must be beyond guessing.
+/// Failed attempts are not rate limited, so a token must be too long to guess.
 const MIN_TOKEN_LENGTH: usize = 16;
 
-/// How an engine's traffic is kept safe.
+/// The settings that protect an engine's network traffic.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
 pub struct Security {
@@ -24,22 +24,23 @@ pub struct Security {
 }
 
 impl Security {
+    /// The folder of certificates, or `None` if TLS is off.
     pub fn certificates(&self) -> Option<Certificates<'_>> {
         self.tls.as_deref().map(Certificates)
     }
 
-    /// Whether nodes may speak to each other at this host.
+    /// Fails unless it is safe, or explicitly allowed, for nodes to talk to each other at this host.
     pub fn check_node(&self, host: &str) -> Result<()> {
         self.check(host, self.tls.is_some(), "--tls DIR")
     }
 
-    /// Whether clients may be served at this host.
+    /// Fails unless it is safe, or explicitly allowed, to serve clients at this host.
     pub fn check_gateway(&self, host: &str, token: Option<&str>) -> Result<()> {
         let is_safe = self.tls.is_some() && token.is_some_and(|token| token.len() >= MIN_TOKEN_LENGTH);
         self.check(host, is_safe, &format!("--tls DIR, and {MIN_TOKEN_LENGTH} or more characters in DELTAFLOW_TOKEN"))
     }
 
-    /// Whether etcd may be reached at this URL.
+    /// Fails unless it is safe, or explicitly allowed, to reach etcd at this URL.
     pub(crate) fn check_url(&self, url: &str) -> Result<()> {
         let (scheme, rest) = url.split_once("://").unwrap_or_default();
         let address = rest.trim_end_matches('/');

@@ -40,16 +40,17 @@ pub struct ClusterShape {
     /// How many of the nodes are gateways.
     #[arg(long, value_name = "N", default_value_t = PAIR)]
     pub gateways: usize,
-    /// How many are stores.
+    /// How many of the nodes are stores.
     #[arg(long, value_name = "N", default_value_t = STORES)]
     pub stores: usize,
-    /// Among how many shards the workers and the work are divided, for good [default: one for every nine workers].
+    /// The number of shards, which can never be changed [default: one for every nine workers].
     #[arg(long, value_name = "N")]
     pub shards: Option<usize>,
-    /// How many of the shards hold no tables, and only merge what the others find [default: a fifth, if over 16].
+    /// How many of the shards are root shards, which hold no tables and merge the others' results [default: a fifth, if
+    /// over 16].
     #[arg(long, value_name = "N")]
     pub root_shards: Option<usize>,
-    /// How many workers make a replica [default: as many as leave each shard a twin and a spare].
+    /// How many workers make a replica [default: as many as leave each shard two replicas and a spare].
     #[arg(long, value_name = "N")]
     pub processes_per_replica: Option<usize>,
     /// How many threads each worker runs [default: by the cores of its machine, and how many share them].
@@ -67,9 +68,10 @@ pub struct ClusterShape {
     /// An S3 bucket in place of the stores, as s3://BUCKET/PREFIX. The AWS_* variables say how to reach it.
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
-    /// Starts from a backup, and not empty: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, that one.
+    /// Starts from a backup: the latest in a folder or under s3://BUCKET/PREFIX, or with @TIME, the one of that time.
     #[arg(long, value_name = "PLACE")]
     pub restore: Option<String>,
+    /// The security settings of the new cluster.
     #[command(flatten)]
     pub security: Security,
 }
@@ -90,12 +92,13 @@ pub struct Resize {
 }
 
 impl ClusterShape {
-    /// Nodes may be started again from any working folder.
+    /// The certificates' folder as an absolute path, since nodes may be restarted from any working directory.
     pub(crate) fn tls(&self) -> Result<Option<PathBuf>> {
         Ok(self.security.tls.as_deref().map(std::path::absolute).transpose()?)
     }
 
-    /// Likewise.
+    /// The backup's location, with a folder as an absolute path, since nodes may be restarted from any working
+    /// directory.
     pub(crate) fn restore(&self) -> Result<Option<String>> {
         match &self.restore {
             Some(folder) if !folder.contains("://") => Ok(Some(std::path::absolute(folder)?.display().to_string())),
@@ -103,8 +106,10 @@ impl ClusterShape {
         }
     }
 
-    /// Unless there are `machines`, `host` gives the address of each node in turn, gateways first.
+    /// Builds the configuration of a new cluster. Unless there are `machines`, `host` gives the address of each node in
+    /// turn, gateways first.
     pub(crate) fn config(&self, name: String, cores: usize, host: impl Fn(usize) -> String) -> Result<ClusterConfig> {
+        // The roles other than workers have fixed sizes.
         let etcd = if self.etcd_urls.is_empty() { ETCD_MEMBERS } else { 0 };
         let (stores, sequencers) = if self.bucket.is_none() { (self.stores, PAIR) } else { (0, Witnesses::COUNT) };
         let gateways = self.gateways;
@@ -122,6 +127,7 @@ impl ClusterShape {
             );
         }
 
+        // The remaining nodes are workers. Their number decides the shards and the size of a replica, unless flags do.
         let others = etcd + stores + sequencers + gateways;
         let min_workers = PAIR * self.processes_per_replica.unwrap_or(1) * self.shards.unwrap_or(1);
         let min_count = others + min_workers;
@@ -170,8 +176,8 @@ impl ClusterShape {
 }
 
 impl Resize {
-    /// The roster while the replicas change over: any workers that are to go are still listed, and draining. `host` gives
-    /// a new node's address, if it is to have one of its own.
+    /// The configuration for the time while the replicas change shape: workers that are to leave are still listed, as
+    /// draining. `host` gives a new node's address, if it is to have one of its own.
     pub(crate) fn config(&self, old: &ClusterConfig, host: impl Fn(usize) -> Option<String>) -> Result<ClusterConfig> {
         let (nodes, shards) = (old.nodes().count(), old.shards());
         let others = nodes - old.workers.len();

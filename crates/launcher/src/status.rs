@@ -1,4 +1,4 @@
-//! How a cluster's nodes are doing, on one screen however many they are.
+//! Prints the health of a cluster's nodes on one screen, however many there are.
 
 use std::fmt;
 
@@ -10,21 +10,23 @@ use crate::{Address, ClusterConfig, NodeName};
 /// More nodes than this are counted by role, and only so many of those that need attention are listed.
 const MAX_LINES: usize = 24;
 
+/// The health of every node of a cluster, which displays as a table.
 pub struct Status {
     pub(crate) config: ClusterConfig,
-    /// In the roster's order.
+    /// The nodes in the order of the configuration.
     pub(crate) nodes: Vec<NodeStatus>,
 }
 
 pub(crate) struct NodeStatus {
     pub(crate) name: NodeName,
     pub(crate) address: Address,
-    /// If it is on this machine.
+    /// The node's process id, if it runs on this machine.
     pub(crate) pid: Option<u32>,
     pub(crate) state: CaughtUp,
 }
 
 impl Status {
+    /// Whether every node has caught up, so that the cluster could lose any one of them.
     pub fn has_caught_up(&self) -> bool {
         self.nodes.iter().all(|node| node.state.is_ok())
     }
@@ -51,7 +53,8 @@ impl fmt::Display for Status {
                 return Ok(());
             }
             writeln!(f)?;
-            // A rare complaint is more likely to be a cause, and a common one its effect.
+            // Rare problems are listed first, since a rare one is more likely to be the cause, and a common one its
+            // effect.
             let alike = self.nodes.iter().map(|node| &node.state).counts();
             listed.sort_by_key(|node| alike[&node.state]);
         }

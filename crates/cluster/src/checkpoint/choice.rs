@@ -1,4 +1,4 @@
-//! Picks the checkpoint that a new replica starts from, and who supplies each part.
+//! Chooses the checkpoint that a new replica starts from, and the worker that supplies each of its parts.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -7,18 +7,23 @@ use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, Incarnation, PartId};
 
-/// Replaying this much more of the log is better than drawing a whole checkpoint from the twin that is serving.
+/// How much older a checkpoint on the members' own disks may be and still be preferred. Replaying this much more of the
+/// log costs less than fetching a whole checkpoint from the replica that is serving.
 const LOCAL_CHECKPOINT_BONUS: Duration = Duration::from_secs(30);
 
+/// A complete checkpoint, and where its parts can be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CheckpointChoice {
     pub(crate) checkpoint: CheckpointId,
-    /// For each of its parts, a node that holds it.
+    /// For each part of the checkpoint, the rank of a worker that holds it.
     pub(crate) sources: Vec<usize>,
 }
 
-/// `members` are the replica's nodes, by process, and `held` says which nodes hold which parts. A checkpoint of another
-/// shape will do, but less well, since all its state has to be dealt out again.
+/// Returns the best checkpoint of which every part is available, leaving out those that are `skipped`.
+///
+/// `members` has the rank of the worker that runs each process of the new replica, and `held` says which workers hold
+/// which parts. A checkpoint with the replica's numbers of processes and threads is preferred, since any other must be
+/// rescaled. Among those the latest wins, with [`LOCAL_CHECKPOINT_BONUS`] added to one that needs no fetching.
 pub(crate) fn choose(
     replica: Incarnation,
     members: &[usize],

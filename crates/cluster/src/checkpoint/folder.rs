@@ -1,7 +1,7 @@
-//! A node's folder of checkpoints.
+//! The folder in which a node keeps its checkpoints.
 //!
-//! Invariant: a manifest gets its name only once it and all that it points to are on disk. Anything else that a crash
-//! leaves behind is named by no manifest, and is swept up later.
+//! Invariant: a manifest gets its name only once it and all the data that it points to are on disk. Anything else that
+//! a crash leaves behind is named by no manifest, and is deleted by a later sweep.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -22,23 +22,24 @@ use super::leases::Leases;
 use super::manifest::{CheckpointManifest, Extent, FileId, MANIFEST};
 use crate::threads::blocking;
 
-/// Syncing this often keeps each burst short, for the sake of the log's own syncs on the same disk.
+/// A data file is synced after this many bytes, so that no long sync delays the log's own syncs on the same disk.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
 const PIECES_READ_AHEAD: usize = 16;
 
-/// A part's manifest, and then each piece that it points to, all still in their envelopes.
+/// The manifest of a checkpoint part, followed by each piece that it points to, all still encoded and checksummed.
 pub(crate) type PieceStream = BoxStream<'static, io::Result<Bytes>>;
 
-/// A part that can be read to the end, even if it is swept meanwhile.
+/// A checkpoint part whose files are open, so that it can be read to the end even if a sweep deletes them.
 struct OpenPart {
     manifest: Bytes,
     extents: Vec<(Arc<File>, Extent)>,
     _leases: Vec<Arc<Lease>>,
 }
 
+/// Reads, writes and deletes the manifests and data files in one node's checkpoint folder.
 pub(crate) struct CheckpointFolder {
     path: PathBuf,
-    /// A replica's last save may outlive it, and overlap with the next replica's first.
+    /// Allows one save at a time. A replica's last save may outlive it, and overlap with the next replica's first.
     writer: Mutex<()>,
     pub(super) leases: Leases,
 }
@@ -57,12 +58,13 @@ impl CheckpointFolder {
         Arc::new(Self { path, writer: Mutex::new(()), leases: Leases::default() })
     }
 
-    /// The parts that seem to be here.
+    /// Lists the parts whose manifests are in the folder, without checking that they can be read.
     pub(crate) async fn parts(self: &Arc<Self>) -> Vec<PartId> {
         let folder = self.clone();
         blocking(move || folder.names().filter_map(|name| PartId::from_name(&name)).collect()).await
     }
 
+    /// Streams the manifest and the pieces of `part`, which a background thread reads ahead.
     pub(crate) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<PieceStream> {
         let folder = self.clone();
         let part = blocking(move || folder.open(part)).await?;
@@ -96,7 +98,7 @@ impl CheckpointFolder {
         self.writer.lock()
     }
 
-    /// Not counting holes.
+    /// The disk space that each data file takes, not counting the holes that have been punched in it.
     pub(super) fn data_file_bytes(&self) -> HashMap<FileId, u64> {
         let bytes = |name| fs::metadata(self.path.join(name)).ok().map(|file| file.len().min(512 * file.blocks()));
         let measure = |name: String| Some((FileId::from_name(&name)?, bytes(name)?));
@@ -110,7 +112,7 @@ impl CheckpointFolder {
         Ok(DataFile { id, folder: self.path.clone(), file, bytes: 0, synced_bytes: 0 })
     }
 
-    /// Makes a part exist. Its data files must have been finished.
+    /// Writes and syncs the manifest, which makes its part visible. The part's data files must have been finished.
     pub(super) fn commit(&self, manifest: &CheckpointManifest) -> io::Result<()> {
         let mut draft = self.create()?;
         draft.append(&MANIFEST.encode(manifest))?;
@@ -122,7 +124,8 @@ impl CheckpointFolder {
         folder.sync_all()
     }
 
-    /// Deletes all of our files but these, manifests first. One that won't go is tried again next time.
+    /// Deletes all checkpoint files that are not in `kept`, manifests first. A failed deletion is retried by the next
+    /// sweep.
     pub(super) fn sweep(&self, kept: &HashSet<&String>) {
         let manifests = self.names().filter(|name| PartId::from_name(name).is_some());
         let data = self.names().filter(|name| FileId::from_name(name).is_some());
@@ -134,7 +137,7 @@ impl CheckpointFolder {
         self.leases.reclaim(&self.path, |file| kept.contains(&file.name()));
     }
 
-    /// A folder that can't be listed holds no checkpoints.
+    /// The names of the files in the folder. A folder that cannot be listed counts as empty.
     fn names(&self) -> impl Iterator<Item = String> {
         fs::read_dir(&self.path)
             .into_iter()
@@ -157,7 +160,7 @@ impl OpenPart {
 impl DataFile {
     pub(super) fn append(&mut self, bytes: &[u8]) -> io::Result<Extent> {
         let extent = Extent { file: self.id, offset: self.bytes, bytes: bytes.len() };
-        // A checkpoint can be done without, so it leaves the last of the disk to the log.
+        // Checkpoints can be recomputed and the log cannot, so the last free space on the disk is left to the log.
         deltaflow_log::local::check_room(&self.folder, bytes.len() as u64)?;
         self.file.write_all(bytes)?;
         self.bytes += bytes.len() as u64;
@@ -173,7 +176,7 @@ impl DataFile {
     }
 }
 
-/// To read one page, the system should not read its neighbours too, as it should for a whole part.
+/// Turns off the kernel's read-ahead for a file from which single pages will be read.
 fn for_pages(file: File) -> Arc<File> {
     let _ = fadvise(&file, 0, None, Advice::Random);
     Arc::new(file)

@@ -1,4 +1,4 @@
-//! Reads a part back, from this node's disk or another's, checking and decoding its pieces on several threads.
+//! Loads a checkpoint part from this node's disk or another's, checking and decoding its pieces on several threads.
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,22 +20,23 @@ use crate::exchange::{OutboxChunk, OutboxSnapshot};
 use crate::feed::{History, Update};
 use crate::threads::{blocking, spawn_vital};
 
-/// Pieces are dealt in turn to so many threads. With a task for each piece the runtime started hundreds, and the heaps
-/// of those took more memory than the state.
+/// The number of decoder threads, which take the pieces in turn. With a task for each piece the runtime started
+/// hundreds of threads, whose heaps took more memory than the state.
 const LANES: usize = 4;
 const PIECES_IN_LANE: usize = 8;
 
+/// The output of one decoder thread.
 type DecoderLane = mpsc::Receiver<io::Result<CheckpointPiece>>;
 
-/// A part whose manifest has been read, and found to be what was asked for.
+/// A checkpoint part whose manifest has been read and checked, and whose pieces have yet to be loaded.
 pub(crate) struct PartLoader {
     manifest: CheckpointManifest,
     pieces: PieceStream,
 }
 
-/// Puts decoded pieces together, in the order of [`CheckpointManifest::extents`].
+/// Builds a checkpoint part from its decoded pieces, which arrive in the order of [`CheckpointManifest::extents`].
 struct Assembly {
-    /// The first has the next piece.
+    /// The decoder threads' outputs, rotated so that the first always has the next piece.
     lanes: VecDeque<DecoderLane>,
     memory: Arc<MemoryBudget>,
     folder: Arc<CheckpointFolder>,
@@ -43,6 +44,7 @@ struct Assembly {
 }
 
 impl PartLoader {
+    /// Reads the manifest from `pieces`, and checks that it describes `part` in the current state version.
     pub(crate) async fn begin(mut pieces: PieceStream, part: PartId) -> io::Result<Self> {
         let sealed = pieces.try_next().await?.ok_or_else(cut_short)?;
         let manifest: CheckpointManifest =
@@ -57,13 +59,17 @@ impl PartLoader {
         Ok(Self { manifest, pieces })
     }
 
-    /// Whose it is, and where the log must be read from, if this is the first process's part.
+    /// The shard and build that took the checkpoint, and its position in the log. Only the first process's part has
+    /// them.
     pub(crate) fn origin(&self) -> Option<(Place, Build, &Position)> {
         self.manifest.head.as_ref().map(|head| (head.place, head.build, &head.position))
     }
 
-    /// Pieces go into their runs as they are decoded, so state that doesn't fit in `memory` is never all there. If they
-    /// came from this node's own `folder`, it isn't written anywhere either.
+    /// Loads the rest of the part, and returns it with a record of where its pieces are stored.
+    ///
+    /// Pieces are added to their runs as they are decoded, so state that exceeds `memory` spills as it arrives. Pages
+    /// that came from this node's own `folder` are not written again when they spill: they refer to the checkpoint's
+    /// files.
     pub(crate) async fn finish(
         self,
         memory: Arc<MemoryBudget>,
@@ -147,7 +153,7 @@ impl Assembly {
     }
 }
 
-/// Starts a thread that decodes pieces, in order, until either end is dropped.
+/// Starts a thread that decodes pieces in order, until its input or its output is dropped.
 fn open_lane() -> (mpsc::Sender<io::Result<Bytes>>, DecoderLane) {
     let ((inlet, mut sealed), (decoded, lane)) = (mpsc::channel(PIECES_IN_LANE), mpsc::channel(PIECES_IN_LANE));
     let decode = |piece: io::Result<Bytes>| PIECE.decode(&piece?).map_err(io::Error::other);

@@ -1,4 +1,4 @@
-//! The form of a checkpoint on disk.
+//! The format of a checkpoint on disk.
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,15 +18,17 @@ use crate::feed::{Outline, Update};
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 5);
 pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 10);
 
+/// Describes one process's part of a checkpoint, and says where in the data files each piece of it lies.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CheckpointManifest {
     pub(super) state_version: u32,
     pub(super) part: PartId,
-    /// For each worker, each trace's runs.
+    /// For each worker thread, where the runs of each of its traces are stored.
     pub(super) workers: Vec<Vec<(TraceId, Vec<Stored>)>>,
     pub(super) head: Option<StoredHead>,
 }
 
+/// The stored form of a [`CheckpointHead`](super::CheckpointHead).
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredHead {
     pub(super) place: Place,
@@ -37,18 +39,21 @@ pub(super) struct StoredHead {
     pub(super) messages: Vec<Stored>,
 }
 
+/// The stored form of one view's history.
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredView {
     pub(super) id: ViewId,
     pub(super) outline: Outline,
     pub(super) base: Stored,
-    /// Its updates, as successive checkpoints found them. The first may begin with some that are forgotten by now.
+    /// The view's updates, in the groups in which successive checkpoints wrote them. The first group may begin with
+    /// updates that the history has since trimmed.
     pub(super) stretches: Vec<Stored>,
 }
 
-/// Where the pieces of one run, base or stretch lie.
+/// Where the pieces of one run, one view's base, one group of updates or one outbox chunk are stored.
 pub(super) type Stored = Vec<Extent>;
 
+/// The range of bytes that one piece takes in a data file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Extent {
     pub(super) file: FileId,
@@ -56,10 +61,11 @@ pub(super) struct Extent {
     pub(super) bytes: usize,
 }
 
+/// The random number after which a data file is named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct FileId(pub(super) u64);
 
-/// The unit that is checksummed, sent to another node, and decoded on a thread of its own.
+/// The unit in which a checkpoint is checksummed, sent to another node, and decoded.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CheckpointPiece {
     Pages(PageBlock),
@@ -68,7 +74,7 @@ pub(crate) enum CheckpointPiece {
 }
 
 impl CheckpointManifest {
-    /// In the order that loading wants them.
+    /// The extents of all pieces, in the order in which loading needs them: pages, then views, then outbox chunks.
     pub(super) fn extents(&self) -> impl Iterator<Item = &Extent> {
         let views = self
             .head
@@ -94,7 +100,7 @@ impl FileId {
 }
 
 impl PartId {
-    /// The name of its manifest, which says all that is needed to choose among checkpoints without reading any.
+    /// The file name of the part's manifest. It holds enough to choose among checkpoints without reading any.
     pub(super) fn name(self) -> String {
         let CheckpointId { time, by: Incarnation { nonce, processes, threads } } = self.checkpoint;
         format!("{time}-{nonce}-{processes}-{threads}-{}.manifest", self.process)

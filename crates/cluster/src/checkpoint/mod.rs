@@ -1,11 +1,11 @@
 //! Saves a replica's state as it runs, so that a restart replays seconds of the log and recomputes nothing.
 //!
-//! A checkpoint has one part for each process. A part is a manifest, which points into data files that it shares with
-//! the parts before it: state is immutable runs and updates, so only the new ones are written. Where memory is
-//! short, workers read their cold pages from these same files.
+//! A checkpoint has one part for each process. A part is a manifest that points into data files, which it shares with
+//! earlier parts. State consists of immutable runs and updates, so only the new ones are written. When memory is short,
+//! workers read their cold pages from these same files.
 //!
-//! Invariant: a checkpoint is only ever a short cut. Every byte is checked when it is read, and whatever is wrong with
-//! one, the answer is to pass it over. See `journal/checkpoints.md`.
+//! Invariant: a checkpoint only saves time, and is never the only copy of anything. Every byte is checked when it is
+//! read, and a checkpoint with any defect is skipped. See `journal/checkpoints.md`.
 
 mod choice;
 mod folder;
@@ -30,43 +30,48 @@ pub(crate) use self::save::CheckpointLedger;
 use crate::exchange::OutboxSnapshot;
 use crate::feed::History;
 
-/// One life of a replica, from its forming to its first failure. Nothing from two of them is ever mixed.
+/// Identifies one replica from its formation to its first failure. State from two incarnations is never mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Incarnation {
     pub(crate) nonce: u64,
     pub(crate) processes: usize,
-    /// In each process.
+    /// The number of worker threads in each process.
     pub(crate) threads: usize,
 }
 
+/// Identifies a checkpoint by the tick at which it was taken and the incarnation that took it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct CheckpointId {
     pub(crate) time: CommitTime,
     pub(crate) by: Incarnation,
 }
 
+/// Identifies one process's part of a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct PartId {
     pub(crate) checkpoint: CheckpointId,
     pub(crate) process: usize,
 }
 
-/// One process's share of a checkpoint.
+/// The state that one process saves in a checkpoint.
 #[derive(Default)]
 pub(crate) struct CheckpointPart {
     pub(crate) workers: Vec<WorkerState>,
-    /// In the first process's part alone.
+    /// The replica's state outside its dataflow. Only the first process's part has it.
     pub(crate) head: Option<CheckpointHead>,
 }
 
-/// What a replica holds outside its dataflow. Its plans follow from the position's catalog.
+/// The state that a replica holds outside its dataflow. Plans are not saved, since they follow from the catalog at
+/// `position`.
 pub(crate) struct CheckpointHead {
     pub(crate) place: Place,
-    /// It may be later than the position knows of, since a build replays the ticks before its own.
+    /// The build that the replica belongs to. It may be later than the build in the catalog at `position`, since a new
+    /// build replays ticks from before the one that announced it.
     pub(crate) build: Build,
     pub(crate) position: Position,
-    /// Each is complete at the position, or later. A view that was not is left out, and begins afresh.
+    /// Each view's history, complete at `position` or later. A view that is missing is computed again after a restore.
     pub(crate) views: Vec<(ViewId, History)>,
+    /// The outgoing exchange messages that other shards may still ask for.
     pub(crate) messages: OutboxSnapshot,
 }
 
@@ -75,12 +80,14 @@ impl Incarnation {
         Self { nonce: nonce(), processes, threads }
     }
 
+    /// Whether the two have the same numbers of processes and threads, so that state moves between them without
+    /// rescaling.
     pub(crate) fn is_shaped_like(self, other: Self) -> bool {
         (self.processes, self.threads) == (other.processes, other.threads)
     }
 }
 
-/// A number that no other call, here or on another machine, is likely to give.
+/// Returns a random number that no other call, here or on another machine, is likely to return.
 pub(crate) fn nonce() -> u64 {
     RandomState::new().hash_one(())
 }

@@ -1,9 +1,9 @@
-//! Writes a part, less whatever an earlier part has written already.
+//! Saves a checkpoint part incrementally, writing only what no earlier part has written.
 //!
-//! State is reused by the stretch of pages, since a merge of large runs takes most of their pages over as they are.
-//! Things that die together share a file: a checkpoint's large runs have one, its small runs another, and its views'
-//! updates a third. Dead pages are punched out, and if half of a file is dead all the same, what still lives in it is
-//! written again. So the folder is little larger than the state.
+//! Reuse is tracked for ranges of pages rather than whole runs, since a merge of large runs keeps most of their pages
+//! unchanged. Data with a similar lifetime shares a file: large runs, small runs, view updates and outbox chunks each
+//! have one. Holes are punched where pages are no longer needed, and if half of a file is garbage all the same, its
+//! live data is written again. So the folder is little larger than the state.
 
 use std::any::Any;
 use std::collections::hash_map::Entry;
@@ -21,43 +21,47 @@ use super::{CheckpointHead, CheckpointPart, PartId};
 use crate::feed::{History, Update};
 
 const LARGE_BYTES: usize = 4 << 20;
-/// A part is read with all its files open. Beyond so many, the smallest are written again, into one.
+/// A part is read with all its files open, so their number is limited. The smallest files beyond it are rewritten.
 const MAX_FILES: usize = 500;
 const PAGES_IN_PIECE: usize = 64;
-/// A piece is encoded, sent and decoded whole, and dozens are read ahead. It ends at this size, which is more than
-/// `PAGES_IN_PIECE` of narrow rows usually come to, unless it is a single page or update.
+/// A piece is encoded, sent and decoded whole, and dozens are read ahead, so it ends at this size unless it is a single
+/// page or update. `PAGES_IN_PIECE` pages of narrow rows usually take less.
 const PIECE_BYTES: usize = 4 << 20;
 
-/// What the last part saved or loaded holds, and where.
+/// Records where the contents of the last saved or loaded part are stored, so that the next save can reuse them.
 #[derive(Default)]
 pub(crate) struct CheckpointLedger {
-    /// By the address of a base, or the last update of a stretch. The `Weak` keeps that from being used again.
+    /// Where views' bases, groups of updates and outbox chunks are stored, by the address of the object (for a group,
+    /// of its last update). The `Weak` keeps the allocator from reusing that address.
     stored: HashMap<usize, (Weak<dyn Any + Send + Sync>, Stored)>,
-    /// By the address of their first page.
+    /// The ranges of pages that have been written, by the address of their first page.
     stretches: HashMap<usize, Arc<SavedPages>>,
     file_names: Vec<String>,
-    /// Those of the part before, which is kept in case the last turns out to be damaged.
+    /// The files of the part before the last, which is kept in case the last turns out to be damaged.
     older_file_names: Vec<String>,
     _older_leases: Vec<Arc<Lease>>,
 }
 
-/// Some neighbouring pages that were written as one piece.
+/// Consecutive pages of a run that were written as one piece.
 struct SavedPages {
     pages: Vec<Weak<Page>>,
     extent: Extent,
     lease: Arc<Lease>,
 }
 
+/// The state of one save that is in progress.
 struct Saving<'a> {
     folder: &'a CheckpointFolder,
     old: &'a CheckpointLedger,
     new: CheckpointLedger,
     reusable: HashSet<FileId>,
     open_files: HashMap<FileClass, DataFile>,
-    /// Pages may rely on these only once the part exists, or they would keep a failed one from being deleted.
+    /// The pages written so far, with their leases. Pages may refer to these files only once the part is committed, or
+    /// they would keep the files of a failed save from being deleted.
     page_blocks: Vec<(Contents, Arc<Lease>)>,
 }
 
+/// Which of a save's data files a piece goes to. The pieces of one class tend to become garbage at the same time.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum FileClass {
     Large,
@@ -67,7 +71,8 @@ enum FileClass {
 }
 
 impl CheckpointLedger {
-    /// Blocks until the part is on disk. Whether or not that works, the folder is left with the last two that did.
+    /// Blocks until the part is on disk. Whether or not that succeeds, the folder keeps the last two parts that were
+    /// saved.
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
@@ -95,7 +100,8 @@ impl CheckpointLedger {
         self.file_names = files.into_iter().map(FileId::name).chain([manifest.part.name()]).collect();
     }
 
-    /// Those that are here, which a part fetched from another node's are not, and are at least half alive.
+    /// The data files that the next part may refer to: those that are on this disk and at least half live. The files of
+    /// a part that was fetched from another node are not on this disk.
     fn files_worth_keeping(&self, folder: &CheckpointFolder) -> HashSet<FileId> {
         let mut live_bytes = HashMap::<FileId, u64>::new();
         let pages = self.stretches.values().map(|stretch| &stretch.extent);
@@ -133,12 +139,16 @@ impl Saving<'_> {
         Ok(StoredHead { place, build, position, views, released: messages.released, messages: stored })
     }
 
-    /// Lets go of each run once it is written, since the worker may have merged it away by now.
+    /// Saves one worker's runs. Each is dropped once it is written, since the worker may have merged it away by now.
     fn worker(&mut self, state: WorkerState) -> io::Result<Vec<(TraceId, Vec<Stored>)>> {
         let mut runs = |runs: Vec<Arc<Run>>| runs.into_iter().map(|run| self.run(&run)).collect::<io::Result<_>>();
         state.traces.into_iter().map(|(trace, its_runs)| Ok((trace, runs(its_runs)?))).collect()
     }
 
+    /// Saves a run as a sequence of pieces, reusing each range of pages that an earlier part wrote.
+    ///
+    /// For example, if pages `a b c` were saved as one piece and a merge produced the run `x a b c y`, then `x` and `y`
+    /// are written as new pieces, and the manifest points to the old piece between them.
     fn run(&mut self, run: &Run) -> io::Result<Stored> {
         let (mut rest, mut stored) = (run.pages(), Stored::new());
         while !rest.is_empty() {
@@ -146,11 +156,13 @@ impl Saving<'_> {
                 self.new.stretches.insert(address(&rest[0]), Arc::clone(&stretch));
                 (stretch.pages.len(), stretch.extent)
             } else {
+                // A new piece ends at the size limit, or just before the next range that can be reused.
                 let sizes = rest.iter().take(PAGES_IN_PIECE).map(|page| page.row_bytes());
                 let most = ranges_within(PIECE_BYTES, sizes)[0].end;
                 let pages = &rest[..(1..most).find(|&at| self.written_already(&rest[at..]).is_some()).unwrap_or(most)];
                 (pages.len(), self.pages(pages, FileClass::for_size(run.bytes()))?)
             };
+            debug_assert!(len > 0, "every piece holds at least one page");
             stored.push(extent);
             rest = &rest[len..];
         }
@@ -166,7 +178,7 @@ impl Saving<'_> {
         Ok(extent)
     }
 
-    /// The stretch that `pages` begin with, if it is in a file that is being kept.
+    /// The saved range of pages that `pages` begins with, if there is one and its file is being kept.
     fn written_already(&self, pages: &[Arc<Page>]) -> Option<&Arc<SavedPages>> {
         let stretch = self.old.stretches.get(&address(&pages[0]))?;
         let is_same =
@@ -178,6 +190,7 @@ impl Saving<'_> {
         let History { outline, base, updates } = history;
         let base = self.updates(std::slice::from_ref(&base), FileClass::for_size(base.bytes()))?;
         let (old, updates) = (self.old, Vec::from(updates));
+        // Splitting after each update that ended a saved group reproduces the old groups, which are then reused.
         let stretches = updates.split_inclusive(|update| old.stored.contains_key(&address(update)));
         let stretches = stretches.flat_map(|stretch| {
             let pieces = ranges_within(PIECE_BYTES, stretch.iter().map(|update| update.bytes()));
@@ -192,6 +205,7 @@ impl Saving<'_> {
         self.store(last, class, || CheckpointPiece::Updates(updates.to_vec()))
     }
 
+    /// Writes `piece`, unless the last part stored it under the address of `anchor` in a file that is being kept.
     fn store<T: Any + Send + Sync>(
         &mut self,
         anchor: &Arc<T>,

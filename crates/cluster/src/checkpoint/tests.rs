@@ -1,4 +1,5 @@
-//! Parts that hold one view of a hand-written feed. A running replica's state is saved and restored by the crate's own tests.
+//! Saves and loads checkpoint parts that hold a hand-written view or hand-made pages. The crate's own tests cover the
+//! checkpoints of a running replica.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -99,7 +100,7 @@ async fn each_checkpoint_writes_only_what_is_new_and_the_folder_levels_off() {
     }
 }
 
-/// Those of a table of many serial numbers, each beside a random one.
+/// Builds the pages of a table of many serial numbers, each beside a random number.
 fn pages() -> (TraceId, Vec<Arc<Page>>) {
     const ROWS: usize = 4_000_000;
     let table = Table {
@@ -178,7 +179,7 @@ async fn pages_that_nobody_needs_are_punched_out_but_not_from_under_a_reader() {
     assert!(encoded(loaded.workers[0].traces[0].1[0].pages()) == expected);
 
     drop((loaded, ledger));
-    // The reader lets go on a thread of its own.
+    // The reader drops its leases on another thread, so several saves may pass before the holes are punched.
     let is_punched = |time| {
         bench.save_pages(time, trace, &pages);
         bench.data_bytes() < whole_bytes / 4 * 3

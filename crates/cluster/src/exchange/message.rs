@@ -1,4 +1,5 @@
-//! A parcel as it travels and is kept: encoded once, and torn into pages that hold up no connection for long.
+//! Exchange messages as they are sent and kept: encoded once, and split into fragments so that none blocks a connection
+//! for long.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -11,34 +12,37 @@ use crate::checkpoint::nonce;
 
 const FRAGMENT_BYTES: usize = 1 << 20;
 
-/// Usually a whole parcel.
+/// An encoded exchange message, a fragment of a large one, or a heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct OutboxMessage {
+    /// The shard that sent the message.
     pub(crate) from: usize,
     pub(crate) time: CommitTime,
     pub(super) kind: MessageKind,
     pub(super) bytes: Bytes,
 }
 
+/// What the bytes of an [`OutboxMessage`] hold.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum MessageKind {
     Whole,
     Fragment(Fragment),
-    /// The sender's tables have got to this time, and so many of its views are keeping up with them.
+    /// The sender's tables have reached the message's time, and `punctual_views` of its views are keeping up with them.
     Heartbeat {
         punctual_views: usize,
     },
 }
 
+/// Identifies one fragment of a large exchange message.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Fragment {
-    /// Twins' parcels differ, so their pages must not be mixed.
+    /// A random id of the encoded message. Two replicas' messages can differ, so their fragments must not be mixed.
     parcel: u64,
     number: usize,
     of: usize,
 }
 
-/// The parcels of which only some pages have come.
+/// The fragments of the exchange messages that have arrived only in part, by time and id.
 #[derive(Default)]
 pub(super) struct Reassembly(HashMap<(CommitTime, u64), BTreeMap<usize, Bytes>>);
 
@@ -49,7 +53,8 @@ impl OutboxMessage {
 }
 
 impl Reassembly {
-    /// All the pages of the letter's parcel, if they have now come and its time is `needed_from` or later.
+    /// Adds `message`, and returns all the fragments of its exchange message in order if they have now arrived.
+    /// Anything earlier than `needed_from` is discarded.
     pub(super) fn join(&mut self, message: OutboxMessage, needed_from: CommitTime) -> Option<Vec<Bytes>> {
         self.0.retain(|&(time, _), _| time >= needed_from);
         let OutboxMessage { time, kind, bytes, .. } = Some(message).filter(|message| message.time >= needed_from)?;
@@ -81,7 +86,8 @@ pub(super) fn split(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<OutboxM
     bytes.chunks(FRAGMENT_BYTES).enumerate().map(message).collect()
 }
 
-/// One that can't be read is as good as lost, and the twin's may do.
+/// Decodes an exchange message. One that cannot be decoded is treated as lost, since the other replica's copy may
+/// serve.
 pub(super) fn open(fragments: &[Bytes]) -> Option<ExchangeMessage> {
     let parcel =
         if let [only] = fragments { postcard::from_bytes(only) } else { postcard::from_bytes(&fragments.concat()) };

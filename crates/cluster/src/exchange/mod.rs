@@ -1,10 +1,11 @@
-//! A shard's letters to and from the other shards of its cut, whatever carries them.
+//! A replica's exchange messages to and from the other shards, independent of the transport.
 //!
-//! The carrier owes little: each letter for a shard must reach each of its twins at least once, from either twin of the
-//! sender, in any order. A shard that restarts asks again for all that is later than its checkpoint.
+//! The transport must deliver each message for a shard to each of that shard's replicas at least once. It may come from
+//! either replica of the sender, in any order. A replica that restarts asks again for all messages after its
+//! checkpoint.
 //!
-//! Invariant: a letter is kept until its reader has released it, through restarts too, since checkpoints hold those
-//! that are kept. So each shard takes its checkpoints when it likes, and no failure makes another shard go back.
+//! Invariant: a message is kept until its receiver has released it, even across restarts, since checkpoints include the
+//! outbox. So each shard takes its checkpoints independently, and no failure makes another shard roll back.
 
 mod message;
 mod outbox;
@@ -24,40 +25,44 @@ use self::message::{MessageKind, Reassembly};
 use self::outbox::ExchangeOutbox;
 pub(crate) use self::outbox::{OutboxChunk, OutboxSnapshot};
 
-/// Clones share it.
+/// One replica's outbox and inbox for exchange with other shards. Clones refer to the same endpoint.
 #[derive(Clone)]
 pub(crate) struct ExchangeEndpoint(Arc<EndpointState>);
 
 struct EndpointState {
     place: Place,
     outbox: Mutex<ExchangeOutbox>,
-    /// By the shard that a new letter is for.
+    /// For each destination shard, wakes the streams that wait for its next message.
     queued: Vec<Notify>,
     inbox: Mutex<Inbox>,
     reassembly: Mutex<Reassembly>,
-    /// The latest from each shard: its time, and how many punctual views it has.
+    /// The latest heartbeat from each shard: its time, and how many of its views are keeping up.
     heartbeats: Mutex<Vec<(CommitTime, usize)>>,
+    /// The time of the oldest checkpoint that this replica might restart from.
     saved: Mutex<CommitTime>,
-    /// `None` until the shard knows where it starts.
+    /// It is `None` until the replica knows the position that it starts from.
     progress: watch::Sender<Option<ExchangeProgress>>,
 }
 
-/// No letter of an earlier time has yet to be written, or is still needed here.
+/// How far the replica has got in exchanging messages.
 #[derive(Clone, Copy)]
 struct ExchangeProgress {
     build: Build,
+    /// All messages of earlier times have been put in the outbox.
     sent_before: CommitTime,
+    /// No message of an earlier time is still needed here.
     received_before: CommitTime,
 }
 
-/// The letters that were asked for have been released. If the sender's twin says the same, the asker needs a newer
-/// checkpoint.
+/// The messages that were asked for have been released. If the sender's other replica says the same, the receiver needs
+/// a newer checkpoint.
 #[derive(Debug)]
 pub(crate) struct TooOld;
 
-/// For the carrier.
+/// The methods that the transport calls.
 impl ExchangeEndpoint {
-    /// The letters for the shard `to` that are later than `after`, old and new. It ends if it falls behind their release.
+    /// Streams the messages for the shard `to` that are later than `after`, both queued and future ones. The stream
+    /// ends if messages are released before it has read them.
     pub(crate) async fn outgoing(
         &self,
         to: usize,
@@ -78,16 +83,17 @@ impl ExchangeEndpoint {
         }))
     }
 
-    /// Letters may pass only between shards of the same build.
+    /// Waits for the replica to open, and returns its build. Messages may pass only between shards of the same build.
     pub(crate) async fn build(&self) -> Build {
         self.progress(|_| true).await.build
     }
 
-    /// What to ask the other shards for, once this one is ready to take letters.
+    /// Waits for the replica to open, and returns the time after which it needs the other shards' messages.
     pub(crate) async fn wanted_after(&self) -> CommitTime {
         CommitTime(self.progress(|_| true).await.received_before.0.saturating_sub(1))
     }
 
+    /// Takes in a message from another shard. Duplicates, and messages that are no longer needed, do no harm.
     pub(crate) fn deliver(&self, message: OutboxMessage) {
         if let MessageKind::Heartbeat { punctual_views } = message.kind
             && let Some(latest) = self.0.heartbeats.lock().get_mut(message.from)
@@ -101,19 +107,20 @@ impl ExchangeEndpoint {
         if is_large { drop(tokio::task::spawn_blocking(open)) } else { open() }
     }
 
-    /// The time of the oldest checkpoint that this twin might go back to. Zero unless it is known to be of `build`.
+    /// The time of the oldest checkpoint that this replica might restart from, or zero unless it is known to be of
+    /// `build`.
     pub(crate) fn saved(&self, build: Build) -> CommitTime {
         let is_of_build = self.0.progress.borrow().is_some_and(|progress| progress.build == build);
         if is_of_build { *self.0.saved.lock() } else { CommitTime::default() }
     }
 
-    /// No twin of the shard `to` will ask again for what is `through` this time or earlier.
+    /// Frees the messages for the shard `to` up to the time `through`, which none of its replicas will ask for again.
     pub(crate) fn release(&self, to: usize, through: CommitTime) {
         self.0.outbox.lock().release(to, through);
     }
 }
 
-/// For the shard.
+/// The methods that the replica calls.
 impl ExchangeEndpoint {
     pub(crate) fn new(place: Place) -> Self {
         let shards = place.sharding.shards();
@@ -127,7 +134,7 @@ impl ExchangeEndpoint {
         self.0.place
     }
 
-    /// Begins to send what a checkpoint `kept`, and to take letters of the time `first` and later.
+    /// Restores the outbox that a checkpoint `kept`, and begins to accept messages of the time `first` and later.
     pub(crate) fn open(&self, build: Build, inbox: Inbox, kept: OutboxSnapshot, first: CommitTime) {
         self.0.outbox.lock().restore(kept);
         *self.0.inbox.lock() = inbox;
@@ -142,7 +149,8 @@ impl ExchangeEndpoint {
         self.enqueue(to, message::write(parcel));
     }
 
-    /// Tells the fronts how this shard is doing, so that they can tell a slow view from an outage or an overload.
+    /// Reports this shard's progress to the owner shards, so that they can tell a slow view from an outage or an
+    /// overload.
     pub(crate) fn send_heartbeats(&self, applied: CommitTime, punctual_views: usize) {
         let Place { sharding, shard } = self.0.place;
         let heartbeat = OutboxMessage::heartbeat(shard, applied, punctual_views);
@@ -152,14 +160,14 @@ impl ExchangeEndpoint {
             .for_each(|owner| self.enqueue(owner, vec![heartbeat.clone()]));
     }
 
-    /// A time that the tables of every other shard have got to.
+    /// The latest time that the tables of every other shard are known to have reached.
     pub(crate) fn applied_elsewhere(&self) -> CommitTime {
         let heartbeats = self.0.heartbeats.lock();
         let others = heartbeats.iter().enumerate().filter(|&(shard, _)| shard != self.0.place.shard);
         others.map(|(_, &(time, _))| time).min().unwrap_or(CommitTime::END)
     }
 
-    /// How many views other fronts have said, `since` some time, to be keeping up.
+    /// How many views are keeping up on other owner shards, counting only the heartbeats of the time `since` or later.
     pub(crate) fn punctual_views_elsewhere(&self, since: CommitTime) -> usize {
         self.0.heartbeats.lock().iter().filter(|(time, _)| *time >= since).map(|(_, views)| views).sum()
     }
@@ -178,19 +186,19 @@ impl ExchangeEndpoint {
         *self.0.saved.lock() = time;
     }
 
-    /// No letter of an earlier time has yet to be written.
+    /// The time before which all messages have been put in the outbox.
     pub(crate) fn sent_before(&self) -> CommitTime {
         self.0.progress.borrow().map(|progress| progress.sent_before).unwrap_or_default()
     }
 
-    /// Waits until every letter of `time` has been written.
+    /// Waits until every message of `time` has been put in the outbox.
     pub(crate) async fn sent(&self, time: CommitTime) {
         if !self.0.place.is_whole() {
             self.progress(|progress| progress.sent_before > time).await;
         }
     }
 
-    /// For a checkpoint.
+    /// Takes a snapshot of the outbox for a checkpoint.
     pub(crate) fn kept(&self) -> OutboxSnapshot {
         self.0.outbox.lock().kept()
     }
@@ -200,6 +208,7 @@ impl ExchangeEndpoint {
         self.0.queued[to].notify_waiters();
     }
 
+    /// Waits until the replica is open and its progress satisfies `is_enough`.
     async fn progress(&self, is_enough: impl Fn(ExchangeProgress) -> bool) -> ExchangeProgress {
         let mut progress = self.0.progress.subscribe();
         let enough = progress.wait_for(|progress| progress.is_some_and(&is_enough)).await.ok().and_then(|it| *it);

@@ -1,4 +1,8 @@
-//! The letters that other shards may yet ask for: in a queue for each, and in sacks for checkpoints.
+//! Outgoing exchange messages, kept until the receiving shard has checkpointed them, so that it can ask again after a
+//! crash.
+//!
+//! Each message is referred to twice: from the queue of its destination, for sending, and from a chunk, for
+//! checkpoints.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,13 +15,16 @@ use super::{OutboxMessage, TooOld};
 const CHUNK_BYTES: usize = 4 << 20;
 
 pub(super) struct ExchangeOutbox {
-    /// By shard.
+    /// The queue for each destination shard.
     queues: Vec<Queue>,
+    /// The sealed chunks, each of which holds at least one message that had not been released at the last sealing.
     chunks: Vec<Arc<OutboxChunk>>,
+    /// The chunk to which new messages are added.
     open: OutboxChunk,
 }
 
-/// Some letters, each with the shard that it is for. It never changes once it is shared, so it is written to disk once.
+/// A group of messages, each with its destination shard. A sealed chunk never changes, so it is written to disk only
+/// once.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct OutboxChunk {
     messages: Vec<(usize, OutboxMessage)>,
@@ -27,24 +34,25 @@ pub(crate) struct OutboxChunk {
 /// What a checkpoint holds of an outbox.
 #[derive(Default)]
 pub(crate) struct OutboxSnapshot {
-    /// By shard.
+    /// For each destination shard, the time through which its messages have been released.
     pub(crate) released: Vec<CommitTime>,
     pub(crate) chunks: Vec<Arc<OutboxChunk>>,
 }
 
 #[derive(Clone, Default)]
 struct Queue {
-    /// As they were written, which is only roughly by time.
+    /// The messages in the order in which they were added, which is only roughly by time.
     messages: VecDeque<OutboxMessage>,
-    /// How many have left the front.
+    /// How many messages have been removed from the front of the queue.
     gone: usize,
     released: CommitTime,
 }
 
-/// A reader's place in a queue.
+/// A reader's position in the queue for one shard.
 pub(super) struct OutboxCursor {
     to: usize,
     after: CommitTime,
+    /// The index of the next message, counting those that have been removed from the queue.
     next: usize,
 }
 
@@ -62,8 +70,11 @@ impl ExchangeOutbox {
         self.chunks.extend(chunks);
     }
 
-    /// A twin that is catching up writes letters that have been released already. They are queued all the same, until
-    /// the next release, so that a reader who is further behind than was thought never misses one without being told.
+    /// Queues `messages` for the shard `to`.
+    ///
+    /// A replica that is replaying produces messages that have already been released. They are queued all the same,
+    /// until the next release, so that a reader that is further behind than expected never misses one without being
+    /// told.
     pub(super) fn extend(&mut self, to: usize, messages: Vec<OutboxMessage>) {
         for message in messages {
             self.open.bytes += message.bytes.len() + size_of::<OutboxMessage>();
@@ -96,8 +107,10 @@ impl ExchangeOutbox {
         if after < queue.released { Err(TooOld) } else { Ok(OutboxCursor { to, after, next: queue.gone }) }
     }
 
+    /// Returns the next message for `cursor`, or `None` if it has read them all.
     pub(super) fn next(&self, cursor: &mut OutboxCursor) -> Result<Option<OutboxMessage>, TooOld> {
         let queue = &self.queues[cursor.to];
+        // Unread messages have been released. That is an error only if the reader needed them.
         if cursor.next < queue.gone {
             *cursor = self.cursor(cursor.to, cursor.after)?;
         }
@@ -105,6 +118,7 @@ impl ExchangeOutbox {
         Ok(unread.find(|message| message.time > cursor.after).cloned())
     }
 
+    /// Seals the open chunk, and drops the chunks whose messages have all been released.
     fn seal(&mut self) {
         let is_wanted = |(to, message): &(usize, OutboxMessage)| message.time > self.queues[*to].released;
         self.chunks.push(Arc::new(std::mem::take(&mut self.open)));

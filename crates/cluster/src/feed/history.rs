@@ -1,4 +1,4 @@
-//! What is known of one view: its content at one time, and its changes on either side of that.
+//! The recent history of one view: its content at one time, called the base, and its changes before and after that.
 //!
 //! ```text
 //!   since              base                 complete
@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Invariant: the view's content at any time from `since` to `complete` is the base, plus or minus the updates in
-//! between. Appending is therefore constant work, and the base is moved up by whoever has computed a later one.
+//! between. Appending an update therefore takes constant time, and a background task moves the base forward.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,29 +18,35 @@ use serde::{Deserialize, Serialize};
 
 use super::update::Update;
 
-/// History is measured in marks, not by the clock, so that downtime of any length uses up only one.
+/// The least distance between marks. History is measured in marks rather than in time, so that an outage of any length
+/// uses up only one mark.
 const MARK_EVERY: Duration = Duration::from_secs(1);
-/// The promised minute, and slack for restarts and for readers on their way.
+/// Enough marks for the promised minute of history, with slack for restarts and for reads that are under way.
 const MARKS_KEPT: usize = 68;
-/// Even a trickle of changes to a large view is folded in this soon, so that its history stays short.
+/// The longest that a change waits to be merged into the base, so that a large, slowly changing view has a short
+/// history.
 const REBASE_WITHIN: Duration = Duration::from_secs(300);
 /// An update costs about as much to unpack as this many rows, however few it has.
 const UPDATE_WEIGHT_ROWS: usize = 16;
 
+/// A view's content and changes, from which it can be read at any time from `outline.since` to `outline.complete`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct History {
     pub(crate) outline: Outline,
-    /// The whole content at its time, as one change from nothing.
+    /// The view's whole content at one time, stored as a single change from empty.
     pub(crate) base: Arc<Update>,
-    /// Every change later than `since`, by rising time.
+    /// Every change later than `outline.since`, in order of time.
     pub(crate) updates: VecDeque<Arc<Update>>,
 }
 
-/// The part of a history that is not rows.
+/// The times and checksum of a history, without its rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Outline {
+    /// The earliest time at which the view can be read.
     pub(crate) since: CommitTime,
+    /// The latest time at which the view is complete.
     pub(crate) complete: CommitTime,
+    /// The checksum of the view's content at `since`.
     checksum_since: u64,
     /// Times at which the view was complete, at least [`MARK_EVERY`] apart.
     marks: VecDeque<CommitTime>,
@@ -49,14 +55,15 @@ pub(crate) struct Outline {
 /// A view's whole content at one time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Content {
+    /// The complete time as of which the view was read.
     pub time: CommitTime,
-    /// Consolidated, in no particular order.
+    /// The view's rows, consolidated and in no particular order.
     pub rows: Chunk,
-    /// While there are any, reads of the view should fail.
+    /// The errors that computing the view has raised, with their counts. While there are any, reads should fail.
     pub errors: Vec<(Diff, Error)>,
 }
 
-/// All that is needed to work out a [`Content`], so that the work is done with no lock held.
+/// The base and updates that add up to a view's [`Content`], so that they can be summed without holding a lock.
 pub(super) struct DeferredContent {
     time: CommitTime,
     base: Arc<Update>,
@@ -70,7 +77,7 @@ impl History {
         Self { outline, base, updates: VecDeque::new() }
     }
 
-    /// Takes in all the changes from `complete` to `through`.
+    /// Appends `updates`, which must be all the changes after the current complete time and up to `through`.
     pub(super) fn extend(&mut self, updates: impl IntoIterator<Item = Arc<Update>>, through: CommitTime) {
         let Outline { complete, marks, .. } = &mut self.outline;
         assert!(through > *complete, "{through} reopens completed time {complete}");
@@ -97,19 +104,22 @@ impl History {
         last.map_or(self.outline.checksum_since, |last| self.updates[last].checksum())
     }
 
-    /// A complete time later than `after`, and not so much later that the changes up to it are a burden.
+    /// Returns a complete time one or two marks after `after`, or else the latest, so that a reader advances in small
+    /// steps.
     pub(super) fn stride(&self, after: CommitTime) -> CommitTime {
         let Outline { marks, complete, .. } = &self.outline;
         let far_enough = after.saturating_add(MARK_EVERY);
         marks.get(marks.partition_point(|&mark| mark < far_enough)).copied().unwrap_or(*complete)
     }
 
+    /// Collects what is needed to compute the view's content at `time`.
     pub(super) fn deferred_read(&self, time: CommitTime) -> DeferredContent {
         let (from, to) = (time.min(self.base.time()), time.max(self.base.time()));
         DeferredContent { time, base: self.base.clone(), updates: self.between(from, to).cloned().collect() }
     }
 
-    /// Whether the updates since the base outweigh it, so that moving it up costs a constant for each change.
+    /// Whether the base should be moved forward. That is so once the later updates outweigh it, which keeps the
+    /// amortized cost of a change constant, or once the oldest of them has waited for [`REBASE_WITHIN`].
     pub(super) fn wants_rebase(&self) -> bool {
         let pending = || self.between(self.base.time(), self.outline.complete);
         pending().next().is_some_and(|oldest| self.outline.complete.since(oldest.time()) > REBASE_WITHIN)
@@ -123,7 +133,7 @@ impl History {
         }
     }
 
-    /// Forgets what is older than the promised minute, unless the base still needs it.
+    /// Drops the updates that are older than the oldest mark to be kept, unless they are later than the base.
     pub(super) fn trim(&mut self) {
         let marks = &mut self.outline.marks;
         marks.drain(..marks.len().saturating_sub(MARKS_KEPT));
@@ -139,8 +149,9 @@ impl History {
         }
     }
 
+    /// The number of updates at `time` or earlier.
     fn count_through(&self, time: CommitTime) -> usize {
-        // Nearly every question is about the last tick or two, and a search would miss the cache at each step.
+        // Nearly every call is about the last tick or two, and a binary search would miss the CPU cache at each step.
         let near_end = self.updates.iter().rev().take(3).position(|update| update.time() <= time);
         near_end
             .map_or_else(|| self.updates.partition_point(|update| update.time() <= time), |n| self.updates.len() - n)
@@ -152,6 +163,10 @@ impl DeferredContent {
         self.updates.iter().fold(self.base.weight(), |sum, update| sum + update.weight() + UPDATE_WEIGHT_ROWS)
     }
 
+    /// Sums the base and the updates.
+    ///
+    /// For example, with a base at time 10 and updates at 8, 10 and 12, the content at 12 is the base plus the update
+    /// at 12, and the content at 8 is the base minus the update at 10.
     pub(super) fn read(self) -> Content {
         let Changes { rows, errors } = self.base.changes();
         if self.updates.is_empty() {
@@ -165,14 +180,14 @@ impl DeferredContent {
         }
         let rows = Chunk::concat(&parts).consolidate();
         assert!(rows.diffs().iter().all(|&copies| copies > 0), "a view lacks a row that it lost by {}", self.time);
-        // Readers may count the rows, or drop columns and consolidate them again, with no fear of overflow.
+        // This panics if the diffs overflow, so that readers can count or consolidate the rows without checking again.
         diffs::volume(rows.diffs());
         Content { time: self.time, rows, errors: consolidate(errors) }
     }
 }
 
 impl Content {
-    /// The changes to the first `width` columns that lead here from `earlier`.
+    /// Returns the changes that turn the first `width` columns of `earlier` into those of this content.
     pub fn less(self, earlier: Self, width: usize) -> Changes {
         let rows = Chunk::concat(&[earlier.rows.project(0..width).negate(), self.rows.project(0..width)]).consolidate();
         let mut errors = self.errors;

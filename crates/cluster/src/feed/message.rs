@@ -1,7 +1,7 @@
-//! Copies one feed into another.
+//! The messages that copy one feed into another, as from a replica to a gateway.
 //!
-//! The sender keeps no queue, only the time to which it has told of each view. A follower that is slow gets larger
-//! steps, and one that has fallen out of a view's history gets the view afresh.
+//! The sender keeps no queue, only the time up to which it has sent each view. A slow follower gets larger steps, and
+//! one that has fallen behind a view's history gets the whole view again.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -16,26 +16,28 @@ use super::{Feed, ViewDelta, ViewFeed, ViewList, ViewListing};
 use crate::threads::blocking_if;
 
 const FORMAT: Format = Format::new("feed message", 3);
-/// A bulletin stops growing at this size, so that a newcomer's first few don't hog the sender.
+/// A message takes no more views once it has this size, so that a new follower does not monopolize the sender.
 const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
 /// The time at which each view is complete in a feed.
 pub(crate) type Positions = HashMap<ViewId, CommitTime>;
 
+/// One step of a feed: the changes to its list of views, and a delta for each view that has advanced.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FeedMessage {
+    /// The tick as of which the sender's list of views is current.
     pub(crate) listed: CommitTime,
-    /// Only if it has changed since the last bulletin.
+    /// The list of views, if it has changed since the last message.
     view_list: Option<ViewList>,
     delta: Vec<(ViewId, ViewDelta)>,
 }
 
-/// The sender's record of one who follows its feed.
+/// The sender's record of what one follower of its feed has been sent.
 pub(crate) struct Follower {
     listing: watch::Receiver<ViewListing>,
     known: Positions,
     views_sent: Option<Arc<BTreeMap<ViewId, Arc<ViewFeed>>>>,
-    /// Where the next bulletin begins, so that views take turns when not all fit.
+    /// The view at which the next message begins, so that views take turns when not all fit in one message.
     resume_at: ViewId,
     has_caught_up: bool,
 }
@@ -58,7 +60,7 @@ impl Follower {
         Self { listing, known, views_sent: None, resume_at: ViewId(0), has_caught_up: false }
     }
 
-    /// Waits for the feed to move. `None` once it is gone.
+    /// Waits for the feed to advance, and returns the next message. Returns `None` once the feed has been dropped.
     pub(crate) async fn next(&mut self) -> Option<FeedMessage> {
         self.listing.changed().await.ok()?;
         let ViewListing { time, views } = self.listing.borrow_and_update().clone();
@@ -73,11 +75,12 @@ impl Follower {
         Some(FeedMessage { listed: time, view_list, delta })
     }
 
-    /// Whether it has once been told all that there was. Until then, some of its views are missing or old.
+    /// Whether the follower has at some point been sent everything. Until then, some of its views are missing or stale.
     pub(crate) fn has_caught_up(&self) -> bool {
         self.has_caught_up
     }
 
+    /// Collects a delta for each view that the follower lacks, until the message is full.
     fn gather(&mut self, views: &BTreeMap<ViewId, Arc<ViewFeed>>) -> Vec<(ViewId, ViewDelta)> {
         let (mut gathered, mut bytes, mut has_more) = (Vec::new(), 0, false);
         for (&id, view) in views.range(self.resume_at..).chain(views.range(..self.resume_at)) {
@@ -92,6 +95,7 @@ impl Follower {
             bytes += delta.bytes();
             gathered.push((id, delta));
         }
+        // If anything was left out, the next call must not wait for the feed to advance.
         if has_more {
             self.listing.mark_changed();
         }
@@ -105,11 +109,12 @@ impl Feed {
         self.listing().views.iter().filter_map(|(&id, view)| Some((id, view.complete()?))).collect()
     }
 
+    /// Applies a message from another feed, ignoring whatever this feed already has.
     pub(crate) fn apply(&self, message: FeedMessage) {
         self.list(message.listed, message.view_list);
         let views = self.listing().views;
         for (id, delta) in message.delta {
-            // A twin that trails the other may still speak of a view that has been dropped.
+            // A replica that trails the other may still send deltas for a view that has been dropped.
             if let Some(view) = views.get(&id) {
                 view.apply(delta);
             }

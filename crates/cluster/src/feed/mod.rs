@@ -1,8 +1,8 @@
-//! The one thing between replicas, gateways and clients: each view's content, its last minute of changes, and the time
-//! at which it is complete.
+//! Feeds, through which replicas publish views to gateways and clients. A feed holds each view's content, its last
+//! minute of changes, and the time at which it is complete.
 //!
-//! A replica writes its own feed, and a gateway's is written by both twins at once. Views move independently, and no
-//! reader can hold up a writer. See `journal/feeds.md`.
+//! A replica writes its own feed, and a gateway's feed is written by both replicas of a shard at once. Views advance
+//! independently, and no reader can hold up a writer. See `journal/feeds.md`.
 
 mod history;
 mod message;
@@ -28,7 +28,7 @@ use crate::threads::blocking;
 
 const COMPACT_EVERY: Duration = Duration::from_millis(500);
 
-/// A handle on a set of views. Clones share it.
+/// A handle on a set of views and their recent histories. Clones refer to the same feed.
 #[derive(Clone)]
 pub struct Feed(Arc<watch::Sender<ViewListing>>);
 
@@ -39,7 +39,7 @@ pub(crate) struct ViewListing {
     pub(crate) views: Arc<BTreeMap<ViewId, Arc<ViewFeed>>>,
 }
 
-/// Each view that exists, and the reason if it is suspended.
+/// Each view that exists, with the reason for its suspension if it is suspended.
 pub(crate) type ViewList = BTreeMap<ViewId, Option<Error>>;
 
 impl Feed {
@@ -47,7 +47,7 @@ impl Feed {
         Self::several(1).remove(0)
     }
 
-    /// One task keeps them all tidy, for as long as they all last.
+    /// Creates `count` feeds, and one task that compacts their histories until any of them is dropped.
     pub(crate) fn several(count: usize) -> Vec<Self> {
         let feeds = Vec::from_iter((0..count).map(|_| Self(Arc::default())));
         let listings = Vec::from_iter(feeds.iter().map(|feed| Arc::downgrade(&feed.0)));
@@ -71,17 +71,18 @@ impl Feed {
         self.watch().wait_for(|listing| listing.time >= time).await.expect("we hold the sender");
     }
 
-    /// Wakes when the listing moves, and at each [`Self::pulse`].
+    /// Returns a receiver that wakes when the listing advances, and at each [`Self::pulse`].
     pub(crate) fn watch(&self) -> watch::Receiver<ViewListing> {
         self.0.subscribe()
     }
 
-    /// Says that some views have moved, once for all of them.
+    /// Tells watchers that some views have advanced, with one notification for all of them.
     pub(crate) fn pulse(&self) {
         self.0.send_modify(|_| ());
     }
 
-    /// Moves the listing on to `time`, unless it is there. With no `view_list`, the same views exist as before.
+    /// Advances the listing to `time`, unless it is already there. Without a `view_list`, the same views exist as
+    /// before.
     pub(crate) fn list(&self, time: CommitTime, view_list: Option<ViewList>) {
         self.0.send_if_modified(|listing| {
             if time <= listing.time {
@@ -97,6 +98,7 @@ impl Feed {
 }
 
 impl ViewListing {
+    /// Ends the views that are missing from `view_list` or suspended in it, and adds those that are new.
     fn set_views(&mut self, view_list: ViewList) {
         self.views.values().filter(|view| !view_list.contains_key(&view.id())).for_each(|view| view.retire(dropped()));
         let listed = view_list.into_iter().map(|(id, suspension)| {
@@ -108,7 +110,8 @@ impl ViewListing {
     }
 }
 
-/// Each round runs on a thread of its own, so that summing up a large view delays no tick, and none is kept between.
+/// Compacts the feeds' views periodically. Each pass runs on a new thread, so that summing a large view delays no tick,
+/// and no thread is kept between passes.
 async fn keep_compacting(listings: Vec<Weak<watch::Sender<ViewListing>>>) {
     let views_of = |listing: &Weak<watch::Sender<ViewListing>>| Some(listing.upgrade()?.borrow().views.clone());
     while let Some(views) = listings.iter().map(views_of).collect::<Option<Vec<_>>>() {

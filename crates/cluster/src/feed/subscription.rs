@@ -1,7 +1,7 @@
-//! Follows several views as one.
+//! Follows several views together, advancing only to times at which all of them are complete.
 //!
-//! A subscription is only a position: the views' histories are its queue. One that is slow holds nothing back, and
-//! finds out that it was too slow when the history it wants has gone.
+//! A subscription stores only a position, and uses the views' histories as its queue. A slow subscriber therefore holds
+//! nothing back. It gets an error once the history that it needs has been trimmed.
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use deltaflow_model::{CommitTime, Result};
 use super::{Update, ViewFeed};
 use crate::threads::blocking;
 
+/// A position in the changes of one or more views, from which [`Self::next`] steps forward.
 pub struct FeedSubscription {
     views: Vec<Arc<ViewFeed>>,
     after: CommitTime,
@@ -18,8 +19,9 @@ pub struct FeedSubscription {
 
 /// A step to a later time at which all the views of a subscription are complete.
 pub struct Advance {
+    /// The time that the subscription has reached.
     pub complete: CommitTime,
-    /// Every change since the last step, by rising time, each with its view's position in the subscription.
+    /// Every change since the last step, in order of time, each with the index of its view in the subscription.
     pub updates: Vec<(usize, Arc<Update>)>,
 }
 
@@ -43,7 +45,7 @@ impl FeedSubscription {
         Ok(Self { views, after })
     }
 
-    /// The time up to which all changes have been given out.
+    /// The time up to which all changes have been returned.
     pub fn position(&self) -> CommitTime {
         self.after
     }
@@ -63,8 +65,11 @@ impl FeedSubscription {
         Ok(Advance { complete, updates })
     }
 
-    /// Goes on with these `views`, of which some have taken the place of ours and agree with them on so many columns. It
-    /// steps to `at_least` or later, when each that is new changes by the difference. No time before that is complete.
+    /// Continues the subscription with `views`, some of which may be replacements for its current views. Each comes
+    /// with the number of leading columns that it shares with the view that it replaces.
+    ///
+    /// The step goes to `at_least` or later, and declares no time before that complete. For a replaced view it holds
+    /// one update: the difference between the old view's last content and the new view's content.
     pub async fn hand_over(&mut self, views: Vec<(Arc<ViewFeed>, usize)>, at_least: CommitTime) -> Result<Advance> {
         let (views, widths): (_, Vec<usize>) = views.into_iter().unzip();
         let next = Self::open(views, at_least.max(self.after.next())).await?;
@@ -88,7 +93,9 @@ impl FeedSubscription {
     }
 }
 
-/// Waits on one laggard at a time, so the cost is a load for each view, and a wake-up only for those that are behind.
+/// Waits until all `views` are complete at `at_least` or later, and returns the latest time at which they all are.
+///
+/// The views are awaited one at a time, so one that is already complete costs only an atomic load.
 async fn common_time(views: &[Arc<ViewFeed>], at_least: CommitTime) -> Result<CommitTime> {
     assert!(!views.is_empty(), "a subscription follows at least one view");
     for view in views {

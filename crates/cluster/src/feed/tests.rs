@@ -1,4 +1,5 @@
-//! Feeds written by hand. Each view is a counter: one row, which holds the last time at which it changed.
+//! Tests feeds that are written by hand. Each view is a counter: one row, which holds the last time at which it
+//! changed.
 
 use std::cell::Cell;
 
@@ -21,7 +22,7 @@ pub(crate) fn counters(views: u64) -> (Feed, Vec<Arc<ViewFeed>>) {
     (feed, views)
 }
 
-/// Ticks on for so many seconds, changing each time.
+/// Advances the view by `seconds`, with a change at every tick.
 pub(crate) fn count(view: &ViewFeed, seconds: u64) {
     let from = view.complete().unwrap().0;
     for time in (from..=from + seconds * 1000).step_by(TICK_MS).skip(1) {
@@ -45,7 +46,7 @@ async fn counter_at(view: &ViewFeed, time: u64) -> Result<u64, Code> {
     Ok(content.rows.column(0).words()[0] as u64)
 }
 
-/// Passes on all that `from` has, by way of the wire's encoding.
+/// Sends `to` everything that `from` has, through the wire encoding.
 fn relay(from: &Feed, follower: &mut Follower, to: &Feed) {
     from.pulse();
     while let Some(message) = tokio::task::unconstrained(follower.next()).now_or_never() {

@@ -1,4 +1,4 @@
-//! One view's changes at one time, in the form that is kept, sent and saved.
+//! One view's changes at one time, in the form in which they are kept in memory, sent and saved.
 
 use std::hash::{Hash, Hasher};
 
@@ -8,28 +8,30 @@ use deltaflow_model::{CommitTime, Diff, Error, diffs, weight};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// A view's consolidated changes at one time. Every reader of a feed shares the one object.
+/// A view's consolidated changes at one time. All readers of a feed share the same object.
 ///
 /// The rows are packed into a single buffer, since a minute of 600 views is most of a million updates, and most of
 /// those are a few rows each.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Update {
     time: CommitTime,
-    /// The checksums of the view's whole content, before and after.
+    /// The checksum of the view's whole content before this update.
     checksum_before: u64,
+    /// The checksum of the view's whole content after this update.
     checksum: u64,
     rows: usize,
-    /// The sum of the diffs of its errors.
+    /// The net change in the number of errors that the view holds.
     errors: Diff,
     packed: Bytes,
     #[serde(skip)]
     encodings: Mutex<Encodings>,
 }
 
+/// A cache of an update as encoded for subscribers, by format.
 #[derive(Debug)]
 enum Encodings {
     Kept(Vec<(u8, Bytes)>),
-    /// Every subscriber that keeps up has been by.
+    /// The cache has been freed, since every subscriber that keeps up has read the update.
     Released,
 }
 
@@ -48,6 +50,7 @@ impl Update {
         }
     }
 
+    /// The time at which the changes take effect.
     pub fn time(&self) -> CommitTime {
         self.time
     }
@@ -57,8 +60,8 @@ impl Update {
         postcard::from_bytes(&self.packed).expect("an update holds what was packed into it")
     }
 
-    /// The changes as `encode` writes them. While the update is recent, it is called once for each `format`, however
-    /// many subscribers ask.
+    /// Returns the changes as `encode` writes them. While the update is recent, `encode` is called only once for each
+    /// `format`, however many subscribers ask.
     pub fn encoded(&self, format: u8, encode: impl FnOnce(&Changes) -> Bytes) -> Bytes {
         let mut encodings = self.encodings.lock();
         let Encodings::Kept(kept) = &mut *encodings else {
@@ -90,17 +93,17 @@ impl Update {
         self.rows
     }
 
-    /// The [weight](deltaflow_model::weight) of its changes, going by their packed size.
+    /// The [weight](deltaflow_model::weight) of the changes, estimated from their packed size.
     pub fn weight(&self) -> usize {
         weight(self.rows, self.packed.len())
     }
 
-    /// By how much it changes the number of errors that the view holds.
+    /// The net change in the number of errors that the view holds.
     pub(super) fn errors(&self) -> Diff {
         self.errors
     }
 
-    /// Roughly its size on the wire.
+    /// The approximate size of the update on the wire.
     pub fn bytes(&self) -> usize {
         self.packed.len() + 4 * size_of::<u64>()
     }
@@ -112,7 +115,7 @@ impl Default for Encodings {
     }
 }
 
-/// Like a chunk's checksum, it adds up: a view's content has the sum of the checksums of its changes.
+/// An additive checksum of rows and errors: the checksum of a view's content is the sum of those of its changes.
 fn checksum(changes: &Changes) -> u64 {
     let term = |(diff, error): &(Diff, Error)| {
         let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();

@@ -1,7 +1,8 @@
-//! One view in a feed: written by a replica or by two twins, and read by anyone.
+//! One view in a feed, which one or both replicas write and any number of clients read.
 //!
-//! Invariant: `complete` only moves forward, and what it has passed never changes. Writers may repeat each other, so
-//! the first to bring a time wins, and the others are checked against it.
+//! Invariant: the complete time only moves forward, and the content at earlier times never changes. Writers may repeat
+//! each other, so the first to deliver a time wins, and the others are checked against it.
+//!
 //! Invariant: a failed check of one view's rows stops that view in this feed, and nothing else.
 
 use std::sync::Arc;
@@ -21,31 +22,34 @@ use crate::threads::blocking_if;
 
 /// How long an update's encodings are kept for other subscribers.
 const ENCODINGS_KEPT: Duration = Duration::from_secs(1);
-/// Content of more rows than this is summed on a thread that may block.
+/// Content with a greater weight than this is summed on a blocking thread rather than on the async runtime.
 const INLINE_WEIGHT: usize = 4096;
 
+/// One view's content and recent changes, which can be read at any complete time of about the last minute.
 pub struct ViewFeed {
     id: ViewId,
     state: Mutex<ViewFeedState>,
-    /// A copy of the history's, to be read with no lock. Zero before the view begins, and after it ends.
+    /// A copy of the history's complete time that can be read without the lock. It is zero unless the view is live.
     complete: AtomicU64,
     moved: Notify,
 }
 
 enum ViewFeedState {
+    /// The view has not yet delivered its first content.
     Backfilling,
     Live {
         history: History,
+        /// The updates up to this time have had their cached encodings freed.
         released_through: CommitTime,
     },
-    /// If it was dropped, those who still hold it may read its past.
+    /// The view has stopped for this reason. A dropped view keeps its history, for readers that still hold it.
     Ended(Error, Option<History>),
 }
 
-/// What one feed tells another about a view.
+/// What one feed sends another to bring a view up to date.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ViewDelta {
-    /// All that the sender knows, for a receiver that has nothing to join changes onto.
+    /// The sender's whole history, for a receiver that has no content to apply changes to.
     Whole(History),
     /// Every change later than `after` and no later than `through`, and the content's checksum at `through`.
     Changes { after: CommitTime, through: CommitTime, updates: Vec<Arc<Update>>, checksum: u64 },
@@ -56,11 +60,12 @@ impl ViewFeed {
         Self { id, state: Mutex::new(ViewFeedState::Backfilling), complete: AtomicU64::new(0), moved: Notify::new() }
     }
 
+    /// The view's id in the catalog.
     pub fn id(&self) -> ViewId {
         self.id
     }
 
-    /// The latest time that the view has declared, unless it is yet to begin or has ended.
+    /// The latest time at which the view is complete, or `None` if it is still backfilling or has ended.
     pub fn complete(&self) -> Option<CommitTime> {
         Some(self.complete.load(Ordering::Acquire)).filter(|&time| time != 0).map(CommitTime)
     }
@@ -102,7 +107,7 @@ impl ViewFeed {
         self.with_history(after, |history| history.between(after, through).cloned().collect())
     }
 
-    /// Why the view will declare nothing further, if that is so.
+    /// The reason why the view has ended and will advance no further, or `None` if it has not ended.
     pub fn ending(&self) -> Option<Error> {
         match &*self.state.lock() {
             ViewFeedState::Ended(reason, _) => Some(reason.clone()),
@@ -110,12 +115,13 @@ impl ViewFeed {
         }
     }
 
-    /// Why the view has stopped in this feed alone, if it has. The log knows nothing of that.
+    /// The reason why the view has failed in this feed, if it has. Unlike a suspension, this is not recorded in the
+    /// log.
     pub(crate) fn failure(&self) -> Option<Error> {
         self.ending().filter(|ending| ending.code == Code::Damaged)
     }
 
-    /// Whether its errors sum to more than zero at its latest complete time, so that reads of it fail.
+    /// Whether the view holds any errors at its latest complete time, so that reads of it fail.
     pub fn is_broken(&self) -> bool {
         let errors = |history: &History| {
             let since_base = history.between(history.base.time(), history.outline.complete);
@@ -124,7 +130,7 @@ impl ViewFeed {
         self.with_history(CommitTime(u64::MAX), errors).is_ok_and(|errors| errors > 0)
     }
 
-    /// Over the last few seconds that it has completed.
+    /// How many rows of the view changed each second, on average over the five seconds before its complete time.
     pub fn changes_per_second(&self) -> usize {
         const SECONDS: u64 = 5;
         let recent = |history: &History| {
@@ -135,7 +141,8 @@ impl ViewFeed {
         self.with_history(CommitTime(u64::MAX), recent).unwrap_or(0)
     }
 
-    /// Looks at the history, provided that it reaches back to `from`.
+    /// Calls `look` on the view's history, or fails if the view is not live or its history does not reach back to
+    /// `from`.
     pub(super) fn with_history<T>(&self, from: CommitTime, look: impl FnOnce(&History) -> T) -> Result<T> {
         match &*self.state.lock() {
             ViewFeedState::Live { history, .. } if history.outline.since <= from => Ok(look(history)),
@@ -145,7 +152,7 @@ impl ViewFeed {
         }
     }
 
-    /// The size of the content, packed, as of when it was last summed up.
+    /// The packed size of the view's content, as of the last time that its history was compacted.
     pub fn content_bytes(&self) -> usize {
         self.with_history(CommitTime(u64::MAX), |history| history.base.bytes()).unwrap_or(0)
     }
@@ -154,7 +161,7 @@ impl ViewFeed {
         self.with_history(CommitTime(u64::MAX), History::clone).ok()
     }
 
-    /// Takes the view's whole content from its dataflow.
+    /// Sets the view's first content, as computed by its dataflow.
     pub(crate) fn begin(&self, time: CommitTime, content: &Changes) {
         self.stop_if_it_fails(|| {
             assert!(content.rows.diffs().iter().all(|&copies| copies > 0), "{:?} begins by losing a row", self.id);
@@ -162,7 +169,7 @@ impl ViewFeed {
         });
     }
 
-    /// Takes the changes of the next tick from its dataflow. One that is replaying repeats ticks, to no effect.
+    /// Appends the changes of the next tick from the view's dataflow. Ticks that a replay repeats are ignored.
     pub(crate) fn advance(&self, time: CommitTime, changes: &Changes) {
         let Some(after) = self.complete().filter(|&complete| complete < time) else { return };
         let Ok(mut checksum) = self.with_history(after, |history| history.checksum_at(after)) else { return };
@@ -175,7 +182,7 @@ impl ViewFeed {
         self.apply(ViewDelta::Changes { after, through: time, updates, checksum });
     }
 
-    /// What to tell next to a feed in which this view is complete at `known`.
+    /// The next delta for a feed in which this view is complete at `known`, or `None` if there is nothing new.
     pub(crate) fn delta(&self, known: Option<CommitTime>) -> Option<ViewDelta> {
         self.complete().filter(|&complete| Some(complete) > known)?;
         let tell = |history: &History| match known.filter(|&after| after >= history.outline.since) {
@@ -189,7 +196,7 @@ impl ViewFeed {
         self.with_history(CommitTime(u64::MAX), tell).ok()
     }
 
-    /// Takes in whatever part of `delta` is new, and stops the view if the rest contradicts what it has declared.
+    /// Applies the part of `delta` that is new, and stops the view if the rest contradicts its history.
     pub(crate) fn apply(&self, delta: ViewDelta) {
         let mut state = self.state.lock();
         // The lock is held throughout, so that nobody sees a history that a failed check has left half extended.
@@ -220,13 +227,14 @@ impl ViewFeed {
         stopped(reason)
     }
 
+    /// Ends the view and discards its history.
     pub(crate) fn end(&self, reason: Error) {
         let mut state = self.state.lock();
         *state = ViewFeedState::Ended(reason, None);
         self.announce(&state);
     }
 
-    /// Ends a view of which nothing that it has declared is in doubt.
+    /// Ends a view that has been dropped. Its history stays readable, since it is still correct.
     pub(super) fn retire(&self, reason: Error) {
         let mut state = self.state.lock();
         let past = if let ViewFeedState::Live { history, .. } = &*state { Some(history.clone()) } else { None };
@@ -234,13 +242,14 @@ impl ViewFeed {
         self.announce(&state);
     }
 
-    /// Does the work that appending put off.
+    /// Moves the base forward, trims old history and frees cached encodings, none of which appending does.
     pub(super) fn compact(&self) {
         self.stop_if_it_fails(|| self.rebase_and_trim());
     }
 
     fn rebase_and_trim(&self) {
         let wanted =
+            // The new base is computed without the lock, since that takes time in proportion to the view's size.
             |history: &History| history.wants_rebase().then(|| history.deferred_read(history.outline.complete));
         let deferred_read = self.with_history(CommitTime(u64::MAX), wanted).ok().flatten();
         let base = deferred_read.map(DeferredContent::read).map(Content::pack);
@@ -253,6 +262,7 @@ impl ViewFeed {
         *released_through = stale;
     }
 
+    /// Publishes the complete time of `state`, and wakes the readers that wait for it.
     fn announce(&self, state: &ViewFeedState) {
         let complete = if let ViewFeedState::Live { history, .. } = state { history.outline.complete.0 } else { 0 };
         self.complete.store(complete, Ordering::Release);
@@ -261,7 +271,7 @@ impl ViewFeed {
 }
 
 impl ViewFeedState {
-    /// Takes in whatever part of `delta` is new. The error is a time at which the rest contradicts what was declared.
+    /// Applies the part of `delta` that is new. Fails with a time at which the rest contradicts the history.
     fn apply(&mut self, delta: ViewDelta) -> Result<(), CommitTime> {
         match (&mut *self, delta) {
             (Self::Ended(..), _) | (Self::Backfilling, ViewDelta::Changes { .. }) => Ok(()),
@@ -285,7 +295,7 @@ impl ViewFeedState {
 }
 
 impl ViewDelta {
-    /// Roughly its size on the wire.
+    /// The approximate size of the delta on the wire.
     pub(super) fn bytes(&self) -> usize {
         match self {
             Self::Whole(history) => history.updates.iter().chain([&history.base]).map(|update| update.bytes()).sum(),
@@ -301,7 +311,11 @@ impl ViewDelta {
     }
 }
 
-/// Extends `history` to `through`, if it isn't there yet. Fails if the content there would not have this checksum.
+/// Extends `history` to `through`, where the sender's content has this `checksum`. Fails with a time at which the
+/// sender's checksum differs from the history's.
+///
+/// For example, if the history is complete at 20 and the sender covers 10 to 30, then the checksums are compared at 20,
+/// and only the updates after 20 are appended.
 fn join(
     history: &mut History,
     mut updates: Vec<Arc<Update>>,
@@ -309,10 +323,12 @@ fn join(
     checksum: u64,
 ) -> Result<(), CommitTime> {
     let complete = history.outline.complete;
+    // The sender is not ahead, so there is only its checksum to compare, if the history still reaches back that far.
     if through <= complete {
         let agrees = through < history.outline.since || history.checksum_at(through) == checksum;
         return if agrees { Ok(()) } else { Err(through) };
     }
+    // The sender is ahead. Its first new update must start from the content that this history ends with.
     updates.retain(|update| update.time() > complete);
     if updates.first().map_or(checksum, |first| first.checksum_before()) != history.checksum_at(complete) {
         return Err(complete);

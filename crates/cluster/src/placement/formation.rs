@@ -1,4 +1,4 @@
-//! Gathers a replica's processes, as its founder or as one who is invited.
+//! Forms a replica out of several workers' processes, as its leader or as an invited member.
 
 use std::time::Duration;
 
@@ -19,24 +19,25 @@ use crate::exchange_client::{self, MessagesLost};
 use crate::replica::{Condition, Process, Replica, Restored, STATS_EVERY, rebuild, restore};
 use crate::stats::Usage;
 
-/// How long a worker that has resigned founds no replica. A spare, if there is one, takes its place in a fraction of that.
+/// How long a worker that has resigned waits before it forms a replica again. A spare, if there is one, takes its place
+/// in a fraction of that time.
 const REST_AFTER_RESIGNING: Duration = Duration::from_secs(10);
 /// How long the other replica has to say how it is doing. One that takes longer is in no state to serve a view.
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Why a replica is no more.
+/// The reason why a replica ended, or never started.
 enum Ending {
     CannotRestore(String),
     Failed(Error),
 }
 
-/// Founds a replica and leads it for as long as it lasts.
+/// Forms a replica of `members` and leads it. Returns the reason why it ended.
 pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheckpoints) -> Error {
     let shard = node.shard();
     if members.iter().any(|&member| member >= shard.len()) {
         return Error::new(Code::Cancelled, "workers have been removed");
     }
-    // The readings may still be those of a replica that this worker assisted.
+    // The health readings may still be those of a replica in which this worker was a member.
     *node.health.lock() = Default::default();
     let (replica, mut runner) = Replica::new(&node.host, node.health.clone());
     node.leading.send_replace(Some((replica.clone(), members.clone())));
@@ -50,6 +51,7 @@ pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut S
         None => tracing::info!(members = ?config.members, "forming a replica from the log's tables"),
     }
 
+    // Invite the other members while this process loads its own state. Losing any of them ends the replica.
     let parts_saved = runner.parts_saved.clone();
     let mut member_streams: FuturesUnordered<_> =
         (1..incarnation.processes).map(|process| invite(node, &config, process, &parts_saved)).collect();
@@ -75,7 +77,7 @@ pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut S
     };
     match ending {
         Ending::Failed(error) if error.code == Code::Overloaded => {
-            // The worker keeps its seat meanwhile, so that the others pass it over when they look for a founder.
+            // The worker keeps its slot while it waits, so that the others do not choose it as a leader or a member.
             tracing::warn!("{error}");
             drop((member_streams, runner, replica));
             node.step_down();
@@ -105,7 +107,7 @@ async fn other_replicas(node: &WorkerNode) -> Vec<Condition> {
     futures::future::join_all(others.map(ask)).await.into_iter().flatten().collect()
 }
 
-/// Serves as `process` of another's replica, until it fails or the founder hangs up.
+/// Runs as `process` of a replica that another worker leads, until the replica fails or the leader disconnects.
 pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usize, replies: Replies<WorkerProtocol>) {
     let Some(_slot) = node.slot_assignment.take_slot() else { return };
     tracing::info!(members = ?config.members, process, "joining a replica");
@@ -133,7 +135,7 @@ fn usage(node: &WorkerNode) -> Usage {
     node.host.usage(&node.health.lock().workers)
 }
 
-/// Lasts as long as the member does.
+/// Invites the member that is to run `process`, and records its reports. Returns when that member is lost.
 async fn invite(node: &WorkerNode, config: &ReplicaConfig, process: usize, parts_saved: &Semaphore) -> Ending {
     let worker = config.member(process);
     let name = &worker.name;

@@ -1,4 +1,4 @@
-//! What one worker makes of what all the workers of its shard are doing.
+//! Decides, from the statuses of a shard's workers, which replicas should form and which should end.
 
 use std::time::Duration;
 
@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::slots::{REPLICAS, Slots};
 
-/// A twin that trails the other by more than this could not yet take over unnoticed. It allows for the quarter of a second
-/// between a replica's looks at the log.
+/// A replica that trails the other by more than this could not yet take over unnoticed. The limit allows for the
+/// quarter of a second between a replica's checks of the log's head.
 const MAX_LAG_DIFFERENCE: Duration = Duration::from_millis(350);
 
 /// What a worker is doing.
@@ -26,19 +26,21 @@ pub enum WorkerStatus {
     },
 }
 
+/// One worker's snapshot of the statuses of all workers in its shard.
 #[derive(Clone, Debug)]
 pub(super) struct ShardMembership {
     pub(super) slots: Slots,
-    /// By rank.
+    /// The status of each worker, by rank.
     pub(super) statuses: Vec<WorkerStatus>,
 }
 
+/// A replica as its leader reports it.
 struct ObservedReplica<'a> {
     leader: usize,
     members: &'a [usize],
     caught_up: bool,
     trails: Option<Duration>,
-    /// If not, it was founded before workers were added or drained.
+    /// Whether the replica has the current shape. If not, it formed before workers were added or drained.
     fits: bool,
 }
 
@@ -47,7 +49,7 @@ impl ShardMembership {
         !self.statuses.contains(&WorkerStatus::Absent)
     }
 
-    /// The members of the replica that worker `me` should found, if any, with itself first.
+    /// The members of the replica that worker `me` should form and lead, if any, with `me` first.
     pub(super) fn replica_to_form(&self, me: usize) -> Option<Vec<usize>> {
         let members = Vec::from_iter(self.free_beside(me, &[]).take(self.slots.processes_per_replica));
         if self.is_wanted_beside(me) && self.slots.fit(&members) && members[0] == me {
@@ -56,11 +58,13 @@ impl ShardMembership {
         self.temporary_replica().filter(|members| members[0] == me)
     }
 
-    /// The members of a replica of any shape, its leader first, that would let a lone replica of an old shape make way.
+    /// The members of a temporary replica of any shape, its leader first, that would let the only replica of an old
+    /// shape end.
     ///
-    /// Say that four workers in replicas of two are to become two in replicas of one, and the replica of workers 2 and 3 has just
-    /// ended. The other replica holds both workers that stay, and must not stop while it has no twin. So worker 3, though
-    /// it is draining, founds one. The highest ranks are taken, since those are the least needed by the new replicas.
+    /// For example, four workers in replicas of two are to become two workers in replicas of one, and the replica of
+    /// workers 2 and 3 has just ended. The other replica holds both workers that stay, and must not stop while it is
+    /// the only one. So worker 3 forms a replica, although it is draining. The highest ranks are taken, since the new
+    /// replicas need them least.
     fn temporary_replica(&self) -> Option<Vec<usize>> {
         let lone = self.replicas().exactly_one().ok().filter(|replica| !replica.fits)?;
         if self.could_form(&[]) {
@@ -81,8 +85,8 @@ impl ShardMembership {
         (!members.is_empty()).then_some(members)
     }
 
-    /// Whether there are replicas enough without the one that `me` leads, as after a partition has healed. A replica that has
-    /// yet to catch up doesn't count, and nor does one of an old shape, which may be about to make way.
+    /// Whether the shard has enough replicas without the one that `me` leads, as after a partition has healed. A
+    /// replica that has yet to catch up does not count, and nor does one of an old shape, which may be about to end.
     pub(super) fn is_surplus(&self, me: usize) -> bool {
         let Some(mine) = self.replica_of(me) else { return false };
         let precedence = |replica: &ObservedReplica<'_>| (!replica.fits, !replica.caught_up, replica.leader);
@@ -92,11 +96,11 @@ impl ShardMembership {
         self.replicas_beside(me).filter(is_better).count() >= self.slots.replicas_a_side()
     }
 
-    /// Whether the replica that `me` leads is of an old shape, and should now give its workers to one of the new. Twins
-    /// take turns at this, and each leaves the other to carry on.
+    /// Whether the replica that `me` leads has an old shape, and should now end so that its workers can form one of the
+    /// new shape. The two replicas do this one after the other, so that one always serves.
     ///
-    /// If every worker outside the replica is gone, it makes way all the same. That costs a pause, but until then the shard
-    /// could not lose a worker, and nothing else would ever change that.
+    /// If every worker outside the replica is gone, it ends all the same. That costs a pause, but otherwise the shard
+    /// could never again afford to lose a worker.
     pub(super) fn should_make_way(&self, me: usize) -> bool {
         let Some(mine) = self.replica_of(me).filter(|mine| !mine.fits) else { return false };
         let goes_later = |replica: &ObservedReplica<'_>| replica.leader > me || !self.is_in_the_way(replica);
@@ -111,8 +115,8 @@ impl ShardMembership {
             && self.is_in_the_way(&mine)
     }
 
-    /// Whether a replica of the present shape could be founded once `replica` has ended. If two old replicas each hold a part of
-    /// every possible new one, both count.
+    /// Whether a replica of the current shape could form once `replica` has ended. If two old replicas each hold a part
+    /// of every possible new one, this is true of both.
     fn is_in_the_way(&self, replica: &ObservedReplica<'_>) -> bool {
         let old_replicas = || self.replicas().filter(|replica| !replica.fits);
         let in_old_replicas = Vec::from_iter(old_replicas().flat_map(|replica| replica.members).copied());
@@ -120,6 +124,8 @@ impl ShardMembership {
         self.could_form(if must_all_end { &in_old_replicas } else { replica.members })
     }
 
+    /// Whether the shard has a replica that takes precedence over that of `me`: one that has caught up, or whose leader
+    /// has a lower rank.
     pub(super) fn has_senior(&self, me: usize) -> bool {
         self.replicas().any(|replica| replica.leader < me || replica.caught_up)
     }
@@ -128,7 +134,8 @@ impl ShardMembership {
         self.replicas().any(|replica| replica.caught_up)
     }
 
-    /// Whether as many replicas are caught up, and level with each other, as these workers can make, or else why not.
+    /// Succeeds if the shard has as many replicas as its workers can form, all caught up and about equally far along.
+    /// Otherwise it says what is missing.
     pub(super) fn is_whole(&self) -> Result<(), String> {
         let wanted = REPLICAS.min(self.slots.staying / self.slots.processes_per_replica);
         if self.replicas().any(|replica| !replica.fits) {
@@ -167,7 +174,7 @@ impl ShardMembership {
         self.replicas().filter(move |replica| self.slots.are_on_one_side(replica.leader, me))
     }
 
-    /// Whether a replica of the present shape is wanted and could be founded, if the `released` workers were idle too.
+    /// Whether a replica of the current shape is needed and could form, if the `released` workers were idle too.
     fn could_form(&self, released: &[usize]) -> bool {
         (0..self.slots.staying).any(|leader| {
             self.is_wanted_beside(leader)
@@ -175,12 +182,12 @@ impl ShardMembership {
         })
     }
 
-    /// Whether this worker's side has too few replicas of the present shape.
+    /// Whether the side of worker `me` has too few replicas of the current shape.
     fn is_wanted_beside(&self, me: usize) -> bool {
         self.replicas_beside(me).filter(|replica| replica.fits).count() < self.slots.replicas_a_side()
     }
 
-    /// Those who could join a replica on this worker's side, if the `released` were idle too.
+    /// The workers that could join a replica on the side of worker `me`, if the `released` workers were idle too.
     fn free_beside(&self, me: usize, released: &[usize]) -> impl Iterator<Item = usize> {
         let is_free = move |worker: &usize| self.is_idle(*worker) || released.contains(worker);
         (0..self.slots.staying).filter(is_free).filter(move |&worker| self.slots.are_on_one_side(worker, me))

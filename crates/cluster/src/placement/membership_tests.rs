@@ -3,7 +3,8 @@
 
 use super::*;
 
-/// `machines` has a letter for each worker too, and those beyond its end are draining.
+/// Builds the membership of a drawn shard. `machines` names each worker's machine with a letter, and workers beyond its
+/// end are draining.
 fn membership(drawing: &str, machines: &str, processes_per_replica: usize) -> ShardMembership {
     let status = |(worker, message): (usize, char)| match message {
         '.' => WorkerStatus::Idle,
@@ -20,7 +21,7 @@ fn membership(drawing: &str, machines: &str, processes_per_replica: usize) -> Sh
     ShardMembership { slots, statuses: drawing.chars().enumerate().map(status).collect() }
 }
 
-/// What becomes of a shard, step by step, until nobody has anything to do.
+/// Draws the shard after each step of placement, until no worker has anything left to do.
 fn story(start: &str, machines: &str, processes_per_replica: usize) -> String {
     let (mut steps, mut names) = (vec![start.to_owned()], 'p'..);
     loop {
@@ -139,7 +140,7 @@ fn a_resize_ends_with_two_replicas_and_never_stops_the_last_replica_wherever_the
     }
 }
 
-/// Found by the simulation.
+/// The simulation found this case.
 #[test]
 fn a_shard_is_not_whole_while_a_leader_has_yet_to_miss_a_member() {
     let mut membership = membership("AABB", "mmmm", 2);

@@ -1,7 +1,8 @@
 //! Connects each pair of a replica's processes by a socket, for the engine's own exchange.
 //!
-//! Invariant: both ends of a socket are of one incarnation. The later process dials the earlier and says who it is,
-//! and keeps dialling until it is told that it was expected, so callers left over from earlier replicas do no harm.
+//! Invariant: both ends of a socket belong to the same incarnation. The process with the higher number connects and
+//! identifies itself, and retries until it is told that it was expected. So connections left over from earlier replicas
+//! do no harm.
 
 use std::io;
 use std::time::Duration;
@@ -22,8 +23,9 @@ const WELCOME: u8 = 1;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
-/// Waits for as long as it takes: if a member is lost meanwhile, the founder ends the replica. Returns blocking sockets,
-/// by process, with none for this one.
+/// Connects `process` to the replica's other processes. Returns blocking sockets by process, with none for this one.
+///
+/// There is no timeout, since the leader ends the replica if a member is lost meanwhile.
 pub(super) async fn connect(
     node: &WorkerNode,
     config: &ReplicaConfig,
@@ -55,7 +57,7 @@ async fn dial(address: &str, greeting: &[u8]) -> io::Result<Secured<TcpStream>> 
     }
 }
 
-/// The sockets of the processes from `first` on.
+/// Accepts a connection from each process numbered `first` or higher, and returns the sockets in that order.
 async fn welcome(
     node: &WorkerNode,
     config: &ReplicaConfig,
@@ -63,7 +65,7 @@ async fn welcome(
 ) -> io::Result<Vec<Option<Secured<TcpStream>>>> {
     let expected: Vec<_> = (first..config.members.len()).map(|process| greeting(node, config, process)).collect();
     let mut sockets: Vec<_> = expected.iter().map(|_| None).collect();
-    // Callers are heard side by side, so that strangers who say nothing can't keep the replica from forming.
+    // Greetings are read concurrently, so that a connection that sends nothing cannot keep the replica from forming.
     let mut callers = FuturesUnordered::new();
     while sockets.iter().any(Option::is_none) {
         tokio::select! {
@@ -89,7 +91,7 @@ async fn read_greeting(socket: TcpStream, greeting_bytes: usize) -> io::Result<(
     Ok((socket, heard))
 }
 
-/// Equally long for every process of a replica.
+/// The bytes with which `process` identifies itself. They have the same length for every process of a replica.
 fn greeting(node: &WorkerNode, config: &ReplicaConfig, process: usize) -> bytes::Bytes {
     GREETING.encode(&(node.cluster, config.incarnation, (process as u32).to_le_bytes()))
 }

@@ -1,13 +1,13 @@
-//! Makes two replicas out of whichever of a shard's workers are alive, with no coordinator.
+//! Forms two replicas out of whichever of a shard's workers are alive, with no coordinator.
 //!
-//! Each worker that is idle or leads keeps asking the others what they are doing. While there are fewer than two replicas,
-//! the first idle worker founds one, and invites the next few to join it. A member belongs for exactly as long as its
-//! invitation's connection lasts, so one that dies, pauses or is cut off ends the replica for all, and they are idle
-//! again.
+//! Each worker that is idle or leads a replica keeps polling the others for their status. While there are fewer than
+//! two replicas, the first idle worker forms one, and invites the next few to join it. A member belongs to the replica
+//! for exactly as long as the connection of its invitation lasts. So a member that dies, pauses or is cut off ends the
+//! replica, and the other members become idle again.
 //!
-//! Nothing here needs agreement or a disk. Any replica computes the same from the same log, so a wrong count of replicas
-//! costs only time or cores. All that must hold is that two replicas' processes never mix: a worker has one seat, and
-//! every socket and checkpoint names its incarnation. See `journal/twins.md`.
+//! Placement needs neither consensus nor a disk. All replicas compute the same results from the same log, so a wrong
+//! number of replicas costs only time or cores. The one requirement is that two replicas' processes never mix: a worker
+//! has one slot, and every socket and checkpoint names its incarnation. See `journal/twins.md`.
 
 mod formation;
 mod membership;
@@ -38,9 +38,11 @@ use crate::stats::SharedHealth;
 use crate::threads::BackgroundTask;
 use crate::{Host, Topology, WorkerAddress};
 
-/// Bound to a worker's two addresses.
+/// The listening sockets at a worker's two addresses.
 pub struct Listeners {
+    /// Accepts requests from gateways and other workers.
     pub control: TcpListener,
+    /// Accepts the connections over which the processes of one replica exchange rows.
     pub exchange: TcpListener,
 }
 
@@ -50,16 +52,17 @@ pub struct ClusterWorker {
     task: BackgroundTask,
 }
 
+/// The state that a worker's tasks share.
 struct WorkerNode {
     topology: watch::Receiver<Topology>,
     cluster: ClusterId,
     name: String,
     host: Host,
-    /// By address, so that one census after another uses the same links.
+    /// A client for each other worker, by address, so that successive polls reuse their connections.
     peers: parking_lot::Mutex<HashMap<String, Client<WorkerProtocol>>>,
     slot_assignment: SlotAssignment,
     exchange: TcpListener,
-    /// The replica whose first process this is, and its members.
+    /// The replica that this worker leads, if any, and the ranks of its members.
     leading: watch::Sender<Option<(Replica, Vec<usize>)>>,
     health: SharedHealth,
     skipped: Mutex<SkippedCheckpoints>,
@@ -85,10 +88,10 @@ impl ClusterWorker {
         Self { task: BackgroundTask::spawn(node.clone().run(listeners.control)), node }
     }
 
-    /// Whether the cluster could now lose any worker of this one's shard, or else why not.
+    /// Succeeds if the cluster could now lose any worker of this worker's shard, and otherwise says why it could not.
     ///
-    /// Its replicas must have caught up with the log, and each of their processes must have a checkpoint on its own disk.
-    /// The reason names the workers that are at fault, since this one may be well.
+    /// The shard's replicas must have caught up with the log, and each of their processes must have a checkpoint on its
+    /// own disk. The reason names the workers that are at fault, since this one may be healthy.
     pub async fn caught_up(&self) -> Result<(), String> {
         let shard = self.node.shard();
         let requests =
@@ -109,12 +112,12 @@ impl ClusterWorker {
         match replicas {
             Err(why_not) if silent.is_empty() => Err(why_not),
             Err(why_not) => Err(format!("no answer from {}, and {why_not}", silent.join(", "))),
-            // A silent worker is then a spare, which the replicas do without.
+            // The replicas are complete, so a worker that did not answer is a spare and does not matter.
             Ok(()) => troubles.into_iter().next().map_or(Ok(()), Err),
         }
     }
 
-    /// The feed of the replica that it leads.
+    /// The feed of the replica that this worker leads.
     #[cfg(test)]
     pub(crate) fn feed(&self) -> Option<crate::Feed> {
         self.node.leading.borrow().as_ref().map(|(replica, _)| replica.feed.clone())
@@ -146,7 +149,7 @@ impl WorkerNode {
         }
     }
 
-    /// By rank, this worker included.
+    /// The workers of this worker's shard by rank, itself included.
     fn shard(&self) -> Vec<WorkerAddress> {
         self.topology.borrow().shard(self.host.place.shard).cloned().collect()
     }

@@ -1,4 +1,4 @@
-//! What gateways and other workers say to a worker.
+//! The protocol in which gateways and other workers send requests to a worker.
 
 use std::time::Duration;
 
@@ -17,92 +17,101 @@ use crate::feed::{Content, Positions};
 use crate::replica::Condition;
 use crate::stats::{ProcessStats, Usage};
 
+/// The protocol served at a worker's control address.
 pub(crate) struct WorkerProtocol;
 
 impl Protocol for WorkerProtocol {
     const FORMAT: Format = Format::new("worker conversation", 10);
-    /// Giving up on a member costs its whole replica a restart, and while we wait the twin is doing the work.
+    /// The timeout is generous, since giving up on a member restarts its whole replica, and the other replica serves
+    /// meanwhile.
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = WorkerRequest;
     type Response = WorkerResponse;
 }
 
-/// A worker that is in no position to answer a request just ends it.
+/// A request to a worker. A worker that cannot serve a request ends the stream without a response.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum WorkerRequest {
+    /// Asks for the worker's [`WorkerStatus`].
     Status,
+    /// Asks for the worker's [`ProcessStats`].
     Stats,
-    /// Which parts of checkpoints it holds.
+    /// Asks which checkpoint parts the worker holds.
     Parts,
-    /// A stream of the pieces of one.
+    /// Asks for a stream of the pieces of one checkpoint part.
     Fetch(PartId),
-    /// A stream of [`MemberReport`] that lasts as long as the worker is this process of this replica.
+    /// Invites the worker to run `process` of a replica. It streams [`MemberReport`]s for as long as it does so.
     Join {
         config: ReplicaConfig,
         process: usize,
     },
-    /// A stream of bulletins, for a feed that has got this far.
+    /// Asks for a stream of feed messages, for a feed whose views have reached these times.
     Follow(Positions),
-    /// A stream of the letters for the replica `to` that are later than `after`, and now and then of what has been saved.
+    /// Asks for a stream of the exchange messages for the shard `to` that are later than `after`, with periodic reports
+    /// of the sender's checkpoint time.
     Collect {
         to: usize,
         build: Build,
         after: CommitTime,
     },
+    /// Runs an ad-hoc query on the replica that the worker leads.
     Query {
         relation: Relation,
         at_least: CommitTime,
         most_bytes: Option<u64>,
     },
-    /// Whether it could restart from its own disk.
+    /// Asks whether the worker could restart from its own disk.
     CheckpointTrouble,
-    /// How the replica that it leads is doing with its views.
+    /// Asks how the replica that the worker leads is doing with its views.
     Condition,
 }
 
+/// A worker's response, or one item of a stream of responses.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum WorkerResponse {
     Status(WorkerStatus),
     Stats(ProcessStats),
     Parts(Vec<PartId>),
+    /// One piece of a checkpoint part, or a leading fragment of an encoded feed message.
     Piece(Bytes),
     MemberReport(MemberReport),
-    /// The end of an encoded bulletin. A view may be larger than any message, so pieces of it may have come before.
+    /// The end of an encoded feed message. A view may be larger than any response, so [`Self::Piece`]s may precede it.
     FeedMessage {
         end: Bytes,
         caught_up: bool,
     },
     Message(OutboxMessage),
-    /// The replica needs no letter of this time or earlier, even if it restarts.
+    /// The replica needs no exchange message of this time or earlier, even if it restarts.
     Saved {
         through: CommitTime,
         caught_up: bool,
     },
-    /// The letters that were asked for have been released.
+    /// The exchange messages that were asked for have been released.
     TooOld,
     Answer(Result<Content>),
-    /// None from a worker whose checkpoints are in order, and from one that is in no replica.
+    /// What is wrong with the worker's checkpoints. It is `None` if nothing is, or if the worker is in no replica.
     CheckpointTrouble(Option<String>),
     Condition(Condition),
 }
 
-/// All that a process must know to take its place in a replica.
+/// Everything that a process must know to join a replica.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReplicaConfig {
     pub(super) incarnation: Incarnation,
-    /// By rank, as the founder knows it. The others may have yet to hear of new workers.
+    /// The shard's workers by rank, as the leader knows them. The members may not have learned of new workers yet.
     pub(super) shard: Vec<WorkerAddress>,
-    /// The rank of the worker that is each process.
+    /// The rank of the worker that runs each process.
     pub(super) members: Vec<usize>,
-    /// With none, the replica starts from the log's tables.
+    /// The checkpoint to restore. Without one, the replica starts from the log's tables.
     pub(super) start_from: Option<CheckpointChoice>,
 }
 
+/// What a member of a replica reports to its leader.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum MemberReport {
-    /// Its part of the charter's checkpoint can't be had, for this reason.
+    /// The member cannot restore its part of the chosen checkpoint, for this reason.
     CannotRestore(String),
-    /// It is done with its part of the latest checkpoint, saved or not.
+    /// The member has finished with its part of the latest checkpoint, whether or not it was saved.
     PartSaved,
     Usage(Usage),
 }

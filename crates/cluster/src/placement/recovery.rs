@@ -1,4 +1,4 @@
-//! Finds what earlier replicas of the shard have left for a new one to start from, and fetches it.
+//! Finds a checkpoint that an earlier replica of the shard left for a new one to start from, and fetches it.
 
 use std::collections::HashSet;
 use std::io;
@@ -18,14 +18,16 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// The checkpoints that are not to be tried again.
 #[derive(Default)]
 pub(super) struct SkippedCheckpoints {
-    /// They could not be restored.
+    /// The checkpoints that could not be restored.
     pub(super) unusable: HashSet<CheckpointId>,
-    /// The letters that follow this time, and so those that follow any earlier one, are gone.
+    /// Other shards no longer have the exchange messages after this time, so no checkpoint at or before it can be used.
     pub(super) messages_lost_after: Option<CommitTime>,
 }
 
-/// With no checkpoint, a replica starts from the log's tables. If there are other shards, that makes them all start their
-/// views again, so it is better to wait for a twin to take one.
+/// Chooses the checkpoint that a new replica starts from, or `None` if it is to start from the log's tables.
+///
+/// Starting from the tables makes all other shards compute their views again. So if there are other shards, and another
+/// replica of this one is running, it waits for that replica to take a checkpoint.
 pub(super) async fn choose_start(
     node: &WorkerNode,
     replica: Incarnation,
@@ -49,6 +51,7 @@ pub(super) async fn choose_start(
     }
 }
 
+/// Streams `part` from `source`, which may be this worker itself.
 pub(super) async fn pieces(node: &WorkerNode, source: &WorkerAddress, part: PartId) -> io::Result<PieceStream> {
     if source.name == node.name {
         return node.host.folder.read(part).await;
@@ -62,6 +65,7 @@ pub(super) async fn pieces(node: &WorkerNode, source: &WorkerAddress, part: Part
     Ok(pieces.boxed())
 }
 
+/// Asks every worker of the shard which parts it holds, and returns each part with the rank of its holder.
 async fn parts_held(node: &WorkerNode, shard: &[WorkerAddress]) -> Vec<(usize, PartId)> {
     let answers =
         futures::future::join_all(shard.iter().map(async |it| node.peer(it).call(&WorkerRequest::Parts).await)).await;

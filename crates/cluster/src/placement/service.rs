@@ -1,4 +1,4 @@
-//! Answers gateways and other workers.
+//! Serves the requests that gateways and other workers send to a worker.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::feed::{Follower, Positions};
 use crate::replica::Replica;
 use crate::stats::ProcessStats;
 
-/// A checkpoint is drawn from the twin that is doing all the serving, so it gets only so much of its disk and network.
+/// Limits the rate at which a checkpoint is sent, since its sender belongs to the only replica that is serving.
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
 const PIECE_BYTES: usize = 1 << 20;
 
@@ -60,7 +60,7 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
     }
 }
 
-/// Does `work` with the replica that this worker leads, and gives up if there is none, or as soon as that ends.
+/// Runs `work` on the replica that this worker leads. Returns `None` if there is none, or as soon as that replica ends.
 async fn while_leading<F: Future>(node: &WorkerNode, work: impl FnOnce(Replica) -> F) -> Option<F::Output> {
     let mut leading = node.leading.subscribe();
     let (replica, _) = leading.borrow_and_update().clone()?;
@@ -87,7 +87,7 @@ async fn send_feed(
     Ok(())
 }
 
-/// Stops at a piece that can't be read. The receiver checks for itself that it has them all.
+/// Streams a checkpoint part, and stops at a piece that cannot be read. The receiver checks that it has every piece.
 async fn send_part(node: &WorkerNode, part: PartId, replies: &Replies<WorkerProtocol>) {
     let Ok(mut pieces) = node.host.folder.read(part).await else { return };
     let mut due = Instant::now();

@@ -1,4 +1,4 @@
-//! When a worker founds a replica, and when it gives one up. No socket or engine in here, so a simulation can run it.
+//! Decides when a worker forms a replica and when it ends one. It uses no socket or engine, so a simulation can run it.
 
 use std::time::Duration;
 
@@ -9,72 +9,74 @@ use tokio::time::{Instant, sleep};
 use super::membership::{ShardMembership, WorkerStatus};
 use super::slots::Slots;
 
-/// When all workers start together, waiting this many censuses for the rest lets each find its own checkpoint's other
-/// parts.
+/// After it starts, a worker waits for up to this many polls for the others to answer. When all workers start together,
+/// that lets a new replica find every part of its checkpoint.
 const STARTUP_WAIT_POLLS: u32 = 10;
-/// Only the faster twin paces input. The slower is started again from the other's checkpoint once it has lost this much
-/// ground, or it would be ever less use, and keep ever more of the log.
+/// Only the faster replica applies backpressure to input. Once the slower one's lag has grown by this much, it restarts
+/// from the other's checkpoint. Otherwise it would fall ever further behind, and retain ever more of the log.
 const MAX_LAG_GROWTH: Duration = Duration::from_secs(120);
-/// A replica makes way only for a twin that has counted as caught up for this long. By then the twin has closed the rest of
-/// the gap, and everyone who needs it has found it.
+/// A replica of an old shape ends only once the other replica has counted as caught up for this long. By then the other
+/// has closed the rest of the gap, and every gateway and shard has found it.
 const SETTLE: Duration = Duration::from_secs(5);
 
-/// What a worker does at its [`SlotAssignment`]'s bidding.
+/// The actions that a [`SlotAssignment`] asks of its worker. A simulation implements them without a dataflow.
 pub trait LeaderActions {
-    /// As the topology now has them.
+    /// The shard's slots according to the current topology.
     fn slots(&self) -> Slots;
 
-    /// Asks every worker of the shard, this one included.
+    /// Asks every worker of the shard for its status, this one included, and returns the answers by rank.
     fn statuses(&self) -> impl Future<Output = Vec<WorkerStatus>> + Send;
 
-    /// Founds a replica of these workers, and leads it until it ends or this is dropped.
+    /// Forms a replica of these workers, and leads it until it ends or the future is dropped.
     fn lead(&self, members: Vec<usize>) -> impl Future<Output = Error> + Send;
 
-    /// Called once the replica is no more.
+    /// Clears the worker's state once the replica that it led has ended.
     fn step_down(&self);
 
-    /// How far the replica that it leads is behind the log.
+    /// How far the replica that this worker leads is behind the log, if that is known.
     fn lag(&self) -> Option<Duration>;
 }
 
-/// One worker's part in placement.
+/// Assigns one worker's single slot to a replica: either one that the worker forms, or one that it is invited to.
 pub struct SlotAssignment {
-    /// In its shard.
+    /// The worker's rank in its shard.
     rank: usize,
-    /// Its one permit is held while this worker is part of a replica.
+    /// Has one permit, which is held while this worker is part of a replica.
     slot: Semaphore,
 }
 
 impl SlotAssignment {
+    /// Creates the assignment of an idle worker with this `rank` in its shard.
     pub fn new(rank: usize) -> Self {
         Self { rank, slot: Semaphore::new(1) }
     }
 
-    /// The right to be part of a replica, unless this worker is in one already.
+    /// Takes the worker's slot until the permit is dropped. Returns `None` if the worker is already in a replica.
     pub fn take_slot(&self) -> Option<SemaphorePermit<'_>> {
         self.slot.try_acquire().ok()
     }
 
-    /// What this worker is doing, if it leads no replica.
+    /// The status of this worker, given that it leads no replica.
     pub fn status(&self) -> WorkerStatus {
         if self.slot.available_permits() == 0 { WorkerStatus::Assisting } else { WorkerStatus::Idle }
     }
 
-    /// Whether the shard could now lose any worker, or else why not.
+    /// Succeeds if the shard could now lose any worker, and otherwise says why it could not.
     pub async fn caught_up(leader: &impl LeaderActions) -> Result<(), String> {
         poll_membership(leader).await.is_whole()
     }
 
-    /// Whether there is another replica in the shard, which will not be waiting for the one that this worker leads.
+    /// Whether the shard has another replica that takes precedence, and so will not be waiting for this worker's
+    /// replica.
     pub(super) async fn has_senior(&self, leader: &impl LeaderActions) -> bool {
         poll_membership(leader).await.has_senior(self.rank)
     }
 
-    /// Founds a replica whenever it is this worker's turn, until one ends for a reason that trying again won't cure.
+    /// Forms a replica whenever it is this worker's turn. Returns when one ends for a reason that a retry cannot fix.
     pub async fn take_part(&self, leader: &impl LeaderActions) -> Error {
         let started = Instant::now();
         loop {
-            // One who assists has nothing to decide, and most workers do.
+            // A member of another worker's replica has nothing to decide, so it waits here and does not poll.
             drop(self.slot.acquire().await);
             let membership = poll_membership(leader).await;
             if let Some(members) = membership.replica_to_form(self.rank)
@@ -95,7 +97,8 @@ impl SlotAssignment {
         }
     }
 
-    /// Resolves when the cluster would be better off without the replica that this worker leads.
+    /// Resolves when the replica that this worker leads should end: it is surplus, has an old shape, or keeps falling
+    /// behind.
     async fn reason_to_disband(&self, leader: &impl LeaderActions) -> &'static str {
         let (mut least_lag, mut needed_at) = (Duration::MAX, Instant::now());
         loop {

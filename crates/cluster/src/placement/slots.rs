@@ -1,7 +1,8 @@
-//! Which of a shard's workers may sit in a replica together.
+//! Decides which of a shard's workers may be in a replica together.
 //!
-//! Invariant: if the shard's machines can be split so that each side has workers enough for a replica, then each replica is
-//! drawn from one side. So twins never share a machine, however many failures and repairs there have been.
+//! Invariant: if the shard's machines can be split into two sides that each have enough workers for a replica, then
+//! each replica is drawn from one side. So the two replicas never share a machine, however many failures and repairs
+//! there have been.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -9,18 +10,23 @@ use std::time::Duration;
 /// A replica and its twin.
 pub(crate) const REPLICAS: usize = 2;
 
+/// The shape that a shard's replicas should have, and which workers may fill them.
 #[derive(Clone, Debug)]
 pub struct Slots {
     pub(super) processes_per_replica: usize,
-    /// Workers of this rank and beyond are being drained.
+    /// The number of workers that stay. Workers of this rank and beyond are being drained.
     pub(super) staying: usize,
+    /// The interval at which workers poll each other's status.
     pub(super) poll_every: Duration,
-    /// By rank. Empty if any workers may sit together.
+    /// The side of each worker, by rank. It is empty if any workers may be in a replica together.
     sides: Vec<usize>,
 }
 
 impl Slots {
-    /// `machines` has each worker's, by rank.
+    /// Splits a shard's machines into two sides. `machines` names each worker's machine, by rank.
+    ///
+    /// Each machine goes to the side that has fewer workers so far. For example, workers on the machines `m n m n` get
+    /// the sides `0 1 0 1`.
     pub fn new(machines: &[&str], staying: usize, processes_per_replica: usize, poll_every: Duration) -> Self {
         let (mut side_of, mut sizes) = (HashMap::new(), [0; REPLICAS]);
         let mut choose_side = |machine| {
@@ -30,7 +36,7 @@ impl Slots {
         };
         let mut sides =
             Vec::from_iter(machines.iter().map(|&it| *side_of.entry(it).or_insert_with(|| choose_side(it))));
-        // Where each worker has a machine to itself, sides would only keep a spare from helping either replica.
+        // Where each worker has a machine to itself, sides would only keep a spare from joining either replica.
         if side_of.len() == machines.len() || sizes.iter().any(|&size| size < processes_per_replica) {
             sides.clear();
         }
@@ -45,7 +51,7 @@ impl Slots {
         if self.sides.is_empty() { REPLICAS } else { 1 }
     }
 
-    /// Whether a replica of these workers is one that would be founded now.
+    /// Whether a replica of these workers has the current shape: the right size, on one side, and with none draining.
     pub(super) fn fit(&self, members: &[usize]) -> bool {
         let belongs = |&member: &usize| member < self.staying && self.are_on_one_side(member, members[0]);
         members.len() == self.processes_per_replica && members.iter().all(belongs)

@@ -1,4 +1,5 @@
-//! Puts a replica's own decisions in the log, so that every replica, and every later replay, acts on them at the same tick.
+//! Records a replica's own decisions in the log, so that every replica and every later replay acts on them at the same
+//! tick.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use deltaflow_model::Result;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
-/// Returns once the edits that the latest catalog calls for have been made, or it calls for none.
+/// Commits the `edits` that the latest catalog calls for, retrying until they succeed or it calls for none.
 pub(super) async fn amend<Edits: IntoIterator<Item = Edit>>(writer: &Writer, edits: impl Fn(&Catalog) -> Edits) {
     let edits = move |catalog: &Catalog| Vec::from_iter(edits(catalog));
     while !try_to_amend(writer, &edits).await.unwrap_or(false) {

@@ -1,11 +1,11 @@
-//! Brings a replica that has no checkpoint in among the others.
+//! Lets a replica that has no checkpoint rejoin the other shards.
 //!
-//! Its tables it can load from the log. But its views need all that the other replicas have sent since the views began,
-//! and that is soon released. So it starts a new *build*: every replica ends, and begins again from one of the log's bases.
-//! That is a minute old, so the views come back with their history, and subscribers see only a pause. A purge begins a
-//! new build too, even where there is only one replica.
+//! Such a replica can load its tables from the log. But its views need every message that the other shards have sent
+//! since the views began, and those are soon released. So it starts a new *build*: every replica ends, and starts again
+//! from one snapshot of the log's tables. That snapshot is a minute old, so the views come back with their history, and
+//! subscribers see only a pause. A purge also starts a new build, even where there is only one replica.
 //!
-//! Invariant: replicas of different builds take nothing from each other, and no checkpoint outlives its build.
+//! Invariant: replicas of different builds exchange nothing, and no checkpoint is used outside its build.
 
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ pub(super) async fn latest(writer: &Writer) -> Build {
     head(writer).await.catalog.build()
 }
 
-/// The head of the log. It never gives up, since a good checkpoint might then be passed over.
+/// Returns the head of the log. It retries forever, since an error here might cause a good checkpoint to be skipped.
 pub(super) async fn head(writer: &Writer) -> Position {
     loop {
         match writer.head().await {
@@ -33,7 +33,8 @@ pub(super) async fn head(writer: &Writer) -> Position {
     }
 }
 
-/// Resolves once the log has a later build than this. A replica that is stuck would never read as far as the tick that says so.
+/// Resolves once the log has a later build than `build`. This is watched separately, since a replica that is stuck
+/// would never read as far as the tick that announces it.
 pub(super) async fn until_superseded(writer: &Writer, build: Build) -> Error {
     match writer.positions().wait_for(|position| position.catalog.build() > build).await {
         Ok(_) => superseded(),
@@ -41,12 +42,12 @@ pub(super) async fn until_superseded(writer: &Writer, build: Build) -> Error {
     }
 }
 
-/// Why a replica ends when a new build begins.
+/// The error with which a replica ends when a new build begins.
 pub(crate) fn superseded() -> Error {
     Error::new(Code::Unavailable, "every replica is to start again from the log's tables")
 }
 
-/// The latest build and its base. If the log no longer has that, there has to be a new one.
+/// Returns the latest build and the tables that it starts from. If the log no longer has those, it starts a new build.
 pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> Result<(Build, Base)> {
     loop {
         let build = latest(writer).await;
@@ -58,7 +59,7 @@ pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> R
     }
 }
 
-/// Ends the build `old`, unless another replica has.
+/// Starts a new build in place of `old`, unless another replica already has.
 pub(crate) async fn rebuild(host: &Host, old: Build) -> Result<()> {
     tracing::warn!("no checkpoint of this replica will do, so every replica must start again from the log's tables");
     let (writer, progress) =

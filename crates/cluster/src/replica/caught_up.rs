@@ -1,7 +1,7 @@
-//! Finds out whether a replica has caught up.
+//! Checks whether a replica has caught up with the log.
 //!
-//! It asks the log for its head afresh each time, and measures by this machine's own clock: a replica that was paused or
-//! cut off has no other way to know that it is behind.
+//! The check keeps asking the log for its head, and measures with this machine's own clock how long ago the replica's
+//! last completed head was read. A replica that was paused or cut off has no other way to know that it is behind.
 
 use std::time::{Duration, Instant};
 
@@ -13,12 +13,15 @@ use super::{Replica, stopped};
 use crate::feed::Feed;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
-/// Asking goes on while the replica works towards earlier heads, or a steady lag would be measured as double.
+/// How many heads may be pending. Asking continues while the replica works towards earlier heads, or a steady lag would
+/// be measured as twice its size.
 const HEADS_AHEAD: usize = 16;
-/// A replica that has just started is not caught up until its views have begun, but one of them may never do so.
+/// How long a new replica waits for its views to finish backfilling before it can count as caught up, since one may
+/// never finish.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// `done` is the last tick that the replica counts as done.
+/// Keeps the replica's `current_as_of` up to date until the replica stops. `done` is the last tick that it has
+/// completed.
 pub(super) async fn keep_checking(replica: &Replica, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
     tokio::time::timeout(OPENING_TIMEOUT, async {
         tokio::join!(views_begun(&replica.feed), messages_current(replica, writer))
@@ -50,14 +53,15 @@ pub(super) async fn keep_checking(replica: &Replica, writer: &Writer, mut done: 
 
 async fn views_begun(feed: &Feed) {
     for view in feed.listing().views.values() {
-        // One that has ended is not waited for.
+        // A view that has ended returns an error at once, and is not waited for.
         view.reach(CommitTime::default()).await.ok();
     }
 }
 
-/// A replica may hold no views at all, and be far behind with what it computes for the others.
+/// Waits until the replica has sent its exchange messages up to the log's head. A replica may own no views at all, and
+/// still be far behind with what it computes for other shards.
 async fn messages_current(replica: &Replica, writer: &Writer) {
-    // The first wait may be long, and the second is for what piles up meanwhile.
+    // The first wait may be long, and the second covers the ticks that arrive meanwhile.
     for _ in 0..2 {
         if let Ok(head) = writer.head().await {
             replica.exchange.sent(head.time).await;

@@ -1,7 +1,8 @@
-//! Takes checkpoints, one after another, beside the driver and never in its way.
+//! Takes periodic checkpoints concurrently with the driver, without blocking it.
 //!
-//! Invariant: a checkpoint holds every view, with a history that reaches it, however long that has to be waited for.
-//! A view that was left out would begin afresh after a restart, and so lose times that it had declared.
+//! Invariant: a checkpoint holds every view, with a history that reaches the checkpoint's time, however long that
+//! takes. A view that was left out would be computed anew after a restart, and so lose times that it had declared
+//! complete.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,10 +21,11 @@ use crate::checkpoint::CheckpointHead;
 use crate::feed::{History, ViewFeed, ViewListing};
 use crate::threads::blocking;
 
-/// While checkpoints fail, a replica that is one of several keeps the log for its last good one this long, since starting
-/// without a checkpoint may make every other replica start again too.
+/// While its checkpoints fail, a replica in a cluster of several shards retains the log for its last good checkpoint
+/// this long, since starting without a checkpoint may make every other replica start again too.
 const MAX_LOG_RETENTION: Duration = Duration::from_secs(600);
 
+/// Takes checkpoints until the replica stops, and lets the log be trimmed up to the older of the last two.
 pub(super) async fn keep_saving(
     replica: &Replica,
     mut saver: Saver,
@@ -31,16 +33,18 @@ pub(super) async fn keep_saving(
     progress: &Progress,
     mut last_saved: Position,
 ) -> Error {
-    // The first comes early. A process that had none has not caught up until then, and a new twin may be waiting for it.
+    // The first checkpoint comes early. A process without one does not count as caught up, and a new replica may be
+    // waiting for it.
     let mut rest = saver.every / 5;
     loop {
         tokio::time::sleep(rest).await;
-        // Once asked, the workers hold on to their runs until the slowest view is done. So let that catch up first.
+        // During a checkpoint the workers retain their runs until the slowest view reaches it, so let the views catch
+        // up first.
         let ViewListing { time, views } = replica.feed.listing();
         join_all(views.values().map(|view| view.reach(time))).await;
         let began = Instant::now();
         let Some((position, saved)) = take_one(replica, &mut saver, parts_saved).await else { return stopped() };
-        // A slow disk is given a rest between one checkpoint and the next.
+        // If the save was slow, wait about as long again, so that the disk is not kept busy all the time.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
         if saved || gives_up_last_checkpoint(replica.exchange.place(), position.running - last_saved.running) {
             // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
@@ -51,21 +55,25 @@ pub(super) async fn keep_saving(
     }
 }
 
-/// Whether a replica whose checkpoints have been failing for so long stops keeping the log for the last good one.
+/// Whether a replica whose checkpoints have been failing for `failing_for` stops retaining the log for the last good
+/// one.
 ///
-/// A replica that computes everything does so at once. The likely cause is a full disk, which under `serve` is the log's
-/// own, and which would stay full for as long as the log was kept. The checkpoint can still be used for the minute that
-/// the log is kept in any case, and after that the views can be computed again from the tables.
+/// A replica of the only shard does so at once. The likely cause is a full disk, which under `serve` also holds the
+/// log, and which would stay full for as long as the log was retained. The checkpoint can still be used for the minute
+/// that the log is kept in any case, and after that the views can be computed again from the tables.
 fn gives_up_last_checkpoint(place: Place, failing_for: Duration) -> bool {
     place.is_whole() || failing_for > MAX_LOG_RETENTION
 }
 
-/// Keeps the ticks that follow a checkpoint, and the one before, by which the checkpoint knows its log.
+/// Retains the ticks that follow a checkpoint, and the one before them, which shows that it belongs to this log.
 pub(super) fn keep_log_for(checkpoint: &Position, progress: &Progress) {
     progress.keep_from(checkpoint.next.saturating_sub(1));
 }
 
+/// Takes one checkpoint. Returns its position and whether this process saved its part, or `None` if the replica has
+/// stopped.
 async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
+    // The driver starts the checkpoint between two ticks, and answers with its position.
     let (answer, answered) = oneshot::channel();
     replica.requests.send(DriverRequest::Checkpoint(answer)).await.ok()?;
     let position = answered.await.ok()?;
@@ -75,25 +83,29 @@ async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore)
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");
     let mut saved = false;
     if let Some((workers, views)) = workers.zip(views) {
+        // The outbox must hold every message up to the checkpoint's time, since a restart will not produce those again.
         replica.exchange.sent(time).await;
         let (place, build) = (replica.exchange.place(), replica.exchange.build().await);
         let position = Position { catalog: position.catalog.without_tokens().into(), ..position.clone() };
         let head = CheckpointHead { place, build, position, views, messages: replica.exchange.kept() };
         saved = saver.save(time, workers, Some(head)).await;
     }
+    // The next checkpoint must not begin until the other processes have finished this one.
     parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();
     Some((position, saved))
 }
 
-/// Takes each view's history as soon as it reaches `time`, since a minute later it would no longer reach back to it.
-/// There are none if that has happened all the same, as it can in a fast replay. Views that the log has dropped or
-/// suspended need none. While a view has failed in this feed alone there are none, since the log still has it running.
+/// Takes each view's history as soon as it reaches `time`, since a minute later it would no longer reach back that far.
 ///
-/// A history may run past `time`: a feed ignores the ticks that it is then given again.
+/// Returns `None` if a history has been trimmed all the same, as can happen in a fast replay. It also returns `None`
+/// while a view has failed in this feed but is still running according to the log. Views that the log has dropped or
+/// suspended are left out.
+///
+/// A history may extend past `time`, since a feed ignores the ticks that a replay gives it again.
 async fn histories(views: Vec<Arc<ViewFeed>>, time: CommitTime) -> Option<Vec<(ViewId, History)>> {
     let (count, mut histories) = (views.len(), Vec::new());
     let reached = async |view: Arc<ViewFeed>| {
-        // Whether it got there or has ended is told below, by whether it has a history.
+        // A view that has ended is recognized below, by having no history.
         view.reach(time).await.ok();
         view
     };

@@ -13,7 +13,7 @@ async fn a_view_that_lags_for_an_hour_is_waited_for_and_the_others_keep_their_pl
     count(prompt, 1);
     let time = prompt.complete().unwrap();
     let mut taking = pin!(histories(views.clone(), time));
-    // The view is let go of once its history has been taken.
+    // The checkpoint drops its reference to a view once it has taken the view's history.
     while Arc::strong_count(prompt) > 2 {
         assert!(tokio::time::timeout(Duration::from_secs(3600), &mut taking).await.is_err());
     }

@@ -1,17 +1,18 @@
-//! The nodes that a view or a one-off query is charged for.
+//! The dataflow nodes that a view or an ad-hoc query is charged for.
 
 use deltaflow_ir::{Graph, Node, NodeId, Place, Tier, ViewPlan};
 use deltaflow_model::ViewId;
 
 pub(super) struct Footprint {
-    /// Those that it keeps alive.
+    /// The nodes that the view keeps alive, other than tables.
     pub(super) nodes: Vec<NodeId>,
-    /// Those that bring it rows: tables, or in a merger the nodes that other replicas feed.
+    /// The nodes that supply the view's input: tables, or in a root shard the nodes that other shards send rows to.
     pub(super) sources: Vec<NodeId>,
 }
 
 impl Footprint {
-    /// By the names that the nodes have once they are cut, as in the workers' statistics.
+    /// Computes the footprint of each view. Nodes have the ids that they get after sharding, as in the workers'
+    /// statistics.
     pub(super) fn of(views: &[(ViewId, ViewPlan)], graph: &Graph, place: Place) -> Vec<(ViewId, Self)> {
         let mut views = views.to_vec();
         let graph = deltaflow_plan::shard_graph(place.sharding, graph.clone(), views.iter_mut().map(|(_, plan)| plan));

@@ -1,11 +1,12 @@
-//! Keeps a replica that replays the log from building what the log has since taken back.
+//! Keeps a replica that replays the log from computing what the log has since dropped, suspended or purged.
 //!
-//! Twins compute the same thing, so a view, a query or a row that kills one kills the other, and would again at every
-//! replay. So a replica first learns the catalog at the head of the log. On its way there it leaves out the tables, views and
-//! one-off queries that have been dropped, withdrawn or suspended by then, and the rows that have been purged.
+//! Replicas compute the same thing, so a view, a query or a row that crashes one crashes the other, and would do so
+//! again at every replay. So a replica first reads the catalog at the head of the log. While it replays up to there, it
+//! leaves out the tables, views and ad-hoc queries that have been dropped, withdrawn or suspended by then, and the rows
+//! that have been purged.
 //!
-//! Invariant: for every view that it does build, the replica declares and sends to other replicas exactly what it would have if
-//! it had left out nothing. See `journal/leaving-a-poisoned-log.md`.
+//! Invariant: for every view that it does compute, the replica publishes and sends to other shards exactly what it
+//! would have if it had left out nothing. See `journal/leaving-a-poisoned-log.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ pub(super) struct Lookahead {
     /// The head of the log when the replica started. It never moves, so that an operator is held for all its life or not at all.
     head: Position,
     sharding: Sharding,
-    /// The operators that receive rows from other replicas at the head. They are worked out when first needed.
+    /// The operators that receive rows from other shards at the head. They are computed when first needed.
     crossings_at_head: Option<BTreeSet<NodeId>>,
     /// The plans of a replica that leaves out nothing. They are followed only while operators may have to be held.
     all_plans: Planner,
@@ -32,7 +33,7 @@ pub(super) struct Lookahead {
 }
 
 impl Lookahead {
-    /// For a replica of this `cut`, which starts when the log is at `head`.
+    /// Creates the lookahead of a replica that starts when the log is at `head`.
     pub(super) fn new(head: Position, sharding: Sharding) -> Self {
         Self { head, sharding, ..Self::default() }
     }
@@ -43,7 +44,8 @@ impl Lookahead {
         self.is_leaving_out
     }
 
-    /// Has `planner` follow the part of the catalog at `position` that lasts until the head.
+    /// Updates `planner` to the part of the catalog at `position` that still exists at the head. Returns the change to
+    /// the dataflow, and the operators to keep running although no view that is left reads them.
     pub(super) fn follow(&mut self, planner: &mut Planner, position: &Position) -> (Migration, HeldNodes) {
         let is_replaying = position.next < self.head.next;
         let surviving = is_replaying.then(|| position.catalog.surviving_in(&self.head.catalog)).flatten();
@@ -70,10 +72,10 @@ impl Lookahead {
 
     /// The operators that must run although the only views that read them are left out.
     ///
-    /// For an operator that receives rows from other replicas, each replica sends all its input when the operator starts, and then
-    /// only changes. So all replicas must start it at the same tick. Suppose that view A starts it at tick 1, view B comes to
-    /// share it at tick 2, and A is dropped at tick 3. A replica that leaves out A must still start the operator at tick 1, or
-    /// it would take the others' changes at tick 2 for their whole input, and B would be wrong.
+    /// For an operator that receives rows from other shards, each shard sends all its input when the operator starts,
+    /// and then only changes. So all replicas must start it at the same tick. Suppose that view A starts it at tick 1,
+    /// view B comes to share it at tick 2, and A is dropped at tick 3. A replica that leaves out A must still start the
+    /// operator at tick 1, or it would take the others' changes at tick 2 for their whole input, and B would be wrong.
     fn held(&mut self, surviving: &Planner, catalog: &Catalog) -> HeldNodes {
         // Only an operator that is needed at the head, and that no surviving view has started yet, can be one of these.
         let at_head = self.crossings_at_head.get_or_insert_with(|| {
@@ -93,7 +95,7 @@ impl Lookahead {
     }
 }
 
-/// The graph that replicas of `cut` run for the planner's views, and those of its operators that receive rows from other replicas.
+/// The sharded graph of the planner's views, and those of its operators that receive rows from other shards.
 fn crossings(planner: &Planner, sharding: Sharding) -> (Graph, BTreeSet<NodeId>) {
     let Migration { graph, mut views, .. } = planner.everything();
     let graph = deltaflow_plan::shard_graph(sharding, graph, views.iter_mut().map(|(_, plan)| plan));

@@ -5,8 +5,10 @@ use std::collections::HashMap;
 use deltaflow_ir::NodeId;
 use deltaflow_model::ViewId;
 
-/// The view that holds more than all else together, if there is one. Each is charged an equal share of every node in
-/// its footprint. When none stands out, it is the machine that is too small, and stopping a view would not help.
+/// Returns the view that holds more state than everything else together, if there is one, and how many bytes it holds.
+///
+/// The bytes of a node are divided equally among the views that use it. If no view stands out, then the machine is too
+/// small, and stopping a view would not help.
 pub(super) fn dominant_view(
     bytes: &HashMap<NodeId, usize>,
     footprints: &[(ViewId, Vec<NodeId>)],

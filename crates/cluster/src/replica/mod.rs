@@ -3,11 +3,11 @@
 //! ```text
 //!   log ──▶ driver ──▶ engine ──▶ publisher ──▶ feed
 //!             ▲          │                       │
-//!           pacer        └───▶ checkpoints ◀─────┘
+//!       backpressure     └───▶ checkpoints ◀─────┘
 //! ```
 //!
-//! Invariant: what a replica declares depends on the log alone, never on when or from what it was started. So a replica is
-//! never repaired: at its first failure it is dropped, and another is made.
+//! Invariant: what a replica publishes depends on the log alone, never on when or from what it was started. So a
+//! replica is never repaired: at its first failure it is dropped, and another is formed.
 
 mod amend;
 mod build;
@@ -47,7 +47,7 @@ use crate::exchange::ExchangeEndpoint;
 use crate::feed::{Content, Feed};
 use crate::stats::SharedHealth;
 
-/// Further one-off queries wait for their turn.
+/// How many ad-hoc queries a replica runs at once. Further queries wait.
 const QUERIES_AT_ONCE: usize = 32;
 
 /// A handle on a replica, in its first process.
@@ -60,7 +60,7 @@ pub(crate) struct Replica {
     query_turns: Arc<Semaphore>,
 }
 
-/// The right to run a [`Replica`].
+/// Runs a [`Replica`]. There is one runner for each replica, whereas its handle can be cloned.
 pub(crate) struct ReplicaRunner {
     replica: Replica,
     requests: mpsc::Receiver<DriverRequest>,
@@ -77,6 +77,7 @@ impl Replica {
         (replica.clone(), ReplicaRunner { replica, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
     }
 
+    /// Runs an ad-hoc query at one complete time, `at_least` or later. Dropping the future cancels the query.
     pub(crate) async fn query(
         &self,
         relation: Relation,
@@ -100,9 +101,11 @@ impl Replica {
 }
 
 impl ReplicaRunner {
-    /// Runs the replica's first process until something fails. With nothing `restored`, it starts from the log's tables.
-    /// It ends with [`Code::Overloaded`] if it leaves to the `others` a view that it alone has trouble with.
-    /// A replica that is the only one may be led again after it was [`superseded`], and its feed then goes on.
+    /// Runs the replica's first process until something fails. With nothing `restored`, it starts from the log's
+    /// tables.
+    ///
+    /// It ends with [`Code::Overloaded`] if it resigns because it has trouble with a view that the `others` can serve.
+    /// A replica that is the only one may be led again after it was [`superseded`], and its feed then continues.
     pub(crate) async fn lead(
         &mut self,
         host: &Host,

@@ -1,4 +1,4 @@
-//! Brings an empty engine to a position in the log: from a checkpoint if one will do, or else from the log's tables.
+//! Brings an empty engine to a position in the log: from a checkpoint if one is usable, or else from the log's tables.
 
 use std::io;
 use std::sync::Arc;
@@ -26,16 +26,16 @@ use crate::threads::blocking;
 /// How many batches of the tables' rows may be in flight.
 const BATCHES_IN_FLIGHT: u64 = 8;
 
-/// What a process starts with. The default is nothing.
+/// The state that a process starts with, which is empty by default.
 #[derive(Default)]
 pub(crate) struct Restored {
     pub(crate) part: CheckpointPart,
     pub(crate) ledger: CheckpointLedger,
-    /// Holds on to the ticks that follow the part, if it is the first process's.
+    /// Keeps the log from trimming the ticks that follow the checkpoint. Only the first process has it.
     pub(super) progress: Option<Progress>,
 }
 
-/// Where a replica stands once it is open.
+/// The position and plans of a replica that is ready to read ticks.
 pub(super) struct Opened {
     pub(super) position: Position,
     pub(super) planner: Arc<Planner>,
@@ -43,9 +43,9 @@ pub(super) struct Opened {
     pub(super) lookahead: Lookahead,
 }
 
-/// Loads what one `process` of a `replica` needs of a checkpoint. An error says why that must be passed over.
+/// Loads what one `process` of a `replica` needs of a checkpoint. An error says why the checkpoint must be skipped.
 ///
-/// If the process's own disk holds all that it loaded, `health` are told that it has a checkpoint.
+/// If the process's own disk holds all that it loaded, `health` records that it has a checkpoint.
 pub(crate) async fn restore<Fetch: Future<Output = io::Result<PieceStream>>>(
     host: &Host,
     checkpoint: CheckpointId,
@@ -56,6 +56,8 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<PieceStream>>>(
 ) -> io::Result<Restored> {
     let Incarnation { processes, threads, .. } = checkpoint.by;
     let mut parts = Vec::new();
+    // The old parts are divided among the new processes in turn. Of five parts and two processes, process 1 loads parts
+    // 1 and 3.
     for process in (process..processes).step_by(replica.processes) {
         let id = PartId { checkpoint, process };
         parts.push((process, load(host, id, pieces(id).await?).await?));
@@ -67,6 +69,7 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<PieceStream>>>(
         }
         return Ok(parts.remove(0).1);
     }
+    // The checkpoint has another shape, so the state is handed to the workers to redistribute.
     let states = parts.iter_mut().flat_map(|(process, old)| (*process * threads..).zip(old.part.workers.drain(..)));
     let workers = WorkerState::rescale(states.collect(), processes * threads, replica.threads);
     let Restored { part, progress, .. } = parts.into_iter().next().map(|(_, first)| first).unwrap_or_default();
@@ -84,7 +87,8 @@ async fn load(host: &Host, id: PartId, pieces: PieceStream) -> io::Result<Restor
     Ok(Restored { part, ledger, progress })
 }
 
-/// Makes sure that the log goes on from `position`, and will still do so when the loading is done.
+/// Checks that the checkpoint at `position` belongs to this log and its latest build, and retains the ticks that follow
+/// it.
 async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<Progress> {
     if build::latest(&Writer::start(host.log.clone(), host.link.clone())).await != build {
         return Err(io::Error::other("the replicas have started again since it was taken"));
@@ -97,6 +101,7 @@ async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<P
     }
 }
 
+/// Installs the views in the engine, starting from the checkpoint's `head`, or without one from the log's tables.
 pub(super) async fn open(
     head: Option<CheckpointHead>,
     host: &Host,
@@ -126,6 +131,7 @@ pub(super) async fn open(
             (opened, held, Vec::new())
         }
     };
+    // Give the feed the restored histories before the engine reports any changes to them.
     publisher.list(opened.position.time, &opened.position.catalog);
     let listed = publisher.feed.listing().views;
     for (id, history) in views {
@@ -155,7 +161,7 @@ async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) ->
     Ok(blocking(plan).await)
 }
 
-/// Fills the tables at made-up times, long before the base's own, which no view is there to see.
+/// Loads the tables at artificial times near zero. No view is installed yet, so none sees those times.
 async fn load_tables(mut base: Base, opened: &Opened, process: &mut Process, publisher: &Publisher) -> Result<()> {
     let plans = opened.planner.everything();
     if plans.tables.is_empty() {

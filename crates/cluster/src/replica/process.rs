@@ -1,4 +1,4 @@
-//! What every process of a replica does: run its share of the engine, and save its part of each checkpoint.
+//! What every process of a replica does: it runs its share of the engine, and saves its part of each checkpoint.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,15 +17,17 @@ use crate::threads::blocking;
 
 pub(crate) const STATS_EVERY: Duration = Duration::from_secs(1);
 
+/// One process's share of a replica's engine.
 pub(crate) struct Process {
-    /// Taken only when dropped.
+    /// It is `None` only while the process is being dropped.
     engine: Option<Engine>,
     failure: mpsc::Receiver<String>,
     health: SharedHealth,
 }
 
+/// Collects the worker threads' states for each checkpoint, and saves them as this process's part.
 pub(crate) struct Saver {
-    /// Each worker's index and state, unless it has given up on the checkpoint.
+    /// Each worker's index and state at a checkpoint, or `None` from a worker that has abandoned the checkpoint.
     states: mpsc::Receiver<(CommitTime, Option<(usize, WorkerState)>)>,
     ledger: CheckpointLedger,
     folder: Arc<CheckpointFolder>,
@@ -36,7 +38,7 @@ pub(crate) struct Saver {
 }
 
 impl Process {
-    /// `publish` gets the reports on views and tables, which come only in the first process.
+    /// Starts the engine. `publish` receives the reports on views and tables, which only the first process gets.
     pub(crate) fn start(
         host: &Host,
         incarnation: Incarnation,
@@ -95,7 +97,7 @@ impl Process {
         self.health.lock().workers = stats;
     }
 
-    /// Cancel safe.
+    /// Resolves when the engine fails. It is safe to cancel.
     pub(super) async fn failed(&mut self) -> Error {
         let reason = self.failure.recv().await.unwrap_or_else(|| "its workers have gone".into());
         Error::new(Code::Unavailable, format!("the dataflow has stopped: {reason}"))
@@ -103,7 +105,7 @@ impl Process {
 }
 
 impl Drop for Process {
-    /// Joining the workers and freeing their state takes too long for a thread that also sends heartbeats.
+    /// Drops the engine on another thread, since joining its workers and freeing their state would delay heartbeats.
     fn drop(&mut self) {
         let engine = self.engine.take();
         std::thread::spawn(move || drop(engine));
@@ -115,7 +117,8 @@ impl Saver {
         self.incarnation.processes as u32 - 1
     }
 
-    /// Waits for all of this process's workers to answer a checkpoint. If one gave up, there are no states.
+    /// Waits for all of this process's workers to answer a checkpoint. If any of them abandoned it, no states are
+    /// returned.
     pub(super) async fn collect(&mut self) -> (CommitTime, Option<Vec<WorkerState>>) {
         let mut answers = Vec::new();
         while answers.len() < self.incarnation.threads {
@@ -127,7 +130,8 @@ impl Saver {
         (time, states.map(|states| states.into_values().collect()))
     }
 
-    /// Says whether it worked. If not, the next restart will replay more, and the worker no longer counts as caught up.
+    /// Saves this process's part, and returns whether that succeeded. If not, the next restart will replay more of the
+    /// log, and the worker no longer counts as caught up.
     pub(super) async fn save(
         &mut self,
         time: CommitTime,

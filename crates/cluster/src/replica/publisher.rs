@@ -1,4 +1,4 @@
-//! Carries the engine's reports into the feed or the post, or to whoever asked a one-off query.
+//! Routes the engine's reports to the feed, to the exchange outbox, or to the caller of an ad-hoc query.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,9 +15,10 @@ use crate::exchange::ExchangeEndpoint;
 use crate::feed::{Content, Feed, ViewFeed};
 
 const MAX_ANSWER_BYTES: usize = 256 << 20;
-/// In commit time.
+/// The interval between a shard's heartbeats to the owner shards, in commit time.
 pub(super) const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 
+/// Knows where the reports of each view and query go.
 pub(super) struct Publisher {
     pub(super) feed: Feed,
     pub(super) exchange: ExchangeEndpoint,
@@ -29,13 +30,16 @@ pub(super) struct Publisher {
 
 /// Where a view's next report goes.
 enum ReportSink {
+    /// The next report is the view's first content.
     Content(Arc<ViewFeed>),
+    /// The next report holds the view's changes at one tick.
     Changes(Arc<ViewFeed>),
+    /// The next report is the answer to an ad-hoc query.
     Answer(oneshot::Sender<Result<Content>>),
 }
 
 impl Publisher {
-    /// Also returns the function that takes the reports.
+    /// Returns the publisher, and the function to which the engine passes its reports.
     pub(super) fn new(feed: Feed, exchange: ExchangeEndpoint) -> (Self, impl Fn(EngineReport) + Send + Sync + 'static) {
         let (note_applied, applied) = watch::channel(CommitTime::default());
         let (sinks, failed) = (Arc::default(), Arc::default());
@@ -63,15 +67,15 @@ impl Publisher {
         (publisher, publish)
     }
 
-    /// Lists the views of `catalog` of which this replica is the front, as of `time`.
+    /// Lists in the feed the views of `catalog` that this replica's shard owns, as of `time`.
     pub(super) fn list(&self, time: CommitTime, catalog: &Catalog) {
         let entry = |id, name| (id, catalog.suspension(id).map(|reason| super::suspension::error(name, reason)));
         let owned = catalog.materialized_views().filter(|view| self.exchange.place().is_owner_of(view.id));
         self.feed.list(time, Some(owned.map(|view| entry(view.id, &view.name)).collect()));
     }
 
-    /// Gets ready for the reports that a migration will cause, and returns the commands that carry it out. Its views
-    /// must have been listed.
+    /// Prepares for the reports that a migration will cause, and returns the commands that carry it out. The
+    /// migration's views must already have been listed.
     pub(super) fn migrate(&self, migration: Migration, opening: Opening) -> [Command; 2] {
         let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
         let (listed, mut sinks) = (self.feed.listing().views, self.sinks.lock());
@@ -98,7 +102,7 @@ impl Publisher {
         self.sinks.lock().insert(query, ReportSink::Answer(answer));
     }
 
-    /// Tells whoever still waits for a query's answer that there will be none.
+    /// Fails an ad-hoc query with `reason`, if its caller is still waiting for the answer.
     pub(super) fn refuse(&self, query: ViewId, reason: Error) {
         if let Some(ReportSink::Answer(answer)) = self.sinks.lock().remove(&query) {
             answer.send(Err(reason)).ok();

@@ -1,7 +1,8 @@
-//! Runs one-off queries as short-lived views, so that SQL has one meaning, and they share what views have arranged.
+//! Runs ad-hoc queries as short-lived views, so that they have the same semantics as views and share their
+//! arrangements.
 //!
-//! A lone replica installs one at once. Several must all do so at the same tick, so there it goes by way of the log, as a
-//! *question*, and the replica that asks is its front.
+//! With one shard, a query is installed at once. Several shards must all install it at the same tick, so there it is
+//! written to the log first, and the shard that proposed it owns its answer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,11 +19,13 @@ use super::amend::amend;
 use crate::checkpoint::nonce;
 use crate::feed::Content;
 
-/// No catalog will reach the ids from here up.
+/// The lowest id of an ad-hoc query. No catalog will ever give a view an id this high.
 const FIRST_ID: u64 = 1 << 63;
-/// A question that this twin didn't ask may be its twin's, or may have outlived its asker.
+/// How long a query that this replica did not propose stays in the log. It may be the other replica's, or its caller
+/// may be gone.
 const UNCLAIMED_QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// An ad-hoc query, and the channels to its caller.
 pub(super) struct QueryRequest {
     pub(super) relation: Relation,
     pub(super) most_bytes: Option<u64>,
@@ -31,14 +34,15 @@ pub(super) struct QueryRequest {
     pub(super) abandoned: oneshot::Receiver<()>,
 }
 
+/// The ad-hoc queries that a replica is running or withdrawing.
 pub(super) struct Queries {
     place: Place,
     writer: Writer,
-    /// Those whose callers wait, and the bytes that each may hold.
+    /// The queries whose callers are waiting, and the bytes that each may hold.
     running: BTreeMap<ViewId, Option<u64>>,
     ending: JoinSet<(ViewId, Error)>,
     withdrawing: JoinSet<()>,
-    /// When each was first seen.
+    /// The queries in the log that this shard owns but this replica did not propose, and when each was first seen.
     unclaimed: BTreeMap<ViewId, Duration>,
 }
 
@@ -48,7 +52,7 @@ impl Queries {
         Self { place, writer, running, ending, withdrawing, unclaimed }
     }
 
-    /// Names a query, and puts its `question` in the log if it has one.
+    /// Gives a query an id that this shard owns. With several shards, it also proposes the query to the log.
     pub(super) fn begin(
         &mut self,
         abandoned: oneshot::Receiver<()>,
@@ -71,18 +75,20 @@ impl Queries {
         id
     }
 
-    /// The queries that have a limit on their bytes, whichever replica was asked.
+    /// The queries that have a limit on their memory, whichever replica they were sent to.
     pub(super) fn limits(&self, catalog: &Catalog) -> BTreeMap<ViewId, u64> {
         let questions = catalog.ad_hoc_queries().iter().map(|(id, question)| (id, &question.max_bytes));
         questions.chain(&self.running).filter_map(|(&id, &most_bytes)| Some((id, most_bytes?))).collect()
     }
 
-    /// Waits for a caller to go, or a question to be refused. Cancel safe, and `None` while no query is running.
+    /// Waits until a caller goes away or the log refuses a query. It is safe to cancel, and returns `None` if no query
+    /// is running.
     pub(super) async fn next_ending(&mut self) -> Option<(ViewId, Error)> {
         self.ending.join_next().await?.ok()
     }
 
-    /// Says whether the query is to be dropped now. A question is dropped at the tick that withdraws it.
+    /// Ends a query, and returns whether to drop it from the engine now. One in the log is dropped at the tick that
+    /// withdraws it.
     pub(super) fn end(&mut self, id: ViewId) -> bool {
         if !self.place.is_whole() {
             let writer = self.writer.clone();
@@ -93,7 +99,7 @@ impl Queries {
         self.running.remove(&id).is_some() && self.place.is_whole()
     }
 
-    /// Withdraws the questions that nobody seems to wait for, now that the replica has been `running` for so long.
+    /// Withdraws the queries that have been unclaimed for too long. `running` is how long the replica has been running.
     pub(super) fn sweep(&mut self, catalog: &Catalog, running: Duration) {
         while self.withdrawing.try_join_next().is_some() {}
         let unclaimed =
@@ -106,6 +112,7 @@ impl Queries {
     }
 }
 
+/// Writes an ad-hoc query to the log, retrying if the catalog changes meanwhile.
 async fn ask(writer: &Writer, id: ViewId, question: Arc<AdHocQuery>) -> Result<()> {
     let mut version = writer.latest().catalog.version();
     loop {

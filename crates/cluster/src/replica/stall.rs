@@ -1,9 +1,9 @@
-//! Tells a view that stands still because its tables are large from one that will never finish.
+//! Distinguishes a view that is slow because its tables are large from one that will never finish.
 //!
-//! A view stands still while it catches up or works through one wide change, and so does a one-off query until it
-//! answers. Meanwhile it holds back the compaction of all that it reads. No length of time can tell the two kinds apart,
-//! on a machine that may be busy. So the measure is work: how many rows the view's operators have taken in, since it
-//! last moved, for each row that its tables hold.
+//! A view does not advance while it backfills or works through one wide change, and nor does an ad-hoc query until it
+//! answers. Meanwhile it holds back the compaction of all that it reads. On a machine that may be busy, no timeout can
+//! tell the two cases apart. So the measure is work: how many rows the view's operators have taken in since it last
+//! advanced, for each row that its tables hold.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -12,21 +12,23 @@ use deltaflow_ir::NodeId;
 
 use super::footprint::Footprint;
 
-/// Any view may take this long,
+/// Any view may stall for this long, however much work it does.
 const GRACE: Duration = Duration::from_secs(45);
-/// and after that go on for as long as no operator has taken in this many times its tables' rows.
+/// After the grace period, a view is stopped once one of its operators has taken in this many times the rows of its
+/// tables.
 const MAX_FAN_OUT: usize = 1000;
 
 /// The work that a view has done towards its next complete time.
 pub(super) struct Stall {
-    /// By all its operators.
+    /// The rows that all the view's operators have taken in.
     absorbed: usize,
     absorbed_by_busiest: usize,
     table_rows: usize,
     taken: Duration,
 }
 
-/// All the rows that a new view has taken in. A [`Stall`] forgets each operator's once that one has finished.
+/// The total of rows that a backfilling view has taken in. It is summed here because a [`Stall`] stops counting an
+/// operator's rows once that operator has finished.
 #[derive(Clone, Copy, Default)]
 pub(super) struct BackfillProgress {
     pub(super) rows: usize,

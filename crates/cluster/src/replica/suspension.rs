@@ -1,6 +1,6 @@
 //! Acts on a replica's troubles: asks the other replicas how they are doing, and then suspends views or resigns.
 //!
-//! A suspension goes by way of the log, so that every replica, and every later replay, stops the view at the same tick.
+//! A suspension is written to the log, so that every replica and every later replay stops the view at the same tick.
 
 use std::time::{Duration, Instant};
 
@@ -13,13 +13,14 @@ use super::amend::amend;
 use super::trouble::{Condition, SuspensionPolicy};
 use crate::stats::SharedHealth;
 
-/// Twice in each of the driver's rounds. While there is no trouble, nobody is asked anything.
+/// Half the interval of the driver's periodic checks. The other replicas are asked only while this one has trouble.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 /// Asks the shard's other replicas for their conditions. Those that do not answer soon are left out.
 pub(crate) type OtherReplicas<'a> = &'a (dyn Fn() -> BoxFuture<'a, Vec<Condition>> + Sync);
 
-/// Returns, with [`Code::Overloaded`], only if this replica should resign. `others` is `None` if it is the only one.
+/// Reviews the replica's troubles periodically. Returns, with [`Code::Overloaded`], only if the replica should resign.
+/// `others` is `None` if it is the only replica.
 pub(super) async fn keep_reviewing(health: &SharedHealth, writer: &Writer, others: Option<OtherReplicas<'_>>) -> Error {
     let started = Instant::now();
     let mut policy = SuspensionPolicy::default();
@@ -46,7 +47,7 @@ pub(super) async fn keep_reviewing(health: &SharedHealth, writer: &Writer, other
     }
 }
 
-/// Returns once the views are suspended or dropped, by whomever.
+/// Returns once the log shows the views as suspended or dropped, whichever replica or user did that.
 async fn suspend(writer: &Writer, views: &[(ViewId, String)]) {
     for (view, reason) in views {
         tracing::warn!(view = view.0, "suspending a view: {reason}");
@@ -62,7 +63,7 @@ fn is_running(catalog: &Catalog, view: ViewId) -> bool {
     catalog.view(view).is_some() && catalog.suspension(view).is_none()
 }
 
-/// What the readers of a suspended view are told.
+/// The error that the readers of a suspended view get.
 pub(super) fn error(name: &str, reason: &str) -> Error {
     let quoted = name.replace('"', "\"\"");
     Error::new(Code::ViewSuspended, format!("materialized view \"{name}\" is suspended: {reason}")).with_hint(format!(

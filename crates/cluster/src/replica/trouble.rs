@@ -1,9 +1,10 @@
 //! Decides what a replica does about a view that it has trouble with, given how the shard's other replicas are doing.
 //!
-//! One replica cannot tell a bad view from a bad machine. The others can: they run the same view on other machines.
+//! One replica cannot tell a bad view from a bad machine. Comparing with the others can, since they run the same view
+//! on other machines.
 //!
-//! Invariant: a view is never suspended while another replica that has caught up with the log is free of trouble with it.
-//! There is no socket or clock in here. See `journal/containing-failures.md`.
+//! Invariant: a view is never suspended while another replica that has caught up with the log has no trouble with it.
+//! This module uses no socket or clock. See `journal/containing-failures.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,16 +12,16 @@ use std::time::Duration;
 use deltaflow_model::ViewId;
 use serde::{Deserialize, Serialize};
 
-/// How long another replica must do without the trouble before this one resigns. A view that is bad everywhere is noticed
-/// by each replica within two of its one-second rounds, and this leaves as long again for a busy machine.
+/// How long another replica must be free of the trouble before this one resigns. Each replica notices a view that is
+/// bad everywhere within two of its one-second checks, and this leaves as long again for a busy machine.
 const RESIGN_AFTER: Duration = Duration::from_secs(5);
 
 /// How one replica is doing with its views.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Condition {
-    /// Whether it has caught up with the log, leaving aside single views that lag.
+    /// Whether the replica has caught up with the log, leaving aside single views that lag.
     pub(crate) is_current: bool,
-    /// The views that it has completed up to the last few seconds.
+    /// The views that the replica has completed to within the last few seconds.
     pub(crate) fresh: BTreeSet<ViewId>,
     pub(crate) troubles: BTreeMap<ViewId, Trouble>,
 }
@@ -33,7 +34,7 @@ pub(crate) struct Trouble {
     pub(crate) reason: String,
 }
 
-/// From the mildest to the gravest.
+/// The kinds of trouble, ordered from the mildest to the most severe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Cause {
     /// The view is well behind, but may yet catch up.
@@ -59,26 +60,31 @@ pub(super) struct Verdict {
     pub(super) is_degraded: bool,
 }
 
-/// Remembers for how long each trouble has looked the same.
+/// Decides between suspending a view and resigning. It remembers since when each troubled view has had its current
+/// outlook.
 #[derive(Default)]
 pub(super) struct SuspensionPolicy(BTreeMap<ViewId, (PeerOutlook, Duration)>);
 
 /// How the other replicas are doing with a view that troubles this one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PeerOutlook {
-    /// One of them serves it.
+    /// Another replica serves the view.
     Served,
-    /// One of them is still working on it, and will either get there or have the trouble too.
+    /// Another replica is still working on the view, and will either catch up or have the trouble too.
     Undecided,
-    /// All that can speak for it have the trouble too.
+    /// Another replica has the trouble too, and none that has caught up is free of it.
     Shared,
-    /// They are dead, cut off, or still catching up with the log.
+    /// The other replicas are dead, cut off, or still catching up with the log.
     Unknown,
 }
 
 impl SuspensionPolicy {
-    /// Judges this replica's `own` condition at `now`. `others` are the replicas that answered, or `None` if there are never
-    /// any others.
+    /// Decides what this replica should do about its `own` condition at `now`. `others` are the replicas that answered,
+    /// or `None` if there are never any others.
+    ///
+    /// For example, if a view fails here and the other replica serves it, this replica resigns after [`RESIGN_AFTER`].
+    /// If it fails there too, it is suspended at once. If the other replica does not answer, it is suspended after the
+    /// timeout of its cause.
     pub(super) fn review(&mut self, now: Duration, own: &Condition, others: Option<&[Condition]>) -> Verdict {
         let before = std::mem::take(&mut self.0);
         let mut verdict = Verdict::default();
@@ -137,8 +143,8 @@ impl Condition {
         self.troubles.get(&view).is_some_and(|trouble| trouble.cause == cause)
     }
 
-    /// Whether this replica will stay if `other` resigns. Of two that have trouble with different views, they must not
-    /// both go, so the one whose first such view is the newer stays.
+    /// Whether this replica will stay if `other` resigns. Two replicas that have trouble with different views must not
+    /// both resign, so the one whose first troubled view has the higher id stays.
     fn outlasts(&self, other: &Self) -> bool {
         let first_grave = |condition: &Self| {
             let grave = condition.troubles.iter().find(|(_, trouble)| trouble.cause >= Cause::Slow);

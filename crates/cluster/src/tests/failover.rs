@@ -1,4 +1,4 @@
-//! Workers that talk over real sockets, each on a runtime of its own so that it can be killed or frozen alone.
+//! Tests workers that talk over real sockets, each on its own runtime so that it can be killed or frozen alone.
 
 use std::net::TcpListener;
 use std::sync::mpsc;
@@ -12,7 +12,7 @@ use crate::{ClusterWorker, Listeners, Sharding, Topology, WorkerAddress};
 
 struct Cluster {
     topology: watch::Sender<Topology>,
-    /// Held throughout, so that no other test takes a dead worker's ports.
+    /// The listeners stay open throughout, so that no other test takes a dead worker's ports.
     ports: Vec<[TcpListener; 2]>,
     nodes: Vec<Option<Node>>,
 }
@@ -73,7 +73,7 @@ impl Cluster {
         self.nodes[index] = None;
     }
 
-    /// The worker says nothing until the result is dropped.
+    /// Blocks the worker's runtime until the result is dropped.
     fn freeze(&self, index: usize) -> mpsc::Sender<()> {
         let (thaw, thawed) = mpsc::channel();
         self.nodes[index].as_ref().unwrap().runtime.as_ref().unwrap().spawn(async move { thawed.recv() });
@@ -200,7 +200,7 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
     assert_eq!(content.rows.len(), world.truth[&stamp].len().pow(2));
 }
 
-/// At first the log still has the base that the replicas began from, and later it has not.
+/// In the first round the log still has the tables that the replicas' build began from, and in the second it does not.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_subscription_only_pauses() {
     let mut world = World::hurried().await;
@@ -238,7 +238,7 @@ async fn a_shard_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_a
     cluster.kill(1);
     cluster.complains(0, "no answer from worker-1").await;
 
-    // With a file in the place of its folder, it restores from its twin and then fails to save.
+    // With a file in place of its checkpoint folder, the worker restores from the other replica and then fails to save.
     let folder = world.checkpoints("worker-1");
     until(async || std::fs::remove_dir_all(&folder).and_then(|()| std::fs::write(&folder, "")).is_ok()).await;
     cluster.revive(&world, 1);

@@ -1,5 +1,5 @@
-//! Real replicas on a real log, and what their tests share: a table of parcels that move between hubs, a view that counts
-//! them, and an auditor who subscribes to it and knows what it must hold at every time.
+//! Tests real replicas on a real log. The tests share a table of parcels that move between hubs, a view that counts
+//! them, and an auditor that subscribes to the view and knows what it must hold at every time.
 
 mod failover;
 mod local;
@@ -22,12 +22,12 @@ use crate::{FeedSubscription, Host, Replicas, ViewFeed, WorkerStats};
 const SCHEMA: &str = "
     CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
     CREATE MATERIALIZED VIEW loads AS SELECT hub, count(*) FROM parcels GROUP BY hub;";
-/// So little that some state spills to disk.
+/// A budget so small that some state spills to disk.
 const MEMORY_BYTES: usize = 256 << 10;
-/// Only so that a test that would hang fails instead.
+/// This timeout exists only so that a test that would hang fails instead.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Each distinct row, and its copies.
+/// Each distinct row, and its number of copies.
 type Rows = BTreeMap<Vec<i64>, i64>;
 
 struct World {
@@ -39,7 +39,7 @@ struct World {
     truth: BTreeMap<CommitTime, BTreeMap<i64, i64>>,
 }
 
-/// Follows `loads`.
+/// Subscribes to the view `loads`, and checks it against the expected rows.
 struct Auditor {
     subscription: FeedSubscription,
     rows: Rows,
@@ -51,7 +51,7 @@ impl World {
     }
 
     async fn hurried() -> Self {
-        /// As fast as a clock can go without the gaps between ticks counting as outages.
+        /// A clock that runs as fast as it can without the gaps between ticks counting as outages.
         struct Hurried(Instant, CommitTime);
         impl Clock for Hurried {
             fn now(&self) -> Option<CommitTime> {
@@ -109,7 +109,8 @@ impl World {
         let rows = moves.iter().map(|(&id, &hub)| ([Value::Word(id), Value::Word(hub)], 1));
         let table = self.writer.latest().catalog.get("parcels").unwrap().as_table().unwrap().id;
         let write = (table, Op::Upsert, Chunk::from_rows(&[Layout::Word; 2], rows));
-        // Upserts may be repeated, but the first might then apply unbeknown to the auditor, so only a refusal is.
+        // A retry after an unknown outcome could apply the write at a stamp that the auditor never learns, so only a
+        // refusal is retried.
         let stamp = loop {
             match self.writer.transact(vec![write.clone()]).await {
                 Err(error) if error.code == deltaflow_model::Code::Overloaded => {}
@@ -149,13 +150,13 @@ impl Auditor {
         Self { subscription, rows }
     }
 
-    /// Goes on from where it was, by way of other replicas.
+    /// Resumes the subscription at its position, on other replicas.
     async fn resume(&mut self, world: &World, replicas: &Replicas) {
         let views = vec![world.view(replicas, "loads").await.unwrap()];
         self.subscription = with_timeout(FeedSubscription::resume(views, self.subscription.position())).await.unwrap();
     }
 
-    /// Changes the table, and checks the view at each time declared until that shows.
+    /// Changes the table, and checks the view at each complete time until it shows those changes.
     async fn audit(&mut self, world: &mut World) -> CommitTime {
         world.churn().await;
         let stamp = world.churn().await;

@@ -1,4 +1,4 @@
-//! Two leaves and a merger, with no twins to fall back on, whose letters are carried in memory.
+//! Tests two leaf shards and a root shard, with one replica each, whose exchange messages are passed in memory.
 
 use std::pin::pin;
 

@@ -1,11 +1,11 @@
-//! This machine's nodes of a cluster, which may be all of them: each a process of its own, with its own folder and its
-//! own sockets.
+//! Starts, checks and stops this machine's nodes of a cluster, which may be all of them. Each node is a separate
+//! process, with its own folder and its own sockets.
 //!
 //! ```text
-//! DIR/cluster.toml    the roster, which every node reads
+//! DIR/cluster.toml    the cluster's configuration, which every node reads
 //! DIR/cluster.json    the processes, for other programs
 //! DIR/worker-0/       a node's data
-//! DIR/worker-0.log    what it printed
+//! DIR/worker-0.log    that node's output
 //! ```
 
 mod upkeep;
@@ -38,17 +38,19 @@ const GATEWAYS_HOST: &str = "127.0.0.1";
 /// Connections within a machine all come from 127.0.0.1, so none can take a port at this address while its node is down.
 const OTHERS_HOST: &str = "127.0.0.2";
 const POLL_EVERY: Duration = Duration::from_millis(100);
-/// Asking a thousand nodes at once would slow the very start that it waits for.
+/// How many nodes are asked for their health at a time. Asking a thousand at once would slow down their start.
 const ASKED_AT_ONCE: usize = 16;
 const REPORT_EVERY: Duration = Duration::from_secs(15);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-/// A member that had to start from its disk exits on learning that the disk is out of date. Its next start mends that.
+/// How often an etcd member that exits is restarted. One that starts from its disk exits on learning that the disk is
+/// out of date, and its next start repairs that.
 const ETCD_RESTARTS: usize = 5;
 const RESTART_AFTER: Duration = Duration::from_millis(500);
 /// A killed worker with 4 GiB of state has taken over 4 s to exit. One that takes this long is stuck, as on a hung disk,
 /// and must not keep the other nodes from being started.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A cluster's folder on this machine, through which its local nodes are managed.
 pub struct LocalCluster {
     folder: PathBuf,
     config: ClusterConfig,
@@ -56,6 +58,7 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
+    /// Opens the cluster in `folder`, and fails if there is none or its configuration is invalid.
     pub fn open(folder: &Path) -> Result<Self> {
         let config_file = folder.join(CONFIG_FILE);
         ensure!(config_file.exists(), "{} holds no cluster; `deltaflow cluster up` makes one", folder.display());
@@ -64,7 +67,8 @@ impl LocalCluster {
         Ok(Self { folder: folder.canonicalize()?, network: IsolatedNetwork::of(&config), config })
     }
 
-    /// Lays out a new cluster in the folder, unless it holds one.
+    /// Opens the cluster in `folder`, first creating one of this `shape` if there is none. Fails if an existing cluster
+    /// contradicts the shape.
     pub fn open_or_create(folder: &Path, shape: &ClusterShape) -> Result<Self> {
         if !folder.join(CONFIG_FILE).try_exists()? {
             let random = || format!("deltaflow-{:08x}", RandomState::new().hash_one(folder) as u32);
@@ -77,7 +81,7 @@ impl LocalCluster {
             };
             let config = shape.config(name, cores(), host)?;
             config.check_exposure()?;
-            // Several machines would each make an authority of their own.
+            // On several machines, each would create an authority of its own, so the operator must provide one.
             if let Some(certificates) = config.security.certificates().filter(|_| shape.machines.is_empty()) {
                 certificates.create_authority()?;
             }
@@ -105,7 +109,8 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Fails if the roster's file has been edited so that it no longer has the layout that the cluster's log states.
+    /// Fails if the configuration file has been edited so that it no longer has the layout that the cluster's log
+    /// records.
     pub async fn check_layout(&self) -> Result<()> {
         let nodes = self.listing()?.nodes;
         let mut recorded = nodes.iter().find_map(|node| layout_on_disk(&self.folder.join(node.name.to_string())));
@@ -117,13 +122,14 @@ impl LocalCluster {
         outcome.with_context(|| format!("cannot use {}", self.folder.join(CONFIG_FILE).display()))
     }
 
-    /// Of the nodes on this machine.
+    /// The names of the nodes that belong on this machine.
     pub fn names(&self) -> Vec<NodeName> {
         let hosts = self.config.nodes().map(|(_, address)| &address.host).unique();
         let here = Vec::from_iter(hosts.filter(|host| self.is_here(host)));
         self.config.nodes().filter(|(_, address)| here.contains(&&address.host)).map(|(name, _)| name).collect()
     }
 
+    /// Reads the current listing of this machine's processes.
     pub fn listing(&self) -> Result<ClusterListing> {
         ClusterListing::read(&self.folder)
     }
@@ -171,7 +177,7 @@ impl LocalCluster {
         stream::iter(names).map(Ok).try_for_each_concurrent(ASKED_AT_ONCE, |&name| self.wait_for_one(name)).await
     }
 
-    /// Of every node, on whichever machine.
+    /// Checks the health of every node, on whichever machine it runs.
     pub async fn status(&self) -> Result<Status> {
         self.certify()?;
         let listing = self.listing()?;
@@ -192,13 +198,14 @@ impl LocalCluster {
     pub async fn stop(&self) -> Result<()> {
         let _lock = self.lock()?;
         let nodes = self.listing()?.nodes;
-        // Or the last to go would set about replacing the first, and without their checkpoints.
+        // Pause all nodes first. Otherwise the last to be killed would start to replace the first, without their
+        // checkpoints.
         nodes.iter().for_each(|node| node.process.signal(Signal::STOP));
         join_all(nodes.iter().map(|node| node.process.kill())).await;
         self.network.as_ref().map_or(Ok(()), |network| network.remove(&self.config))
     }
 
-    /// Sees that each of this machine's hosts has its certificate, and takes one with which to ask after the nodes.
+    /// Creates any certificates that this machine's hosts lack, and uses one of them for this process's health checks.
     fn certify(&self) -> Result<()> {
         let Some(certificates) = self.config.security.certificates() else { return Ok(()) };
         let hosts = self.config.nodes().map(|(_, address)| &address.host).unique();
@@ -235,7 +242,8 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// A member that was out of touch while the others forgot part of their log never follows them again.
+    /// Whether this etcd member alone fails its check. A member that was unreachable while the others compacted their
+    /// log never follows them again.
     async fn is_left_out_of_etcd(&self, name: NodeName) -> bool {
         let fits_the_symptom = async |(number, member): (usize, &Address)| {
             member.as_etcd_member().check().await.is_err() == (number == name.number)
@@ -243,6 +251,7 @@ impl LocalCluster {
         !join_all(self.config.etcd.iter().enumerate().map(fits_the_symptom)).await.contains(&false)
     }
 
+    /// The error message for a node that has exited, with the last lines of its output.
     fn exit_report(&self, name: NodeName) -> String {
         let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
         format!("{name} has exited. {} ends:\n{}", self.log_file(name).display(), log.lines().tail(5).join("\n"))
@@ -271,7 +280,7 @@ impl LocalCluster {
             }
         }
 
-        // In a group of its own, it is spared when the terminal interrupts the command that started it.
+        // A process group of its own keeps the node alive when the terminal interrupts the command that started it.
         let log = File::options().append(true).create(true).open(self.log_file(name))?;
         command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let pid = command.spawn().with_context(|| format!("cannot start {name}"))?.id();
@@ -294,7 +303,7 @@ impl LocalCluster {
     }
 }
 
-/// Running nodes read it too, and see the old one or the new, never a part.
+/// Replaces the configuration file atomically, since running nodes read it too.
 fn write_config(folder: &Path, config: &ClusterConfig) -> Result<()> {
     let mut draft = File::create(folder.join(CONFIG_FILE).with_extension("draft"))?;
     draft.write_all(toml::to_string_pretty(config)?.as_bytes())?;

@@ -13,8 +13,9 @@ use crate::{NodeName, NodeRole, Resize};
 const MAX_RESTARTS_DURING_RESIZE: usize = 5;
 
 impl LocalCluster {
-    /// Rewrites the roster, which the workers act on by themselves, and starts or stops this machine's share of the
-    /// difference. The drained workers' folders hold nothing that is still needed, but are left alone.
+    /// Adds or drains workers. It rewrites the configuration, which the workers act on by themselves, and starts or
+    /// stops the workers that belong on this machine. The drained workers' folders hold nothing that is still needed,
+    /// but are left alone.
     pub async fn resize(&mut self, resize: &Resize) -> Result<()> {
         self.check_layout().await?;
         self.config = resize.config(&self.config, |node| self.network.as_ref().map(|network| network.host(node)))?;
@@ -50,7 +51,8 @@ impl LocalCluster {
         write_config(&self.folder, &self.config)
     }
 
-    /// Stops and starts each of this machine's nodes: a worker of every shard at once, and the others one by one.
+    /// Restarts this machine's nodes in waves: one worker of every shard at once, and the other nodes one by one.
+    /// `on_wave` is called before each wave.
     pub async fn restart(&self, mut on_wave: impl FnMut(&[NodeName])) -> Result<()> {
         self.check_layout().await?;
         self.certify()?;

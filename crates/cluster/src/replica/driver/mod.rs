@@ -1,4 +1,4 @@
-//! Feeds the log's ticks to the engine, and fits one-off queries and checkpoints in between them.
+//! Feeds the log's ticks to the engine, and starts ad-hoc queries and checkpoints between them.
 
 mod periodic_checks;
 
@@ -30,32 +30,35 @@ use crate::threads::blocking;
 
 /// The driver wakes at least once a second, so a longer gap means that the process was paused.
 const MAX_WAKE_GAP: Duration = Duration::from_secs(2);
-/// For the constants that are computed as a role's query is planned, during which no tick is read.
+/// Limits the constants that are computed while a role's query is planned, since no tick is read meanwhile.
 const MAX_CONSTANT_BYTES: usize = 16 << 20;
 
+/// Work that the driver starts between two ticks.
 pub(super) enum DriverRequest {
     Query(QueryRequest),
-    /// Answered with what the checkpoint will be as of.
+    /// Starts a checkpoint, and is answered with the position in the log at which it is taken.
     Checkpoint(oneshot::Sender<Position>),
 }
 
+/// The event loop of a replica's first process.
 pub(super) struct Driver {
     process: Process,
     publisher: Publisher,
-    /// Of the last tick sent.
+    /// The position of the last tick that was sent to the engine.
     position: Position,
     planner: Arc<Planner>,
     build: Build,
     lookahead: Lookahead,
-    /// Of each view and query that the engine runs.
+    /// The dataflow nodes of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
     backpressure: ViewBackpressure,
     backfilling: BackfillingViews,
-    /// For how long the driver had been running when it last woke, and when that was.
+    /// How long the driver had been running when it last woke, not counting pauses of the process.
     running: Duration,
     woke: Instant,
     queries: Queries,
-    /// Where each view and query stood at the last rounds, and since when.
+    /// Each view's and query's complete time at the last periodic check, and the value of `running` when it last
+    /// changed.
     positions: HashMap<ViewId, (Option<CommitTime>, Duration)>,
     backfill_progress: HashMap<ViewId, BackfillProgress>,
     /// The views and queries that the engine has given up on, and why, until they are dropped.
@@ -97,6 +100,7 @@ impl Driver {
         }
     }
 
+    /// Runs until the replica fails or its build is superseded. It publishes the last completed tick in `done`.
     pub(super) async fn run(
         mut self,
         mut reader: LogReader,
@@ -133,24 +137,27 @@ impl Driver {
         }
     }
 
+    /// Decides whether the engine has room for another tick, and which tick counts as done.
     fn pace(&mut self) -> BackpressureDecision {
         self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(MAX_WAKE_GAP);
         let (applied, views) = (*self.publisher.applied.borrow(), self.publisher.feed.listing().views);
         let mut views =
             self.backfilling.views_to_wait_for(applied, views.iter().map(|(&id, view)| (id, view.complete())));
-        // Whether a slow view is alone, or in the majority, is a question about the views of all fronts.
+        // Whether a slow view is an exception or in the majority depends on the views of all owner shards.
         let elsewhere = self.publisher.exchange.punctual_views_elsewhere(applied.saturating_sub(3 * HEARTBEAT_EVERY));
         views.extend(std::iter::repeat_n(applied, elsewhere));
         self.backpressure.review(self.running, applied, &mut views)
     }
 
+    /// Sends one tick to the engine, followed by the changes to the dataflow that its catalog change calls for.
     async fn apply(&mut self, Tick { position, batches, change }: Tick) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
         let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
         let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
         self.backpressure.note_sent(self.running, position.time, position.next, rows);
         if change.is_some() {
-            // First, or a view that is dropped might declare the very time at which another of its name begins.
+            // The list must change before the tick is sent, or a dropped view might become complete at the very time at
+            // which another of the same name begins.
             self.publisher.list(position.time, &position.catalog);
         }
         self.process.send(Command::Tick { time: position.time, batches });
@@ -179,6 +186,7 @@ impl Driver {
         self.publisher.migrate(migration, Opening::Content).into_iter().for_each(|command| self.process.send(command));
     }
 
+    /// Plans an ad-hoc query. With one shard it is installed at once, and with several it is proposed to the log.
     async fn begin_query(&mut self, QueryRequest { relation, most_bytes, answer, abandoned }: QueryRequest) {
         let (planner, now) = (self.planner.clone(), self.host.place.is_whole().then_some(self.position.time));
         let room_bytes = most_bytes.map_or(usize::MAX, |_| MAX_CONSTANT_BYTES);
@@ -207,7 +215,7 @@ impl Driver {
         self.position.clone()
     }
 
-    /// A caller who still waits is given the `reason`.
+    /// Stops an ad-hoc query, and gives its caller the `reason` if the caller is still waiting.
     fn end_query(&mut self, id: ViewId, reason: Error) {
         self.publisher.refuse(id, reason);
         if self.queries.end(id) {

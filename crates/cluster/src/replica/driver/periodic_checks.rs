@@ -1,4 +1,5 @@
-//! Once a second, notes how the replica is doing, and finds what has failed or is over its budget of time or memory.
+//! The driver's checks that run once a second. They record the replica's health, and find the views and queries that
+//! have failed or are over their budget of time or memory.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
@@ -25,7 +26,7 @@ impl Driver {
         self.note_progress(done, &stalls);
         let mut troubles = self.troubles(&usages, &stalls);
 
-        // A one-off query can be asked again, so it is stopped here and now. What becomes of a view depends on the other
+        // An ad-hoc query can be run again, so it is stopped at once. What happens to a view depends on the other
         // replicas, and is decided in `suspension`.
         let queries = troubles.extract_if(.., |&id, _| self.position.catalog.view(id).is_none());
         let queries =
@@ -40,7 +41,7 @@ impl Driver {
         condition.troubles = troubles;
     }
 
-    /// The gravest trouble of each view and query that has any.
+    /// The most severe trouble of each view and query that has any.
     fn troubles(&mut self, usages: &[Usage], stalls: &[(ViewId, Stall)]) -> BTreeMap<ViewId, Trouble> {
         self.failed.extend(self.publisher.take_failed());
         self.failed.retain(|id, _| self.footprints.contains_key(id));
@@ -56,21 +57,22 @@ impl Driver {
         troubles.extend(self.runaways().into_iter().map(caused(Cause::Slow)));
         troubles.extend(exploding.chain(self.oversized()).chain(failed).map(caused(Cause::Failed)));
         troubles.extend(usages.iter().filter_map(|usage| self.dominant_view(usage)));
-        // The last of a view's troubles is the one that stays in the map.
+        // Collecting into a map keeps the last entry for each view, which after sorting is the most severe.
         troubles.sort_by_key(|(_, trouble)| trouble.cause);
         troubles.into_iter().collect()
     }
 
-    /// How far each view that has begun is behind the last tick sent.
+    /// How far each view that has finished backfilling is behind the last tick sent.
     fn lags(&self) -> impl Iterator<Item = (ViewId, Duration)> {
         self.positions.iter().filter_map(|(&view, &(complete, _))| Some((view, self.position.time.since(complete?))))
     }
 
-    /// The views and queries that have not moved since the last rounds.
+    /// Returns the views and queries that have not advanced since the last check, with the work that each has done.
     fn survey_stalls(&mut self, usages: &[Usage]) -> Vec<(ViewId, Stall)> {
         let (views, sent_before) = (self.publisher.feed.listing().views, self.publisher.exchange.sent_before());
         let stands = self.footprints.keys().map(|&id| {
-            // Of another front's view, this replica knows only that it is no further than all that has been sent.
+            // For a view that another shard owns, the progress of this replica's outgoing messages stands in for its
+            // complete time.
             let elsewhere = (!self.host.place.is_owner_of(id)).then_some(sent_before);
             let complete = views.get(&id).map_or(elsewhere, |view| view.complete());
             let before = self.positions.get(&id).copied();
@@ -100,6 +102,7 @@ impl Driver {
             self.backfill_progress.iter().map(|(&view, progress)| (view, progress.rows as u64)).collect();
     }
 
+    /// The views that lag and have stopped gaining on their input, each with the reason for stopping it.
     fn runaways(&mut self) -> Vec<(ViewId, String)> {
         let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
         let applied = self.publisher.exchange.applied_elsewhere().min(*self.publisher.applied.borrow());
@@ -117,7 +120,8 @@ impl Driver {
         oversized.map(|view| (view.id(), format!("its rows take more than {} MiB", most_bytes >> 20))).collect()
     }
 
-    /// A query is charged for all that it keeps alive, but for what a standing view needs anyway.
+    /// The queries that hold more memory than their role allows. A query is charged for all the nodes that it keeps
+    /// alive, except those that a materialized view needs anyway.
     fn queries_over_limit(&self, usages: &[Usage]) -> Vec<(ViewId, String)> {
         let (catalog, limits) = (&self.position.catalog, self.queries.limits(&self.position.catalog));
         if limits.is_empty() {
@@ -137,6 +141,8 @@ impl Driver {
         limits.into_iter().filter_map(verdict).collect()
     }
 
+    /// The view to blame, if the process with this `usage` is running out of memory or disk and one view holds most of
+    /// its state.
     fn dominant_view(&self, usage: &Usage) -> Option<(ViewId, Trouble)> {
         let (cause, resource) = match usage.shortage? {
             Resource::Memory => (Cause::Memory, "memory"),
@@ -150,7 +156,7 @@ impl Driver {
     }
 }
 
-/// Sums a figure over the workers.
+/// Sums a figure for each dataflow node over all worker threads.
 fn by_node<'a>(
     shares: impl IntoIterator<Item = &'a NodeStats>,
     figure: fn(&NodeStats) -> usize,
