@@ -26,7 +26,7 @@ use tokio::task::JoinSet;
 use crate::Topology;
 use crate::exchange::{ExchangeEndpoint, TooOld};
 use crate::leaders::{Leaders, ReplicaLeader};
-use crate::placement::{WorkerProtocol, WorkerRequest, WorkerResponse};
+use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use crate::replica::Replica;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);

@@ -3,7 +3,7 @@
 use deltaflow_wire::fuzz::{messages, payload};
 
 use crate::checkpoint::manifest::{CheckpointManifest, CheckpointPiece};
-use crate::placement::WorkerProtocol;
+use crate::protocol::WorkerProtocol;
 
 /// Functions that each decode arbitrary bytes in one format, and must not panic.
 pub const DECODERS: &[fn(&[u8])] =

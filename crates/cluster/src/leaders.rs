@@ -16,8 +16,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::Topology;
-use crate::placement::{REPLICAS, WorkerProtocol};
+use crate::protocol::WorkerProtocol;
+use crate::topology::{REPLICAS, Topology};
 
 /// The interval between attempts while a replica is missing. All nodes search at once, so the interval grows by this
 /// much for every [`SHARDS_PER_SEEK_STEP`] shards.

@@ -14,6 +14,7 @@ mod host;
 mod leaders;
 mod mirror;
 mod placement;
+mod protocol;
 mod reading;
 mod recompute;
 mod replica;
@@ -26,12 +27,13 @@ pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
 pub use deltaflow_ir::Sharding;
 pub use feed::{Advance, Content, Feed, FeedSubscription, Update, ViewFeed};
 pub use host::Host;
-pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slots, WorkerStatus};
+pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slots};
+pub use protocol::{WorkerAddress, WorkerStatus};
 pub use reading::{no_replica, visible_changes};
 pub use recompute::recompute;
 pub use replicas::Replicas;
 pub use stats::ProcessStats;
-pub use topology::{Topology, WorkerAddress};
+pub use topology::Topology;
 
 #[cfg(test)]
 mod tests;

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::feed::{Content, Feed, FeedMessage};
 use crate::leaders::{Leaders, ReplicaLeader};
-use crate::placement::{WorkerRequest, WorkerResponse};
+use crate::protocol::{WorkerRequest, WorkerResponse};
 use crate::stats::ProcessStats;
 use crate::{Topology, WorkerAddress};
 

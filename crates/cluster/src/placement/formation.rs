@@ -10,12 +10,12 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use super::protocol::{MemberReport, ReplicaConfig, WorkerProtocol, WorkerRequest, WorkerResponse};
 use super::recovery::{self, SkippedCheckpoints};
 use super::{LeaderActions, WorkerNode, mesh};
 use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
 use crate::exchange_client::{self, MessagesLost};
+use crate::protocol::{MemberReport, ReplicaConfig, WorkerProtocol, WorkerRequest, WorkerResponse};
 use crate::replica::{Condition, Process, Replica, Restored, STATS_EVERY, rebuild, restore};
 use crate::stats::Usage;
 

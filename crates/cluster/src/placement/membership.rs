@@ -3,28 +3,14 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
-use super::slots::{REPLICAS, Slots};
+use super::slots::Slots;
+use crate::protocol::WorkerStatus;
+use crate::topology::REPLICAS;
 
 /// A replica that trails the other by more than this could not yet take over unnoticed. The limit allows for the
 /// quarter of a second between a replica's checks of the log's head.
 const MAX_LAG_DIFFERENCE: Duration = Duration::from_millis(350);
-
-/// What a worker is doing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum WorkerStatus {
-    /// Dead, paused or cut off, as far as can be told.
-    Absent,
-    Idle,
-    Assisting,
-    Leading {
-        /// Itself first.
-        members: Vec<usize>,
-        /// How far it trails the log, if that is so little that it counts as caught up.
-        trails: Option<Duration>,
-    },
-}
 
 /// One worker's snapshot of the statuses of all workers in its shard.
 #[derive(Clone, Debug)]

@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::WorkerNode;
-use super::protocol::ReplicaConfig;
+use crate::protocol::ReplicaConfig;
 
 const GREETING: Format = Format::new("exchange greeting", 1);
 const WELCOME: u8 = 1;

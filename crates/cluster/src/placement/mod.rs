@@ -12,7 +12,6 @@
 mod formation;
 mod membership;
 mod mesh;
-mod protocol;
 mod recovery;
 mod service;
 mod slot_assignment;
@@ -27,12 +26,10 @@ use deltaflow_wire::{Client, ClusterId};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 
-pub use self::membership::WorkerStatus;
-pub(crate) use self::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use self::recovery::SkippedCheckpoints;
 pub use self::slot_assignment::{LeaderActions, SlotAssignment};
-pub(crate) use self::slots::REPLICAS;
 pub use self::slots::Slots;
+use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
 use crate::replica::Replica;
 use crate::stats::SharedHealth;
 use crate::threads::BackgroundTask;
@@ -161,7 +158,7 @@ impl WorkerNode {
 
 impl LeaderActions for WorkerNode {
     fn slots(&self) -> Slots {
-        self.topology.borrow().slots(self.host.place.shard)
+        Slots::of_shard(&self.topology.borrow(), self.host.place.shard)
     }
 
     async fn statuses(&self) -> Vec<WorkerStatus> {

@@ -8,9 +8,9 @@ use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::WorkerNode;
-use super::protocol::{WorkerRequest, WorkerResponse};
 use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, CheckpointId, Incarnation, PartId, PieceStream, choose};
+use crate::protocol::{WorkerRequest, WorkerResponse};
 use deltaflow_model::CommitTime;
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);

@@ -7,11 +7,11 @@ use deltaflow_wire::Replies;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep_until};
 
-use super::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse};
-use super::{WorkerNode, WorkerStatus, formation};
+use super::{WorkerNode, formation};
 use crate::checkpoint::PartId;
 use crate::exchange_client;
 use crate::feed::{Follower, Positions};
+use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
 use crate::replica::Replica;
 use crate::stats::ProcessStats;
 

@@ -6,8 +6,9 @@ use deltaflow_model::{Code, Error};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-use super::membership::{ShardMembership, WorkerStatus};
+use super::membership::ShardMembership;
 use super::slots::Slots;
+use crate::protocol::WorkerStatus;
 
 /// After it starts, a worker waits for up to this many polls for the others to answer. When all workers start together,
 /// that lets a new replica find every part of its checkpoint.

@@ -7,8 +7,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-/// A replica and its twin.
-pub(crate) const REPLICAS: usize = 2;
+use crate::topology::{REPLICAS, Topology};
+
+/// The interval at which workers poll each other's status. Many workers may share a machine, so the interval grows by this
+/// much for every [`WORKERS_PER_POLL_STEP`] workers in the cluster.
+const POLL_MEMBERSHIP_EVERY: Duration = Duration::from_millis(200);
+const WORKERS_PER_POLL_STEP: usize = 200;
 
 /// The shape that a shard's replicas should have, and which workers may fill them.
 #[derive(Clone, Debug)]
@@ -41,6 +45,14 @@ impl Slots {
             sides.clear();
         }
         Self { processes_per_replica, staying, poll_every, sides }
+    }
+
+    /// The slots of one `shard` of the topology.
+    pub(super) fn of_shard(topology: &Topology, shard: usize) -> Self {
+        let machines = Vec::from_iter(topology.shard(shard).map(|worker| worker.machine.as_str()));
+        let staying = (shard..topology.workers.len() - topology.draining).step_by(topology.sharding.shards()).count();
+        let poll_every = POLL_MEMBERSHIP_EVERY * topology.workers.len().div_ceil(WORKERS_PER_POLL_STEP) as u32;
+        Self::new(&machines, staying, topology.processes_per_replica, poll_every)
     }
 
     pub(super) fn are_on_one_side(&self, worker: usize, other: usize) -> bool {

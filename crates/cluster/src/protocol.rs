@@ -6,11 +6,9 @@ use bytes::Bytes;
 use deltaflow_catalog::Build;
 use deltaflow_ir::Relation;
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_wire::{Format, Protocol};
+use deltaflow_wire::{Client, ClusterId, Format, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::membership::WorkerStatus;
-use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
 use crate::exchange::OutboxMessage;
 use crate::feed::{Content, Positions};
@@ -29,6 +27,19 @@ impl Protocol for WorkerProtocol {
     type Response = WorkerResponse;
 }
 
+/// A worker's name, its machine, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerAddress {
+    /// The name of the worker's node, such as `worker-0`.
+    pub name: String,
+    /// The worker's failure domain: workers on the same machine may all be lost at once.
+    pub machine: String,
+    /// The `host:port` at which the worker serves gateways and other workers.
+    pub control: String,
+    /// The `host:port` for the rows that the processes of one replica exchange.
+    pub exchange: String,
+}
+
 /// A request to a worker. A worker that cannot serve a request ends the stream without a response.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum WorkerRequest {
@@ -41,25 +52,14 @@ pub(crate) enum WorkerRequest {
     /// Asks for a stream of the pieces of one checkpoint part.
     Fetch(PartId),
     /// Invites the worker to run `process` of a replica. It streams [`MemberReport`]s for as long as it does so.
-    Join {
-        config: ReplicaConfig,
-        process: usize,
-    },
+    Join { config: ReplicaConfig, process: usize },
     /// Asks for a stream of feed messages, for a feed whose views have reached these times.
     Follow(Positions),
     /// Asks for a stream of the exchange messages for the shard `to` that are later than `after`, with periodic reports
     /// of the sender's checkpoint time.
-    Collect {
-        to: usize,
-        build: Build,
-        after: CommitTime,
-    },
+    Collect { to: usize, build: Build, after: CommitTime },
     /// Runs an ad-hoc query on the replica that the worker leads.
-    Query {
-        relation: Relation,
-        at_least: CommitTime,
-        most_bytes: Option<u64>,
-    },
+    Query { relation: Relation, at_least: CommitTime, most_bytes: Option<u64> },
     /// Asks whether the worker could restart from its own disk.
     CheckpointTrouble,
     /// Asks how the replica that the worker leads is doing with its views.
@@ -94,16 +94,34 @@ pub(crate) enum WorkerResponse {
     Condition(Condition),
 }
 
+/// What a worker is doing, as seen by the other workers of its shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorkerStatus {
+    /// The worker did not answer, so it is dead, paused or cut off.
+    Absent,
+    /// The worker is in no replica.
+    Idle,
+    /// The worker is a member of a replica that another worker leads.
+    Assisting,
+    /// The worker leads a replica.
+    Leading {
+        /// The ranks of the replica's members, the leader first.
+        members: Vec<usize>,
+        /// How far the replica trails the log, or `None` if it has not caught up.
+        trails: Option<Duration>,
+    },
+}
+
 /// Everything that a process must know to join a replica.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReplicaConfig {
-    pub(super) incarnation: Incarnation,
+    pub(crate) incarnation: Incarnation,
     /// The shard's workers by rank, as the leader knows them. The members may not have learned of new workers yet.
-    pub(super) shard: Vec<WorkerAddress>,
+    pub(crate) shard: Vec<WorkerAddress>,
     /// The rank of the worker that runs each process.
-    pub(super) members: Vec<usize>,
+    pub(crate) members: Vec<usize>,
     /// The checkpoint to restore. Without one, the replica starts from the log's tables.
-    pub(super) start_from: Option<CheckpointChoice>,
+    pub(crate) start_from: Option<CheckpointChoice>,
 }
 
 /// What a member of a replica reports to its leader.
@@ -116,8 +134,16 @@ pub(crate) enum MemberReport {
     Usage(Usage),
 }
 
+impl WorkerAddress {
+    /// A client for this worker. The handshake includes the worker's name, so a node whose list of workers is in another
+    /// order cannot mistake it for a worker of another shard.
+    pub(crate) fn client(&self, cluster: ClusterId) -> Client<WorkerProtocol> {
+        Client::on_demand(&self.control, cluster.qualified(self.name.as_bytes()))
+    }
+}
+
 impl ReplicaConfig {
-    pub(super) fn member(&self, process: usize) -> &WorkerAddress {
+    pub(crate) fn member(&self, process: usize) -> &WorkerAddress {
         &self.shard[self.members[process]]
     }
 }
