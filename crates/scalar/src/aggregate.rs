@@ -38,7 +38,8 @@ pub fn sum_numeric_ranges(numerics: &Column, base: ValueRef<'_>, ranges: impl It
 }
 
 fn encode_all(sums: impl Iterator<Item = Numeric>) -> Column {
-    let (mut strings, mut encoded) = (Strings::with_capacity(sums.size_hint().0), Vec::new());
+    let mut strings = Strings::with_capacity(sums.size_hint().0);
+    let mut encoded = Vec::new();
     for sum in sums {
         encoded.clear();
         sum.trim().encode(&mut encoded);

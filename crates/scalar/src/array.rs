@@ -90,7 +90,8 @@ pub(crate) fn print_text(array: &[u8], ty: Type, out: &mut Vec<u8>) {
 /// each dimension; then each element after its length.
 pub(crate) fn parse_binary(mut bytes: &[u8], ty: Type) -> Option<Result<Value>> {
     let number = |bytes: &mut &[u8]| take(bytes).map(i32::from_be_bytes);
-    let ([dimensions, _, _], mut array) = ([number(&mut bytes)?, number(&mut bytes)?, number(&mut bytes)?], Vec::new());
+    let [dimensions, _, _] = [number(&mut bytes)?, number(&mut bytes)?, number(&mut bytes)?];
+    let mut array = Vec::new();
     let (count, first) = if dimensions == 1 { (number(&mut bytes)?, number(&mut bytes)?) } else { (0, 1) };
     for _ in 0..count {
         let element = match usize::try_from(number(&mut bytes)?) {
@@ -107,8 +108,10 @@ pub(crate) fn parse_binary(mut bytes: &[u8], ty: Type) -> Option<Result<Value>> 
 }
 
 pub(crate) fn print_binary(array: &[u8], ty: Type, out: &mut Vec<u8>) {
-    let (elements, element_type) = (elements(array, ty), element_type(ty));
-    let (count, has_nulls) = (elements.clone().count(), elements.clone().any(|element| element == ValueRef::Null));
+    let elements = elements(array, ty);
+    let element_type = element_type(ty);
+    let count = elements.clone().count();
+    let has_nulls = elements.clone().any(|element| element == ValueRef::Null);
     let header = [(count > 0).into(), has_nulls.into(), postgres::about(element_type).oid];
     let dimension = (count > 0).then(|| [count as u32, first_subscript(ty) as u32]);
     out.extend(header.into_iter().chain(dimension.into_iter().flatten()).flat_map(u32::to_be_bytes));
@@ -128,7 +131,8 @@ fn items(literal: &str) -> Option<Vec<Option<String>>> {
         let is_quoted = rest.starts_with('"');
         let mut letters = rest[is_quoted.into()..].chars();
         // Spaces at the end are dropped, as far back as the last quote or escape.
-        let (mut item, mut protected) = (String::new(), None);
+        let mut item = String::new();
+        let mut protected = None;
         loop {
             rest = letters.as_str();
             match letters.next()? {

@@ -65,7 +65,8 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
 
 /// The number of digits, the place of the first, the sign and the scale; then the digits, in base 10,000.
 fn print_numeric(number: &Numeric, out: &mut Vec<u8>) {
-    let (mut digits, mut first_place) = (Vec::new(), None);
+    let mut digits = Vec::new();
+    let mut first_place = None;
     number.for_each_group(4, |digit, place, _| {
         first_place.get_or_insert(place);
         digits.push(digit);
@@ -93,7 +94,8 @@ fn parse_numeric(bytes: &[u8], ty: Type) -> Result<Value> {
 }
 
 fn parse_interval(bytes: [u8; 16]) -> Value {
-    let (parts, mut encoded) = (i128::from_be_bytes(bytes), Vec::new());
+    let parts = i128::from_be_bytes(bytes);
+    let mut encoded = Vec::new();
     Interval { micros: (parts >> 64) as i64, days: (parts >> 32) as i32, months: parts as i32 }.encode(&mut encoded);
     Value::Bytes(encoded)
 }

@@ -183,7 +183,8 @@ pub(crate) fn age(later: i64, earlier: i64) -> Interval {
         let Interval { months, days, micros } = age(earlier, later);
         return Interval { months: -months, days: -days, micros: -micros };
     }
-    let ((to, to_time), (from, from_time)) = (split(later), split(earlier));
+    let (to, to_time) = split(later);
+    let (from, from_time) = split(earlier);
     let days = to.day() as i32 - from.day() as i32 - i32::from(to_time < from_time);
     let months = 12 * (to.year() - from.year()) + to.month() as i32 - from.month() as i32 - i32::from(days < 0);
     let borrowed = if days < 0 { from.num_days_in_month().into() } else { 0 };

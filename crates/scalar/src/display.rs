@@ -24,7 +24,8 @@ impl Display for Expr {
                 write!(f, " ELSE {otherwise} END")
             }
             Self::Call(function, arguments, ty) => {
-                let (first, mut rest) = (Operand(&arguments[0], self), arguments[1..].iter());
+                let first = Operand(&arguments[0], self);
+                let mut rest = arguments[1..].iter();
                 match function {
                     Function::Not => write!(f, "NOT {first}"),
                     Function::List(ListFunction::Key { descending, .. }) => {

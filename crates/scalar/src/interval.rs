@@ -76,7 +76,8 @@ impl Interval {
     /// `self + sign * other`.
     pub(crate) fn plus(self, sign: i64, other: Self) -> Result<Self> {
         let add = |this: i64, that: i64| i128::from(this) + i128::from(sign) * i128::from(that);
-        let (months, days) = (add(self.months.into(), other.months.into()), add(self.days.into(), other.days.into()));
+        let months = add(self.months.into(), other.months.into());
+        let days = add(self.days.into(), other.days.into());
         Self::from_parts(months, days, add(self.micros, other.micros))
     }
 
@@ -84,7 +85,8 @@ impl Interval {
     pub(crate) fn scaled(self, scale: impl Fn(f64) -> f64) -> Result<Self> {
         let to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
         let day_seconds = (DAY / SECOND) as f64;
-        let (months, days) = (scale(self.months.into()), scale(self.days.into()));
+        let months = scale(self.months.into());
+        let days = scale(self.days.into());
         let spilt_days = to_millionths(months.fract() * 30.0);
         let spilt_seconds = to_millionths((days.fract() + spilt_days - spilt_days.trunc()) * day_seconds);
         let carried_days = (spilt_seconds / day_seconds).trunc();

@@ -29,7 +29,8 @@ impl Map {
     }
 
     pub fn apply(&self, input: &Chunk) -> Mapped {
-        let (mut rows, mut failures) = (Rows::all(input), Failures::default());
+        let mut rows = Rows::all(input);
+        let mut failures = Failures::default();
         for filter in &self.filter {
             let Evaluated { column, failures: undecided } = rows.evaluate(filter).spread(rows.len());
             let undecided = undecided.renumber(|row| rows.position(row));

@@ -19,7 +19,8 @@ fn a_failing_row_is_set_aside_and_the_others_keep_their_diffs() {
 
 #[test]
 fn a_filter_guards_another_in_either_order() {
-    let (guard, risky) = (call("<>", [X, int(0)]), call(">", [call("/", [int(6), X]), int(2)]));
+    let guard = call("<>", [X, int(0)]);
+    let risky = call(">", [call("/", [int(6), X]), int(2)]);
     let input = Chunk::new(vec![vec![0, 1, 6].into()], vec![1; 3]);
     for terms in [vec![guard.clone(), risky.clone()], vec![risky.clone(), guard]] {
         for filter in [vec![Expr::And(terms.clone())], terms] {
@@ -100,7 +101,8 @@ fn timestamps_print_in_rfc_3339() {
         ("0044-03-15 BC", "-0043-03-15T00:00:00Z"),
         ("12345-01-01", "+12345-01-01T00:00:00Z"),
     ] {
-        let (timestamp, mut printed) = (literal(written, Type::TimestampTz), Vec::new());
+        let timestamp = literal(written, Type::TimestampTz);
+        let mut printed = Vec::new();
         text::print_rfc3339(timestamp.as_word().unwrap(), &mut printed);
         assert_eq!((str::from_utf8(&printed), literal(expected, Type::TimestampTz)), (Ok(expected), timestamp));
     }

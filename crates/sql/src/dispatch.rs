@@ -59,8 +59,8 @@ impl Parsed {
 
 impl Syntax {
     fn describe(&self, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
-        let (mut binder, settings) =
-            (Binder::new(catalog, QueryParameters::Open(declared.to_vec())), Settings::default());
+        let mut binder = Binder::new(catalog, QueryParameters::Open(declared.to_vec()));
+        let settings = Settings::default();
         binder.settings = Some(&settings);
         let one_line = |name: &str| Some(vec![Field { name: name.into(), ty: Type::Text, nullable: false }]);
         let fields = match self {

@@ -56,7 +56,8 @@ impl WriteStatement {
     pub fn effect(&self, answer: &Chunk) -> Result<WriteEffect> {
         let width = self.table.fields.len();
         let rest = width + self.returning.as_ref().map_or(0, Vec::len);
-        let (rows, old) = (answer.project(0..width), || answer.project(rest..rest + width));
+        let rows = answer.project(0..width);
+        let old = || answer.project(rest..rest + width);
         let changes = match self.verb {
             Verb::Merge { .. } if self.repeated_key(&rows).is_some() => {
                 let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
@@ -87,7 +88,8 @@ impl WriteStatement {
             deltaflow_scalar::text::print(new.column(column).get(row), fields[column].ty, &mut text);
             String::from_utf8_lossy(&text).into_owned()
         };
-        let (names, values) = (key.iter().map(|&at| &fields[at].name).join(", "), key.iter().map(value).join(", "));
+        let names = key.iter().map(|&at| &fields[at].name).join(", ");
+        let values = key.iter().map(value).join(", ");
         Err(Error::new(Code::DuplicateKey, format!("duplicate key value violates unique constraint \"{name}_pkey\""))
             .with_detail(format!("Key ({names})=({values}) already exists.")))
     }

@@ -92,7 +92,8 @@ pub(super) fn checked_float(float: f64, ty: Type, may_be_infinite: bool, may_be_
 
 #[inline]
 fn integers(call: &Call<'_>, operation: impl Fn(i64, i64) -> Result<Option<i64>>) -> Evaluated {
-    let (ty, range) = (call.ty, range(call.ty));
+    let ty = call.ty;
+    let range = range(call.ty);
     call.map2(move |a, b| {
         operation(a, b)?.filter(|result| range.contains(result)).ok_or_else(|| errors::out_of_range(ty))
     })

@@ -46,7 +46,8 @@ impl<'a> Call<'a> {
 
     #[inline]
     pub(super) fn map2<A: Input<'a>, B: Input<'a>, O: Output>(&self, function: impl Fn(A, B) -> O) -> Evaluated {
-        let (a, b) = (self.reader(0), self.reader(1));
+        let a = self.reader(0);
+        let b = self.reader(1);
         self.strictly(move |row| function(a.read(row), b.read(row)))
     }
 
@@ -55,7 +56,9 @@ impl<'a> Call<'a> {
         &self,
         function: impl Fn(A, B, C) -> O,
     ) -> Evaluated {
-        let (a, b, c) = (self.reader(0), self.reader(1), self.reader(2));
+        let a = self.reader(0);
+        let b = self.reader(1);
+        let c = self.reader(2);
         self.strictly(move |row| function(a.read(row), b.read(row), c.read(row)))
     }
 

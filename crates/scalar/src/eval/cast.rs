@@ -11,7 +11,8 @@ use crate::types::{TypeFamily, is_subtype};
 use crate::{check_range, errors, json, text};
 
 pub(super) fn cast(call: &Call<'_>) -> Evaluated {
-    let (from, to) = (call.type_of(0), call.ty);
+    let from = call.type_of(0);
+    let to = call.ty;
     match (TypeFamily::of(from), TypeFamily::of(to)) {
         _ if is_subtype(from, to) => call.unchanged(),
         (TypeFamily::Text, TypeFamily::Text) => match to {

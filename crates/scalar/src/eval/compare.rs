@@ -32,7 +32,8 @@ fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Ca
         (ValueRef::Word(word), Lt | Ge) => call.tested(column.words().iter().map(|&each| (each < word) != negated)),
         (ValueRef::Word(word), Le | Gt) => call.tested(column.words().iter().map(|&each| (each <= word) != negated)),
         (ValueRef::Bytes(_), Eq | Ne) if call.family_of(0) == TypeFamily::Text => {
-            let (strings, short) = (column.strings(), constant.strings().inline(0)?);
+            let strings = column.strings();
+            let short = constant.strings().inline(0)?;
             call.tested((0..strings.len()).map(|row| (strings.inline(row) == Some(short)) != negated))
         }
         _ => return None,
@@ -40,10 +41,13 @@ fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Ca
 }
 
 fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
-    let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
+    let left = call.reader(0);
+    let right = call.reader(1);
+    let ty = call.type_of(0);
     match TypeFamily::of(ty) {
         TypeFamily::Text | TypeFamily::Array => {
-            let (these, those) = (left.column.strings(), right.column.strings());
+            let these = left.column.strings();
+            let those = right.column.strings();
             call.strictly(move |row| comparison.holds(these.compare(left.index(row), those, right.index(row))))
         }
         TypeFamily::Numeric | TypeFamily::Interval => call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty)))),
@@ -59,12 +63,15 @@ pub(super) fn is_null(call: &Call<'_>) -> Evaluated {
 }
 
 pub(super) fn same(call: &Call<'_>) -> Evaluated {
-    let (left, right) = (call.reader(0), call.reader(1));
+    let left = call.reader(0);
+    let right = call.reader(1);
     call.leniently(|row| left.read::<ValueRef<'_>>(row) == right.read(row))
 }
 
 pub(super) fn null_if(call: &Call<'_>) -> Evaluated {
-    let (left, right, ty) = (call.reader(0), call.reader(1), call.type_of(0));
+    let left = call.reader(0);
+    let right = call.reader(1);
+    let ty = call.type_of(0);
     if ty == Type::Jsonb {
         let key = |side: Reader<'_>, row| (!side.is_null(row)).then(|| json::sort_key(side.read(row)));
         return call.leniently(|row| (key(left, row) != key(right, row)).then(|| left.read::<ValueRef<'_>>(row)));
@@ -85,7 +92,8 @@ pub(super) fn extreme(direction: Ordering, call: &Call<'_>) -> Evaluated {
 /// `IN`. A long list of literals is sorted and searched; any other is compared a column at a time.
 pub(super) fn is_among(call: &Call<'_>) -> Evaluated {
     const SHORT: usize = 8;
-    let (value, items) = (call.reader(0), &call.columns[1..]);
+    let value = call.reader(0);
+    let items = &call.columns[1..];
     if items.len() <= SHORT || !call.arguments[1..].iter().all(|item| matches!(item, Expr::Literal(..))) {
         let equals =
             |item: &Column| compare(Comparison::Eq, &Call { columns: &[value.column.clone(), item.clone()], ..*call });

@@ -172,7 +172,8 @@ fn set(json: &str, path: &[Option<&str>], new: &str, created: bool) -> Result<St
             None if !is_added => json.into(),
             old => {
                 let others = &json[1..json.len() - 1];
-                let (comma, value) = (if others.is_empty() { "" } else { "," }, old.map_or(Ok(new.into()), within)?);
+                let comma = if others.is_empty() { "" } else { "," };
+                let value = old.map_or(Ok(new.into()), within)?;
                 format!("{{{others}{comma}{}:{value}}}", quote(step))
             }
         },

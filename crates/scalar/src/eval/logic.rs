@@ -8,7 +8,9 @@ use super::{Evaluated, Failures};
 /// `OR` if the `decisive` value is true, and `AND` if it is false.
 pub(super) fn connect(decisive: bool, terms: impl Iterator<Item = Evaluated>, len: usize) -> Evaluated {
     let decisive = i64::from(decisive);
-    let (mut decided, mut unknown, mut failures) = (vec![0; len], Vec::new(), Failures::default());
+    let mut decided = vec![0; len];
+    let mut unknown = Vec::new();
+    let mut failures = Failures::default();
     for term in terms {
         let rows = decided.iter_mut().zip(term.column.words());
         match term.column.nulls() {
@@ -30,7 +32,8 @@ pub(super) fn connect(decisive: bool, terms: impl Iterator<Item = Evaluated>, le
 
 /// There is one more result than there are conditions.
 pub(super) fn case(conditions: impl Iterator<Item = Evaluated>, results: Vec<Evaluated>, len: usize) -> Evaluated {
-    let (mut choices, mut failures) = (vec![0_u32; len], Failures::default());
+    let mut choices = vec![0_u32; len];
+    let mut failures = Failures::default();
     for (branch, Evaluated { column, failures: mut undecided }) in (0..).zip(conditions) {
         undecided.retain(|row| choices[row as usize] == branch);
         failures.merge(undecided);

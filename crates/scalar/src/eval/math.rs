@@ -51,7 +51,8 @@ fn width_bucket(call: &Call<'_>) -> Evaluated {
     let invalid =
         || errors::invalid_argument("width_bucket needs a number, two different finite bounds and a positive count");
     call.strictly(|row| {
-        let (readers, count) = ([0, 1, 2].map(|argument| call.reader(argument)), call.reader(3).read::<i64>(row));
+        let readers = [0, 1, 2].map(|argument| call.reader(argument));
+        let count = call.reader(3).read::<i64>(row);
         let passed = if call.family_of(0) == TypeFamily::Float {
             let [value, low, high]: [f64; 3] = readers.map(|reader| reader.read(row));
             let passed =

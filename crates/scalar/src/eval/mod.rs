@@ -66,7 +66,8 @@ impl<'a> Rows<'a> {
     /// The positions of the rows whose boolean is true.
     pub(crate) fn positions_where(&self, booleans: &[i64]) -> Vec<u32> {
         // Writing each one, and moving on only if it is wanted, spares a branch that can't be predicted.
-        let (mut kept, mut count) = (vec![0; booleans.len()], 0);
+        let mut kept = vec![0; booleans.len()];
+        let mut count = 0;
         for (row, &boolean) in (0..).zip(booleans) {
             kept[count] = row;
             count += usize::from(boolean != 0);

@@ -13,7 +13,8 @@ use super::text::{array_of, check_growth, starts_char};
 use crate::{Expr, TextFunction, errors, work};
 
 pub(super) fn like(any_case: bool, call: &Call<'_>) -> Evaluated {
-    let (text, pattern) = (call.reader(0), call.reader(1));
+    let text = call.reader(0);
+    let pattern = call.reader(1);
     let literal = literal_like(call.arguments);
     call.strictly(|row| match &literal {
         Some(tokens) => Ok(is_like(text.read(row), tokens, any_case)),
@@ -50,7 +51,8 @@ pub(super) fn matches_in(text: &str, pattern: &str, most: usize) -> Result<Vec<R
 
 /// An empty match divides nothing at either end of the text, or just after another.
 pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
-    let (mut parts, mut from) = (Vec::new(), 0);
+    let mut parts = Vec::new();
+    let mut from = 0;
     for Range { start, end } in matches_in(text, pattern, usize::MAX)? {
         if start < text.len() && end > from {
             parts.push(Some(&text[std::mem::replace(&mut from, end)..start]));
@@ -70,7 +72,9 @@ fn resumption(text: &str, last: &Range<usize>) -> Option<usize> {
 pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str) -> Result<String> {
     check_replace_flags(flags)?;
     with_regex(pattern, flags.contains('i'), text, |regex| {
-        let (mut replaced, mut copied, mut from) = (String::new(), 0, Some(0));
+        let mut replaced = String::new();
+        let mut copied = 0;
+        let mut from = Some(0);
         while let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) {
             let whole = groups.get_match();
             replaced.push_str(&text[copied..whole.start()]);
@@ -137,7 +141,8 @@ fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<LikeToken>> {
     };
     let dangling = || errors::invalid_argument("LIKE pattern must not end with escape character");
     let bytes = |c: char| c.encode_utf8(&mut [0; 4]).bytes().map(LikeToken::Byte).collect::<Vec<_>>();
-    let (mut tokens, mut chars) = (Vec::new(), pattern.chars());
+    let mut tokens = Vec::new();
+    let mut chars = pattern.chars();
     while let Some(c) = chars.next() {
         match c {
             _ if Some(c) == escape => tokens.extend(bytes(chars.next().ok_or_else(dangling)?)),
@@ -234,7 +239,9 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
 /// Respells what PostgreSQL and the library read differently. To the library `\b` is the edge of a word and not a
 /// backspace, a brace always begins a count, and brackets can nest and intersect.
 fn translate(pattern: &str) -> String {
-    let (mut spelled, mut rest, mut in_brackets) = (String::new(), pattern, false);
+    let mut spelled = String::new();
+    let mut rest = pattern;
+    let mut in_brackets = false;
     while let Some(first) = rest.chars().next() {
         let next = rest[first.len_utf8()..].chars().next();
         let same = |length: usize| (length, &rest[..length]);

@@ -49,7 +49,8 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
             Interval::from_parts(months.into(), days, micros)
         }),
         (JustifyInterval, _) => call.map(|interval: Interval| {
-            let (days, micros) = (interval.span() / i128::from(DAY), interval.span() % i128::from(DAY));
+            let days = interval.span() / i128::from(DAY);
+            let micros = interval.span() % i128::from(DAY);
             Interval::from_parts(days / 30, days % 30, micros)
         }),
         (InZone, _) if call.ty == Type::Timestamp => in_zone(call, Zone::local),

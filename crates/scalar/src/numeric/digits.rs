@@ -92,7 +92,9 @@ impl fmt::Display for Numeric {
 
 /// The number with these `digits` in `base`. Most of the arithmetic is done in one machine word.
 pub(crate) fn from_digits(digits: impl Iterator<Item = u16>, base: u64) -> UBig {
-    let (mut number, mut word, mut word_base) = (UBig::ZERO, 0, 1_u64);
+    let mut number = UBig::ZERO;
+    let mut word = 0;
+    let mut word_base = 1_u64;
     for digit in digits {
         if word_base.checked_mul(base).is_none() {
             work::spend(number.bit_len() / 64);

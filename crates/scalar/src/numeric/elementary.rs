@@ -44,7 +44,8 @@ impl Numeric {
     }
 
     pub(crate) fn log(self, base: Self) -> Result<Self> {
-        let (base_magnitude, magnitude) = (base.ln_magnitude()?, self.ln_magnitude()?);
+        let base_magnitude = base.ln_magnitude()?;
+        let magnitude = self.ln_magnitude()?;
         let scale = inexact_scale(magnitude - base_magnitude, self.scale.max(base.scale));
         let working = scale + GUARD_DIGITS + 2 * base_magnitude.unsigned_abs();
         self.ln_to(working).divide(base.ln_to(working), scale, Rounding::Nearest)
@@ -101,8 +102,11 @@ impl Numeric {
         }
         const HALVINGS: usize = 20;
         let working = scale + GUARD_DIGITS + (rough * LOG10_E) as u32;
-        let (one, small) = (ten_to(working), self.nearest(working).coefficient / (1 << HALVINGS));
-        let (mut sum, mut term, mut index) = (IBig::ZERO, one.clone(), 0);
+        let one = ten_to(working);
+        let small = self.nearest(working).coefficient / (1 << HALVINGS);
+        let mut sum = IBig::ZERO;
+        let mut term = one.clone();
+        let mut index = 0;
         while !term.is_zero() {
             charge_for_bits(one.bit_len());
             index += 1;
@@ -120,9 +124,12 @@ impl Numeric {
             let leading_zeros = (-self.whole_digits()).max(0) as u32;
             (self, doublings) = (self.root(working + leading_zeros), doublings + 1);
         }
-        let (one, near_one) = (ten_to(working), self.nearest(working).coefficient);
+        let one = ten_to(working);
+        let near_one = self.nearest(working).coefficient;
         let mut power = (&near_one - &one) * &one / (near_one + &one);
-        let (square, mut sum, mut index) = (&power * &power / &one, IBig::ZERO, 1);
+        let square = &power * &power / &one;
+        let mut sum = IBig::ZERO;
+        let mut index = 1;
         while !power.is_zero() {
             charge_for_bits(one.bit_len());
             sum += &power / index;

@@ -53,7 +53,8 @@ impl Numeric {
             return Some(Self::default());
         }
         let zeros = mantissa.trailing_zeros();
-        let (mantissa, exponent) = (IBig::from(mantissa >> zeros), i32::from(exponent) + zeros as i32);
+        let mantissa = IBig::from(mantissa >> zeros);
+        let exponent = i32::from(exponent) + zeros as i32;
         let shift = exponent.unsigned_abs();
         Some(match exponent {
             0.. => Self::new(mantissa << shift as usize, 0),
@@ -101,7 +102,8 @@ impl Numeric {
 
     /// The quotient, to the scale that PostgreSQL chooses. It counts digits in groups of four, so we must too.
     pub(crate) fn over(self, divisor: Self) -> Result<Self> {
-        let ((place, leading), (divisor_place, divisor_leading)) = (self.leading_group(), divisor.leading_group());
+        let (place, leading) = self.leading_group();
+        let (divisor_place, divisor_leading) = divisor.leading_group();
         let place = place - divisor_place - i32::from(leading <= divisor_leading);
         let scale = inexact_scale(4 * place, self.scale.max(divisor.scale));
         self.divide(divisor, scale, Rounding::Nearest)

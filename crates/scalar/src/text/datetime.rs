@@ -41,8 +41,10 @@ pub(super) fn print(word: i64, ty: Type, out: &mut Vec<u8>) {
 /// Hours, minutes, seconds, and as many decimals as are needed.
 #[inline]
 pub(super) fn print_time(micros: u64, out: &mut Vec<u8>) {
-    let (seconds, fraction) = (micros / SECOND as u64, (micros % SECOND as u64) as u32);
-    let ([m, mm], [s, ss]) = (two_digits((seconds / 60 % 60) as u32), two_digits((seconds % 60) as u32));
+    let seconds = micros / SECOND as u64;
+    let fraction = (micros % SECOND as u64) as u32;
+    let [m, mm] = two_digits((seconds / 60 % 60) as u32);
+    let [s, ss] = two_digits((seconds % 60) as u32);
     match seconds / 3600 {
         hours @ ..100 => out.extend_from_slice(&two_digits(hours as u32)),
         hours => print_integer(hours, 2, out),
@@ -194,7 +196,8 @@ impl Cursor<'_> {
     /// A number of one to `most` digits, and how many it had.
     #[inline]
     fn number(&mut self, most: u32) -> Option<(i64, u32)> {
-        let (mut number, mut count) = (0, 0);
+        let mut number = 0;
+        let mut count = 0;
         while count < most
             && let [digit @ b'0'..=b'9', rest @ ..] = self.0
         {

@@ -18,16 +18,14 @@ pub(crate) fn format_number(number: Numeric, template: &str) -> Result<String> {
         Error::new(Code::NotSupported, "to_char of a number knows only 9, 0, a comma, a point, and FM in front")
     })?;
     let rounded = number.round(fraction.as_ref().map_or(0, String::len) as i32, Rounding::Nearest);
-    let (sign, mut printed) = (
-        if rounded.is_negative() {
-            "-"
-        } else if is_tight {
-            ""
-        } else {
-            " "
-        },
-        Vec::new(),
-    );
+    let sign = if rounded.is_negative() {
+        "-"
+    } else if is_tight {
+        ""
+    } else {
+        " "
+    };
+    let mut printed = Vec::new();
     rounded.abs().print(&mut printed);
     let printed = String::from_utf8(printed).expect("digits are text");
     let (digits, decimals) = printed.split_once('.').unwrap_or((&printed, ""));
@@ -42,7 +40,8 @@ pub(crate) fn format_number(number: Numeric, template: &str) -> Result<String> {
         if is_tight { &decimals[..needed] } else { decimals }
     });
     // Leading zeros are left out, as far as the first `0` of the template.
-    let (mut padded, mut shown) = (std::iter::repeat_n('0', blanks).chain(digits.chars()), String::new());
+    let mut padded = std::iter::repeat_n('0', blanks).chain(digits.chars());
+    let mut shown = String::new();
     for place in whole.chars() {
         let character = if place == ',' { place } else { padded.next().expect("each place has a digit") };
         if !shown.is_empty() || place == '0' || matches!(character, '1'..='9') {
@@ -67,8 +66,10 @@ struct Template<'a> {
 impl<'a> Template<'a> {
     fn parse(template: &'a str) -> Option<Self> {
         let is_place = |character: char| matches!(character, '9' | '0');
-        let (start, end) = (template.find(is_place)?, template.rfind(is_place)? + 1);
-        let (prefix, suffix) = (&template[..start], &template[end..]);
+        let start = template.find(is_place)?;
+        let end = template.rfind(is_place)? + 1;
+        let prefix = &template[..start];
+        let suffix = &template[end..];
         let body = template[start..end].replace(['G', 'g'], ",").replace(['D', 'd'], ".");
         let (whole, fraction) =
             body.split_once('.').map_or((&*body, None), |(whole, fraction)| (whole, Some(fraction)));

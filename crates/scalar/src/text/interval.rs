@@ -11,7 +11,8 @@ use crate::{Interval, errors};
 
 pub(super) fn print(interval: Interval, out: &mut Vec<u8>) {
     let Interval { months, days, micros } = interval;
-    let (start, mut after_negative) = (out.len(), false);
+    let start = out.len();
+    let mut after_negative = false;
     // A part that follows a negative one shows its sign, lest the minus seem to cover both.
     let mut begin_part = |negative: bool, out: &mut Vec<u8>| {
         out.extend((out.len() > start).then_some(b' '));

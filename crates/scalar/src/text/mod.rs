@@ -123,7 +123,8 @@ pub(crate) fn parse_float(text: &str, ty: Type) -> Result<f64> {
 
 /// The fewest digits that read back as the same float.
 fn print_float(float: f64, ty: Type, out: &mut Vec<u8>) {
-    let (single, start) = (float as f32, out.len());
+    let single = float as f32;
+    let start = out.len();
     let written = match ty {
         _ if float.is_infinite() => write!(out, "{}Infinity", if float < 0.0 { "-" } else { "" }),
         _ if float.is_nan() || float == 0.0 => write!(out, "{float}"),

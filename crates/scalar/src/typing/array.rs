@@ -54,7 +54,8 @@ pub(super) fn form(name: &str, arguments: &[Option<Type>]) -> Option<Form> {
 /// Something about one dimension of an array, given its first subscript and its length. An empty array has none.
 fn measure(arguments: Vec<Expr>, wanted: fn(i64, Expr) -> Result<Expr>) -> Result<Expr> {
     let [array, dimension] = arguments.try_into().expect("there are two parameters");
-    let (first, count) = (array::first_subscript(array.ty()), Expr::call("cardinality", vec![array])?);
+    let first = array::first_subscript(array.ty());
+    let count = Expr::call("cardinality", vec![array])?;
     let is_first = Expr::call("=", vec![dimension, number(1)?])?;
     let exists = Expr::and([is_first, Expr::call(">", vec![count.clone(), number(0)?])?]);
     Ok(Expr::Case(vec![(exists, wanted(first, count)?)], Box::new(Expr::null(Type::Int4))))

@@ -7,8 +7,10 @@ use crate::{Expr, errors};
 
 pub(super) fn format(arguments: Vec<Expr>) -> Result<Expr> {
     let unsupported = || Error::new(Code::NotSupported, "format takes only a constant template, of %s and %%");
-    let (template, mut values) = (arguments[0].clone().fold(), arguments.into_iter().skip(1));
-    let (mut rest, mut parts) = (template.as_text().ok_or_else(unsupported)?, vec![Expr::parse("", Type::Text)?]);
+    let template = arguments[0].clone().fold();
+    let mut values = arguments.into_iter().skip(1);
+    let mut rest = template.as_text().ok_or_else(unsupported)?;
+    let mut parts = vec![Expr::parse("", Type::Text)?];
     while let Some((plain, after)) = rest.split_once('%') {
         parts.push(Expr::parse(plain, Type::Text)?);
         parts.push(match after.as_bytes().first() {

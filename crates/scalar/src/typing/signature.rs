@@ -187,7 +187,8 @@ fn in_parameters(value: Option<Type>, items: &[Option<Type>]) -> Result<Vec<Type
 /// of the value. A large value is not copied, since nested lists would then double it at every level.
 fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
     const MAX_PARTS_COPIED: usize = 32;
-    let (value, mut parts) = (arguments.remove(0), 0);
+    let value = arguments.remove(0);
+    let mut parts = 0;
     value.visit(&mut |_| parts += 1);
     let (mut listed, mut others): (Vec<Expr>, Vec<Expr>) =
         arguments.into_iter().map(Expr::fold).partition(|item| item.is_literal() || parts > MAX_PARTS_COPIED);

@@ -94,7 +94,8 @@ fn zoned(function: TimeFunction, source: Expr, zone: Expr, ty: Type) -> Result<E
 
 /// The first of two arguments, which must be constant, and the second.
 fn setting(mut arguments: Vec<Expr>) -> Result<(Option<String>, Expr)> {
-    let (setting, source) = (arguments.remove(0).fold(), arguments.remove(0));
+    let setting = arguments.remove(0).fold();
+    let source = arguments.remove(0);
     match setting {
         Expr::Literal(Value::Null, _) => Ok((None, source)),
         _ if let Some(text) = setting.as_text() => Ok((Some(text.to_owned()), source)),

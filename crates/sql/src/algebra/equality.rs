@@ -42,7 +42,8 @@ fn set_operation(left: Relation, right: Relation, operator: impl Fn(Relation, Re
     if is_plain(&left) {
         return operator(left, right).into();
     }
-    let (width, keys) = (left.width(), left.columns().into_iter().map(Expr::canonical).collect::<Vec<_>>());
+    let width = left.width();
+    let keys = left.columns().into_iter().map(Expr::canonical).collect::<Vec<_>>();
     let counted = Relation::from(operator(project(left.clone(), keys.clone()), project(right, keys.clone())));
     let on =
         std::iter::zip(keys, counted.columns()).map(|(key, counted)| identical(key, counted.remap(|at| at + width)));

@@ -36,8 +36,10 @@ pub(crate) fn sessions(
     keys: Vec<Expr>,
     [start, end]: [Variable; 2],
 ) -> Result<LogicalRows> {
-    let (rows, ty) = (rows.filter(!time.clone().test_null()), time.ty());
-    let (width, greatest) = (rows.variables.len(), |value| Aggregate::new(AggregateFunction::Max, value));
+    let rows = rows.filter(!time.clone().test_null());
+    let ty = time.ty();
+    let width = rows.variables.len();
+    let greatest = |value| Aggregate::new(AggregateFunction::Max, value);
     let mut over = Over { partition: keys, order: vec![(time.clone(), SortKey::ascending(0))] };
 
     // Until it is known, `end` names the time of the row before.

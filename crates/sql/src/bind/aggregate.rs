@@ -36,7 +36,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn note_aggregate(&mut self, name: &str, aggregate: Aggregate) -> Result<Expr> {
-        let (level, ty) = (self.owner(&aggregate)?, aggregate.ty());
+        let level = self.owner(&aggregate)?;
+        let ty = aggregate.ty();
         if let Some((variable, _)) = self.levels[level].aggregates.iter().find(|(_, other)| *other == aggregate) {
             return Ok(variable.read(ty));
         }

@@ -41,7 +41,8 @@ impl Binder<'_> {
 
     /// `value = ANY (array)`. A constant array, such as a parameter, is a list of constants to the planner.
     pub(super) fn any_element(&mut self, value: &ast::Expr, how: Comparison, list: &ast::Expr) -> Result<Expr> {
-        let (value, list) = (self.operand(value)?, self.operand(list)?);
+        let value = self.operand(value)?;
+        let list = self.operand(list)?;
         let ty = list.ty().map_or_else(|| array::type_of(value.ty().unwrap_or(Type::Text)), Ok)?;
         let not_one = || Error::new(Code::WrongObjectType, "op ANY/ALL (array) requires array on right side");
         let element = ty.element().ok_or_else(not_one)?;

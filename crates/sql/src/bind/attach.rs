@@ -33,7 +33,8 @@ impl Binder<'_> {
         let terms = self.when_true(predicate, false).conjuncts();
         let (nested, plain): (Vec<Expr>, Vec<Expr>) = terms.into_iter().partition(|term| self.has_subquery(term));
         let source = rows.filter(Expr::and(plain));
-        let (mut rows, mut remaining) = (source.clone(), Vec::new());
+        let mut rows = source.clone();
+        let mut remaining = Vec::new();
         for term in nested {
             let Some((subquery, kind)) = self.as_join(&term) else {
                 remaining.push(term);

@@ -103,7 +103,9 @@ impl Binder<'_> {
     }
 
     fn between(&mut self, value: &ast::Expr, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
-        let (value, low, high) = (self.row(value)?, self.row(low)?, self.row(high)?);
+        let value = self.row(value)?;
+        let low = self.row(low)?;
+        let high = self.row(high)?;
         let copy = self.copy_row(&value)?;
         Ok(Expr::and([self.compare_rows(copy, Comparison::Ge, low)?, self.compare_rows(value, Comparison::Le, high)?]))
     }
@@ -128,7 +130,8 @@ impl Binder<'_> {
     fn any_item(&mut self, value: &ast::Expr, how: Comparison, list: &[ast::Expr]) -> Result<Expr> {
         let value = self.row(value)?;
         let tests = list.iter().map(|item| {
-            let (value, item) = (self.copy_row(&value)?, self.row(item)?);
+            let value = self.copy_row(&value)?;
+            let item = self.row(item)?;
             self.compare_rows(value, how, item)
         });
         tests.collect::<Result<Vec<_>>>().map(Expr::or)

@@ -225,7 +225,8 @@ impl Binder<'_> {
 
     fn case(&mut self, subject: Option<&ast::Expr>, arms: &[ast::CaseWhen], last: Option<&ast::Expr>) -> Result<Expr> {
         let subject = subject.map(|subject| self.expr(subject)).transpose()?.map(BoundOperand::Typed);
-        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        let mut conditions = Vec::new();
+        let mut results = Vec::new();
         for arm in arms {
             conditions.push(match &subject {
                 Some(subject) => {

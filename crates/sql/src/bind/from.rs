@@ -47,7 +47,8 @@ impl Binder<'_> {
         alias: Option<&ast::TableAlias>,
     ) -> Result<(LogicalRows, Scope)> {
         let name = alias.map(|alias| names::folded(&alias.name)).or(name);
-        let (mut variables, mut columns) = (Vec::new(), Vec::new());
+        let mut variables = Vec::new();
+        let mut columns = Vec::new();
         let titles = renamed(query.fields.iter().map(|field| field.name.clone()).collect(), alias)?;
         for (field, title) in query.fields.iter().zip(titles) {
             let variable = self.new_variable(name.iter().chain([&title]).join("."), field.nullable);
@@ -100,7 +101,8 @@ impl Binder<'_> {
                 ..
             }
             | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
-                let (name, arguments) = (names::builtin(name), plain_arguments(args)?);
+                let name = names::builtin(name);
+                let arguments = plain_arguments(args)?;
                 if super::time_windows::NAMES.contains(&&*name) && !with_ordinality {
                     return self.time_windows(&name, &arguments, alias.as_ref());
                 }
@@ -154,7 +156,8 @@ impl Binder<'_> {
             }
         };
         names::check_distinct(shared.iter())?;
-        let (mut merged, mut equalities) = (Vec::new(), Vec::new());
+        let mut merged = Vec::new();
+        let mut equalities = Vec::new();
         for name in &shared {
             let sides = vec![shared_column(scope, name, "left")?, shared_column(&right, name, "right")?];
             let copies = self.copy_row(&sides)?;
@@ -239,7 +242,8 @@ impl Binder<'_> {
 pub(super) fn renamed(mut names: Vec<String>, alias: Option<&ast::TableAlias>) -> Result<Vec<String>> {
     let Some(ast::TableAlias { name, columns, .. }) = alias else { return Ok(names) };
     if columns.len() > names.len() {
-        let (available, specified) = (names.len(), columns.len());
+        let available = names.len();
+        let specified = columns.len();
         return Err(syntax(format!(
             "table \"{name}\" has {available} columns available but {specified} columns specified"
         )));

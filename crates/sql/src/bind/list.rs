@@ -19,8 +19,8 @@ impl Binder<'_> {
             (|expr: Expr| expr.cast(Type::Text, Coercion::Explicit), |text| Expr::parse(text, Type::Text));
         let (value, written, separator) = match (name, &arguments.values[..]) {
             ("string_agg", [value, separator]) => {
-                let (value, separator) =
-                    (self.expr(value)?, self.expr(separator)?.cast(Type::Text, Coercion::Implicit)?);
+                let value = self.expr(value)?;
+                let separator = self.expr(separator)?.cast(Type::Text, Coercion::Implicit)?;
                 let separator = Expr::Coalesce(vec![separator, literal("")?]).fold();
                 separator.as_text().ok_or_else(|| unsupported("a separator that is not a constant"))?;
                 (value.clone(), value.cast(Type::Text, Coercion::Implicit)?, separator)

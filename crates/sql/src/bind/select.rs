@@ -145,7 +145,8 @@ impl Binder<'_> {
 
     fn finish(&mut self, rows: LogicalRows, mut finish: Finish) -> Result<Query> {
         let rows = self.with_subqueries(rows, finish.exprs_mut().map(|expr| &*expr))?;
-        let (mut fields, mut columns) = (Vec::new(), Vec::new());
+        let mut fields = Vec::new();
+        let mut columns = Vec::new();
         for ScopeColumn { name, expr } in finish.outputs {
             fields.push(Field { name, ty: expr.ty(), nullable: self.nullable(&expr) });
             columns.push(expr);

@@ -79,7 +79,8 @@ impl Binder<'_> {
 
     /// The columns of a function in the select list. Several such run side by side, and the shorter end with nulls.
     pub(super) fn each_row_of(&mut self, call: &ast::Function) -> Result<Vec<(&'static str, Expr)>> {
-        let (arguments, clause) = (arguments(call)?, self.level().clause);
+        let arguments = arguments(call)?;
+        let clause = self.level().clause;
         if clause != Clause::Output {
             return Err(unsupported(format_args!("a set-returning function in {}", clause.name())));
         }
@@ -181,7 +182,8 @@ impl Binder<'_> {
         let mut ends = self.unify("generate_series", arguments)?;
         let ty = if ends[0].ty() == Type::Date { Type::TimestampTz } else { ends[0].ty() };
         let [last, first] = [(); 2].map(|()| ends.pop().expect("two went in").cast(ty, Coercion::Implicit));
-        let (first, seconds) = (first?, |span| Expr::call("extract", vec![Expr::parse("epoch", Type::Text)?, span]));
+        let first = first?;
+        let seconds = |span| Expr::call("extract", vec![Expr::parse("epoch", Type::Text)?, span]);
         let count = steps(seconds(call("-", &last?, &first)?)?, seconds(step.clone())?)?;
         let micros = Expr::bigint(step.as_interval().and_then(|step| step.span().try_into().ok()).unwrap_or(0));
         Ok(SeriesFunction {

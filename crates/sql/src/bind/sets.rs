@@ -49,7 +49,8 @@ impl Binder<'_> {
             let ty = common_type(&operator.to_string(), &types)?;
             fields.push(Field { name: this.name.clone(), ty, nullable: this.nullable || that.nullable });
         }
-        let (left, right) = (self.conformed(left, &fields)?, self.conformed(right, &fields)?);
+        let left = self.conformed(left, &fields)?;
+        let right = self.conformed(right, &fields)?;
         let relation = match operator {
             SetOperator::Union if all => union(left, right),
             SetOperator::Union => equality::distinct(union(with_copies(left), with_copies(right))),

@@ -23,7 +23,8 @@ impl Spread {
 
     /// `aggregate` stands for a call on the same rows as the `given` one.
     fn of(self, name: &str, given: &Aggregate, mut aggregate: impl FnMut(Aggregate) -> Result<Expr>) -> Result<Expr> {
-        let (value, numeric) = (given.argument.clone(), Type::Numeric(None));
+        let value = given.argument.clone();
+        let numeric = Type::Numeric(None);
         let is_float = matches!(value.ty(), Type::Float4 | Type::Float8);
         let number = if is_float {
             Ok(value.clone().exact_numeric())

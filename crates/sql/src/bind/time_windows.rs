@@ -72,7 +72,8 @@ impl Binder<'_> {
             }
             _ => None,
         };
-        let (slide, size) = (self.length(lengths[0])?, self.length(lengths[1])?);
+        let slide = self.length(lengths[0])?;
+        let size = self.length(lengths[1])?;
         if size / slide > MAX_OVERLAPS {
             return Err(too_complex(format!("It puts each row in more than {MAX_OVERLAPS} windows.")));
         }

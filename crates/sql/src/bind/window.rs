@@ -73,7 +73,8 @@ impl Binder<'_> {
         let source = self.with_subqueries(rows.clone(), exprs.map(|expr| &*expr))?;
         // A lone ranking goes last, and then totals, so that a filter on the place can get at it.
         let mut extended = source.clone();
-        let (mut framed, mut totals) = (Vec::new(), Vec::new());
+        let mut framed = Vec::new();
+        let mut totals = Vec::new();
         for (variable, over, call) in calls {
             match call {
                 AnalyticCall::Total(call) => {
@@ -97,7 +98,8 @@ impl Binder<'_> {
 
     /// The functions that go by a row's position.
     fn positional(&mut self, name: &str, arguments: &[&ast::Expr], over: &Over, frame: FrameBounds) -> Result<Expr> {
-        let (float, one) = (|count: Expr| count.cast(Type::Float8, Coercion::Explicit), || Expr::bigint(1));
+        let float = |count: Expr| count.cast(Type::Float8, Coercion::Explicit);
+        let one = || Expr::bigint(1);
         let call = |name, left, right| Expr::call(name, vec![left, right]);
         let size = |binder: &mut Self, frame| binder.over_frame(over, Aggregate::count_rows(), frame);
         let call_of = match (name, arguments) {
@@ -124,7 +126,8 @@ impl Binder<'_> {
                 let before = call("-", self.note_window(over, AnalyticCall::Rank(Ranking::RowNumber)), one())?;
                 let [each, spare] = ["/", "%"].map(|name| call(name, size(self, WHOLE), tiles.clone()));
                 // The first tiles have one row more.
-                let (each, spare) = (each?, spare?);
+                let each = each?;
+                let spare = spare?;
                 let if_long = call("/", before.clone(), call("+", each.clone(), one())?)?;
                 let if_short = call("/", call("-", before, spare)?, call("greatest", each, one())?)?;
                 return call("+", call("greatest", if_long, if_short)?, one())?.cast(Type::Int4, Coercion::Explicit);

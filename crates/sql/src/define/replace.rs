@@ -15,7 +15,8 @@ use crate::parse::with_view_syntax;
 
 /// The edits that put `view` in the place of the one with its name.
 pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
-    let (mut affected, mut dependents) = (BTreeSet::from([view.name.clone()]), Vec::new());
+    let mut affected = BTreeSet::from([view.name.clone()]);
+    let mut dependents = Vec::new();
     // Each view comes after all that it reads, so one pass finds indirect dependents too.
     for other in catalog.items().filter_map(Item::as_view) {
         if !other.dependencies.is_disjoint(&affected) {
@@ -30,7 +31,8 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     // Whoever made an understudy knows it by its id, and so would never drop one that was made anew.
     let understudies = Vec::from_iter(dependents.extract_if(.., |other| other.is_shadow()));
     let mut edits = Vec::from_iter(understudies.iter().rev().map(|other| Edit::Drop(other.name.clone())));
-    let (name, mut draft) = (view.name.clone(), catalog.clone());
+    let name = view.name.clone();
+    let mut draft = catalog.clone();
     edits.iter().try_for_each(|edit| draft.edit(edit))?;
     edits.push(Edit::Replace(Arc::new(view)));
     for dependent in dependents {
@@ -49,7 +51,8 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
 /// A view's text lacks any list of names that it was given, so those are told by how they differ from its query's own.
 fn bind_again(view: &View, mut syntax: CreateView, is_final: bool, before: &Catalog, after: &Catalog) -> Result<View> {
     let fields_in = |catalog: &Catalog| bind_query(&catalog.known_to(view), &syntax, is_final).map(|it| it.0.fields);
-    let (own, new) = (fields_in(before)?, fields_in(after)?);
+    let own = fields_in(before)?;
+    let new = fields_in(after)?;
     let renamed =
         view.fields.iter().zip(&own).rposition(|(given, own)| given.name != own.name).map_or(0, |last| last + 1);
     if !own[..renamed].iter().map(|field| &field.name).eq(new.iter().take(renamed).map(|field| &field.name)) {

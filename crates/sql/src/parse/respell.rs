@@ -43,7 +43,8 @@ fn open_quantified_query(tokens: &mut Vec<TokenWithSpan>, at: usize) {
     if !is_quantified || [&outer.token, &inner.token] != [&Token::LParen; 2] {
         return;
     }
-    let (span, mut depth) = (inner.span, 0);
+    let span = inner.span;
+    let mut depth = 0;
     let closes = |token: &TokenWithSpan| {
         work::spend(4);
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
@@ -53,7 +54,8 @@ fn open_quantified_query(tokens: &mut Vec<TokenWithSpan>, at: usize) {
         && tokens.get(after).is_some_and(|next| matches!(keyword(&next.token), EXCEPT | INTERSECT | UNION))
     {
         work::spend(4 * (tokens.len() - at));
-        let (word, placed) = (Token::make_keyword, |token| TokenWithSpan::new(token, span));
+        let word = Token::make_keyword;
+        let placed = |token| TokenWithSpan::new(token, span);
         tokens.splice(after..after, [word("AS"), word("q")].map(placed));
         tokens.splice(at..at, [word("SELECT"), Token::Mul, word("FROM")].map(placed));
     }

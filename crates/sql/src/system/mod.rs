@@ -96,7 +96,8 @@ pub(crate) fn find_schema(_: &Catalog, text: &str) -> Option<i64> {
 impl System {
     fn read() -> Self {
         const OURS: &str = "the system catalog is well written";
-        let (mut system, type_of) = (Self::default(), |name: &_| types::of_value(name).expect(OURS));
+        let mut system = Self::default();
+        let type_of = |name: &_| types::of_value(name).expect(OURS);
         for statement in SOURCES.into_iter().flat_map(|source| parse_trusted(source).expect(OURS)) {
             match statement {
                 ast::Statement::CreateTable(table) => {

@@ -48,12 +48,15 @@ pub(crate) fn table(name: &str, fields: &[Field], catalog: &Catalog, settings: &
 pub(super) fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
     let mut classes = Vec::new();
     for (oid, relation) in (FIRST_SYSTEM_OID..).zip(&SYSTEM.relations) {
-        let (schema, name) = (relation.schema, relation.name.clone());
+        let schema = relation.schema;
+        let name = relation.name.clone();
         let kind = if matches!(relation.definition, Definition::Table(_)) { "r" } else { "v" };
         classes.push(Class { oid, schema, name, kind, fields: Vec::new(), item: None });
     }
     for item in catalog.items() {
-        let (schema, name, fields) = (names::SCHEMA, item.name().into(), item.fields().iter().collect());
+        let schema = names::SCHEMA;
+        let name = item.name().into();
+        let fields = item.fields().iter().collect();
         let (oid, kind) = match item {
             Item::Table(table) => (oid(table.id.0), "r"),
             Item::View(view) => (oid(view.id.0), if view.materialized { "m" } else { "v" }),
@@ -69,7 +72,8 @@ pub(super) fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
 
 impl Class<'_> {
     fn row(&self) -> Vec<Value> {
-        let (table, view) = (self.item.and_then(Item::as_table), self.item.and_then(Item::as_view));
+        let table = self.item.and_then(Item::as_table);
+        let view = self.item.and_then(Item::as_view);
         let (namespace, _) = NAMESPACES.into_iter().find(|(_, name)| *name == self.schema).expect("it is listed");
         let prefix = if self.schema == SCHEMAS[1] { "information_schema." } else { "" };
         vec![
@@ -102,7 +106,8 @@ fn key(table: &Table) -> Vec<Value> {
     let list = |words: Vec<i64>| array::of(words.into_iter().map(ValueRef::Word));
     let positions = list(table.key.iter().map(|&column| column as i64 + 1).collect());
     let spelled = table.key.iter().map(|&column| quoted(&table.fields[column].name)).join(", ");
-    let (name, zeros) = (key_name(table), list(vec![0; table.key.len()]));
+    let name = key_name(table);
+    let zeros = list(vec![0; table.key.len()]);
     let names = [text(&name), text(&quoted(&name)), text(&quoted(&table.name)), text(&spelled)];
     [oid, oid + 1, oid + 2].map(Value::from).into_iter().chain(names).chain([positions, zeros]).collect()
 }

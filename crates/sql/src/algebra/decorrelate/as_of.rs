@@ -32,7 +32,8 @@ impl Correlation<'_> {
         // Each row has its key, its time, a mark if it is an inner row, the outer columns, and the inner ones.
         let (inner_front, outer_front): (Vec<Expr>, Vec<Expr>) =
             keys.into_iter().map(|(inner, _, outer)| (inner, outer)).chain([(time, outer_time)]).unzip();
-        let (mark, width) = (inner_front.len(), outer.variables.len());
+        let mark = inner_front.len();
+        let width = outer.variables.len();
         let nulls = |exprs: &[Expr]| exprs.iter().map(|expr| Expr::null(expr.ty())).collect_vec();
         let own = outer.relation.columns();
         let can_match = Expr::and(inner_front.iter().map(|value| !value.clone().test_null()));

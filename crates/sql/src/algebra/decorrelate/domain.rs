@@ -68,7 +68,8 @@ impl CorrelationDomain<'_> {
             }
             Operator::Join { left, right, kind, on } => self.rebuild_join(left, right, *kind, on),
             Operator::Recursion { seed, edges, on, next, all } => {
-                let (width, own) = (self.width(), seed.width());
+                let width = self.width();
+                let own = seed.width();
                 let is_keyed = self.rebuilt.contains_key(edges);
                 let moved = |expr: &Expr| {
                     self.restate(expr.clone(), |column| {
@@ -91,7 +92,8 @@ impl CorrelationDomain<'_> {
     }
 
     fn rebuild_join(&self, left: &Relation, right: &Relation, kind: JoinType, on: &Expr) -> Relation {
-        let (width, left_width) = (self.width(), left.width());
+        let width = self.width();
+        let left_width = left.width();
         let left = self.prefixed(left);
         if kind != JoinType::Full && !self.rebuilt.contains_key(right) {
             return left.join(right.clone(), kind, self.restate(on.clone(), |column| column + width));

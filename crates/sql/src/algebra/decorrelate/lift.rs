@@ -78,7 +78,8 @@ impl Correlation<'_> {
     }
 
     fn lift_join(&self, left: LiftedRows, right: LiftedRows, kind: JoinType, on: &Expr) -> Option<LiftedRows> {
-        let (left_outputs, shift) = (left.outputs.len(), left.relation.width());
+        let left_outputs = left.outputs.len();
+        let shift = left.relation.width();
         let mut both = left;
         both.outputs.extend(right.outputs.into_iter().map(|output| shifted(output, shift)));
         both.condition.extend(right.condition.into_iter().map(|term| shifted(term, shift)));
@@ -97,7 +98,8 @@ impl Correlation<'_> {
         if expressions(part).into_iter().chain(&input.outputs).any(|expr| self.touches(expr)) {
             return None;
         }
-        let (mut keys, mut condition) = (Vec::new(), Vec::new());
+        let mut keys = Vec::new();
+        let mut condition = Vec::new();
         for term in input.condition {
             if reads_row(&term) {
                 let (key, _, outer) = self.compared(term).filter(|(_, how, _)| *how == Comparison::Eq)?;

@@ -97,7 +97,8 @@ pub(crate) fn join_on_demand(
     let correlation = Correlation::new(outer, &inner.relation);
     let mut lifted = correlation.over_domain(outer, asking);
     if count.is_some() {
-        let (keys, value) = (correlation.variables.len(), lifted.outputs.remove(0));
+        let keys = correlation.variables.len();
+        let value = lifted.outputs.remove(0);
         let any = if value.ty() == Type::Bool { AggregateFunction::BoolOr } else { AggregateFunction::Min };
         let calls = vec![Aggregate::new(any, value), Aggregate::count_rows()];
         lifted = LiftedRows::after_keys(lifted.relation.aggregate((0..keys).collect(), calls), keys, lifted.condition);
@@ -107,7 +108,9 @@ pub(crate) fn join_on_demand(
 
 impl<'a> Correlation<'a> {
     fn new(outer: &LogicalRows, inner: &'a Relation) -> Self {
-        let (mut variables, mut parts, mut correlated) = (BTreeSet::new(), Vec::new(), HashSet::new());
+        let mut variables = BTreeSet::new();
+        let mut parts = Vec::new();
+        let mut correlated = HashSet::new();
         for part in inner.parts() {
             let free = expressions(part).into_iter().flat_map(Variable::all_in);
             let read: Vec<Variable> = free.filter(|&variable| outer.has(variable)).collect();

@@ -31,7 +31,8 @@ pub(crate) fn recursion(seed: &LogicalRows, step: &Relation, all: bool) -> Resul
             .with_hint("Compare now() with the tables that it joins, or in the query that reads the result."));
     }
     let place = |expr: Expr| seed.place(shifted(expr, seed.variables.len()));
-    let (on, next) = (place(Expr::and(condition)), outputs.into_iter().map(place).collect());
+    let on = place(Expr::and(condition));
+    let next = outputs.into_iter().map(place).collect();
     Ok(Operator::Recursion { seed: seed.relation.clone(), edges, on, next, all }.into())
 }
 

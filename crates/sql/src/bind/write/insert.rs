@@ -46,7 +46,8 @@ impl Binder<'_> {
         }
         let (proposed, excluded) = self.rows_named(target, "excluded", proposed)?;
         let (held, mut scope) = self.rows_named(target, &target.name, Operator::Table(table.clone()).into())?;
-        let (old, offered) = (exprs_of(&scope.columns), exprs_of(&excluded.columns));
+        let old = exprs_of(&scope.columns);
+        let offered = exprs_of(&excluded.columns);
         let meeting = |kind| join(&proposed, &proposed, &held, kind, same_key(table, &offered, &old));
         let free = meeting(JoinType::Anti).relation;
         let OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else { return Ok(free) };

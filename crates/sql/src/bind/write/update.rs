@@ -58,7 +58,8 @@ impl Binder<'_> {
         let (named, mut scope) = self.rows_named(&target, &target.name, rows.project(assigned.clone()))?;
         let relation = rows.relation.clone().extend(assigned.into_iter().map(|expr| rows.place(expr)));
         let mut rows = LogicalRows { relation, variables: [rows.variables, named.variables].concat() };
-        let (new, mut rest) = (exprs_of(&scope.columns), old);
+        let new = exprs_of(&scope.columns);
+        let mut rest = old;
         scope.append(others)?;
         self.level().scope = scope;
         if assigns_key {
@@ -90,7 +91,8 @@ impl Binder<'_> {
     ) -> Result<Chosen> {
         let (mut rows, mut scope) =
             self.rows_named(target, &target.name, Operator::Table(target.table.clone()).into())?;
-        let (old, width) = (exprs_of(&scope.columns), scope.columns.len());
+        let old = exprs_of(&scope.columns);
+        let width = scope.columns.len();
         let (joined, others) = self.from(from)?;
         scope.append(others.clone())?;
         self.level().scope = scope;

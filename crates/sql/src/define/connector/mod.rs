@@ -21,7 +21,8 @@ const REFUSED_COLUMNS: &str = "kafka_partition int NOT NULL, kafka_offset bigint
     code text NOT NULL, message text NOT NULL, refused_at timestamptz NOT NULL";
 
 pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Result<Statement> {
-    let (kind, name) = (statement.kind, names::relation(&statement.name)?);
+    let kind = statement.kind;
+    let name = names::relation(&statement.name)?;
     let existing = catalog.connector(&name);
     let found = existing.filter(|connector| connector.kind() == kind).map(|connector| Connector::clone(connector));
     let found = found.ok_or_else(|| Error::new(Code::UndefinedObject, format!("{kind} \"{name}\" does not exist")));
@@ -67,7 +68,9 @@ fn create(
         }),
         ConnectorKind::Sink => Flow::Sink(Outflow { view: relation, key: Vec::new() }),
     };
-    let (id, topic, brokers) = (ConnectorId(catalog.next_id()), String::new(), Brokers::default());
+    let id = ConnectorId(catalog.next_id());
+    let topic = String::new();
+    let brokers = Brokers::default();
     let mut connector = Connector { id, name, topic, brokers, flow, paused: false };
     options::apply(&mut connector, options)?;
     let mut edits = match &connector.flow {
@@ -112,7 +115,8 @@ fn provide_for_refusals(catalog: &Catalog, Inflow { refused, .. }: &Inflow) -> R
         _ => unreachable!("CREATE TABLE is a definition"),
     };
     let Some(item) = catalog.get(refused) else { return creation(catalog) };
-    let (table, empty) = (table(item)?, Catalog::default());
+    let table = table(item)?;
+    let empty = Catalog::default();
     let is_plain = table.key.is_empty() && table.event_time.is_none();
     match &creation(&empty)?[..] {
         [Edit::Create(wanted)] if is_plain && wanted.fields() == table.fields => Ok(Vec::new()),
