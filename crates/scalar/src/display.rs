@@ -1,4 +1,4 @@
-//! Expressions as `EXPLAIN` shows them: much like SQL, with columns as `#0`, `#1`.
+//! Prints expressions for `EXPLAIN`, in a syntax that is close to SQL.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -8,42 +8,87 @@ use itertools::Itertools;
 use crate::types::TypeFamily;
 use crate::{Comparison, Expr, Function, ListFunction, TextFunction, TimeFunction, text};
 
+impl Expr {
+    /// Displays the expression with `names[i]` in place of column `i`. A column that has no name is shown as `#i`.
+    pub fn display<'a>(&'a self, names: &'a [String]) -> impl Display + 'a {
+        NamedExpr { expr: self, names }
+    }
+
+    /// One word for the outermost operation, from which `EXPLAIN` makes a name for a computed column. For example,
+    /// it is `lower` for `lower(city)`, `hour` for `date_trunc('hour', at)`, and `calc` for arithmetic.
+    pub fn operation_name(&self) -> String {
+        match self {
+            Self::Column(..) => "column".into(),
+            Self::Literal(..) => "constant".into(),
+            Self::Now => "now".into(),
+            Self::Case(..) => "case".into(),
+            Self::Coalesce(_) => "coalesce".into(),
+            Self::Call(Function::Time(TimeFunction::DateTrunc(unit) | TimeFunction::Extract(unit)), ..) => name(unit),
+            Self::Call(Function::Text(TextFunction::Append), ..) => "concat".into(),
+            Self::Call(Function::List(ListFunction::Key { .. }), ..) => "key".into(),
+            Self::Call(function, ..) if tightness(self) == u8::MAX => name(function),
+            _ if self.ty() == Type::Bool => "test".into(),
+            _ => "calc".into(),
+        }
+    }
+}
+
+/// Shows columns by position, as `#0` and `#1`. [`Expr::display`] shows them by name.
 impl Display for Expr {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Column(index, _) => write!(f, "#{index}"),
-            Self::Literal(value, ty) => literal(value, *ty, f),
-            Self::Now => f.write_str("now()"),
-            Self::And(terms) | Self::Or(terms) if terms.is_empty() => matches!(self, Self::And(_)).fmt(f),
-            Self::And(terms) => terms.iter().map(|term| Operand(term, self)).format(" AND ").fmt(f),
-            Self::Or(terms) => terms.iter().map(|term| Operand(term, self)).format(" OR ").fmt(f),
-            Self::Coalesce(choices) => write!(f, "coalesce({})", choices.iter().format(", ")),
-            Self::Case(branches, otherwise) => {
+        self.display(&[]).fmt(f)
+    }
+}
+
+/// An expression together with the names of the columns that it reads.
+#[derive(Clone, Copy)]
+struct NamedExpr<'a> {
+    expr: &'a Expr,
+    names: &'a [String],
+}
+
+impl Display for NamedExpr<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let named = |expr| NamedExpr { expr, ..*self };
+        let operand = |expr| Operand { part: named(expr), whole: self.expr };
+        match self.expr {
+            Expr::Column(index, _) => match self.names.get(*index) {
+                Some(name) => f.write_str(name),
+                None => write!(f, "#{index}"),
+            },
+            Expr::Literal(value, ty) => literal(value, *ty, f),
+            Expr::Now => f.write_str("now()"),
+            Expr::And(terms) | Expr::Or(terms) if terms.is_empty() => matches!(self.expr, Expr::And(_)).fmt(f),
+            Expr::And(terms) => terms.iter().map(operand).format(" AND ").fmt(f),
+            Expr::Or(terms) => terms.iter().map(operand).format(" OR ").fmt(f),
+            Expr::Coalesce(choices) => write!(f, "coalesce({})", choices.iter().map(named).format(", ")),
+            Expr::Case(branches, otherwise) => {
                 f.write_str("CASE")?;
-                branches.iter().try_for_each(|(condition, result)| write!(f, " WHEN {condition} THEN {result}"))?;
-                write!(f, " ELSE {otherwise} END")
+                for (condition, result) in branches {
+                    write!(f, " WHEN {} THEN {}", named(condition), named(result))?;
+                }
+                write!(f, " ELSE {} END", named(otherwise))
             }
-            Self::Call(function, arguments, ty) => {
-                let first = Operand(&arguments[0], self);
-                let mut rest = arguments[1..].iter();
+            Expr::Call(function, arguments, ty) => {
+                let first = operand(&arguments[0]);
                 match function {
                     Function::Not => write!(f, "NOT {first}"),
                     Function::List(ListFunction::Key { descending, .. }) => {
-                        write!(f, "key({}{})", first.0, if *descending { " DESC" } else { "" })
+                        write!(f, "key({}{})", first.part, if *descending { " DESC" } else { "" })
                     }
                     Function::Negate => write!(f, "-{first}"),
                     Function::IsNull => write!(f, "{first} IS NULL"),
-                    Function::In => write!(f, "{first} IN ({})", rest.join(", ")),
+                    Function::In => write!(f, "{first} IN ({})", arguments[1..].iter().map(named).format(", ")),
                     Function::Cast | Function::FitLength => write!(f, "{first}::{}", type_name(*ty)),
                     Function::Time(TimeFunction::DateTrunc(unit)) => {
-                        write!(f, "date_trunc('{}', {})", name(unit), first.0)
+                        write!(f, "date_trunc('{}', {})", name(unit), first.part)
                     }
                     Function::Time(TimeFunction::Extract(unit)) => {
-                        write!(f, "extract({} FROM {})", name(unit), first.0)
+                        write!(f, "extract({} FROM {})", name(unit), first.part)
                     }
                     _ => match infix(*function) {
-                        Some(operator) => arguments.iter().map(|side| Operand(side, self)).format(operator).fmt(f),
-                        None => write!(f, "{}({})", name(function), arguments.iter().format(", ")),
+                        Some(operator) => arguments.iter().map(operand).format(operator).fmt(f),
+                        None => write!(f, "{}({})", name(function), arguments.iter().map(named).format(", ")),
                     },
                 }
             }
@@ -51,17 +96,21 @@ impl Display for Expr {
     }
 }
 
-/// A part of an expression, in brackets unless it binds more tightly than the whole.
-struct Operand<'a>(&'a Expr, &'a Expr);
+/// A part of an expression, which is shown in brackets unless it binds more tightly than the whole.
+struct Operand<'a> {
+    part: NamedExpr<'a>,
+    whole: &'a Expr,
+}
 
 impl Display for Operand<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Self(part, whole) = self;
-        let is_atom = tightness(part) == u8::MAX;
-        if is_atom || tightness(part) > tightness(whole) { part.fmt(f) } else { write!(f, "({part})") }
+        let Self { part, whole } = self;
+        let is_atom = tightness(part.expr) == u8::MAX;
+        if is_atom || tightness(part.expr) > tightness(whole) { part.fmt(f) } else { write!(f, "({part})") }
     }
 }
 
+/// The precedence of the outermost operator. It is `u8::MAX` for an expression that never needs brackets.
 fn tightness(expr: &Expr) -> u8 {
     match expr {
         Expr::Or(_) | Expr::And(_) => 0,

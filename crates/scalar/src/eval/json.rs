@@ -40,7 +40,8 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
         }),
         StripNulls => call.map(|json| normal(&without_nulls(json))),
         Set => call.strictly(|row| {
-            let (json, new): (&str, &str) = (call.reader(0).read(row), call.reader(2).read(row));
+            let json: &str = call.reader(0).read(row);
+            let new: &str = call.reader(2).read(row);
             if !matches!(json::kind(json), "object" | "array") {
                 return Err(errors::invalid_argument("cannot set path in scalar"));
             }
