@@ -1,7 +1,7 @@
-//! What it takes to build `sum` and `avg` of every type from sums of words and of numerics.
+//! Building blocks that express `sum` and `avg` of every type as sums of 64-bit words and of numerics.
 //!
-//! A standing sum must forget a row exactly when the row is retracted, so nothing may round or overflow on the way.
-//! Each value is split into parts that add exactly, and the sums of the parts are put together afterwards.
+//! An incrementally maintained sum must undo a row exactly when the row is retracted, so no step may round or overflow.
+//! Each value is split into parts that add exactly, and the sums of the parts are combined afterwards.
 
 use std::ops::Range;
 
@@ -10,10 +10,10 @@ use deltaflow_model::{Column, Diff, Strings, Type, ValueRef};
 use crate::numeric::{MAX_PRECISION, Numeric, numeric_type};
 use crate::{Expr, Function, SumFunction};
 
-/// For each of `group_count` groups, the exact sum of its numerics in the `terms`. Each term gives numerics, how many
-/// times to take each, and whose it is. Nulls count as zero.
+/// Returns the exact sum of each of `group_count` groups. Each term holds a column of numerics, the multiplicity of
+/// each row, and the group of each row. Nulls count as zero.
 ///
-/// A sum has no more decimals than its value needs, so it does not depend on rows that have come and gone.
+/// A sum has no more decimals than its value needs, so it does not depend on rows that were added and then retracted.
 pub fn sum_numerics(terms: &[(&Column, &[Diff], &[u32])], group_count: usize) -> Column {
     let mut sums = vec![Numeric::default(); group_count];
     let values = terms.iter().flat_map(|&(numerics, diffs, groups)| numerics.strings().iter().zip(diffs).zip(groups));
@@ -26,10 +26,11 @@ pub fn sum_numerics(terms: &[(&Column, &[Diff], &[u32])], group_count: usize) ->
     encode_all(sums.into_iter())
 }
 
-/// For each of `ranges`, `base` plus the `numerics` in it, as [`sum_numerics`] would have it.
+/// For each of `ranges`, returns `base` plus the `numerics` in that range, in the same form as [`sum_numerics`].
 pub fn sum_numeric_ranges(numerics: &Column, base: ValueRef<'_>, ranges: impl Iterator<Item = Range<usize>>) -> Column {
     let decode =
         |value| if let ValueRef::Bytes(encoded) = value { Numeric::decode(encoded) } else { Numeric::default() };
+    // `before[i]` is the sum of the first `i` rows, so the sum of a range takes one subtraction.
     let mut before = vec![Numeric::default()];
     for (row, value) in numerics.iter().enumerate() {
         before.push(before[row].clone().plus(decode(value)));
@@ -48,14 +49,14 @@ fn encode_all(sums: impl Iterator<Item = Numeric>) -> Column {
     strings.into()
 }
 
-/// Of these, only [`Expr::join_interval`] can fail.
+/// The steps before and after an exact sum. Only [`Expr::join_interval`] can fail.
 impl Expr {
-    /// The high and low halves of a bigint, as bigints, whose sums don't overflow below 2^31 rows.
+    /// Splits a bigint into its high and low 32 bits, as bigints. Their sums cannot overflow with fewer than 2^31 rows.
     pub fn split_limbs(self) -> [Self; 2] {
         [SumFunction::HighLimb, SumFunction::LowLimb].map(|limb| step(limb, [self.clone()], Type::Int8))
     }
 
-    /// The numeric that the sums of those halves stand for.
+    /// Combines the sums of the two halves from [`Expr::split_limbs`] into the numeric sum of the whole values.
     pub fn join_limbs(high: Self, low: Self) -> Self {
         step(SumFunction::JoinLimbs, [high, low], numeric_type(29, 0))
     }
@@ -65,7 +66,7 @@ impl Expr {
         step(SumFunction::ExactNumeric, [self], Type::Numeric(None))
     }
 
-    /// A numeric padded with zeros to `scale` decimals. If that is a literal, the type says so.
+    /// Pads a numeric with zeros to `scale` decimals. If `scale` is a literal, the result's type records it.
     pub fn with_scale(self, scale: Self) -> Self {
         let ty = scale.as_word().map_or(Type::Numeric(None), |scale| numeric_type(MAX_PRECISION.into(), scale as i32));
         step(SumFunction::WithScale, [self, scale], ty)

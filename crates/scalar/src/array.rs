@@ -10,7 +10,7 @@ use crate::{binary, errors, postgres, text};
 const PRESENT: u8 = 1;
 const NULL: u8 = 2;
 
-/// The array that holds these elements.
+/// Encodes these elements as an array.
 pub fn of<'a>(elements: impl IntoIterator<Item = ValueRef<'a>>) -> Value {
     let mut array = Vec::new();
     elements.into_iter().for_each(|element| push(element, &mut array));
@@ -45,10 +45,12 @@ pub fn first_subscript(ty: Type) -> i64 {
     (ty != Type::Int2Vector).into()
 }
 
+/// The type of the elements of `ty`, which must be an array type.
 pub(crate) fn element_type(ty: Type) -> Type {
     ty.element().expect("it is an array")
 }
 
+/// Appends one element to an encoded array.
 pub(crate) fn push(element: ValueRef<'_>, array: &mut Vec<u8>) {
     match element {
         ValueRef::Null => array.push(NULL),
@@ -57,7 +59,7 @@ pub(crate) fn push(element: ValueRef<'_>, array: &mut Vec<u8>) {
     }
 }
 
-/// Reads such as `{1,"a b",NULL}`, or for a vector `1 2`.
+/// Parses an array literal such as `{1,"a b",NULL}`, or `1 2` for an `int2vector`, and appends it to `array`.
 pub(crate) fn parse_text(literal: &str, ty: Type, array: &mut Vec<u8>) -> Result<()> {
     let items = match ty {
         Type::Int2Vector => literal.split_ascii_whitespace().map(|item| Some(item.into())).collect(),
@@ -86,8 +88,10 @@ pub(crate) fn print_text(array: &[u8], ty: Type, out: &mut Vec<u8>) {
     out.extend([open, &items.join(separator), close].concat().as_bytes());
 }
 
-/// The number of dimensions, whether there are nulls and the elements' type; then a length and a first subscript for
-/// each dimension; then each element after its length.
+/// Parses PostgreSQL's binary format for an array, and returns `None` if it is malformed.
+///
+/// The header has the number of dimensions, whether there are nulls, and the element type. Then come a length and a
+/// first subscript for each dimension, and then each element after its length.
 pub(crate) fn parse_binary(mut bytes: &[u8], ty: Type) -> Option<Result<Value>> {
     let number = |bytes: &mut &[u8]| take(bytes).map(i32::from_be_bytes);
     let [dimensions, _, _] = [number(&mut bytes)?, number(&mut bytes)?, number(&mut bytes)?];
@@ -123,14 +127,14 @@ pub(crate) fn print_binary(array: &[u8], ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-/// The elements of a literal, unquoted, unless it is malformed or has more dimensions.
+/// Splits an array literal into its unquoted elements. Returns `None` if it is malformed or has several dimensions.
 fn items(literal: &str) -> Option<Vec<Option<String>>> {
     let mut rest = literal.trim_matches(is_space).strip_prefix('{')?.trim_start_matches(is_space);
     let mut items = Vec::new();
     while !(items.is_empty() && rest == "}") {
         let is_quoted = rest.starts_with('"');
         let mut letters = rest[is_quoted.into()..].chars();
-        // Spaces at the end are dropped, as far back as the last quote or escape.
+        // Trailing spaces are dropped, but not those within the first `protected` bytes, which were quoted or escaped.
         let mut item = String::new();
         let mut protected = None;
         loop {

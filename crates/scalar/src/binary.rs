@@ -8,10 +8,11 @@ use crate::{Interval, array, check_range, text};
 
 const DAYS_TO_2000: i64 = 10_957;
 const JSONB_VERSION: u8 = 1;
-/// A numeric's sign.
+/// The values of the sign field of a numeric.
 const POSITIVE: u16 = 0;
 const NEGATIVE: u16 = 0x4000;
 
+/// Parses a value of type `ty`, given without its length prefix. Fails if it is malformed or out of range.
 pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
     let word = match ty {
         Type::Bool => i64::from(exactly(bytes, ty)? != [0]),
@@ -38,7 +39,7 @@ pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
     check_range(word, ty).map(Value::Word)
 }
 
-/// Appends the value, without its length; nothing for a null.
+/// Appends the value without its length prefix. A null appends nothing.
 pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
     match (value, ty) {
         (ValueRef::Null, _) => {}
@@ -63,7 +64,8 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-/// The number of digits, the place of the first, the sign and the scale; then the digits, in base 10,000.
+/// Writes the number of digits, the place of the first digit, the sign and the scale, and then the digits in base
+/// 10,000.
 fn print_numeric(number: &Numeric, out: &mut Vec<u8>) {
     let mut digits = Vec::new();
     let mut first_place = None;

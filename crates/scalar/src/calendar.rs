@@ -1,8 +1,8 @@
 //! Dates and timestamps in the Gregorian calendar, in UTC.
 //!
-//! Values enter only within [`DATES`], which ends well short of what a word can hold. So adding an interval of
-//! [ordinary](is_ordinary) size needs no check and can't fail, and a window like `at + '1 hour' > now()` has no errors
-//! to keep track of.
+//! Input is accepted only within [`DATES`], which ends well short of what 64 bits can hold. Adding an interval of
+//! [ordinary](is_ordinary) size therefore cannot fail, so a filter such as `at + '1 hour' > now()` needs no operator
+//! that tracks errors.
 
 use std::ops::Range;
 
@@ -17,31 +17,49 @@ pub(crate) const MINUTE: i64 = 60 * SECOND;
 pub(crate) const HOUR: i64 = 60 * MINUTE;
 pub(crate) const DAY: i64 = 24 * HOUR;
 
-/// From 4714 BC, as in PostgreSQL, to the year 200,000.
+/// The accepted dates, in days since 1970: from 4714 BC, as in PostgreSQL, to the year 200,000.
 pub(crate) const DATES: Range<i64> = -2_440_588..72_328_972;
 pub(crate) const TIMESTAMPS: Range<i64> = DATES.start * DAY..DATES.end * DAY;
 
 /// A unit of time, or a field of a timestamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Unit {
+    /// As a field, the seconds of the minute, in microseconds.
     Microsecond,
+    /// As a field, the seconds of the minute, in milliseconds.
     Millisecond,
+    /// As a field, the seconds of the minute, with their fraction.
     Second,
+    /// As a field, the minute of the hour.
     Minute,
+    /// As a field, the hour of the day.
     Hour,
+    /// As a field, the day of the month.
     Day,
+    /// A week that starts on Monday. As a field, its ISO 8601 number.
     Week,
+    /// As a field, the month of the year, from 1.
     Month,
+    /// Three months. As a field, the quarter of the year, from 1.
     Quarter,
+    /// As a field, the year, where -1 is 1 BC.
     Year,
+    /// Ten years, starting with a year that ends in 0.
     Decade,
+    /// A hundred years, starting with a year such as 2001.
     Century,
+    /// A thousand years, starting with a year such as 2001.
     Millennium,
-    // These can only be extracted.
+    // The remaining variants are only fields: they can be extracted, but have no length.
+    /// The day of the week, from 0 for Sunday.
     Dow,
+    /// The day of the week, from 1 for Monday.
     IsoDow,
+    /// The day of the year, from 1.
     Doy,
+    /// The year that the ISO 8601 week belongs to.
     IsoYear,
+    /// The seconds since 1970, or the length of an interval in seconds.
     Epoch,
 }
 
@@ -70,7 +88,7 @@ impl Unit {
         })
     }
 
-    /// One of it, if it is a unit and not just a field.
+    /// The length of the unit, or `None` if it is only a field.
     pub(crate) fn length(self) -> Option<Interval> {
         let (months, days, micros) = match self {
             Self::Microsecond => (0, 0, 1),
@@ -114,16 +132,17 @@ pub(crate) fn without_year_zero(year: i32) -> i32 {
     if year > 0 { year } else { year - 1 }
 }
 
-/// Whether an interval is so short that no sane number of them leads out of the headroom.
+/// Whether an interval is so short that adding it many times cannot take an accepted timestamp beyond 64 bits.
 pub(crate) fn is_ordinary(interval: Interval) -> bool {
     [31 * i64::from(interval.months), interval.days.into(), interval.micros / DAY].into_iter().all(are_ordinary_days)
 }
 
+/// Whether a number of days is short in the sense of [`is_ordinary`]. The limit is a little over a century.
 pub(crate) fn are_ordinary_days(days: i64) -> bool {
     days.unsigned_abs() <= 40_000
 }
 
-/// `timestamp + sign * interval`. A day that the new month lacks becomes its last.
+/// Computes `timestamp + sign * interval`. If the new month is too short for the day, its last day is used.
 pub(crate) fn shift(timestamp: i64, sign: i64, interval: Interval) -> Result<i64> {
     let (date, time) = split(timestamp);
     let months = Months::new(interval.months.unsigned_abs());
@@ -157,7 +176,7 @@ pub(crate) fn beginning(date: NaiveDate, unit: Unit) -> NaiveDate {
     beginning.unwrap_or(NaiveDate::MIN)
 }
 
-/// A field of a date.
+/// Extracts the field `unit` from a date.
 pub(crate) fn field(date: NaiveDate, unit: Unit) -> i32 {
     let counted_from_one = |years: i32| without_year_zero((date.year() - 1).div_euclid(years) + 1);
     match unit {

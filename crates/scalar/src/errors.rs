@@ -65,10 +65,10 @@ pub(crate) fn complex_power() -> Error {
     invalid_argument("a negative number raised to a non-integer power yields a complex result")
 }
 
-/// Enough of `text` to recognise it by. An error is kept for as long as its row, so it must not be large.
+/// Quotes enough of `text` to recognise it. An error is stored for as long as its row, so it must not be large.
 pub(crate) fn quoted(text: &str) -> String {
     match text.char_indices().nth(100) {
-        Some((cut, _)) => format!("\"{}...\"", &text[..cut]),
+        Some((end, _)) => format!("\"{}...\"", &text[..end]),
         None => format!("\"{text}\""),
     }
 }

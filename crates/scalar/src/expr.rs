@@ -18,19 +18,21 @@ pub(crate) const VISIT_UNITS: usize = 4;
 #[expect(clippy::derived_hash_with_manual_eq, reason = "equality is as it would be derived, apart from the charge")]
 #[derive(Debug, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
+    /// The row's column at this position, and its type.
     Column(usize, Type),
+    /// A constant, and its type.
     Literal(Value, Type),
     /// The commit time, as a `timestamptz`. It must be planned away or replaced before evaluation.
     Now,
     /// A function, its arguments and the type of its result. Build one with [`Expr::call`] or [`Expr::cast`].
     Call(Function, Vec<Expr>, Type),
-    /// False if any term is, even if another fails. So the order of the terms never matters.
+    /// A conjunction. It is false if any term is false, even if another fails, so the order of the terms never matters.
     And(Vec<Expr>),
-    /// True if any term is, even if another fails.
+    /// A disjunction. It is true if any term is true, even if another fails.
     Or(Vec<Expr>),
     /// The result beside the first condition that is true, or else the last expression. All results have one type.
     Case(Vec<(Expr, Expr)>, Box<Expr>),
-    /// The first that is not null. There is at least one, and all have one type.
+    /// The first choice that is not null. There is at least one choice, and all have the same type.
     Coalesce(Vec<Expr>),
 }
 
@@ -93,14 +95,17 @@ impl Ord for Expr {
 }
 
 impl Expr {
+    /// A null literal of type `ty`.
     pub fn null(ty: Type) -> Self {
         Self::Literal(Value::Null, ty)
     }
 
+    /// The literal `true` or `false`.
     pub fn boolean(value: bool) -> Self {
         Self::Literal(i64::from(value).into(), Type::Bool)
     }
 
+    /// A literal of type `bigint`.
     pub fn bigint(value: i64) -> Self {
         Self::Literal(value.into(), Type::Int8)
     }
@@ -133,21 +138,22 @@ impl Expr {
         Self::Coalesce(vec![self, Self::boolean(false)])
     }
 
-    /// A timestamp plus a bigint of microseconds. It stops at the ends of a word, and so never fails.
+    /// Adds a bigint of microseconds to a timestamp. The addition saturates, so it never fails.
     pub fn shift(self, micros: Self) -> Self {
         Self::Call(Function::Time(TimeFunction::Shift), vec![self, micros], Type::TimestampTz)
     }
 
-    /// The same for a bigint.
+    /// Adds a constant to a bigint. The addition saturates, so it never fails.
     pub fn shift_count(self, by: i64) -> Self {
         Self::Call(Function::Time(TimeFunction::Shift), vec![self, Self::bigint(by)], Type::Int8)
     }
 
-    /// The value of a subquery that has `count` rows. Like any failure, having several matters only where it is read.
+    /// The value of a scalar subquery that has `count` rows, which fails if that is more than one. Like any failure,
+    /// this matters only for the rows that read the value.
     pub fn unless_several(self, count: Self) -> Self {
         let message =
             Self::Literal("more than one row returned by a subquery used as an expression".into(), Type::Text);
-        // With the count as an argument it is null for a row that found no match, as the planner likes to know.
+        // Passing the count makes the call null for a row without a match, which lets the planner simplify outer joins.
         let failure = Self::Call(Function::Raise(Code::MoreThanOneRow), vec![message, count.clone()], self.ty());
         Self::Case(vec![(count.compare(Comparison::Gt, Self::bigint(1)), failure)], Box::new(self))
     }
@@ -163,9 +169,10 @@ impl Expr {
         Self::Case(vec![(condition, failure)], Box::new(self))
     }
 
-    /// A value that is equal to, and orders against, others of this expression as its representation does.
-    /// Only intervals and numerics of no fixed scale need changing for that: `1.0 = 1.00`, `'1 day' = '24 hours'`.
-    /// And `jsonb`, which becomes a text that is good for nothing else.
+    /// Converts the value to a form whose stored bytes compare as SQL compares the values.
+    ///
+    /// Only three types need this. Intervals and numerics without a fixed scale have several representations of one
+    /// value: `1.0 = 1.00` and `'1 day' = '24 hours'`. A `jsonb` becomes a text that is only useful as a sort key.
     pub fn canonical(self) -> Self {
         match self.ty() {
             Type::Numeric(None) | Type::Interval | Type::Jsonb => self.canonicalised(),
@@ -173,8 +180,9 @@ impl Expr {
         }
     }
 
-    /// Values that are to be compared, changed if need be so that they are equal when their representations are.
-    /// Numerics whose scales are all known are padded to the largest, which usually changes only the literals.
+    /// Converts values that will be compared with each other, so that they are equal exactly when their stored bytes
+    /// are. Numerics whose scales are all known are padded to the largest scale, which usually changes only the
+    /// literals.
     pub(crate) fn canonical_together(all: Vec<Self>) -> Vec<Self> {
         let scales: Option<Vec<i32>> = all.iter().map(|each| scale_of(each.ty())).collect();
         let largest = scales.and_then(|scales| scales.into_iter().max());
@@ -187,6 +195,7 @@ impl Expr {
         all.into_iter().map(canonical).collect()
     }
 
+    /// The type of the expression's value.
     pub fn ty(&self) -> Type {
         work::spend(1);
         match self {
@@ -216,7 +225,7 @@ impl Expr {
         }
     }
 
-    /// The terms that must all be true for this to be.
+    /// Splits nested `AND`s into their terms. Any other expression is its own only term.
     pub fn conjuncts(self) -> Vec<Self> {
         match self {
             Self::And(terms) => terms.into_iter().flat_map(Self::conjuncts).collect(),
@@ -224,7 +233,7 @@ impl Expr {
         }
     }
 
-    /// Of all the strings that it holds.
+    /// The total length of the literals in the expression that are stored as bytes.
     pub fn literal_bytes(&self) -> usize {
         match self {
             Self::Literal(Value::Bytes(bytes), _) => bytes.len(),
@@ -232,6 +241,7 @@ impl Expr {
         }
     }
 
+    /// The direct subexpressions, from left to right.
     pub fn children(&self) -> impl Iterator<Item = &Self> {
         work::spend(VISIT_UNITS);
         let (branches, rest): (&[(Self, Self)], &[Self]) = match self {
@@ -242,6 +252,7 @@ impl Expr {
         branches.iter().flat_map(|(condition, result)| [condition, result]).chain(rest)
     }
 
+    /// The direct subexpressions, from left to right, for changing them.
     pub fn children_mut(&mut self) -> impl Iterator<Item = &mut Self> {
         work::spend(VISIT_UNITS);
         let (branches, rest): (&mut [(Self, Self)], &mut [Self]) = match self {
@@ -252,13 +263,13 @@ impl Expr {
         branches.iter_mut().flat_map(|(condition, result)| [condition, result]).chain(rest)
     }
 
-    /// Shows `visitor` this expression and then each of its parts.
+    /// Calls `visitor` on this expression and then on all its subexpressions, in pre-order.
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Self)) {
         visitor(self);
         self.children().for_each(|child| child.visit(visitor));
     }
 
-    /// Lets `rewriter` change each part, and then the whole.
+    /// Calls `rewriter` on all subexpressions and then on this expression, in post-order.
     pub fn rewrite(&mut self, rewriter: &mut impl FnMut(&mut Self)) {
         self.children_mut().for_each(|child| child.rewrite(rewriter));
         rewriter(self);
@@ -269,6 +280,7 @@ impl Expr {
         test(self) || self.children().any(|child| child.any(test))
     }
 
+    /// Whether `now()` occurs anywhere in the expression.
     pub fn mentions_now(&self) -> bool {
         self.any(&|part| matches!(part, Self::Now))
     }
@@ -282,7 +294,7 @@ impl Expr {
         });
     }
 
-    /// The columns that it reads.
+    /// The positions of the columns that the expression reads.
     pub fn columns(&self) -> BTreeSet<usize> {
         let mut columns = BTreeSet::new();
         self.visit(&mut |part| {
@@ -294,7 +306,7 @@ impl Expr {
         columns
     }
 
-    /// Reads column `moved(index)` wherever it read `index`.
+    /// Replaces each reference to column `index` with one to column `moved(index)`.
     pub fn remap(self, mut moved: impl FnMut(usize) -> usize) -> Self {
         self.substitute(|index, ty| Self::Column(moved(index), ty))
     }

@@ -1,7 +1,8 @@
-//! Which expressions can fail.
+//! Decides which expressions can fail.
 //!
-//! Invariant: an expression that is said not to never does, for the planner then keeps no track of its errors. Saying
-//! so as often as possible matters too, since errors cost a second evaluation and stand in the way of sharing.
+//! Invariant: an expression that is declared unable to fail never does, because the planner does not track its errors.
+//! The analysis should also be as precise as possible, since tracking errors costs a second evaluation and prevents
+//! sharing.
 
 use deltaflow_model::{Layout, Type, Value};
 
@@ -15,7 +16,7 @@ use crate::{
 };
 
 impl Expr {
-    /// Whether some row might make it fail.
+    /// Whether the expression might fail for some row.
     pub fn can_fail(&self) -> bool {
         self.any(&|part| matches!(part, Self::Call(function, arguments, ty) if !is_total(*function, arguments, *ty)))
     }
@@ -132,8 +133,9 @@ fn grows_little<'a>(parts: impl Iterator<Item = &'a Expr>) -> bool {
         && lengths.iter().flatten().sum::<usize>() <= eval::MAX_GROWTH_BYTES
 }
 
+/// An upper bound on the length of the expression's value as text, if one is known.
 fn max_bytes(expr: &Expr) -> Option<usize> {
-    /// No number, date or timestamp prints longer.
+    /// No number, date or timestamp takes more bytes than this as text.
     const WORD_BYTES: usize = 40;
     match (expr, expr.ty()) {
         (Expr::Literal(Value::Bytes(text), _), _) => Some(text.len()),
@@ -145,7 +147,7 @@ fn max_bytes(expr: &Expr) -> Option<usize> {
     }
 }
 
-/// A numeric literal other than zero, or the customary `nullif(x, 0)`.
+/// Whether a divisor cannot be zero, because it is a non-zero literal or the customary `nullif(x, 0)`.
 fn is_never_zero(divisor: &Expr) -> bool {
     let is_zero = |expr: &Expr| match expr {
         Expr::Literal(Value::Bytes(encoded), _) => Some(Numeric::decode(encoded).is_zero()),
@@ -161,7 +163,7 @@ fn is_never_zero(divisor: &Expr) -> bool {
     }
 }
 
-/// What an integer expression's values lie between.
+/// Inclusive bounds on the values of an integer expression.
 #[derive(Clone, Copy)]
 struct Bounds {
     least: i128,
@@ -183,7 +185,8 @@ impl Bounds {
         known.filter(|bounds| bounds.fit(expr.ty())).unwrap_or(Self::between(least, most))
     }
 
-    /// The bounds before any check for overflow. Nothing is known of a division that might be by zero.
+    /// The bounds of a call's result before any check for overflow. They are `None` for a division that might be by
+    /// zero.
     fn of_call(function: Function, arguments: &[Expr]) -> Option<Self> {
         let argument = |index: usize| Self::of(&arguments[index]);
         let divisor = || Some(argument(1)).filter(|divisor| !divisor.include_zero());
@@ -214,7 +217,7 @@ impl Bounds {
         Self { least: self.least.min(other.least), most: self.most.max(other.most) }
     }
 
-    /// For an operation whose extremes lie at its operands' extremes.
+    /// The bounds of a binary operation whose extremes occur at the extremes of its operands.
     fn combine(self, other: Self, operation: impl Fn(i128, i128) -> i128) -> Self {
         let mut corners = [self.least, self.most].map(|a| [other.least, other.most].map(|b| operation(a, b)));
         corners.as_flattened_mut().sort_unstable();

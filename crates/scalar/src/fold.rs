@@ -1,7 +1,7 @@
-//! Computes what is constant ahead of time.
+//! Constant folding.
 //!
-//! Invariant: a folded expression has the same type, and the same value for every row on which the original succeeds.
-//! A constant that fails is left as it is, since it may stand in a branch that no row takes.
+//! Invariant: a folded expression has the same type, and the same value for every row on which the original succeeds. A
+//! constant that fails is left as it is, since it may be in a branch that no row takes.
 
 use deltaflow_model::{Type, Value};
 
@@ -14,7 +14,7 @@ impl Expr {
         self
     }
 
-    /// Folds an expression whose parts are folded.
+    /// Folds only the outermost operation. The subexpressions must already be folded.
     pub(crate) fn fold_top(self) -> Self {
         match self {
             Self::And(terms) => fold_connective(false, Self::and, terms),
@@ -47,7 +47,7 @@ fn fold_connective(decisive: bool, connect: impl Fn(Vec<Expr>) -> Expr, mut term
     }
 }
 
-/// Moves a negation inwards, which brings comparisons and conjuncts to the surface, where the planner looks for them.
+/// Pushes a negation inwards. That exposes comparisons and conjuncts at the top, where the planner looks for them.
 fn fold_not(negated: Expr) -> Expr {
     match negated {
         Expr::Literal(..) => (!negated).fold_top(),

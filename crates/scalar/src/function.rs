@@ -7,159 +7,266 @@ use serde::{Deserialize, Serialize};
 
 use crate::Unit;
 
-/// What a call does. The types of its arguments say which form is meant.
+/// A function or an operator. The types of a call's arguments select among its overloads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Function {
+    /// `NOT`.
     Not,
+    /// `IS NULL`.
     IsNull,
-    /// Both sides have one layout and one unit, though not always one type: an `integer` meets a `bigint` as it is.
-    /// The sides of `=`, `<>`, `Same` and `In` are canonical, so they can serve as the keys of a join.
+    /// A comparison. Both sides have the same layout and unit, though not always the same type: an `integer` is
+    /// compared with a `bigint` without a cast. The sides of `=`, `<>`, `Same` and `In` are canonical, so they can be
+    /// join keys.
     Compare(Comparison),
     /// `IS NOT DISTINCT FROM`.
     Same,
     /// Whether the first argument equals one of the others.
     In,
+    /// `nullif`: null if the two arguments are equal, and otherwise the first.
     NullIf,
+    /// `greatest`, which ignores nulls.
     Greatest,
+    /// `least`, which ignores nulls.
     Least,
     /// See [`Expr::canonical`](crate::Expr::canonical).
     Canonical,
-    /// To the type of the call.
+    /// A cast to the result type of the call.
     Cast,
-    /// As a cast to `varchar(n)`, but refusing to cut the text short.
+    /// A cast to `varchar(n)` that fails where an explicit cast would truncate the text.
     FitLength,
-    /// Where a date, a timestamp or an interval meets another type, it is the first argument.
+    /// `+`. When a date, a timestamp or an interval is combined with another type, it is the first argument.
     Add,
+    /// `-` with two arguments.
     Subtract,
+    /// `*`.
     Multiply,
+    /// `/`. Integers are truncated towards zero.
     Divide,
+    /// `%`. The result has the sign of the first argument.
     Modulo,
+    /// `-` with one argument.
     Negate,
     /// Fails, with its first argument as the message, unless an argument is null.
     Raise(Code),
+    /// A mathematical or bitwise function.
     Math(MathFunction),
+    /// A function of text.
     Text(TextFunction),
+    /// A function of dates, timestamps or intervals.
     Time(TimeFunction),
+    /// A step of an exact sum.
     Sum(SumFunction),
+    /// A function of `jsonb`.
     Json(JsonFunction),
+    /// A step of an ordered aggregate, such as `string_agg`.
     List(ListFunction),
+    /// A function of arrays.
     Array(ArrayFunction),
 }
 
+/// The functions of arrays, which have one dimension.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ArrayFunction {
     /// `ARRAY[...]`.
     MakeArray,
+    /// `array[i]`, which is null if `i` is out of range.
     Subscript,
+    /// `cardinality`: the number of elements.
     Cardinality,
+    /// `array_cat`, or `||`.
     ArrayCat,
+    /// `array_to_string`, which leaves out nulls.
     ArrayToString,
 }
 
-/// See [`Expr::list_entry`](crate::Expr::list_entry).
+/// The steps before and after an ordered aggregate, such as `string_agg`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ListFunction {
-    Key { descending: bool, nulls_first: bool },
+    /// See [`Expr::list_key`](crate::Expr::list_key).
+    Key {
+        /// Whether greater values sort first.
+        descending: bool,
+        /// Whether nulls sort before all values.
+        nulls_first: bool,
+    },
+    /// See [`Expr::list_entry`](crate::Expr::list_entry).
     Entry,
+    /// See [`Expr::list_join`](crate::Expr::list_join).
     Join,
 }
 
+/// The functions and operators of `jsonb`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum JsonFunction {
     /// `->`, by a key or an index.
     Member,
     /// One step of a path: a key, or an index written as text.
     Step,
-    /// What `->>` makes of the value that it has found.
+    /// Converts a value to text as `->>` does: a string loses its quotes, and JSON's null becomes SQL's.
     AsText,
+    /// `@>`.
     Contains,
+    /// `?`.
     HasKey,
+    /// `jsonb_typeof`.
     Typeof,
+    /// `jsonb_array_length`.
     ArrayLength,
     /// An object's keys, as an array.
     Keys,
+    /// `||`.
     Merge,
+    /// `-`, which removes a key or an index.
     Remove,
+    /// `to_jsonb`.
     ToJsonb,
+    /// `jsonb_build_array`.
     BuildArray,
+    /// `jsonb_build_object`.
     BuildObject,
+    /// `?|`.
     HasAnyKey,
+    /// `?&`.
     HasAllKeys,
+    /// `jsonb_strip_nulls`.
     StripNulls,
     /// `jsonb_set`.
     Set,
 }
 
+/// The mathematical and bitwise functions. Angles are in radians.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum MathFunction {
+    /// The absolute value.
     Abs,
+    /// -1, 0 or 1, by the sign of the argument.
     Sign,
+    /// Rounds halves to even for a float, and away from zero for a numeric.
     Round,
+    /// Rounds towards zero.
     Trunc,
+    /// Rounds up.
     Ceil,
+    /// Rounds down.
     Floor,
+    /// The quotient of two numerics, rounded towards zero.
     Div,
+    /// The number of decimals of a numeric.
     Scale,
+    /// A numeric without trailing zeros after its point.
     TrimScale,
+    /// The square root.
     Sqrt,
+    /// The cube root.
     Cbrt,
+    /// `power`, or `^`.
     Power,
+    /// The exponential function.
     Exp,
+    /// The natural logarithm.
     Ln,
+    /// The logarithm to base 10, or to the base that the first of two arguments gives.
     Log,
+    /// The sine.
     Sin,
+    /// The cosine.
     Cos,
+    /// The tangent.
     Tan,
+    /// The inverse sine.
     Asin,
+    /// The inverse cosine.
     Acos,
+    /// The inverse tangent.
     Atan,
+    /// The inverse tangent of `y / x`, in the quadrant that their signs give.
     Atan2,
+    /// Converts degrees to radians.
     Radians,
+    /// Converts radians to degrees.
     Degrees,
+    /// `&`.
     BitAnd,
+    /// `|`.
     BitOr,
+    /// `#`.
     BitXor,
+    /// `~` with one argument.
     BitNot,
+    /// `<<`.
     ShiftLeft,
+    /// `>>`, which keeps the sign.
     ShiftRight,
+    /// The greatest common divisor.
     Gcd,
+    /// The least common multiple.
     Lcm,
+    /// The bucket of an equal-width histogram that a value falls in.
     WidthBucket,
+    /// The hyperbolic sine.
     Sinh,
+    /// The hyperbolic cosine.
     Cosh,
+    /// The hyperbolic tangent.
     Tanh,
     /// See [`Expr::deviation`](crate::Expr::deviation).
     Deviation,
 }
 
+/// The functions of text. Positions count characters from 1, and only ASCII letters have a case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TextFunction {
+    /// The number of characters.
     Length,
+    /// The number of bytes.
     OctetLength,
+    /// Converts to lower case.
     Lower,
+    /// Converts to upper case.
     Upper,
+    /// Puts the first letter of each word in upper case, and the rest in lower case.
     Initcap,
+    /// Reverses the characters.
     Reverse,
+    /// The code point of the first character.
     Ascii,
+    /// The character with a code point.
     Chr,
     /// `||`, which unlike `concat_ws` is null if either side is.
     Append,
+    /// Joins the arguments that are not null, with the first as the separator.
     ConcatWs,
+    /// The characters from a position on, optionally limited to a length.
     Substring,
+    /// The first `n` characters, or all but the last `-n`.
     Left,
+    /// The last `n` characters, or all but the first `-n`.
     Right,
+    /// The position at which a text first occurs in another, or 0.
     Strpos,
+    /// `starts_with`, or `^@`.
     StartsWith,
+    /// One of the fields between delimiters. A negative position counts from the end.
     SplitPart,
+    /// Removes the given characters, by default spaces, from both ends.
     Btrim,
+    /// Like `Btrim`, for the start only.
     Ltrim,
+    /// Like `Btrim`, for the end only.
     Rtrim,
+    /// Pads the start to reach a length, or truncates to it.
     Lpad,
+    /// Pads the end to reach a length, or truncates to it.
     Rpad,
+    /// Repeats a text a number of times.
     Repeat,
+    /// Replaces every occurrence of a text.
     Replace,
+    /// Replaces each character of one set by the corresponding character of another.
     Translate,
+    /// `LIKE`, with an optional escape character.
     Like,
+    /// `ILIKE`, with an optional escape character.
     Ilike,
     /// `~`.
     Matches,
@@ -167,71 +274,108 @@ pub enum TextFunction {
     MatchesAnyCase,
     /// `substring` by a regular expression.
     Matched,
+    /// Replaces the first match of a regular expression, or every match with the flag `g`.
     RegexpReplace,
+    /// Replaces a range of characters by another text.
     Overlay,
+    /// The MD5 hash, in hexadecimal.
     Md5,
+    /// An integer in hexadecimal.
     ToHex,
     /// `to_char` of a number.
     FormatNumber,
+    /// Splits a text at a delimiter.
     StringToArray,
+    /// An array of the capture groups of the first match.
     RegexpMatch,
+    /// The text of the first match.
     RegexpSubstr,
+    /// The number of matches.
     RegexpCount,
+    /// `regexp_split_to_array`.
     RegexpSplit,
 }
 
+/// The functions of dates, timestamps and intervals. They work in UTC unless they take a zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TimeFunction {
+    /// Rounds down to the start of a unit.
     DateTrunc(Unit),
-    /// Gives an integer where the field is one, so that casting it to one costs nothing.
+    /// `extract`. It returns an integer for a field that has no fraction, so that a cast to an integer costs nothing.
     Extract(Unit),
     /// See [`Expr::shift`](crate::Expr::shift).
     Shift,
+    /// Rounds down to a multiple of a stride, counted from an origin.
     DateBin,
+    /// The difference of two timestamps in years, months and days.
     Age,
+    /// Formats a timestamp by a template.
     ToChar,
+    /// Converts Unix seconds to a timestamp.
     ToTimestamp,
+    /// Builds a date from a year, a month and a day.
     MakeDate,
+    /// Turns each 24 hours of an interval into a day.
     JustifyHours,
+    /// Turns each 30 days of an interval into a month.
     JustifyDays,
+    /// Builds a timestamp from six fields, from the year to the seconds.
     MakeTimestamp,
-    /// The inverse of `ToChar`.
+    /// Parses a timestamp by a template.
     FromChar,
+    /// Applies both `JustifyHours` and `JustifyDays`, and gives all parts the same sign.
     JustifyInterval,
-    /// `AT TIME ZONE`, of a time and then a zone.
+    /// `AT TIME ZONE`. The arguments are a time and then a zone.
     InZone,
-    /// `date_trunc` of an instant, by the clocks of a zone.
+    /// `date_trunc` in the local time of a zone.
     TruncInZone(Unit),
 }
 
-/// The steps before and after a sum that let it be exact. Only the planner calls them, as through
+/// The steps before and after a sum that make it exact. Only the planner calls them, through methods such as
 /// [`Expr::split_limbs`](crate::Expr::split_limbs).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SumFunction {
+    /// The high 32 bits of a bigint, with its sign.
     HighLimb,
+    /// The low 32 bits of a bigint.
     LowLimb,
+    /// See [`Expr::join_limbs`](crate::Expr::join_limbs).
     JoinLimbs,
+    /// See [`Expr::exact_numeric`](crate::Expr::exact_numeric).
     ExactNumeric,
+    /// See [`Expr::with_scale`](crate::Expr::with_scale).
     WithScale,
+    /// See [`Expr::mean`](crate::Expr::mean).
     Mean,
+    /// The months of an interval.
     Months,
+    /// The days of an interval.
     Days,
+    /// The microseconds of an interval.
     Micros,
+    /// See [`Expr::join_interval`](crate::Expr::join_interval).
     JoinInterval,
 }
 
+/// A comparison operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Comparison {
+    /// `=`.
     Eq,
+    /// `<>`.
     Ne,
+    /// `<`.
     Lt,
+    /// `<=`.
     Le,
+    /// `>`.
     Gt,
+    /// `>=`.
     Ge,
 }
 
 impl Comparison {
-    /// Whether it is true of two values that are in this `order`.
+    /// Whether the comparison is true of two values that are in this `order`.
     #[inline]
     pub fn holds(self, order: Ordering) -> bool {
         // A bit each for less, equal and greater, from the right, so that a loop over rows has no branch.

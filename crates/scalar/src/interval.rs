@@ -1,31 +1,37 @@
-//! Spans of time in months, days and microseconds, which are kept apart because a month has no fixed length.
+//! Intervals, made of months, days and microseconds. The three are kept apart because a month has no fixed length.
 //!
-//! For comparisons a month is 30 days, so an interval is encoded as that length, followed by its months and days.
-//! Those are left off if it is just whole days and the rest, as the difference of two timestamps is.
+//! In comparisons a month is 30 days. An interval is therefore encoded as its length under that rule, followed by its
+//! months and days. The months and days are omitted if they follow from the length, as for the difference of two
+//! timestamps.
 
 use deltaflow_model::{Result, Type};
 
 use crate::calendar::{DAY, SECOND};
 use crate::errors;
 
+/// A value of SQL's type `interval`. Each part has its own sign.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Interval {
+    /// Calendar months. A year is twelve.
     pub months: i32,
+    /// Whole days.
     pub days: i32,
+    /// The time part, which may be longer than a day.
     pub micros: i64,
 }
 
-/// The first byte says whether the length takes eight bytes or sixteen.
+/// The values of an encoded interval's first byte. A `NEAR` length takes eight bytes, and the others take sixteen.
 const FAR_BACK: u8 = 0;
 const NEAR: u8 = 1;
 const FAR_AHEAD: u8 = 2;
 
 impl Interval {
-    /// Its length in microseconds, taking a month as 30 days.
+    /// The length in microseconds, taking a month as 30 days.
     pub fn span(self) -> i128 {
         (30 * i128::from(self.months) + i128::from(self.days)) * i128::from(DAY) + i128::from(self.micros)
     }
 
+    /// Appends the stored form, whose bytes sort as the intervals do.
     pub fn encode(self, out: &mut Vec<u8>) {
         let span = self.span();
         match i64::try_from(span) {
@@ -43,6 +49,7 @@ impl Interval {
         }
     }
 
+    /// Reads what [`Self::encode`] wrote. It may panic on any other bytes.
     pub fn decode(bytes: &[u8]) -> Self {
         let (length, parts) = bytes.split_at(comparable(bytes).len());
         let span = match length[1..].try_into() {
@@ -54,7 +61,8 @@ impl Interval {
         Self { micros: (span - calendar.span()) as i64, ..calendar }
     }
 
-    /// Whole days and the rest, with months only for a length that is too great for days.
+    /// The interval of `span` microseconds, as whole days and a remainder. Months are used only if the days would
+    /// overflow.
     pub(crate) fn of_span(span: i128) -> Self {
         if let Ok(near) = i64::try_from(span) {
             return Self { months: 0, days: (near / DAY) as i32, micros: near % DAY };
@@ -81,7 +89,8 @@ impl Interval {
         Self::from_parts(months, days, add(self.micros, other.micros))
     }
 
-    /// Applies `scale` to each part. A fraction of a month spills into the days, and of a day into the time.
+    /// Applies `scale` to each part. A fraction of a month is carried into the days, and a fraction of a day into the
+    /// time.
     pub(crate) fn scaled(self, scale: impl Fn(f64) -> f64) -> Result<Self> {
         let to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
         let day_seconds = (DAY / SECOND) as f64;

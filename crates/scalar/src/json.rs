@@ -1,7 +1,7 @@
-//! `jsonb`, which is kept as the text that PostgreSQL would print for it, so that sending it costs nothing.
+//! `jsonb`, which is stored as the text that PostgreSQL would print for it, so that sending it needs no conversion.
 //!
-//! Invariant: a stored value is *normal*: valid, not too deep, and with each object's keys distinct and in order. So it
-//! can be opened one level at a time, and any part of it is a value too.
+//! Invariant: a stored value is in normal form. It is valid, is not too deep, and has each object's keys distinct and
+//! in order. It can therefore be opened one level at a time, and any part of it is a stored value too.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -21,7 +21,7 @@ pub(crate) enum Json<'a> {
     Plain(&'a str),
     String(String),
     Array(Vec<&'a str>),
-    /// The shorter keys first.
+    /// The members in PostgreSQL's order, which has shorter keys first.
     Object(Vec<(String, &'a str)>),
 }
 
@@ -48,7 +48,7 @@ impl<'a> Json<'a> {
 /// Appends the normal form of any JSON text.
 pub(crate) fn normalise(text: &str, out: &mut Vec<u8>) -> Result<()> {
     let json: &RawValue = serde_json::from_str(text).map_err(|_| errors::invalid_text(Type::Jsonb, text))?;
-    // Spaces come to half as much again at most, but `1e99999` is written out in full.
+    // Added spaces lengthen the text by at most half. More growth comes from numbers such as `1e99999`, and is limited.
     write(json.get(), 0, out.len() + 2 * text.len(), out)
 }
 
@@ -93,7 +93,7 @@ pub(crate) fn quote(text: &str) -> String {
     serde_json::to_string(text).expect("any string can be written")
 }
 
-/// As `jsonb_typeof` names it.
+/// The type of a value, as `jsonb_typeof` names it.
 pub(crate) fn kind(json: &str) -> &'static str {
     match json.as_bytes()[0] {
         b'{' => "object",
@@ -105,10 +105,10 @@ pub(crate) fn kind(json: &str) -> &'static str {
     }
 }
 
-/// A text that compares as the value does.
+/// Returns a text whose bytes sort as PostgreSQL sorts the values.
 pub(crate) fn sort_key(json: &str) -> String {
     let mut key = String::new();
-    // Alone, an empty array comes before everything.
+    // At the top level, an empty array sorts before every other value.
     if json != "[]" {
         write_key(json, &mut key);
     }

@@ -1,8 +1,8 @@
-//! Scalar expressions with PostgreSQL's meaning, evaluated a chunk at a time.
+//! Scalar expressions with PostgreSQL's semantics, evaluated a chunk at a time.
 //!
-//! The binder builds an [`Expr`] through [`Signature`] and [`Expr::cast`], the planner asks it questions and moves it
-//! about, and a worker runs it as part of a [`Map`]. A row that fails is set aside with its error, and the other rows
-//! carry on. Values enter and leave through [`text`] and [`binary`].
+//! The binder builds an [`Expr`] through [`Signature`] and [`Expr::cast`], the planner analyses and rewrites it, and a
+//! worker runs it as part of a [`Map`]. A row that fails is reported with its error, and the other rows are unaffected.
+//! The modules [`text`] and [`binary`] parse and print values.
 
 mod aggregate;
 pub mod array;

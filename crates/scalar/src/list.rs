@@ -1,16 +1,18 @@
-//! What it takes to build `string_agg` and its kin from an operator that only sorts texts and strings them together.
+//! Building blocks that express `string_agg`, `array_agg` and `jsonb_agg` with one operator, which only sorts texts and
+//! concatenates them.
 //!
-//! Each value becomes an *entry*: its sort keys in letters, a space, and its text. A *list* is some entries in order,
-//! each ended by a zero byte, which no text can hold.
+//! Each value becomes an *entry*: its sort keys written in letters, a space, and its text. A *list* is a sequence of
+//! sorted entries, each ended by a zero byte, which no text can contain.
 
 use deltaflow_model::{Diff, Type, Value, ValueRef};
 
 use crate::{Expr, Function, ListFunction};
 
-/// A change to a group sends its whole list again.
+/// The maximum size of a list. It is limited because every change to a group emits the group's whole list again.
 pub(crate) const MAX_BYTES: usize = 16 << 20;
 
-/// The list of some sorted entries, each with its number of copies. It is null if they all are, and empty if too long.
+/// Builds a list from sorted entries, each with its multiplicity. The list is null if all entries are null. It is empty
+/// if it would be too long, which [`Expr::list_join`] reports as an error.
 pub fn list<'a>(entries: impl Iterator<Item = (ValueRef<'a>, Diff)>) -> Value {
     let mut list = Vec::new();
     for (entry, copies) in entries {
@@ -24,12 +26,12 @@ pub fn list<'a>(entries: impl Iterator<Item = (ValueRef<'a>, Diff)>) -> Value {
 }
 
 impl Expr {
-    /// A text that is never null, and sorts as this does in one term of an `ORDER BY`.
+    /// A text that is never null, and that sorts as this value does in an `ORDER BY` term with these options.
     pub fn list_key(self, descending: bool, nulls_first: bool) -> Self {
         step(ListFunction::Key { descending, nulls_first }, vec![self.canonical()])
     }
 
-    /// The entry for a text, or null.
+    /// The entry for this text under the sort `keys` from [`Expr::list_key`]. It is null if the text is null.
     pub fn list_entry(self, keys: Vec<Self>) -> Self {
         step(ListFunction::Entry, [vec![self], keys].concat())
     }

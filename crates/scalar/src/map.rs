@@ -1,6 +1,6 @@
-//! Filtering and projecting a chunk.
+//! Filters and projects a chunk.
 //!
-//! A row that any filter rejects is simply gone, even if another filter fails on it. So the planner may reorder and
+//! A row that any filter rejects is dropped, even if another filter fails on it. The planner may therefore reorder and
 //! merge filters without changing which rows are errors.
 
 use deltaflow_model::{Chunk, Error};
@@ -12,10 +12,13 @@ use crate::eval::{Evaluated, Failures, Rows};
 /// Keeps the rows that pass every `filter`, and computes `project` for them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Map {
+    /// Boolean conditions over the input's columns. A row passes if all are true.
     pub filter: Vec<Expr>,
+    /// One expression over the input's columns for each column of the output.
     pub project: Vec<Expr>,
 }
 
+/// The result of [`Map::apply`].
 pub struct Mapped {
     /// The rows that passed and did not fail, in their order and with their diffs.
     pub rows: Chunk,
@@ -24,13 +27,17 @@ pub struct Mapped {
 }
 
 impl Map {
+    /// Whether any of the expressions might fail for some row.
     pub fn can_fail(&self) -> bool {
         self.filter.iter().chain(&self.project).any(Expr::can_fail)
     }
 
+    /// Filters and projects `input`, and reports the rows that fail separately.
     pub fn apply(&self, input: &Chunk) -> Mapped {
         let mut rows = Rows::all(input);
         let mut failures = Failures::default();
+        // Each filter narrows the selection. A row on which it fails stays selected, since a later filter may reject
+        // it.
         for filter in &self.filter {
             let Evaluated { column, failures: undecided } = rows.evaluate(filter).spread(rows.len());
             let undecided = undecided.renumber(|row| rows.position(row));
@@ -44,6 +51,7 @@ impl Map {
             rows = Rows::at(input, passed);
         }
 
+        // Project the selected rows, and then leave out those for which a filter or a projection has failed.
         let project = |expr| {
             let evaluated = rows.evaluate(expr).spread(rows.len());
             failures.merge(evaluated.failures.renumber(|row| rows.position(row)));

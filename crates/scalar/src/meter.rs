@@ -1,20 +1,22 @@
-//! Gives up on expressions that would take too much memory, before they have taken it.
+//! Abandons the evaluation of expressions that would take too much memory, before they have taken it.
 //!
-//! A function may make a row much longer, so a short text and a modest chunk can come to any size. Here every part of
-//! an expression is charged for its value, and once the room is spent the rest are null and cost nothing.
+//! A function may make a row much longer, so a short query over a modest chunk can need any amount of memory. Every
+//! subexpression is charged for the size of its value. Once the allowance is spent, the remaining ones give null and
+//! cost nothing.
 //!
-//! Invariant: whatever is computed after that is thrown away, so no value that anyone sees depends on a meter.
+//! Invariant: whatever is computed after that is discarded, so no visible value depends on a meter.
 
 use std::cell::Cell;
 
 thread_local! {
-    /// None if nothing is being metered, and zero once it is spent.
+    /// The bytes that are left. It is `None` if this thread has no meter, and zero once the meter is spent.
     static ROOM_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
-/// What `work` gives, unless the expressions that it evaluates come to more than `room_bytes`.
+/// Runs `work`, and returns `None` if the values that it computes take more than `room_bytes` in all.
 pub fn within<T>(room_bytes: usize, work: impl FnOnce() -> T) -> Option<T> {
-    /// Puts back the outer meter even if `work` unwinds. A spent one that stayed would make other views' values null.
+    /// Restores the enclosing meter even if `work` unwinds. A spent meter that stayed would make other views' values
+    /// null.
     struct Outer(Option<usize>);
     impl Drop for Outer {
         fn drop(&mut self) {
@@ -27,7 +29,7 @@ pub fn within<T>(room_bytes: usize, work: impl FnOnce() -> T) -> Option<T> {
     (!is_spent()).then_some(outcome)
 }
 
-/// Says whether there was room.
+/// Charges `bytes` to the thread's meter, and returns whether they fit. Without a meter they always do.
 pub fn spend(bytes: usize) -> bool {
     ROOM_BYTES.set(ROOM_BYTES.get().map(|room| room.saturating_sub(bytes)));
     !is_spent()

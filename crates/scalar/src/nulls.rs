@@ -1,4 +1,4 @@
-//! What can be said about an expression and null without seeing a row. Each answer errs on the safe side.
+//! Static analysis of how an expression treats null. Each answer is conservative.
 
 use deltaflow_model::Value;
 
@@ -6,7 +6,7 @@ use crate::expr::VISIT_UNITS;
 use crate::{ArrayFunction, Expr, Function, JsonFunction, ListFunction, SumFunction, TextFunction, TimeFunction, work};
 
 impl Expr {
-    /// Whether it might be null, given which columns might.
+    /// Whether the expression might be null, given which columns might be.
     pub fn nullable(&self, column: &impl Fn(usize) -> bool) -> bool {
         work::spend(VISIT_UNITS);
         let nullable = |part: &Self| part.nullable(column);
@@ -35,7 +35,7 @@ impl Expr {
         }
     }
 
-    /// Whether it is sure to be null when all these columns are.
+    /// Whether the expression is sure to be null when all the columns that `column` selects are null.
     pub fn propagates_null(&self, column: &impl Fn(usize) -> bool) -> bool {
         work::spend(VISIT_UNITS);
         let propagates = |part: &Self| part.propagates_null(column);
@@ -64,7 +64,7 @@ impl Expr {
         }
     }
 
-    /// Whether it is sure not to be true when all these columns are null.
+    /// Whether the expression is sure not to be true when all the columns that `column` selects are null.
     pub fn rejects_null(&self, column: &impl Fn(usize) -> bool) -> bool {
         match self {
             Self::Literal(value, _) => *value != Value::Word(1),

@@ -1,4 +1,4 @@
-//! Our types as PostgreSQL's catalog and protocol know them.
+//! Describes each type as PostgreSQL's catalog and protocol do.
 
 use deltaflow_model::Element as E;
 use deltaflow_model::Type::{self, *};
@@ -6,16 +6,19 @@ use deltaflow_model::Type::{self, *};
 /// A row of `pg_type`.
 #[derive(Clone, Copy)]
 pub struct About {
+    /// The type, without a length, precision or scale.
     pub ty: Type,
-    /// Which is also the name of a column that is just a cast to it.
+    /// The type's name, which also names a result column that is only a cast to the type.
     pub name: &'static str,
+    /// The number by which clients know the type.
     pub oid: u32,
     /// The bytes that a value takes in PostgreSQL, or -1 if that varies.
     pub size: i16,
-    /// A letter that types of a kind share.
+    /// The letter in `typcategory`, such as `N` for the numeric types.
     pub category: &'static str,
 }
 
+/// Every supported type.
 pub const TYPES: [About; 25] = [
     row(Bool, "bool", 16, 1, "B"),
     row(Int2, "int2", 21, 2, "N"),
@@ -44,11 +47,12 @@ pub const TYPES: [About; 25] = [
     row(Int2Vector, "int2vector", 22, -1, "A"),
 ];
 
+/// Looks up a type in [`TYPES`], ignoring its length, precision and scale.
 pub fn about(ty: Type) -> About {
     TYPES.into_iter().find(|known| known.ty == unconstrained(ty)).expect("every type is listed")
 }
 
-/// Without a length, precision or scale.
+/// The same type without a length, precision or scale.
 pub fn unconstrained(ty: Type) -> Type {
     match ty {
         Numeric(_) => Numeric(None),
@@ -57,8 +61,8 @@ pub fn unconstrained(ty: Type) -> Type {
     }
 }
 
-/// A length or a precision and scale, packed as PostgreSQL packs them, or -1. A computed numeric may have a known
-/// scale, but to clients it has none, as in PostgreSQL.
+/// The type modifier: a length, or a precision and a scale, packed as PostgreSQL packs them, or -1 if there is none. A
+/// computed numeric may have a known scale, but clients are told that it has none, as in PostgreSQL.
 pub fn modifier(ty: Type) -> i32 {
     const HEADER_BYTES: i32 = 4;
     match ty {

@@ -1,4 +1,4 @@
-//! What PostgreSQL can't vouch for. The rest is compared with it, in `testing/engine/tests/expressions`.
+//! Tests of behaviour that cannot be compared with PostgreSQL. The engine's expression tests compare everything else.
 
 use deltaflow_model::{Chunk, Code, Column, Layout, Type, Value, ValueRef, float_to_word};
 

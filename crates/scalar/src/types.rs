@@ -1,4 +1,4 @@
-//! What the types have in common.
+//! Properties of types: their families, their ranges, and which are subtypes of which.
 
 use std::ops::RangeInclusive;
 
@@ -39,7 +39,7 @@ impl TypeFamily {
     }
 }
 
-/// Refuses a word that is outside the range of `ty`. Values that come neither as text nor in binary must pass here.
+/// Fails if a word is outside the range of `ty`. A value that was not parsed from text or binary must pass this check.
 #[inline]
 pub fn check_range(word: i64, ty: Type) -> Result<i64> {
     if range(ty).contains(&word) { Ok(word) } else { Err(errors::out_of_range(ty)) }

@@ -1,11 +1,11 @@
 //! A budget of work, which bounds the time and the memory that one statement takes to parse, bind and plan.
 //!
-//! The operations that all of that is made of, such as copying or visiting a part of an expression, call [`spend`].
-//! One unit stands for about a byte allocated or a few nanoseconds. Units are counted and not timed, so a busy machine
-//! accepts the same statements as an idle one.
+//! The basic operations of those phases, such as copying or visiting a subexpression, call [`spend`]. One unit stands
+//! for about a byte allocated or a few nanoseconds. Units are counted and not timed, so a busy machine accepts the same
+//! statements as an idle one.
 //!
-//! When the budget runs out, [`spend`] unwinds to [`within`]. An error would not do: the parser takes an error as a
-//! reason to try another reading, and the planner has no errors. See `journal/bounding-the-cost-of-sql.md`.
+//! When the budget runs out, [`spend`] unwinds to [`within`]. Returning an error would not work: the parser treats an
+//! error as a reason to backtrack, and the planner has no errors. See `journal/bounding-the-cost-of-sql.md`.
 //!
 //! Invariant: work that is given a budget changes nothing that outlives it, so it can be abandoned at any point.
 //! Outside [`within`], as on the dataflow's threads, [`spend`] does nothing.

@@ -1,7 +1,7 @@
 //! Time zones, such as `Europe/Berlin`.
 //!
-//! Invariant: the rules are those built into the program, and never the machine's. A row must retract the very value that
-//! it gave a year ago, on any node, so new rules call for a new `STATE_VERSION`, with which every view is built again.
+//! Invariant: the rules are those built into the program, and never the machine's. A row must retract exactly the value
+//! that it produced a year ago, on any node. New rules therefore need a new `STATE_VERSION`, which rebuilds every view.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -13,7 +13,7 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use crate::calendar::{DAY, SECOND};
 use crate::errors;
 
-/// The calendar repeats itself after 400 years, weekdays and all.
+/// The 400 years, in microseconds, after which the calendar repeats with the same weekdays.
 const ERA: i64 = 146_097 * DAY;
 
 #[derive(Clone)]
@@ -28,7 +28,8 @@ impl Zone {
             None if name.contains('/') => {
                 return Err(errors::invalid_argument(format!("time zone {} not recognized", errors::quoted(name))));
             }
-            // To PostgreSQL `CET` has no summer, and `+02` lies west of Greenwich.
+            // Short names are refused because they mislead: in PostgreSQL `CET` has no summer time, and `+02` lies west
+            // of Greenwich.
             _ => {
                 return Err(Error::new(
                     Code::NotSupported,
@@ -41,12 +42,13 @@ impl Zone {
         Ok(READ.with_borrow_mut(|known| known.entry(name).or_insert_with(read).clone()))
     }
 
-    /// What the zone's clocks show at an instant.
+    /// The local time in the zone at an instant.
     pub(crate) fn local(&self, instant: i64) -> i64 {
         instant.saturating_add(micros(self.0.to_offset(alike(instant))))
     }
 
-    /// When they show a time. If they skip it or show it twice, it is taken as PostgreSQL takes it: the later instant.
+    /// The instant of a local time. For a time that the clocks skip or show twice, it is the later instant, as in
+    /// PostgreSQL.
     pub(crate) fn instant(&self, local: i64) -> i64 {
         let offset = match self.0.to_ambiguous_timestamp(Offset::UTC.to_datetime(alike(local))).offset() {
             AmbiguousOffset::Unambiguous { offset } => offset,
@@ -60,7 +62,7 @@ pub(crate) fn is_utc(name: &str) -> bool {
     ["UTC", "GMT", "Z", "Etc/UTC"].iter().any(|utc| name.eq_ignore_ascii_case(utc))
 }
 
-/// A time under the same rules, in the years that the library knows.
+/// Maps a time to one that has the same zone rules and lies within the years that the library supports.
 fn alike(time: i64) -> Timestamp {
     let time = if time >= 2 * ERA { ERA + time % ERA } else { time.max(-2 * ERA) };
     Timestamp::from_second(time.div_euclid(SECOND)).expect("it is within 800 years of 1970")

@@ -11,23 +11,23 @@ use deltaflow_scalar::work;
 
 use crate::errors::too_complex;
 
-/// What any script may spend on parsing, however short it is.
+/// The budget for parsing that every script has, however short it is.
 const PARSING_BASE_UNITS: usize = 25_000_000;
 /// A script may also have each of its tokens read this many times. Ordinary text is read once or twice.
 const PARSING_PASSES: usize = 5;
-/// What any statement may spend on binding and planning, however short it is. The costliest query of TPC-DS takes a fifth
-/// of this, and a statement that spends it all takes up to about half a second and 75 MB.
+/// The budget for binding and planning that every statement has, however short it is. The costliest query of TPC-DS
+/// takes a fifth of this, and a statement that spends it all takes up to about half a second and 75 MB.
 const BINDING_BASE_UNITS: usize = 60_000_000;
-/// What it may also spend for each byte of its text, its parameters and the plain views that it reads.
+/// The further budget for each byte of a statement's text, of its parameters, and of the plain views that it reads.
 const BINDING_UNITS_PER_BYTE: usize = 600;
 
-/// Runs `parse`, for which reading each token once costs `pass_units`.
+/// Runs `parse` within the budget for a script whose tokens cost `pass_units` to read once.
 pub(crate) fn for_parsing<T>(pass_units: usize, parse: impl FnOnce() -> Result<T>) -> Result<T> {
     work::within(PARSING_BASE_UNITS + PARSING_PASSES * pass_units, parse)
         .unwrap_or_else(|| Err(too_complex("Parsing it would take too much time or memory.")))
 }
 
-/// Runs `bind`, which binds and plans a statement of so many bytes.
+/// Runs `bind` within the budget for binding and planning a statement of `text_bytes`.
 pub(crate) fn for_binding<T>(text_bytes: usize, bind: impl FnOnce() -> Result<T>) -> Result<T> {
     work::within(BINDING_BASE_UNITS + BINDING_UNITS_PER_BYTE * text_bytes, bind)
         .unwrap_or_else(|| Err(too_complex("Planning it and computing its constants would take too long.")))

@@ -1,4 +1,4 @@
-//! `COPY`: which rows, and how they are spelled.
+//! `COPY`: the table and columns that it reads or writes, and the format of its lines.
 
 use std::sync::Arc;
 
@@ -14,27 +14,33 @@ use crate::parse::CopySyntax;
 /// Rows that the client is about to send, to be inserted.
 #[derive(Debug)]
 pub struct CopyIn {
+    /// The table that the rows are inserted into.
     pub table: Arc<Table>,
-    /// Those that each line has, in its order. The others are null.
+    /// The positions of the columns that each line has, in the line's order. The other columns are null.
     pub columns: Vec<usize>,
+    /// The format of the lines.
     pub spelling: Spelling,
 }
 
 /// How `COPY` writes rows as lines. The default is PostgreSQL's text format.
 #[derive(Clone, Debug)]
 pub struct Spelling {
+    /// The byte between two values.
     pub delimiter: u8,
+    /// The text that stands for null.
     pub null: String,
     /// Whether the first line has the columns' names.
     pub header: bool,
-    /// For CSV. Without them, special characters follow a backslash.
+    /// The quoting of CSV. It is `None` for the text format, in which special characters are escaped with a backslash.
     pub quotes: Option<Quotes>,
 }
 
+/// How CSV quotes a value.
 #[derive(Clone, Copy, Debug)]
 pub struct Quotes {
+    /// The byte before and after a quoted value.
     pub quote: u8,
-    /// Between quotes, it comes before a quote or itself.
+    /// Within quotes, the byte that escapes a quote or itself.
     pub escape: u8,
 }
 
@@ -97,7 +103,7 @@ impl Spelling {
         spelling.check().map(|()| spelling)
     }
 
-    /// Whatever it writes must read back as it was.
+    /// Fails if data written in this format could not be read back unambiguously.
     fn check(&self) -> Result<()> {
         let is_ambiguous = match self.quotes {
             Some(Quotes { quote, .. }) => quote == self.delimiter || self.null.as_bytes().contains(&quote),

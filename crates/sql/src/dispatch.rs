@@ -19,18 +19,20 @@ use crate::{
 };
 
 impl Parsed {
-    /// Infers the types of the answer, and of the parameters that `declared` leaves open. Computes nothing.
+    /// Infers the types of the result's columns, and of the parameters that `declared` leaves open.
     pub fn describe(&self, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
         self.with_syntax(0, |syntax| syntax.describe(catalog, declared))
     }
 
-    /// As [`Self::bind_in`], for a session that has set nothing.
+    /// Like [`Self::bind_in`], with the default settings.
     pub fn bind(&self, catalog: &Catalog, parameters: &[(Value, Type)], now: CommitTime) -> Result<Statement> {
         self.bind_in(&Settings::default(), catalog, parameters, now)
     }
 
-    /// `now` is what `now()` means to a statement that writes, and to a query that is answered without a dataflow.
-    /// A statement is refused if the workers could not plan it at a bounded cost.
+    /// Binds the statement for a session with these `settings`.
+    ///
+    /// `now` is the value of `now()` in a statement that writes, and in a query that is answered without a dataflow. A
+    /// statement is refused if the workers could not plan it at a bounded cost.
     pub fn bind_in(
         &self,
         settings: &Settings,

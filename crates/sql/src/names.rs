@@ -1,4 +1,4 @@
-//! How names are spelled, and what the catalog holds under them.
+//! Normalises names, and looks them up in the catalog.
 
 use std::sync::Arc;
 
@@ -9,12 +9,12 @@ use sqlparser::ast::{Ident, ObjectName};
 
 use crate::errors::syntax;
 
-/// The only database, and the only user.
+/// The name of the only database, which is also the user name of the server's own token.
 pub(crate) const DATABASE: &str = "deltaflow";
 /// The only schema.
 pub(crate) const SCHEMA: &str = "public";
 
-/// In lower case, unless it was quoted.
+/// The text of an identifier, in lower case unless it was quoted.
 pub(crate) fn folded(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
@@ -84,7 +84,7 @@ pub(crate) fn columns_of(table: &Table, names: &[String]) -> Result<Vec<usize>> 
     names.iter().map(position).collect()
 }
 
-/// What an item is, in the words of `CREATE` and of errors.
+/// The kind of an item, as `CREATE` and error messages name it.
 pub(crate) fn kind_of(item: &Item) -> &'static str {
     match item {
         Item::Table(_) => "table",

@@ -1,7 +1,7 @@
-//! What `SET` and `SHOW` work on. Each session has its own.
+//! The settings that `SET` and `SHOW` work on. Each session has its own.
 //!
 //! Invariant: a setting that is accepted is honoured. One that would change how values are read or printed can only be
-//! set to what it already is, which is what drivers do when they connect.
+//! set to its current value, which drivers do when they connect.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,9 +9,9 @@ use std::time::Duration;
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Expr, Interval};
 
-/// Enough for any driver, and a bound on what one connection can make us keep.
+/// The maximum number of changed settings. It is enough for any driver, and bounds the memory of one connection.
 const MAX_SETTINGS: usize = 256;
-/// Of all their names and values, which are copied for each statement and each savepoint.
+/// The maximum total size of the changed names and values, which are copied for each statement and each savepoint.
 const MAX_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const ISOLATION: &str = "transaction_isolation";
@@ -19,9 +19,10 @@ const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const READ_ONLY: &str = "transaction_read_only";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 
+/// The settings of one session. The default has none changed.
 #[derive(Clone, Default)]
 pub struct Settings {
-    /// By lower-case name.
+    /// The values that `SET` has changed, by lower-case name.
     changed: BTreeMap<String, String>,
     /// The role of the session's token, which `current_user` gives. The server's own token has none.
     pub role: Option<String>,
@@ -30,9 +31,9 @@ pub struct Settings {
 struct Setting {
     name: &'static str,
     default: &'static str,
-    /// The other spellings of the default, if no other value can be honoured.
+    /// If the setting cannot be changed, the other accepted spellings of its default. `None` allows other values.
     only: Option<&'static [&'static str]>,
-    /// Told to a client when it connects.
+    /// Whether a client is told the setting when it connects.
     reported: bool,
 }
 
@@ -72,6 +73,7 @@ impl Settings {
         SETTINGS.iter().map(|setting| (setting.name, self.get(setting.name).unwrap_or(setting.default)))
     }
 
+    /// The value of the setting with this lower-case name. Fails if there is no such setting.
     pub fn get(&self, name: &str) -> Result<&str> {
         let inherited = || match name {
             ISOLATION => self.changed.get(DEFAULT_ISOLATION),
@@ -82,7 +84,8 @@ impl Settings {
         changed.or_else(|| find(name).map(|setting| setting.default)).ok_or_else(|| unrecognized(name))
     }
 
-    /// As in PostgreSQL, a name with a dot is the application's own. No `value` restores the default.
+    /// Changes a setting, or restores its default if `value` is `None`. As in PostgreSQL, an application may invent
+    /// names that contain a dot.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let others = self.changed.iter().filter(|(other, _)| *other != name);
         let bytes: usize = others.map(|(name, value)| name.len() + value.len()).sum();
@@ -121,14 +124,17 @@ impl Settings {
         Ok(())
     }
 
+    /// Whether transactions are serializable, and not read committed.
     pub fn is_serializable(&self) -> bool {
         self.get(ISOLATION) == Ok("serializable")
     }
 
+    /// Whether transactions must refuse writes.
     pub fn is_read_only(&self) -> bool {
         self.get(READ_ONLY) == Ok("on")
     }
 
+    /// How long a statement may run, or `None` if there is no limit.
     pub fn statement_timeout(&self) -> Option<Duration> {
         timeout(self.changed.get(STATEMENT_TIMEOUT)?).filter(|limit| !limit.is_zero())
     }

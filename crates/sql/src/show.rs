@@ -1,4 +1,4 @@
-//! `SHOW TABLES` and its kin, which are answered from the catalog.
+//! `SHOW TABLES` and the other listings that are answered from the catalog.
 
 use deltaflow_catalog::{Catalog, ConnectorKind, Item, Limits};
 use deltaflow_ir::Operator;
@@ -71,7 +71,8 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
     })
 }
 
-/// The rows are the gateway's to make, since how a connector fares is not in the catalog.
+/// The columns of `SHOW SOURCES` or `SHOW SINKS`. The gateway makes the rows, since a connector's status is not in the
+/// catalog.
 pub(crate) fn connector_fields(kind: ConnectorKind) -> Vec<Field> {
     let (relation, lag, position) = match kind {
         ConnectorKind::Source => ("table", "lag_records", ("offsets", Type::Jsonb)),

@@ -6,59 +6,81 @@ use deltaflow_model::{Chunk, CommitTime, Field, SortKey, Type, ViewId};
 
 use crate::{CopyIn, Spelling, WriteStatement};
 
+/// A bound statement, which the gateway carries out.
 #[derive(Debug)]
 pub enum Statement {
     /// `CREATE`, `ALTER`, `DROP`, `PURGE` or `CANCEL QUERY`. There are no edits if `IF [NOT] EXISTS` found nothing to do.
     Define {
+        /// The command tag that the client receives, such as `CREATE TABLE`.
         tag: &'static str,
+        /// The changes to the catalog, to be applied in order.
         edits: Vec<Edit>,
     },
-    /// `SELECT`, `VALUES`, `TABLE`, or `SHOW TABLES` and its kin.
+    /// `SELECT`, `VALUES`, `TABLE`, or a listing such as `SHOW TABLES`.
     Select {
+        /// The columns of the result.
         fields: Vec<Field>,
+        /// Where the rows come from.
         source: SelectSource,
-        /// It says `FOR UPDATE` or `FOR SHARE`.
+        /// Whether the query has `FOR UPDATE` or `FOR SHARE`.
         locks: bool,
     },
     /// `INSERT`, `UPDATE` or `DELETE`.
     Write(WriteStatement),
+    /// `COPY ... FROM STDIN`.
     CopyIn(CopyIn),
+    /// `COPY ... TO STDOUT`.
     CopyOut {
+        /// The columns of each line.
         fields: Vec<Field>,
+        /// Where the rows come from.
         source: SelectSource,
+        /// The format of the lines.
         spelling: Spelling,
     },
-    /// With `copy`, it was wrapped in `COPY (...) TO STDOUT`.
+    /// `SUBSCRIBE`, which streams the changes of materialized views.
     Subscribe {
+        /// The views, each listed once.
         views: Vec<ViewId>,
+        /// The time to resume after. Without one, the subscription starts with a snapshot.
         after: Option<CommitTime>,
+        /// Whether the statement was wrapped in `COPY (...) TO STDOUT`.
         copy: bool,
     },
-    /// Answers with one row of [`Statement::verdict_fields`].
+    /// `VERIFY`, whose result is one row of [`Statement::verdict_fields`].
     Verify(ViewId),
-    /// Answers with one text column, `QUERY PLAN`.
+    /// `EXPLAIN`, whose result has one text column, `QUERY PLAN`.
     Explain {
+        /// The query, or the definition of the view that was named.
         relation: Relation,
+        /// Whether each operator is shown with its id.
         verbose: bool,
     },
+    /// `CREATE TOKEN`.
     Issue(Issue),
     /// `SHOW SOURCES` or `SHOW SINKS`.
     ListConnectors {
+        /// Whether to list sources or sinks.
         kind: ConnectorKind,
+        /// The columns of the result.
         fields: Vec<Field>,
     },
+    /// A statement about the session or its transaction.
     Session(Control),
 }
 
-/// `CREATE TOKEN`. Binding gives the same each time, so the secrets are left for the gateway to make.
+/// A bound `CREATE TOKEN`. Binding must be deterministic, so the gateway generates the secrets.
 #[derive(Debug)]
 pub struct Issue {
+    /// The names of the tokens to create or replace.
     pub names: Vec<String>,
+    /// The role that the tokens act for.
     pub role: String,
 }
 
 impl Statement {
-    /// When the view was checked, how many rows it should have had, how many were wrong, and the first few of those.
+    /// The columns of the result of `VERIFY`: when the view was checked, how many rows it should have had, how many
+    /// were wrong, and the first few of those.
     pub fn verdict_fields() -> Vec<Field> {
         let columns =
             [("time", Type::Int8), ("rows", Type::Int8), ("differences", Type::Int8), ("examples", Type::Text)];
@@ -66,38 +88,51 @@ impl Statement {
     }
 }
 
-/// Where the rows of an answer come from.
+/// Where the rows of a result come from.
 #[derive(Debug)]
 pub enum SelectSource {
-    /// They depend on nothing but the statement and the catalog, and are in order.
+    /// Rows that were computed during binding, from the statement and the catalog alone. They are already in order.
     Rows(Chunk),
-    /// They are a materialized view's whole content, in its own order.
+    /// The whole content of a materialized view, in the view's own order.
     View(ViewId),
-    /// A dataflow must compute them. After the answer's columns, `relation` has any that only `order` needs.
-    Query { relation: Relation, order: Vec<SortKey> },
+    /// Rows that a dataflow must compute.
+    Query {
+        /// The columns of the result, followed by any that only `order` needs.
+        relation: Relation,
+        /// The order of the result, which is empty if it has none.
+        order: Vec<SortKey>,
+    },
 }
 
 /// A statement about the connection, which only the gateway can carry out. Names are in lower case.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Control {
-    /// No value means `DEFAULT`, or `RESET`.
+    /// `SET` or `RESET`.
     Set {
+        /// The name of the setting.
         name: String,
+        /// The new value, or `None` to restore the default.
         value: Option<String>,
-        /// It lasts only until the transaction ends.
+        /// Whether the change lasts only until the transaction ends.
         local: bool,
     },
-    /// Answers with one text column, of this name.
+    /// `SHOW` of a setting. The result has one text column, named after the setting.
     Show(String),
-    /// With its modes, as the settings that they stand for.
+    /// `BEGIN`, with its transaction modes given as settings and their values.
     Begin(Vec<(&'static str, String)>),
+    /// `COMMIT` or `END`.
     Commit,
+    /// `ROLLBACK` or `ABORT`.
     Rollback,
+    /// `SAVEPOINT name`.
     Savepoint(String),
+    /// `RELEASE SAVEPOINT name`.
     Release(String),
+    /// `ROLLBACK TO SAVEPOINT name`.
     RollbackTo(String),
-    /// No name means `ALL`.
+    /// `DEALLOCATE` of a prepared statement, or of all of them if there is no name.
     Deallocate(Option<String>),
+    /// `DISCARD ALL`, which resets the session.
     Discard,
 }
 
@@ -106,6 +141,6 @@ pub enum Control {
 pub struct Description {
     /// The types of `$1`, `$2`, ...
     pub parameters: Vec<Type>,
-    /// The columns of its answer, if it has one. Those of `SUBSCRIBE` are the gateway's to choose.
+    /// The columns of the result, if there is one. It is `None` for `SUBSCRIBE`, whose columns the gateway chooses.
     pub fields: Option<Vec<Field>>,
 }

@@ -1,4 +1,4 @@
-//! The names of types.
+//! Resolves the names of types.
 
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::array;
@@ -12,7 +12,7 @@ use crate::names;
 const MAX_PRECISION: u64 = 1_000;
 const MAX_LENGTH: u64 = 10_485_760;
 
-/// What a table's column may be declared as.
+/// Resolves the type of a table's column.
 pub(crate) fn named(name: &DataType) -> Result<Type> {
     use DataType::*;
     Ok(match name {
@@ -39,7 +39,7 @@ pub(crate) fn named(name: &DataType) -> Result<Type> {
     })
 }
 
-/// What a value may be cast to: any of a column's types, an array, or one of the names that the catalog has for them.
+/// Resolves the target of a cast, which may be a column's type, an array, or a type that only the system catalog uses.
 pub(crate) fn of_value(name: &DataType) -> Result<Type> {
     match name {
         DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => array::type_of(of_value(element)?),

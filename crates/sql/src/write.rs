@@ -1,4 +1,4 @@
-//! What `INSERT`, `UPDATE` and `DELETE` come to: a query, and a way to read changes off its answer.
+//! A bound `INSERT`, `UPDATE` or `DELETE`: a query, and the rules that turn its result into changes to a table.
 
 use std::sync::Arc;
 
@@ -7,41 +7,49 @@ use itertools::Itertools;
 
 use crate::SelectSource;
 
+/// A bound `INSERT`, `UPDATE` or `DELETE`. Run its `source`, and pass the rows to [`Self::effect`].
 #[derive(Debug)]
 pub struct WriteStatement {
+    /// The table that the statement changes.
     pub table: Arc<Table>,
+    /// The kind of change.
     pub verb: Verb,
-    /// For each row that it adds, or for a `DELETE` removes: the table's columns, those of `returning`, and then what
-    /// the verb calls for.
+    /// One row for each row that is added, or for a `DELETE` removed. It has the table's columns, those of `returning`,
+    /// and then any that the [`Verb`] describes.
     pub source: SelectSource,
+    /// The columns of `RETURNING`, if the statement has that clause.
     pub returning: Option<Vec<Field>>,
 }
 
+/// The kind of change that a [`WriteStatement`] makes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {
-    /// Of several rows with one key, the last stands.
+    /// A plain `INSERT`. If several rows have the same key, the last one wins.
     Insert,
-    /// With `ON CONFLICT`, which has read the table, and may affect no row twice.
+    /// An `INSERT` with `ON CONFLICT`. It reads the table, and may not affect a row twice.
     Merge {
+        /// Whether the action is `DO UPDATE`, and not `DO NOTHING`.
         updates: bool,
     },
-    /// The row as it was comes last. If the key is assigned to, it is followed by whether a row had the new one.
+    /// An `UPDATE`. Each row of the source ends with the old row's columns.
     Update {
+        /// Whether `SET` assigns to the key. If so, one more column says whether a row already had the new key.
         assigns_key: bool,
     },
+    /// A `DELETE`.
     Delete,
 }
 
-/// What a [`WriteStatement`] does. Nothing has checked its rows for nulls or lateness yet.
+/// The changes that a [`WriteStatement`] makes. The rows have not been checked for nulls or lateness yet.
 pub struct WriteEffect {
-    /// In order. A negative diff deletes, and a positive one upserts.
+    /// The changes, in order. A negative diff deletes a row, and a positive one upserts it.
     pub changes: Chunk,
-    /// A row for each that was affected, with the columns of `RETURNING`.
+    /// The columns of `RETURNING`, with one row for each affected row.
     pub returned: Chunk,
 }
 
 impl Verb {
-    /// As PostgreSQL words it, before the number of rows.
+    /// The command tag as PostgreSQL words it, without the number of rows that follows.
     pub fn tag(self) -> &'static str {
         match self {
             Self::Insert | Self::Merge { .. } => "INSERT 0",
@@ -52,7 +60,7 @@ impl Verb {
 }
 
 impl WriteStatement {
-    /// Given the rows of its source.
+    /// Computes the statement's changes from `answer`, the rows of its source. Fails if they conflict on a key.
     pub fn effect(&self, answer: &Chunk) -> Result<WriteEffect> {
         let width = self.table.fields.len();
         let rest = width + self.returning.as_ref().map_or(0, Vec::len);
@@ -76,7 +84,8 @@ impl WriteStatement {
         Ok(WriteEffect { changes, returned: answer.project(width..rest) })
     }
 
-    /// A row may take a key that another gives up in the same statement, but an update never makes one row of two.
+    /// Fails if an update would give two rows the same key. A row may take a key that another row gives up in the same
+    /// statement.
     fn check_new_keys(&self, old: &Chunk, new: &Chunk, was_taken: &[i64]) -> Result<()> {
         let (_, groups) = Chunk::concat(&[old.clone(), new.clone()]).group(self.table.key.iter().copied());
         let is_given_up = |row: usize| (groups[old.len() + row] as usize) < old.len();
@@ -94,7 +103,8 @@ impl WriteStatement {
             .with_detail(format!("Key ({names})=({values}) already exists.")))
     }
 
-    /// A row that has the key of another. One with a null in its key is left to be refused for that.
+    /// Finds a row that has the same key as another. A row with a null in its key is ignored, since it is refused
+    /// later.
     fn repeated_key(&self, rows: &Chunk) -> Option<usize> {
         let (firsts, groups) = rows.group(self.table.key.iter().copied());
         let is_repeat = |row: usize, copies: Diff| copies > 1 || firsts[groups[row] as usize] as usize != row;

@@ -1,6 +1,6 @@
-//! However a statement nests or repeats, it is planned or refused, on a small stack.
+//! Checks that a statement is either planned or refused, on a small stack, however deeply it nests or repeats.
 //!
-//! `testing/fuzz/tests/repeats.rs` tries many more shapes, and checks what each one costs.
+//! The fuzz test `repeats` tries many more shapes, and checks what each one costs.
 
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{Graph, Node};
@@ -9,7 +9,7 @@ use deltaflow_plan::{Planner, choose_plans};
 use deltaflow_sql::{Statement, parse};
 use itertools::Itertools;
 
-/// Each limit lies somewhere along the way, so some size falls just short of it.
+/// Sizes that grow in small steps, so that for each limit some size falls just short of it.
 fn sizes() -> impl Iterator<Item = usize> {
     std::iter::successors(Some(1), |size| Some(size + size / 3 + 1))
         .take_while(|&size| size < 400)
@@ -41,14 +41,14 @@ fn plan_here(script: &str) -> Result<()> {
     Ok(())
 }
 
-/// Grows a script until it is too complex, which must be the only thing that is ever wrong with it.
+/// Grows a script until it is refused, and checks that the reason is its complexity.
 fn grow(script: impl Fn(usize) -> String) {
     let refusal = sizes().find_map(|size| plan(&script(size)).err()).expect("there is a limit");
     assert_eq!(refusal.code, Code::TooComplex, "{refusal}");
     assert!(plan(&script(30_000)).is_err());
 }
 
-/// A view of `whole`, in which `@` is `core` inside ever more of `before` and `after`.
+/// Grows a view with the text `whole`, in which `@` stands for `core` nested in more and more of `before` and `after`.
 fn nest(whole: &str, before: &str, core: &str, after: &str) {
     grow(|size| {
         let nested = [before.repeat(size), core.into(), after.repeat(size)].concat();

@@ -1,4 +1,4 @@
-//! Tests the SQL crate's own interface. The meaning of queries is tested by the stories, against the whole engine.
+//! Tests of what only a caller of this crate can see. The stories test the meaning of queries against the whole engine.
 
 use deltaflow_catalog::Catalog;
 use deltaflow_model::{CommitTime, Result, Type, Value};

@@ -9,7 +9,7 @@ use crate::numeric::{Numeric, whole_digits_of};
 use crate::types::{TypeFamily, range};
 use crate::{Interval, check_range, errors};
 
-/// `a + sign * b`.
+/// Computes `a + sign * b`, which is both addition and subtraction.
 pub(super) fn add(sign: i64, call: &Call<'_>) -> Evaluated {
     match (call.family_of(0), call.family_of(1)) {
         (TypeFamily::Integer, _) if sign > 0 => integers(call, |a, b| Ok(a.checked_add(b))),
@@ -35,7 +35,7 @@ pub(super) fn multiply(call: &Call<'_>) -> Evaluated {
         TypeFamily::Float => call.map2(|a: f64, b: f64| {
             checked_float(a * b, call.ty, a.is_infinite() || b.is_infinite(), a == 0.0 || b == 0.0)
         }),
-        // A factor of bounded size adds only so many digits, however often a query repeats it.
+        // A factor with a bounded number of digits can lengthen the product only a little, so the size needs no check.
         TypeFamily::Numeric if (0..2).any(|side| whole_digits_of(call.type_of(side)).is_some()) => {
             call.map2(Numeric::times)
         }
@@ -74,13 +74,13 @@ pub(super) fn negate(call: &Call<'_>) -> Evaluated {
     }
 }
 
-/// Refuses an integer that overflowed a word, or else its type.
+/// Fails if an integer operation overflowed 64 bits, which `None` stands for, or the range of `ty`.
 #[inline]
 pub(super) fn checked_integer(integer: Option<i64>, ty: Type) -> Result<i64> {
     integer.ok_or_else(|| errors::out_of_range(ty)).and_then(|integer| check_range(integer, ty))
 }
 
-/// Rounds a float to its type, and refuses one that became infinite or zero when its operands gave it no right to.
+/// Rounds a float to `ty`. Fails on overflow or underflow: a result that is infinite or zero when that is not allowed.
 #[inline]
 pub(super) fn checked_float(float: f64, ty: Type, may_be_infinite: bool, may_be_zero: bool) -> Result<f64> {
     match if ty == Type::Float4 { f64::from(float as f32) } else { float } {
@@ -104,7 +104,7 @@ fn nonzero<T: Default + PartialEq>(divisor: T) -> Result<T> {
     if divisor == T::default() { Err(errors::division_by_zero()) } else { Ok(divisor) }
 }
 
-/// A timestamp and an interval. Nearly always that is a literal with no months, and so a plain number to add.
+/// Adds an interval to a timestamp. The interval is nearly always a literal without months, which is a plain addition.
 fn shift(sign: i64, call: &Call<'_>) -> Evaluated {
     match call.arguments[1].as_interval() {
         Some(interval @ Interval { months: 0, days, micros }) if calendar::is_ordinary(interval) => {

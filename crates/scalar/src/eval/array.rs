@@ -14,7 +14,7 @@ pub(super) fn apply(function: ArrayFunction, call: &Call<'_>) -> Evaluated {
             let elements = (0..call.columns.len()).map(|argument| call.reader(argument).read(row));
             let texts =
                 elements.clone().filter_map(|each| if let ValueRef::Bytes(text) = each { Some(text) } else { None });
-            // Printing it will double these, and what is printed can be put in an array again.
+            // Printing the array doubles each quote and backslash, and the printed text can be put in an array again.
             let escapes = texts.clone().flatten().filter(|byte| matches!(byte, b'"' | b'\\')).count();
             let lengths = texts.map(<[u8]>::len);
             check_growth(escapes + lengths.clone().sum::<usize>() - lengths.max().unwrap_or(0))?;
@@ -24,7 +24,7 @@ pub(super) fn apply(function: ArrayFunction, call: &Call<'_>) -> Evaluated {
             array::elements(array, ty).nth(usize::try_from(subscript - array::first_subscript(ty)).ok()?)
         }),
         ArrayFunction::Cardinality => call.map(|array| array::elements(array, ty).count() as i64),
-        // Beside an array, null counts as an empty one.
+        // When arrays are concatenated, a null counts as an empty array.
         ArrayFunction::ArrayCat => call.leniently(|row| match [0, 1].map(|side| call.reader(side).read(row)) {
             [ValueRef::Bytes(these), ValueRef::Bytes(those)] => {
                 check_growth(these.len().min(those.len())).map(|()| Value::Bytes([these, those].concat()))

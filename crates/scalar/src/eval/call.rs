@@ -1,8 +1,8 @@
 //! Turns a function of plain Rust values into a loop over columns.
 //!
-//! `call.map2(|text: &str, count: i64| ...)` is all that a function has to say. Its parameters' types choose how the
-//! arguments are read, and its result may be an `Option` for null or a `Result` for failure. Each closure gets its own
-//! copy of the loop, with the reading and writing inlined.
+//! A SQL function is written as `call.map2(|text: &str, count: i64| ...)`. The types of the closure's parameters decide
+//! how the arguments are read, and its result may be an `Option` for null or a `Result` for failure. Each closure gets
+//! its own copy of the loop, with the reading and writing inlined.
 
 use deltaflow_model::{Column, Layout, Result, Strings, Type, ValueRef, float_to_word, word_to_float};
 
@@ -33,17 +33,19 @@ impl<'a> Call<'a> {
         Reader::new(&self.columns[argument])
     }
 
-    /// An argument that may have been left out.
+    /// Reads an optional argument, and returns `None` if the call does not have it.
     pub(super) fn optional<A: Input<'a>>(&self, argument: usize, row: usize) -> Option<A> {
         self.columns.get(argument).map(|column| Reader::new(column).read(row))
     }
 
+    /// Applies `function` to the first argument of each row. A row with a null argument gives null.
     #[inline]
     pub(super) fn map<A: Input<'a>, O: Output>(&self, function: impl Fn(A) -> O) -> Evaluated {
         let a = self.reader(0);
         self.strictly(move |row| function(a.read(row)))
     }
 
+    /// Like [`Self::map`], for two arguments.
     #[inline]
     pub(super) fn map2<A: Input<'a>, B: Input<'a>, O: Output>(&self, function: impl Fn(A, B) -> O) -> Evaluated {
         let a = self.reader(0);
@@ -51,6 +53,7 @@ impl<'a> Call<'a> {
         self.strictly(move |row| function(a.read(row), b.read(row)))
     }
 
+    /// Like [`Self::map`], for three arguments.
     #[inline]
     pub(super) fn map3<A: Input<'a>, B: Input<'a>, C: Input<'a>, O: Output>(
         &self,
@@ -62,31 +65,31 @@ impl<'a> Call<'a> {
         self.strictly(move |row| function(a.read(row), b.read(row), c.read(row)))
     }
 
-    /// Computes the rows that have no null argument. The others are null.
+    /// Computes the rows that have no null argument. The result of every other row is null.
     #[inline]
     pub(super) fn strictly<O: Output>(&self, compute: impl Fn(usize) -> O) -> Evaluated {
         Sink::new(self.ty.layout(), self.len, self.nulls()).fill(compute)
     }
 
-    /// As [`Self::strictly`], for a test that is so cheap that the null rows may as well take it too. With no branch
-    /// left in it, the loop runs on several rows at once.
+    /// Like [`Self::strictly`], for a test that is cheap enough to run on the null rows too. The loop then has no
+    /// branch, so the compiler can vectorize it.
     #[inline]
     pub(super) fn tested(&self, outcomes: impl Iterator<Item = bool>) -> Evaluated {
         with_nulls(outcomes.map(i64::from).collect::<Vec<_>>().into(), &self.nulls()).into()
     }
 
-    /// Computes every row, null arguments or not.
+    /// Computes every row, including those with null arguments.
     #[inline]
     pub(super) fn leniently<O: Output>(&self, compute: impl Fn(usize) -> O) -> Evaluated {
         Sink::new(self.ty.layout(), self.len, Vec::new()).fill(compute)
     }
 
-    /// The first argument, as it is.
+    /// Returns the first argument as the result.
     pub(super) fn unchanged(&self) -> Evaluated {
         Evaluated::from(self.columns[0].clone()).spread(self.len)
     }
 
-    /// Which rows have a null argument. Empty if none has.
+    /// For each row, whether it has a null argument. The vector is empty if no row has one.
     fn nulls(&self) -> Vec<bool> {
         let mut any = Vec::new();
         for nulls in self.columns.iter().filter_map(Column::nulls) {
@@ -100,12 +103,12 @@ impl<'a> Call<'a> {
     }
 }
 
-/// An empty mask stands for no nulls.
+/// Marks the rows in the mask `nulls` as null. An empty mask means that there are none.
 pub(super) fn with_nulls(column: Column, nulls: &[bool]) -> Column {
     if nulls.is_empty() { column } else { column.with_nulls(nulls) }
 }
 
-/// Reads a column by row. A column of one value answers for every row.
+/// Reads a column by row. A column with one value, such as a literal, gives that value for every row.
 #[derive(Clone, Copy)]
 pub(super) struct Reader<'a> {
     pub(super) column: &'a Column,
@@ -161,13 +164,13 @@ inputs! {
     Interval = |reader, index| Interval::decode(Input::read(reader, index));
 }
 
-/// A result that is being written, by rising row.
+/// Collects the result of a call. Rows must be written in increasing order.
 pub(super) struct Sink {
     layout: Layout,
     len: usize,
     words: Vec<i64>,
     strings: Strings,
-    /// Empty until there is a null.
+    /// The mask of null rows, which stays empty until the first null is written.
     nulls: Vec<bool>,
     failures: Failures,
     scratch: Vec<u8>,

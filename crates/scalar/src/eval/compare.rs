@@ -1,4 +1,5 @@
-//! Comparisons. Values order as they are stored, except that numerics and intervals end with bytes that don't count.
+//! Comparisons. Values compare as their stored bytes do, except that the last bytes of a numeric or an interval are
+//! ignored.
 
 use std::cmp::Ordering;
 
@@ -23,7 +24,8 @@ pub(super) fn compare(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     with_constant.unwrap_or_else(|| generally(comparison, call))
 }
 
-/// Most filters compare a word with a constant, or test for a short text. Either is one comparison of numbers a row.
+/// The fast path for comparing a column with a constant word, or testing it for a short text, as most filters do.
+/// Either takes one integer comparison for each row. Returns `None` in any other case.
 fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Call<'_>) -> Option<Evaluated> {
     use Comparison::*;
     let negated = matches!(comparison, Ne | Ge | Gt);
@@ -79,7 +81,7 @@ pub(super) fn null_if(call: &Call<'_>) -> Evaluated {
     call.leniently(|row| Some(left.read(row)).filter(|&value| key(value, ty) != key(right.read(row), ty)))
 }
 
-/// The first argument that no other beats in this direction, nulls aside.
+/// Computes `greatest` or `least`: the first argument that no other exceeds in `direction`. Nulls are ignored.
 pub(super) fn extreme(direction: Ordering, call: &Call<'_>) -> Evaluated {
     let readers: Vec<_> = (0..call.columns.len()).map(|argument| call.reader(argument)).collect();
     let beats = |value, best| key(value, call.ty).cmp(&key(best, call.ty)) == direction;
@@ -89,7 +91,7 @@ pub(super) fn extreme(direction: Ordering, call: &Call<'_>) -> Evaluated {
     })
 }
 
-/// `IN`. A long list of literals is sorted and searched; any other is compared a column at a time.
+/// Computes `IN`. A long list of literals is sorted and searched. Any other list is compared one item at a time.
 pub(super) fn is_among(call: &Call<'_>) -> Evaluated {
     const SHORT: usize = 8;
     let value = call.reader(0);

@@ -1,8 +1,8 @@
-//! The rows that have failed so far. There are usually none, and then this costs nothing.
+//! Tracks the rows for which an expression has failed. Usually there are none, and then nothing is allocated.
 
 use deltaflow_model::Error;
 
-/// The first error of each row that has one, by rising row.
+/// The first error of each row that has one, in increasing order of rows.
 #[derive(Default)]
 pub(crate) struct Failures(Vec<(u32, Error)>);
 
@@ -19,8 +19,9 @@ impl Failures {
         self.0.binary_search_by_key(&row, |&(row, _)| row).is_ok()
     }
 
-    /// Adds the failure of a row that comes after all those that are here.
+    /// Records a failure. `row` must be greater than every row that is already recorded.
     pub(crate) fn push(&mut self, row: u32, error: Error) {
+        debug_assert!(self.0.last().is_none_or(|&(last, _)| last < row), "failures must be pushed in order");
         self.0.push((row, error));
     }
 
@@ -37,7 +38,7 @@ impl Failures {
         self.0.retain(|&(row, _)| keep(row));
     }
 
-    /// Gives the rows new numbers, in the same order.
+    /// Maps each row to a new number. The mapping must preserve the order of the rows.
     pub(crate) fn renumber(mut self, number: impl Fn(u32) -> u32) -> Self {
         self.0.iter_mut().for_each(|(row, _)| *row = number(*row));
         self

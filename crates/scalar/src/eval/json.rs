@@ -1,4 +1,4 @@
-//! Functions of `jsonb`. Those that make a value write plain JSON, and leave the rest to [`json::normalise`].
+//! Functions of `jsonb`. Those that build a value write plain JSON, which [`json::normalise`] then puts in stored form.
 
 use deltaflow_model::{Result, Type, Value, ValueRef};
 use itertools::Itertools;
@@ -14,7 +14,7 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
     let by_index = call.arguments.len() == 2 && call.family_of(1) == TypeFamily::Integer;
     let argument = |index, row| to_json(call.reader(index).read(row), call.type_of(index));
     match function {
-        // To PostgreSQL a lone scalar is an array of one.
+        // PostgreSQL subscripts a scalar as if it were an array of one element.
         Member if by_index => call.map2(|json: &str, index| match Json::open(json) {
             Json::Object(_) => None,
             _ => item(&items(json), index),
@@ -150,7 +150,8 @@ fn without_nulls(json: &str) -> String {
     }
 }
 
-/// Puts `new` at the end of `path`. Only its last step may be missing, and only if that is to be `created`.
+/// Puts `new` at the end of `path`. A missing last step is added if `created` is set. If any other step is missing, the
+/// value is unchanged.
 fn set(json: &str, path: &[Option<&str>], new: &str, created: bool) -> Result<String> {
     let Some((step, rest)) = path.split_first() else { return Ok(json.into()) };
     let step = step.ok_or_else(|| errors::invalid_argument("a path element is null"))?;
@@ -168,7 +169,7 @@ fn set(json: &str, path: &[Option<&str>], new: &str, created: bool) -> Result<St
             }
             format!("[{}]", parts.join(","))
         }
-        // Of two members with one key, the last stands.
+        // The new member is appended. When two members have the same key, normalising keeps the last.
         object @ Json::Object(_) => match member(&object, step) {
             None if !is_added => json.into(),
             old => {
@@ -192,7 +193,7 @@ fn member<'a>(json: &Json<'a>, key: &str) -> Option<&'a str> {
     members.iter().find(|(name, _)| name == key).map(|(_, value)| *value)
 }
 
-/// Those of an array, or else the value itself.
+/// The elements of an array. Any other value counts as an array of itself.
 fn items(json: &str) -> Vec<&str> {
     if let Json::Array(items) = Json::open(json) { items } else { vec![json] }
 }
@@ -201,7 +202,7 @@ fn item<'a>(items: &[&'a str], index: i64) -> Option<&'a str> {
     position(items.len(), index).map(|at| items[at])
 }
 
-/// A negative index counts from the end.
+/// Turns an index into a position, if it is in range. A negative index counts from the end.
 fn position(len: usize, index: i64) -> Option<usize> {
     usize::try_from(if index < 0 { index + len as i64 } else { index }).ok().filter(|&at| at < len)
 }

@@ -1,4 +1,4 @@
-//! The steps into and out of a [list](mod@crate::list).
+//! Evaluates the functions that build the entries of a [list](mod@crate::list) and join them.
 
 use deltaflow_model::{Code, Error, ValueRef};
 use itertools::Itertools;
@@ -34,7 +34,8 @@ pub(super) fn apply(function: ListFunction, call: &Call<'_>) -> Evaluated {
     }
 }
 
-/// Two letters for each byte, and then a mark that puts a shorter value in its place among the longer ones.
+/// Writes a sort key as text: two letters for each byte, and then a terminator that makes a prefix sort before longer
+/// values, or after them if the order is descending.
 fn write_key(bytes: &[u8], descending: bool, out: &mut Vec<u8>) {
     let (flip, end) = if descending { (0xff, b'z') } else { (0, b'.') };
     out.push(b'1');

@@ -1,16 +1,20 @@
-//! `AND`, `OR`, `CASE` and `COALESCE`, which fail only where a part that they needed did.
+//! `AND`, `OR`, `CASE` and `COALESCE`. Each fails for a row only if an operand that the row needed has failed.
 
 use deltaflow_model::{Column, Layout, Strings};
 
 use super::call::{Reader, with_nulls};
 use super::{Evaluated, Failures};
 
-/// `OR` if the `decisive` value is true, and `AND` if it is false.
+/// Computes `OR` if the `decisive` value is true, and `AND` if it is false.
+///
+/// For example, in `x <> 0 AND 1 / x > 2` a row with `x = 0` is decided by the first term, so the failure of the second
+/// is dropped. A row that no term decides is null if any term is null, and otherwise the opposite of `decisive`.
 pub(super) fn connect(decisive: bool, terms: impl Iterator<Item = Evaluated>, len: usize) -> Evaluated {
     let decisive = i64::from(decisive);
     let mut decided = vec![0; len];
     let mut unknown = Vec::new();
     let mut failures = Failures::default();
+    // `word ^ decisive ^ 1` is 1 where the term has the decisive value, which keeps the loops free of branches.
     for term in terms {
         let rows = decided.iter_mut().zip(term.column.words());
         match term.column.nulls() {
@@ -30,10 +34,12 @@ pub(super) fn connect(decisive: bool, terms: impl Iterator<Item = Evaluated>, le
     Evaluated { column: with_nulls(column, &unknown), failures }
 }
 
-/// There is one more result than there are conditions.
+/// Computes `CASE`. The last of the `results` is that of `ELSE`.
 pub(super) fn case(conditions: impl Iterator<Item = Evaluated>, results: Vec<Evaluated>, len: usize) -> Evaluated {
+    debug_assert!(!results.is_empty(), "CASE always has an ELSE");
     let mut choices = vec![0_u32; len];
     let mut failures = Failures::default();
+    // A row's choice advances past each condition that is not true. A failure counts only if the row reached it.
     for (branch, Evaluated { column, failures: mut undecided }) in (0..).zip(conditions) {
         undecided.retain(|row| choices[row as usize] == branch);
         failures.merge(undecided);
@@ -58,7 +64,7 @@ pub(super) fn coalesce(candidates: Vec<Evaluated>, len: usize) -> Evaluated {
     choose(candidates, &choices)
 }
 
-/// For each row, the value or the failure of the candidate that it chose.
+/// Takes, for each row, the value or the failure of the candidate that `choices` names.
 fn choose(candidates: Vec<Evaluated>, choices: &[u32]) -> Evaluated {
     let readers: Vec<Reader<'_>> = candidates.iter().map(|candidate| Reader::new(&candidate.column)).collect();
     let chosen = || choices.iter().map(|&choice| readers[choice as usize]).enumerate();

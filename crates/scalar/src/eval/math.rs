@@ -46,7 +46,8 @@ fn gcd(a: i64, b: i64) -> i128 {
     if b == 0 { i128::from(a).abs() } else { gcd(b, a.wrapping_rem(b)) }
 }
 
-/// Bucket 0 is before the first bound, and the one after the last is from the second bound on.
+/// Computes `width_bucket`. A value before the first bound is in bucket 0, and one at or past the second bound is in
+/// bucket `count + 1`.
 fn width_bucket(call: &Call<'_>) -> Evaluated {
     let invalid =
         || errors::invalid_argument("width_bucket needs a number, two different finite bounds and a positive count");

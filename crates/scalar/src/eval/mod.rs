@@ -1,7 +1,7 @@
 //! Evaluates an expression for many rows at once, one operation after another.
 //!
-//! Every part of an expression is evaluated for every row, which keeps the loops tight. What makes `AND`, `CASE` and
-//! the like guard their parts is that failures are values: [`logic`] forgets those that the answer didn't need.
+//! Every part of an expression is evaluated for every row, which keeps the loops tight. `AND`, `CASE` and the like can
+//! still guard their operands because failures are values: [`logic`] drops those that the result did not need.
 
 mod arithmetic;
 mod array;
@@ -31,16 +31,16 @@ use call::Call;
 /// its reader copies.
 const STEP_UNITS: usize = 50;
 
-/// Some of a chunk's rows. A column is gathered only when an expression reads it.
+/// A selection of a chunk's rows. A column is gathered only when an expression reads it.
 pub(crate) struct Rows<'a> {
     chunk: &'a Chunk,
-    /// Rising. `None` stands for them all.
+    /// The positions of the selected rows, in increasing order. `None` selects every row.
     positions: Option<Vec<u32>>,
 }
 
 /// An expression's value for each row.
 pub(crate) struct Evaluated {
-    /// Null for a row that failed. A literal has just one value, which stands for all rows.
+    /// The values, with null for a row that failed. A literal has just one value, which stands for all rows.
     pub(crate) column: Column,
     pub(crate) failures: Failures,
 }
@@ -58,14 +58,14 @@ impl<'a> Rows<'a> {
         self.positions.as_ref().map_or(self.chunk.len(), Vec::len)
     }
 
-    /// Where one of these rows is in the chunk.
+    /// The position in the chunk of the selection's row number `row`.
     pub(crate) fn position(&self, row: u32) -> u32 {
         self.positions.as_ref().map_or(row, |positions| positions[row as usize])
     }
 
     /// The positions of the rows whose boolean is true.
     pub(crate) fn positions_where(&self, booleans: &[i64]) -> Vec<u32> {
-        // Writing each one, and moving on only if it is wanted, spares a branch that can't be predicted.
+        // Every position is written, and `count` advances only if it is wanted. That avoids an unpredictable branch.
         let mut kept = vec![0; booleans.len()];
         let mut count = 0;
         for (row, &boolean) in (0..).zip(booleans) {
@@ -88,6 +88,8 @@ impl<'a> Rows<'a> {
         }
     }
 
+    /// Evaluates `expr` for the selected rows, and charges the [`meter`] for the result. Once the meter is spent, the
+    /// result is all nulls.
     pub(crate) fn evaluate(&self, expr: &Expr) -> Evaluated {
         if !meter::is_spent() {
             let evaluated = self.compute(expr);
@@ -140,7 +142,7 @@ impl<'a> Rows<'a> {
 }
 
 impl Evaluated {
-    /// With a value for each of `len` rows, even if it is a literal.
+    /// Repeats the single value of a literal, so that the column has `len` rows.
     pub(crate) fn spread(self, len: usize) -> Self {
         if self.column.len() == len {
             return self;
@@ -148,7 +150,7 @@ impl Evaluated {
         Column::repeat(self.column.layout(), self.column.get(0), len).into()
     }
 
-    /// The same, but for the rows that had failed `earlier`.
+    /// Makes the rows that failed `earlier`, in an argument, null. Their earlier errors take precedence.
     fn failing(self, mut earlier: Failures) -> Self {
         if earlier.is_empty() {
             return self;

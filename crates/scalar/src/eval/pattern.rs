@@ -1,4 +1,4 @@
-//! `LIKE` and regular expressions. Neither can take exponential time, so the latter have no back-references.
+//! `LIKE` and regular expressions. Regular expressions have no back-references, so no match takes exponential time.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -26,14 +26,14 @@ pub(super) fn matches(any_case: bool, call: &Call<'_>) -> Evaluated {
     call.map2(|text: &str, pattern: &str| with_regex(pattern, any_case, text, |regex| regex.is_match(text)))
 }
 
-/// What the first brackets match, or else the whole pattern.
+/// Returns the text that the first capture group matches, or the whole match if the pattern has no group.
 pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str>> {
     with_regex(pattern, false, text, |regex| {
         Some(regex.captures(text)?.get(usize::from(regex.captures_len() > 1))?.as_str())
     })
 }
 
-/// What each pair of brackets first matches, or else the whole pattern.
+/// Returns an array of what each capture group matches in the first match, or of the whole match if there is no group.
 pub(super) fn groups(text: &str, pattern: &str) -> Result<Option<Value>> {
     let Some(groups) = with_regex(pattern, false, text, |regex| regex.captures(text))? else { return Ok(None) };
     let parts: Vec<_> = groups.iter().skip(usize::from(groups.len() > 1)).map(|group| Some(group?.as_str())).collect();
@@ -41,7 +41,7 @@ pub(super) fn groups(text: &str, pattern: &str) -> Result<Option<Value>> {
     array_of(parts).map(Some)
 }
 
-/// At `most` so many.
+/// Returns the byte ranges of the first `most` matches.
 pub(super) fn matches_in(text: &str, pattern: &str, most: usize) -> Result<Vec<Range<usize>>> {
     with_regex(pattern, false, text, |regex| {
         let next = |last: &Range<usize>| Some(regex.find_at(text, resumption(text, last)?)?.range());
@@ -49,7 +49,7 @@ pub(super) fn matches_in(text: &str, pattern: &str, most: usize) -> Result<Vec<R
     })
 }
 
-/// An empty match divides nothing at either end of the text, or just after another.
+/// Splits `text` at each match. An empty match is ignored at either end of the text, and directly after another match.
 pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
     let mut parts = Vec::new();
     let mut from = 0;
@@ -62,7 +62,8 @@ pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
     array_of(parts)
 }
 
-/// Where the search goes on after a match. Unlike the library's own, PostgreSQL's finds an empty match just after another.
+/// The position at which the search continues after a match. Unlike the `regex` crate, PostgreSQL finds an empty match
+/// directly after another match.
 fn resumption(text: &str, last: &Range<usize>) -> Option<usize> {
     // The search that found this match may have read to the end of the text, to rule out a longer one.
     work::spend(text.len() - last.end);
@@ -154,7 +155,11 @@ fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<LikeToken>> {
     Ok(tokens)
 }
 
-/// On a mismatch, lets the latest `%` take one more character. Earlier ones never need to.
+/// Matches a `LIKE` pattern. On a mismatch, the latest `%` takes one more character and matching resumes after it. An
+/// earlier `%` never has to be revisited, so the time is at most quadratic.
+///
+/// For example, `%ab` against `aab` first lets `%` take nothing and fails at the second `a`. It then lets `%` take one
+/// character, and matches.
 fn is_like<'a>(mut text: &'a [u8], mut tokens: &[LikeToken], any_case: bool) -> bool {
     let past_char = |text: &'a [u8]| &text[1 + text[1..].iter().take_while(|&&byte| !starts_char(byte)).count()..];
     let mut retry: Option<(&[u8], &[LikeToken])> = None;
@@ -236,8 +241,8 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     Err(Error::new(Code::TooLarge, "regular expression is too complex"))
 }
 
-/// Respells what PostgreSQL and the library read differently. To the library `\b` is the edge of a word and not a
-/// backspace, a brace always begins a count, and brackets can nest and intersect.
+/// Translates a pattern from PostgreSQL's syntax to that of the `regex` crate. To the crate, `\b` is a word boundary
+/// and not a backspace, a brace always begins a count, and brackets can nest and intersect.
 fn translate(pattern: &str) -> String {
     let mut spelled = String::new();
     let mut rest = pattern;

@@ -69,8 +69,9 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
             text.chars().filter_map(translate).collect::<String>()
         }),
         Overlay => call.strictly(|row| {
-            let (text, new, start): (&str, &str, i64) =
-                (subject.read(row), call.reader(1).read(row), call.reader(2).read(row));
+            let text: &str = subject.read(row);
+            let new: &str = call.reader(1).read(row);
+            let start: i64 = call.reader(2).read(row);
             let before = substring(text, 1, Some(start - 1))?;
             let end =
                 check_range(start + call.optional(3, row).unwrap_or_else(|| new.chars().count() as i64), Type::Int4)?;
@@ -123,7 +124,7 @@ fn character(code: i64) -> Result<String> {
         .ok_or_else(|| errors::invalid_argument(format!("{code} is not the code of a character")))
 }
 
-/// The arguments that aren't null, whatever their types, with the first one between them.
+/// Computes `concat_ws`: prints the arguments that are not null, with the first argument as the separator.
 fn concat(call: &Call<'_>, row: usize, out: &mut Vec<u8>) {
     let present = (1..call.columns.len()).filter(|&argument| !call.reader(argument).is_null(row));
     for (count, argument) in present.enumerate() {
@@ -134,6 +135,7 @@ fn concat(call: &Call<'_>, row: usize, out: &mut Vec<u8>) {
     }
 }
 
+/// How many bytes longer than its longest argument the result of `concat_ws` is, counting only texts.
 fn concat_growth(call: &Call<'_>, row: usize) -> usize {
     let length = |argument| {
         if call.family_of(argument) == TypeFamily::Text { call.reader(argument).read::<&[u8]>(row).len() } else { 0 }
@@ -151,7 +153,7 @@ fn substring(text: &str, start: i64, length: Option<i64>) -> Result<&str> {
     }
 }
 
-/// How many of the characters `count` means. A negative one means all but so many.
+/// How many characters `left` or `right` keeps. A negative `count` keeps all but that many.
 fn counted(text: &str, count: i64) -> usize {
     let all = text.chars().count() as i64;
     (if count < 0 { all + count } else { count }).clamp(0, all) as usize
@@ -169,7 +171,7 @@ fn split_part<'a>(text: &'a str, delimiter: &str, position: i64) -> Result<&'a s
     Ok(part.unwrap_or(""))
 }
 
-/// With no delimiter, into its characters.
+/// Computes `string_to_array`. Without a delimiter, the text is split into its characters.
 fn split(text: &str, delimiter: Option<&str>) -> Result<Value> {
     array_of(match delimiter {
         _ if text.is_empty() => Vec::new(),
@@ -179,13 +181,13 @@ fn split(text: &str, delimiter: Option<&str>) -> Result<Value> {
     })
 }
 
-/// Of the parts of one text.
+/// Builds an array from the parts of one text, unless it would be too much larger than that text.
 pub(super) fn array_of(parts: Vec<Option<&str>>) -> Result<Value> {
     check_growth(2 * parts.len())?;
     Ok(array::of(parts.into_iter().map(|part| part.map_or(ValueRef::Null, |part| ValueRef::Bytes(part.as_bytes())))))
 }
 
-/// What is kept of `text`, and what brings it to `length`.
+/// Returns the part of `text` that fits in `length` characters, and the padding that fills the rest.
 fn pad<'a>(text: &'a str, length: i64, filler: &str) -> Result<(&'a str, String)> {
     let length = length.max(0) as usize;
     let missing = if filler.is_empty() { 0 } else { length.saturating_sub(text.chars().count()) };
@@ -200,6 +202,7 @@ fn replace(text: &str, from: &str, to: &str) -> Result<String> {
     check_growth(text.matches(from).count() * to.len().saturating_sub(from.len())).map(|()| text.replace(from, to))
 }
 
+/// Fails if a function would lengthen a string by more than [`MAX_GROWTH_BYTES`], or if the [`meter`] is spent.
 pub(crate) fn check_growth(bytes: usize) -> Result<()> {
     if bytes > MAX_GROWTH_BYTES || !meter::spend(bytes) {
         return Err(Error::new(Code::TooLarge, "requested length too large")

@@ -58,7 +58,7 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         (TruncInZone(unit), _) => in_zone(call, |zone, at| {
             let local = zone.local(at);
             match unit.length().expect("only units truncate").micros {
-                // Within a day the offset is kept, so that an hour which comes twice stays two hours.
+                // A unit shorter than a day keeps the offset, so an hour that occurs twice stays two separate hours.
                 length @ 1.. => at - local.rem_euclid(length),
                 _ if unit == Unit::Day => zone.instant(local - local.rem_euclid(DAY)),
                 _ => zone.instant(calendar::midnight(calendar::beginning(calendar::split(local).0, unit))),
@@ -71,7 +71,7 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
     }
 }
 
-/// Of a time and a zone, which is looked up only once if it is a constant.
+/// Applies `convert` to a time and a time zone. A constant zone is looked up only once.
 fn in_zone(call: &Call<'_>, convert: impl Fn(&Zone, i64) -> i64) -> Evaluated {
     match call.arguments[1].as_text().map(Zone::named) {
         Some(Ok(zone)) => call.map(|at| convert(&zone, at)),
@@ -79,7 +79,8 @@ fn in_zone(call: &Call<'_>, convert: impl Fn(&Zone, i64) -> i64) -> Evaluated {
     }
 }
 
-/// Each length gets a loop of its own, in which the compiler turns the division into a multiplication.
+/// Computes `date_trunc` of a timestamp. Each unit has its own loop, in which the compiler turns the division into a
+/// multiplication.
 fn truncate(unit: Unit, call: &Call<'_>) -> Evaluated {
     fn floor<const LENGTH: i64>(at: i64) -> i64 {
         at.saturating_sub(at.rem_euclid(LENGTH))
@@ -135,7 +136,7 @@ fn extract_from_interval(unit: Unit, call: &Call<'_>) -> Evaluated {
     }
 }
 
-/// The width of `date_bin`'s bins.
+/// The width of `date_bin`'s bins in microseconds. Fails unless it is positive and has no months.
 pub(crate) fn stride(interval: Interval) -> Result<i64> {
     match i64::try_from(interval.span()) {
         _ if interval.months != 0 => {
@@ -152,7 +153,8 @@ fn bin(stride: i64, at: i64, origin: i64) -> i64 {
     at.saturating_sub(at.saturating_sub(origin).rem_euclid(stride))
 }
 
-/// PostgreSQL moves the seconds to its own epoch before it scales them, which shows in how they round.
+/// Computes `to_timestamp` of Unix seconds. PostgreSQL shifts them to the year 2000 before it scales them, which
+/// affects rounding.
 fn from_epoch(seconds: f64) -> Result<i64> {
     const SECONDS_TO_2000: i64 = 946_684_800;
     if seconds.is_infinite() {

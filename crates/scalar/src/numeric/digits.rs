@@ -1,4 +1,4 @@
-//! Numerics as decimal digits.
+//! Converts numerics to and from decimal digits.
 
 use std::fmt;
 
@@ -54,8 +54,8 @@ impl Numeric {
         }
     }
 
-    /// Shows `emit` the digits in base `10^width`, from the first to the last that is not zero, with the power of
-    /// the base that each stands for and whether it is that last one.
+    /// Calls `emit` for each digit in base `10^width`, from the first to the last that is not zero. It passes the
+    /// digit, the power of the base that the digit stands for, and whether the digit is the last.
     pub(crate) fn for_each_group(&self, width: i32, mut emit: impl FnMut(u16, i32, bool)) {
         self.with_digits(|digits| {
             let Some(last) = digits.iter().rposition(|&digit| digit != b'0') else { return };
@@ -69,7 +69,7 @@ impl Numeric {
         });
     }
 
-    /// Lends out the coefficient's digits, in ASCII.
+    /// Calls `read` with the decimal digits of the coefficient, in ASCII.
     pub(super) fn with_digits<T>(&self, read: impl FnOnce(&[u8]) -> T) -> T {
         let magnitude = (&self.coefficient).unsigned_abs();
         match u64::try_from(&magnitude) {

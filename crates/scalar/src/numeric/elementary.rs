@@ -9,9 +9,9 @@ use deltaflow_model::{Code, Error, Result};
 use super::{Numeric, Rounding, charge_for_bits, inexact_scale, ten_to};
 use crate::errors;
 
-/// Digits carried beyond those of the result, to soak up the errors of the steps.
+/// Extra digits that intermediate results carry, to absorb their rounding errors.
 const GUARD_DIGITS: u32 = 24;
-/// `exp` overflows from here on, which also bounds its work.
+/// The least argument for which `exp` overflows. It also bounds the work that `exp` does.
 const MAX_EXPONENT: f64 = 6000.0;
 
 impl Numeric {
@@ -94,7 +94,8 @@ impl Numeric {
         Ok(if negative { magnitude.negate() } else { magnitude })
     }
 
-    /// Halves the argument until Taylor's series is quick, and then squares the sum as often.
+    /// Computes `exp` to `scale` decimals. It halves the argument until the Taylor series converges quickly, and then
+    /// squares the sum once for each halving.
     fn exp_to(self, scale: u32) -> Result<Self> {
         let rough = self.to_float();
         if rough.abs() >= MAX_EXPONENT {
@@ -117,7 +118,8 @@ impl Numeric {
         Ok(Self::new(result, working).nearest(scale))
     }
 
-    /// Takes square roots until the argument is near 1, where `ln x = 2 atanh((x - 1) / (x + 1))` is quick.
+    /// Computes `ln` to `working` decimals. It takes square roots until the argument is near 1, where the series for
+    /// `ln x = 2 atanh((x - 1) / (x + 1))` converges quickly.
     fn ln_to(mut self, working: u32) -> Self {
         let mut doublings = 1;
         while self.rough_ln().abs() > 0.01 {
@@ -138,7 +140,7 @@ impl Numeric {
         Self::new(sum << doublings, working)
     }
 
-    /// About the power of ten that the logarithm is.
+    /// Estimates the decimal order of magnitude of the natural logarithm. Fails unless the number is positive.
     fn ln_magnitude(&self) -> Result<i32> {
         if self.is_zero() || self.is_negative() {
             return Err(errors::bad_logarithm(self.is_zero()));
@@ -151,7 +153,7 @@ impl Numeric {
         })
     }
 
-    /// The logarithm of a positive number, which may be beyond the range of floats.
+    /// The approximate logarithm of a positive number, which may be beyond the range of floats.
     fn rough_ln(&self) -> f64 {
         let excess = self.clone().minus(1.into()).to_float();
         if excess.abs() < 0.5 {
@@ -161,7 +163,7 @@ impl Numeric {
         libm::log(fraction.to_float()) + f64::from(self.whole_digits()) * LN_10
     }
 
-    /// The square root, cut off at `scale`.
+    /// The square root, truncated to `scale` decimals.
     fn root(self, scale: u32) -> Self {
         let square = Self::shifted(false, self.coefficient.unsigned_abs(), -(self.scale as i32), 2 * scale);
         Self::new(square.coefficient.unsigned_abs().sqrt(), scale)

@@ -14,7 +14,7 @@ const ZERO: u8 = 0x80;
 /// The first byte of a number from 1 to 100. Those of nearby places lie on either side.
 const UNITS: u8 = 0xc0;
 const NEARBY: i32 = 62;
-/// First bytes that are followed by the place in full.
+/// The first bytes of numbers whose place is further than `NEARBY` from the units. The place follows in four bytes.
 const TINY: u8 = 0x81;
 const HUGE: u8 = 0xff;
 

@@ -22,19 +22,19 @@ pub(crate) struct Numeric {
     scale: u32,
 }
 
-/// The most digits before the point, and after it.
+/// The maximum numbers of digits before the point and after it.
 const MAX_WHOLE_DIGITS: i32 = 131_072;
 const MAX_SCALE: i32 = 16_383;
-/// The most digits that a number can have in all.
+/// The maximum number of digits in all.
 pub(crate) const MAX_DIGITS: usize = (MAX_WHOLE_DIGITS + MAX_SCALE) as usize;
-/// The most that a type may declare. A computed type has this precision when only its scale is known.
+/// The highest precision that a type may declare. A computed type has this precision when only its scale is known.
 pub const MAX_PRECISION: u16 = 1000;
-/// How many significant digits an inexact result is given, at the least.
+/// The minimum number of significant digits in an inexact result.
 const SIGNIFICANT_DIGITS: i32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rounding {
-    /// Halves go away from zero.
+    /// Rounds to the nearest value, and halves away from zero.
     Nearest,
     TowardZero,
     Up,
@@ -46,7 +46,7 @@ impl Numeric {
         Self { coefficient: coefficient.into(), scale }
     }
 
-    /// The very number that a finite float stands for.
+    /// The exact value of a float, or `None` if the float is not finite.
     pub(crate) fn exactly(float: f64) -> Option<Self> {
         let (mantissa, exponent) = dashu_base::FloatEncoding::decode(float).ok()?;
         if mantissa == 0 {
@@ -100,7 +100,8 @@ impl Numeric {
         if product.scale > MAX_SCALE as u32 { product.round(MAX_SCALE, Rounding::Nearest) } else { product }
     }
 
-    /// The quotient, to the scale that PostgreSQL chooses. It counts digits in groups of four, so we must too.
+    /// Divides, to the scale that PostgreSQL chooses. That choice counts digits in groups of four, so this one does
+    /// too.
     pub(crate) fn over(self, divisor: Self) -> Result<Self> {
         let (place, leading) = self.leading_group();
         let (divisor_place, divisor_leading) = divisor.leading_group();
@@ -156,7 +157,8 @@ impl Numeric {
         Ok(rounded)
     }
 
-    /// Refuses a number that has outgrown the type. Each operation that can grow one ends with this.
+    /// Fails if the number has too many digits. Every operation that can grow a number without limit ends with this
+    /// check.
     pub(crate) fn bounded(self) -> Result<Self> {
         let surely_small = self.coefficient.bit_len() < 3 * MAX_WHOLE_DIGITS as usize;
         if surely_small || self.whole_digits() <= MAX_WHOLE_DIGITS { Ok(self) } else { Err(errors::numeric_overflow()) }
@@ -219,7 +221,7 @@ pub(crate) fn numeric_type(whole_digits: i32, scale: i32) -> Type {
     Type::Numeric((scale < MAX_PRECISION.into()).then_some((precision, scale as u16)))
 }
 
-/// The most digits that a value of an exact type can have before the point, if anything bounds them.
+/// The maximum number of digits before the point in a value of an exact type, if the type has one.
 pub(crate) fn whole_digits_of(ty: Type) -> Option<i32> {
     match ty {
         Type::Int2 => Some(5),
@@ -244,7 +246,7 @@ fn inexact_scale(magnitude: i32, operand_scale: u32) -> u32 {
     (SIGNIFICANT_DIGITS - magnitude).max(operand_scale as i32).min(MAX_PRECISION.into()) as u32
 }
 
-/// Charges the [work] of multiplying, dividing or printing numbers of so many bits, which grows faster than they do.
+/// Charges the [work] of multiplying, dividing or printing numbers of this many bits, which grows faster than linearly.
 fn charge_for_bits(bits: usize) {
     let words = bits / 64;
     if words > 2 {

@@ -38,7 +38,7 @@ pub(super) fn print(word: i64, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-/// Hours, minutes, seconds, and as many decimals as are needed.
+/// Prints hours, minutes, seconds, and as many decimals as are needed.
 #[inline]
 pub(super) fn print_time(micros: u64, out: &mut Vec<u8>) {
     let seconds = micros / SECOND as u64;
@@ -71,7 +71,7 @@ fn two_digits(number: u32) -> [u8; 2] {
     [b'0' + (number / 10) as u8, b'0' + (number % 10) as u8]
 }
 
-/// As in PostgreSQL, a `date` ignores the time, and a `timestamp` the zone.
+/// Parses a date or a timestamp. As in PostgreSQL, a `date` ignores the time, and a `timestamp` ignores the zone.
 pub(super) fn parse(text: &str, ty: Type) -> Result<i64> {
     let Some(written) = Cursor(text.trim_ascii().as_bytes()).timestamp() else { return parse_name(text, ty) };
     let overflow =
@@ -98,7 +98,7 @@ fn parse_name(text: &str, ty: Type) -> Result<i64> {
 /// The fields of a timestamp, not yet checked.
 #[derive(Default)]
 struct WrittenDateTime {
-    /// Counted with a year zero.
+    /// The year, where 0 is 1 BC. It is `None` if the text names a year that does not exist.
     year: Option<i64>,
     month: i64,
     day: i64,
@@ -108,7 +108,8 @@ struct WrittenDateTime {
 }
 
 impl WrittenDateTime {
-    /// The day, and the time on it. `24:00:00` and a leap second run over into what follows.
+    /// Checks the fields, and returns the days since 1970 and the microseconds since midnight. `24:00:00` and a leap
+    /// second carry into the next day or minute.
     fn validate(&self) -> Option<(i64, i64)> {
         let date = NaiveDate::from_ymd_opt(self.year?.try_into().ok()?, self.month as u32, self.day as u32)?;
         let [hour, minute, second] = self.clock;
@@ -117,7 +118,7 @@ impl WrittenDateTime {
     }
 }
 
-/// What is left of the text.
+/// The part of the text that has not been parsed yet.
 struct Cursor<'a>(&'a [u8]);
 
 impl Cursor<'_> {
@@ -165,7 +166,8 @@ impl Cursor<'_> {
         Some(())
     }
 
-    /// The digits after a point, in microseconds. Beyond six they round as a float would, since PostgreSQL's do.
+    /// Reads the digits after a point as microseconds. More than six digits are rounded through a float, as in
+    /// PostgreSQL.
     fn fraction(&mut self) -> i64 {
         let (digits, count) = self.number(15).unwrap_or_default();
         while self.number(15).is_some() {}
@@ -193,7 +195,7 @@ impl Cursor<'_> {
         self.eat("+").then_some(1).or_else(|| self.eat("-").then_some(-1))
     }
 
-    /// A number of one to `most` digits, and how many it had.
+    /// Reads a number of one to `most` digits, and returns it with its number of digits.
     #[inline]
     fn number(&mut self, most: u32) -> Option<(i64, u32)> {
         let mut number = 0;

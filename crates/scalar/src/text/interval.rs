@@ -13,7 +13,7 @@ pub(super) fn print(interval: Interval, out: &mut Vec<u8>) {
     let Interval { months, days, micros } = interval;
     let start = out.len();
     let mut after_negative = false;
-    // A part that follows a negative one shows its sign, lest the minus seem to cover both.
+    // A part that follows a negative one shows its sign, so that the minus does not seem to apply to both.
     let mut begin_part = |negative: bool, out: &mut Vec<u8>| {
         out.extend((out.len() > start).then_some(b' '));
         out.extend(if negative { Some(b'-') } else { after_negative.then_some(b'+') });
@@ -49,13 +49,13 @@ impl FromStr for Interval {
     }
 }
 
-/// The sum of the parts that have been read. Its methods give `None` for text that makes no sense.
+/// The sum of the parts of an interval that have been parsed. Its methods return `None` for invalid text.
 #[derive(Default)]
 struct Total {
     months: i128,
     days: i128,
     micros: i128,
-    /// No unit may come twice.
+    /// The units seen so far. A unit may not occur twice.
     units: Vec<Unit>,
 }
 
@@ -95,7 +95,7 @@ impl Total {
         rest.is_empty().then_some(())
     }
 
-    /// `4:05` is hours and minutes, but `4:05.6` is minutes and seconds.
+    /// Adds a time such as `4:05`, which is hours and minutes, or `4:05.6`, which is minutes and seconds.
     fn add_clock(&mut self, negative: bool, clock: &str) -> Option<()> {
         let parts: Vec<&str> = clock.split(':').collect();
         let [hours, minutes, seconds] = match parts[..] {
@@ -126,7 +126,8 @@ impl Total {
         Some(())
     }
 
-    /// A fraction of a year rounds to months. That of a month or a week spills into days, and from there into time.
+    /// Adds `amount` of `unit`. A fraction of a year is rounded to months. A fraction of a month or a week is carried
+    /// into days, and from there into the time.
     fn add(&mut self, negative: bool, amount: &str, unit: Unit) -> Option<()> {
         let one = unit.length().filter(|_| !self.units.contains(&unit))?;
         self.units.push(unit);

@@ -52,7 +52,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-/// As [`print()`], where one more allocation doesn't matter.
+/// Like [`print()`], but returns a new string.
 pub fn to_string(value: ValueRef<'_>, ty: Type) -> String {
     let mut text = Vec::new();
     print(value, ty, &mut text);
@@ -64,7 +64,7 @@ pub(crate) fn first_chars(text: &str, count: usize) -> &str {
     text.char_indices().nth(count).map_or(text, |(end, _)| &text[..end])
 }
 
-/// The text as a column of type `ty` would hold it. Only spaces may be cut off.
+/// The text as a column of type `ty` would hold it. Fails if that would truncate anything but spaces.
 pub(crate) fn fit(text: &str, ty: Type) -> Result<&str> {
     let kept = match ty {
         _ if text.as_bytes().contains(&0) => {
@@ -121,7 +121,7 @@ pub(crate) fn parse_float(text: &str, ty: Type) -> Result<f64> {
     Ok(float)
 }
 
-/// The fewest digits that read back as the same float.
+/// Prints the fewest digits that parse back to the same float.
 fn print_float(float: f64, ty: Type, out: &mut Vec<u8>) {
     let single = float as f32;
     let start = out.len();
@@ -146,7 +146,7 @@ fn print_float(float: f64, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-/// Pads with zeros to at least `width`.
+/// Prints an integer, padded with zeros to at least `width` digits.
 #[inline]
 fn print_integer(integer: impl itoa::Integer, width: usize, out: &mut Vec<u8>) {
     let mut buffer = itoa::Buffer::new();

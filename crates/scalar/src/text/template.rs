@@ -33,7 +33,7 @@ const JULIAN_EPOCH: i64 = 2_440_588;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TemplateField {
     Century,
-    /// With so many digits. Four stands for all of them.
+    /// The last digits of the year, as many as given. Four means the whole year.
     Year(u32),
     /// The year with a comma after its thousands.
     YearWithComma,
@@ -67,7 +67,7 @@ pub(super) enum TemplateField {
     Minute,
     Second,
     SecondOfDay,
-    /// So many digits of the fraction of a second.
+    /// The fraction of a second, with this many digits.
     Fraction(u32),
     ZoneName,
     ZoneHours,
@@ -77,7 +77,7 @@ pub(super) enum TemplateField {
     FixedFormat,
 }
 
-/// Each pattern comes before those that it begins with.
+/// Every pattern, in the order in which they are tried. A pattern comes before any that is a prefix of it.
 const PATTERNS: [(&str, TemplateField); 54] = [
     ("YYYY", TemplateField::Year(4)),
     ("MM", TemplateField::Month),
@@ -191,7 +191,8 @@ fn take_any<'a>(text: &mut &'a str, choices: &[&str]) -> &'a str {
     taken
 }
 
-/// A field is written in upper or in lower case. The name of a month or a day may also be capitalised.
+/// Takes the field that `text` begins with. A field is written in upper or in lower case, and the name of a month or a
+/// day may also be capitalised.
 fn take_field<'a>(text: &mut &'a str) -> Option<(&'a str, TemplateField)> {
     // This tries each spelling of each field in turn, at every position in a template.
     work::spend(400);
@@ -236,7 +237,7 @@ pub(crate) fn format_timestamp(timestamp: i64, ty: Type, template: &str, out: &m
 }
 
 impl Pattern<'_> {
-    /// `time` is in microseconds since midnight.
+    /// Prints this field of a timestamp. `time` is in microseconds since midnight.
     fn print(self, date: NaiveDate, time: i64, ty: Type, out: &mut Vec<u8>) {
         let is_padded = !self.prefix.eq_ignore_ascii_case("FM");
         let padded = |width: usize| if is_padded { width } else { 0 };
@@ -244,7 +245,7 @@ impl Pattern<'_> {
         let iso_day = date.weekday().number_from_monday();
         let last_digits = |year: u32, digits| if digits == 4 { year } else { year % 10_u32.pow(digits) };
 
-        // A name is printed here. A number is left, with its least width, for the step below.
+        // A name is printed at once. A number and its minimum width are printed after the match.
         let (number, width): (i64, usize) = match self.field {
             TemplateField::MonthName { short } => return self.print_name(MONTHS[date.month0() as usize], short, out),
             TemplateField::DayName { short } => return self.print_name(DAYS[iso_day as usize - 1], short, out),
@@ -298,7 +299,7 @@ impl Pattern<'_> {
         self.print_ordinal_suffix(number, out);
     }
 
-    /// The name of a month or a day. `TM` asks for it in the session's language, which is English, and unpadded.
+    /// Prints the name of a month or a day. `TM` asks for it unpadded and in the session's language, which is English.
     fn print_name(self, name: &str, short: bool, out: &mut Vec<u8>) {
         const MAX_NAME_LENGTH: usize = "September".len();
         let width = if short || !self.prefix.is_empty() { 0 } else { MAX_NAME_LENGTH };

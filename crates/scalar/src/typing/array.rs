@@ -17,7 +17,7 @@ impl Expr {
     }
 }
 
-/// The form of `name` that suits these arguments, if one of them is an array. `a[i]` goes by the name `subscript`.
+/// The overload of `name` that suits these arguments, if one of them is an array. `a[i]` has the name `subscript`.
 pub(super) fn form(name: &str, arguments: &[Option<Type>]) -> Option<Form> {
     let (ty, element) = arguments.iter().flatten().find_map(|&ty| Some((ty, ty.element()?)))?;
     let call = |function, result| Meaning::Call(Function::Array(function), result);
@@ -51,7 +51,8 @@ pub(super) fn form(name: &str, arguments: &[Option<Type>]) -> Option<Form> {
     arguments.iter().zip(&parameters).all(suits).then_some(Form { parameters, meaning })
 }
 
-/// Something about one dimension of an array, given its first subscript and its length. An empty array has none.
+/// Builds `array_length`, `array_lower` or `array_upper`. `wanted` computes the result from the first subscript and the
+/// length. The result is null for an empty array, and for any dimension but the first.
 fn measure(arguments: Vec<Expr>, wanted: fn(i64, Expr) -> Result<Expr>) -> Result<Expr> {
     let [array, dimension] = arguments.try_into().expect("there are two parameters");
     let first = array::first_subscript(array.ty());

@@ -1,4 +1,4 @@
-//! Which types turn into which, and how readily.
+//! The rules for casts: which types convert to which, and in what contexts.
 
 use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
 
@@ -7,18 +7,18 @@ pub(super) use crate::postgres::unconstrained as base;
 use crate::types::{TypeFamily, is_subtype, range};
 use crate::{Expr, Function, text};
 
-/// How freely a value may change type.
+/// The context of a cast. Each context allows the casts of those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Coercion {
-    /// To suit a function, or the other branches of a `CASE`.
+    /// The value is an argument of a function, or must match the other branches of a `CASE`.
     Implicit,
-    /// To be stored in a column.
+    /// The value is being stored in a column.
     Assignment,
-    /// Because the query says so.
+    /// The query has a written cast.
     Explicit,
 }
 
-/// Types that may turn into each other implicitly.
+/// A group of types that may be cast to each other implicitly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Category {
     Boolean,
@@ -45,12 +45,12 @@ impl Category {
 }
 
 impl Expr {
-    /// A quoted literal, read as `ty`.
+    /// Parses a quoted literal as a value of `ty`.
     pub fn parse(text: &str, ty: Type) -> Result<Self> {
         Ok(Self::Literal(text::parse(text, ty, &mut Vec::new()).map(ValueRef::to_value)?, ty))
     }
 
-    /// An unquoted number: `integer`, `bigint` or `numeric`, whichever first holds it.
+    /// Parses an unquoted number as the first of `integer`, `bigint` and `numeric` that can hold it.
     pub fn number(text: &str) -> Result<Self> {
         match text.parse() {
             Ok(word) if range(Type::Int4).contains(&word) => Ok(Self::Literal(Value::Word(word), Type::Int4)),
@@ -59,7 +59,7 @@ impl Expr {
         }
     }
 
-    /// The result has exactly the type `to`.
+    /// Casts to exactly the type `to`. Fails if `coercion` does not allow that cast.
     pub fn cast(self, to: Type, coercion: Coercion) -> Result<Self> {
         let from = self.ty();
         if required(from, to).is_none_or(|required| required > coercion) {
@@ -75,7 +75,7 @@ impl Expr {
         })
     }
 
-    /// A cast that is known to be allowed.
+    /// Casts without checking that the cast is allowed.
     pub(super) fn convert(self, to: Type) -> Self {
         match (self.ty(), Category::of(to)) {
             (from, _) if from == to => self,
@@ -84,7 +84,7 @@ impl Expr {
         }
     }
 
-    /// As a numeric, of a type that still tells its scale.
+    /// Casts to a numeric type that preserves what is known about the scale.
     pub(super) fn into_numeric(self) -> Self {
         match (self.ty(), whole_digits_of(self.ty())) {
             (Type::Numeric(_), _) => self.with_known_scale(),
@@ -93,7 +93,7 @@ impl Expr {
         }
     }
 
-    /// The integer itself, if this merely makes a numeric of one. Words are far quicker.
+    /// Removes a cast from an integer to a numeric, if that is all this expression is. Integers are much faster.
     pub(super) fn unwrap_integer(self) -> Self {
         match self {
             Self::Call(Function::Cast, mut cast, to @ Type::Numeric(_))
@@ -107,8 +107,8 @@ impl Expr {
         }
     }
 
-    /// Gives a numeric literal its scale. Its precision is rounded up, so that views which differ only in such a
-    /// literal have the same types, and can be one family.
+    /// Gives a numeric literal a type with its scale. The precision is rounded up, so that views which differ only in
+    /// such a literal have the same types and can share a parameterized plan.
     fn with_known_scale(self) -> Self {
         const STEP: u32 = 10;
         let Self::Literal(Value::Bytes(encoded), Type::Numeric(None)) = self else { return self };
@@ -118,7 +118,8 @@ impl Expr {
     }
 }
 
-/// The type that the branches of `construct` (`CASE`, `UNION`, `VALUES`) are all cast to. Text, if none has a type.
+/// The type that all branches of `construct` (`CASE`, `UNION`, `VALUES`) are cast to. It is `text` if no branch has a
+/// type.
 pub fn common_type(construct: &str, types: &[Option<Type>]) -> Result<Type> {
     let mut known = types.iter().flatten().copied();
     let Some(first) = known.next() else { return Ok(Type::Text) };
@@ -143,7 +144,7 @@ fn wider(this: Type, that: Type) -> Type {
     }
 }
 
-/// The least coercion that allows a cast, if any does.
+/// The most restrictive context that allows a cast, or `None` if there is no such cast.
 pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
     match (Category::of(from), Category::of(to)) {
         (Category::Array, Category::Array) => is_subtype(from, to).then_some(Coercion::Implicit),
@@ -155,7 +156,7 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
     }
 }
 
-/// Within a category, a type turns implicitly into any of at least its rank.
+/// Within a category, a type is cast implicitly to any type of the same or a higher rank.
 fn rank(ty: Type) -> u8 {
     match ty {
         Type::Bool | Type::Text | Type::Varchar(_) | Type::Interval | Type::Int2 | Type::Date | Type::Jsonb => 0,

@@ -17,24 +17,26 @@ const INTEGERS: [Type; 3] = [Int2, Int4, Int8];
 const FLOATS: [Type; 2] = [Float4, Float8];
 const TIMESTAMPS: [Type; 2] = [Timestamp, TimestampTz];
 
-/// One way to call a function.
+/// One overload of a function.
 pub(super) struct Form {
     pub(super) parameters: Vec<Type>,
     pub(super) meaning: Meaning,
 }
 
+/// The expression that a call of an overload becomes.
 #[derive(Clone, Copy)]
 pub(super) enum Meaning {
     /// A call, and the type of its result.
     Call(Function, Type),
     /// The negation of a call.
     Not(Function),
-    /// What this makes of the arguments, once they have been cast.
+    /// An expression that this function builds from the arguments, once they have been cast.
     Built(Builder),
 }
 
 pub(super) type Builder = fn(Vec<Expr>) -> Result<Expr>;
 
+/// The overloads of the function or operator `name`.
 pub(super) fn named(name: &str) -> &'static [Form] {
     static FORMS: LazyLock<Forms> = LazyLock::new(|| {
         let mut forms = Forms::default();
@@ -50,7 +52,7 @@ pub(super) fn named(name: &str) -> &'static [Form] {
 struct Forms(HashMap<&'static str, Vec<Form>>);
 
 impl Forms {
-    /// `names` are synonyms, divided by commas.
+    /// Adds an overload under each of `names`, which are synonyms separated by commas.
     fn add(&mut self, names: &'static str, parameters: &[Type], meaning: Meaning) {
         for name in names.split(", ") {
             self.0.entry(name).or_default().push(Form { parameters: parameters.to_vec(), meaning });
@@ -70,7 +72,7 @@ fn texts() -> Type {
     Text.array().expect("there are arrays of text")
 }
 
-/// Each pair of numbers that meets without a cast.
+/// Every pair of numeric types that an operator accepts without a cast.
 fn number_pairs() -> impl Iterator<Item = [Type; 2]> {
     iproduct!(INTEGERS, INTEGERS).chain(iproduct!(FLOATS, FLOATS)).chain([(NUMERIC, NUMERIC)]).map(Into::into)
 }
@@ -157,7 +159,7 @@ fn text(forms: &mut Forms) {
     forms.built("bit_length", &[Text], |only| {
         Expr::call("*", vec![Expr::call("octet_length", only)?, Expr::number("8")?])
     });
-    // Each of these may be called without its last argument.
+    // The functions in the list below may also be called without their last argument.
     let mut add = |names, parameters: &[Type], result, function| {
         forms.call(names, parameters, result, Function::Text(function));
         if matches!(function, Substring | Btrim | Ltrim | Rtrim | Lpad | Rpad | Like | Ilike | RegexpReplace | Overlay)

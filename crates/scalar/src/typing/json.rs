@@ -4,7 +4,7 @@ use deltaflow_model::{Code, Error, Result, Type};
 
 use crate::{Expr, Function, JsonFunction, errors};
 
-/// A path makes an expression as deep as it is long.
+/// The maximum length of a path, which is limited because each step nests the expression one level deeper.
 const MAX_PATH_STEPS: usize = 100;
 
 impl Expr {
@@ -37,7 +37,7 @@ pub(super) fn build_object(pairs: Vec<Expr>) -> Result<Expr> {
     }
 }
 
-/// A value, and then the steps into it.
+/// Builds `jsonb_extract_path`. The first expression is the value, and the others are the steps into it.
 pub(super) fn follow(path: Vec<Expr>) -> Result<Expr> {
     if path.len() > MAX_PATH_STEPS {
         return Err(Error::new(Code::TooComplex, format!("a path may have at most {MAX_PATH_STEPS} steps")));
@@ -45,7 +45,7 @@ pub(super) fn follow(path: Vec<Expr>) -> Result<Expr> {
     Ok(path.into_iter().reduce(|json, step| call(JsonFunction::Step, vec![json, step])).expect("there is a value"))
 }
 
-/// A value, and a path such as `'{parcel,0}'`. We have no arrays, so that must be a literal.
+/// Builds `#>` from a value and a path, which must be a literal such as `'{parcel,0}'`.
 pub(super) fn follow_literal(mut arguments: Vec<Expr>) -> Result<Expr> {
     let path = arguments.remove(1);
     let list = path.as_text().and_then(|path| path.trim().strip_prefix('{')?.strip_suffix('}'));

@@ -1,6 +1,7 @@
 //! The names of functions that PostgreSQL has, so that a call of one that we lack is not taken for a misspelling.
 
-/// Those that people are likely to try. It is consulted only for a name that is not implemented here.
+/// The PostgreSQL functions that users are likely to try. The list is consulted only for a name that has no overloads
+/// here.
 const NAMES: &str = "acosd acosh age array_dims array_fill array_ndims array_positions array_to_json asind asinh atan2d \
     atand atanh bit_and bit_count bit_length bit_or bit_xor convert convert_from convert_to corr cosd cosh cotd \
     covar_pop covar_samp crc32 currval daterange decode encode enum_range erf erfc factorial format \

@@ -1,17 +1,17 @@
-//! Follows the scale of numerics through a call. Where every value has the same scale, equal values have equal bytes,
-//! and can be grouped and joined as they are.
+//! Infers the scale of a call's numeric result. If all values have the same scale, equal values have equal bytes, so
+//! they can be grouped and joined without conversion.
 
 use deltaflow_model::Type;
 
 use crate::numeric::{MAX_PRECISION, numeric_type, scale_of, whole_digits_of};
 use crate::{Expr, Function, MathFunction};
 
-/// The type of a call whose result is some numeric.
+/// The result type of a call that returns a numeric.
 pub(super) fn result_type(function: Function, arguments: &[Expr]) -> Type {
     digits(function, arguments).map_or(Type::Numeric(None), |(whole_digits, scale)| numeric_type(whole_digits, scale))
 }
 
-/// The most digits before the point, and the exact number after it.
+/// The maximum number of digits before the result's point and the exact number after it, if they are known.
 fn digits(function: Function, arguments: &[Expr]) -> Option<(i32, i32)> {
     use MathFunction::*;
     let whole = |index: usize| whole_digits_of(arguments[index].ty()).unwrap_or(MAX_PRECISION.into()).max(0);

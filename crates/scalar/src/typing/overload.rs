@@ -1,4 +1,4 @@
-//! Chooses among the forms of a function or operator, by narrowing them down in the steps that PostgreSQL takes.
+//! Overload resolution, which narrows the candidates in the same steps as PostgreSQL.
 
 use deltaflow_model::Type;
 use itertools::Itertools;
@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::cast::{Category, Coercion, base, required};
 use super::forms::Form;
 
-/// The forms that suit the `arguments` best. Unless there is just one, the call is in error.
+/// The overloads that suit the `arguments` best. The call is valid only if there is exactly one.
 pub(super) fn best<'a>(forms: &'a [Form], arguments: &[Option<Type>], is_operator: bool) -> Vec<&'a Form> {
     let arguments: Vec<Option<Type>> = arguments.iter().map(|argument| argument.map(base)).collect();
     let only_type = arguments.iter().flatten().copied().all_equal_value().ok();
@@ -19,6 +19,7 @@ pub(super) fn best<'a>(forms: &'a [Form], arguments: &[Option<Type>], is_operato
     {
         return vec![exact];
     }
+    // Prefer the candidates with the most exact matches, and then those that convert to the most preferred types.
     let count = |form: &Form, test: &dyn Fn(Type, Type) -> bool| {
         let pairs = arguments.iter().zip(&form.parameters);
         pairs.filter(|&(argument, &parameter)| argument.is_some_and(|argument| test(argument, parameter))).count()
@@ -32,6 +33,7 @@ pub(super) fn best<'a>(forms: &'a [Form], arguments: &[Option<Type>], is_operato
     for position in arguments.iter().positions(Option::is_none) {
         candidates = suit_untyped(candidates, position);
     }
+    // As a last resort, assume that the untyped arguments have the one type that the others share.
     if candidates.len() > 1
         && let Some(ty) = only_type
     {
@@ -50,7 +52,8 @@ fn accepts(form: &Form, arguments: &[Option<Type>]) -> bool {
     form.parameters.len() == arguments.len() && arguments.iter().zip(&form.parameters).all(suits)
 }
 
-/// An untyped literal looks most like a string. Failing that, all forms must agree on its category.
+/// Narrows the candidates for the untyped argument at `position`. Those that take a string there are preferred. If the
+/// remaining ones agree on a category, those that take its preferred type win.
 fn suit_untyped(candidates: Vec<&Form>, position: usize) -> Vec<&Form> {
     let category = |form: &&Form| Category::of(form.parameters[position]);
     let strings = candidates.into_iter().max_set_by_key(|form| category(form) == Category::String);

@@ -1,4 +1,4 @@
-//! From a name and some arguments to a typed call.
+//! Resolves a function's name and its arguments to a typed call.
 
 use deltaflow_model::{Code, Error, Result, Type};
 use itertools::Itertools;
@@ -10,7 +10,7 @@ use super::{array, format, json, numeric, overload};
 use crate::types::TypeFamily;
 use crate::{Comparison, Expr, Function, JsonFunction, TextFunction};
 
-/// The form of a function that suits some arguments.
+/// The overload of a function that suits some arguments.
 pub struct Signature {
     /// The type that each argument is taken as. Give an untyped literal, null or parameter this type.
     pub parameters: Vec<Type>,
@@ -18,9 +18,9 @@ pub struct Signature {
 }
 
 impl Signature {
-    /// Chooses among the forms of `name`; `None` stands for an argument that has no type yet.
+    /// Chooses among the overloads of `name`. `None` stands for an argument that has no type yet.
     ///
-    /// `name` is an operator, or a function in lower case. SQL's special syntax goes by these names: `like` and `ilike`
+    /// `name` is an operator, or a function in lower case. SQL's special syntax has these names: `like` and `ilike`
     /// (text, pattern, and perhaps an escape), `is not distinct from`, `in` (value, items), `extract` (field as text,
     /// source), `timezone` (zone, value), `substring`, `strpos`, `btrim`, `ltrim` and `rtrim`.
     pub fn resolve(name: &str, arguments: &[Option<Type>]) -> Result<Self> {
@@ -69,7 +69,7 @@ impl Signature {
         Ok(Self { parameters, meaning: Meaning::Built(build) })
     }
 
-    /// Calls it, casting the arguments as needed.
+    /// Builds the call, casting the arguments as needed.
     pub fn call(&self, arguments: Vec<Expr>) -> Result<Expr> {
         let arguments =
             arguments.into_iter().zip(&self.parameters).map(|(argument, &ty)| adapt(argument, ty)).collect_vec();
@@ -130,7 +130,7 @@ impl Expr {
     }
 }
 
-/// Casts an argument only as far as its parameter needs, so that what its type says of its values isn't lost.
+/// Casts an argument only as far as its parameter requires, so that a known scale or length is not lost.
 fn adapt(argument: Expr, parameter: Type) -> Expr {
     match TypeFamily::of(parameter) {
         TypeFamily::Numeric => argument.into_numeric(),
@@ -157,8 +157,8 @@ fn equality(function: Function, sides: Vec<Expr>) -> Expr {
     Expr::Call(function, Expr::canonical_together(as_words(sides)), Type::Bool)
 }
 
-/// Integers that meet as numerics, as in `extract(hour FROM at) < 9`, can be compared as they were. `jsonb` can't be
-/// compared as it is.
+/// Prepares the sides of a comparison. Integers that were only cast to numerics, as in `extract(hour FROM at) < 9`, are
+/// compared as integers. `jsonb` is compared in its canonical form.
 fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
     match TypeFamily::of(sides[0].ty()) {
         TypeFamily::Numeric => {}
@@ -173,7 +173,8 @@ fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
     if words.iter().all(|word| TypeFamily::of(word.ty()) == TypeFamily::Integer) { words } else { sides }
 }
 
-/// Only untyped arguments take the list's common type here. [`is_among`] casts the others.
+/// The parameter types of `IN`. Only untyped arguments take the list's common type here, and [`is_among`] casts the
+/// others.
 fn in_parameters(value: Option<Type>, items: &[Option<Type>]) -> Result<Vec<Type>> {
     let all = [&[value], items].concat();
     let common = common_type("IN", &all).or_else(|mismatch| {
@@ -183,8 +184,9 @@ fn in_parameters(value: Option<Type>, items: &[Option<Type>]) -> Result<Vec<Type
     Ok(all.into_iter().map(|ty| ty.unwrap_or(common)).collect())
 }
 
-/// Two or more constants are one list, of one type with the value. Any other item is compared on its own, with a copy
-/// of the value. A large value is not copied, since nested lists would then double it at every level.
+/// Builds `IN`. Two or more constants form one list, which is cast to a common type with the value. Any other item is
+/// compared separately with a copy of the value. A large value is not copied, since nested lists would double it at
+/// every level.
 fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
     const MAX_PARTS_COPIED: usize = 32;
     let value = arguments.remove(0);
@@ -196,7 +198,7 @@ fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
     if listed.len() > 1 {
         listed.insert(0, value.clone());
         let mut ty = common_type("IN", &types_of(&listed))?;
-        // Any other number meets a `real` as a `double precision`.
+        // Any other numeric type is compared with a `real` as `double precision`.
         if ty == Type::Float4 && value.ty() != ty {
             listed[1..].iter_mut().for_each(|item| *item = adapt(item.clone(), ty));
             ty = Type::Float8;

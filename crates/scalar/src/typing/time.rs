@@ -1,4 +1,5 @@
-//! Functions of time that are settled when the query is bound: those that name a unit or a zone, or mix in a date.
+//! Functions of time that are rewritten when the query is bound: those that name a unit or a zone, or that mix in a
+//! date.
 
 use deltaflow_model::{Code, Error, Result, Type, Value};
 
@@ -41,7 +42,7 @@ pub(super) fn date_part(mut arguments: Vec<Expr>) -> Result<Expr> {
     Ok(extract(arguments)?.convert(Type::Float8))
 }
 
-/// A date and an interval: the date is taken as its midnight.
+/// Adds an interval to a date, or subtracts it. The date is taken as its midnight.
 pub(super) fn from_midnight(operator: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
     let midnight = arguments.remove(0).convert(Type::Timestamp);
     Expr::call(operator, vec![midnight, arguments.remove(0)])
@@ -53,7 +54,7 @@ pub(super) fn null_if_midnight(mut arguments: Vec<Expr>) -> Result<Expr> {
     Ok(Expr::call("nullif", arguments)?.convert(Type::Date))
 }
 
-/// From years, months, weeks, days, hours, minutes and seconds, or the first few of those.
+/// Builds an interval from years, months, weeks, days, hours, minutes and seconds, or from the first few of those.
 pub(super) fn make_interval(counts: Vec<Expr>) -> Result<Expr> {
     let units = ["1 year", "1 month", "1 week", "1 day", "1 hour", "1 minute", "1 second"];
     counts.into_iter().zip(units).try_fold(Expr::parse("0", Type::Interval)?, |sum, (count, unit)| {
@@ -80,7 +81,7 @@ pub(super) fn date_trunc_in_zone(mut arguments: Vec<Expr>) -> Result<Expr> {
     }
 }
 
-/// How long before the start of today.
+/// Builds `age` of one timestamp: the time from it to the start of today.
 pub(super) fn age(mut only: Vec<Expr>) -> Result<Expr> {
     let today = Expr::Now.convert(Type::Date).convert(only[0].ty());
     Expr::call("age", vec![today, only.remove(0)])
@@ -92,7 +93,7 @@ fn zoned(function: TimeFunction, source: Expr, zone: Expr, ty: Type) -> Result<E
     Ok(Expr::Call(Function::Time(function), arguments, ty))
 }
 
-/// The first of two arguments, which must be constant, and the second.
+/// Returns the text of the first of two arguments, which must be a constant, and the second argument.
 fn setting(mut arguments: Vec<Expr>) -> Result<(Option<String>, Expr)> {
     let setting = arguments.remove(0).fold();
     let source = arguments.remove(0);

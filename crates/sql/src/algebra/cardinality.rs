@@ -1,4 +1,4 @@
-//! What a relation's shape proves about how many rows it has, for any values of its free variables.
+//! Infers from a relation's shape how many rows it has, whatever the values of its free variables.
 
 use deltaflow_ir::{Operator, Ranking, Relation};
 use deltaflow_model::Table;
@@ -31,11 +31,12 @@ pub(crate) fn at_most_one_row(relation: &Relation) -> bool {
     }
 }
 
-/// Whether its rows are all the same.
+/// Whether all rows of the relation are equal.
 fn is_uniform(relation: &Relation) -> bool {
     matches!(relation.operator(), Operator::Project { exprs, .. } if !exprs.iter().any(reads_row))
 }
 
+/// Whether `predicate` equates every column of the table's primary key with a value that is the same for all rows.
 fn fixes_key(predicate: &Expr, table: &Table) -> bool {
     let fixed: Vec<usize> = predicate.clone().conjuncts().iter().filter_map(fixed_column).collect();
     !table.key.is_empty() && table.key.iter().all(|column| fixed.contains(column))
@@ -52,7 +53,7 @@ fn fixed_column(term: &Expr) -> Option<usize> {
     })
 }
 
-/// Whether it reads any column by position.
+/// Whether the expression reads any column by position, as opposed to only variables.
 pub(super) fn reads_row(expr: &Expr) -> bool {
     expr.any(&|part| matches!(part, Expr::Column(..)) && Variable::of(part).is_none())
 }

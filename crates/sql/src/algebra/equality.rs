@@ -1,7 +1,7 @@
-//! `DISTINCT` and the set operations, with SQL's idea of equal.
+//! `DISTINCT` and the set operations, with SQL's notion of equality.
 //!
-//! The operators below us compare representations, but to SQL `1.0 = 1.00` and `'1 day' = '24 hours'`. Where a column
-//! has such a type we compare canonical copies of the rows, and hand on one of the originals.
+//! The dataflow operators compare stored bytes, but in SQL `1.0 = 1.00` and `'1 day' = '24 hours'`. If a column has
+//! such a type, canonical copies of the rows are compared, and one of the original rows is output.
 
 use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::Type;
@@ -32,12 +32,12 @@ pub(crate) fn intersect(left: Relation, right: Relation, all: bool) -> Relation 
     set_operation(left, right, |left, right| Operator::Intersect { left, right, all })
 }
 
-/// True if the two cannot be told apart: null is null, but `1.0` is not `1.00`.
+/// A test of whether two values have the same stored form: null equals null, but `1.0` does not equal `1.00`.
 pub(super) fn identical(left: Expr, right: Expr) -> Expr {
     Expr::Call(Function::Same, vec![left, right], Type::Bool)
 }
 
-/// Counts the canonical rows, and shows each as one of its equals on the left, as often as it is counted.
+/// Applies `operator` to the canonical rows, and then replaces each result with one of the equal rows of `left`.
 fn set_operation(left: Relation, right: Relation, operator: impl Fn(Relation, Relation) -> Operator) -> Relation {
     if is_plain(&left) {
         return operator(left, right).into();
@@ -58,6 +58,7 @@ fn among_equals(relation: Relation) -> (Relation, Window) {
     (project(relation, columns), Window { group, order: Vec::new(), ranking: Ranking::RowNumber })
 }
 
+/// Whether every column of the relation has a type for which [`is_canonical`] holds.
 pub(crate) fn is_plain(relation: &Relation) -> bool {
     relation.types().iter().copied().all(is_canonical)
 }

@@ -1,9 +1,9 @@
-//! Builds relations out of named columns. Nothing here knows SQL's syntax.
+//! Builds relations out of named columns. This module does not depend on SQL's syntax.
 //!
-//! A `Relation` numbers its columns by position, which shifts with every operator. While binding we name them by
+//! A `Relation` numbers its columns by position, which shifts with every operator. The binder names them by
 //! [`Variable`] instead, and [`LogicalRows`] turns names into positions as each operator is added. A variable that the
-//! operator's input lacks is left as it is, *free*: that is all a correlated subquery is, and [`decorrelate`] removes
-//! it when the subquery meets the rows that have it.
+//! operator's input lacks stays *free*. A correlated subquery is a relation with free variables, and [`decorrelate`]
+//! removes them when the subquery is joined to the rows that define them.
 //!
 //! Invariant: the relation of a whole statement has no free variable.
 

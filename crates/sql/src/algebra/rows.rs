@@ -10,10 +10,11 @@ use deltaflow_scalar::{Expr, Function};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Variable(usize);
 
+/// A relation under construction, with a variable that names each of its columns.
 #[derive(Clone)]
 pub(crate) struct LogicalRows {
     pub relation: Relation,
-    /// One for each column.
+    /// The variable of each column, in the order of the columns.
     pub variables: Vec<Variable>,
 }
 
@@ -28,12 +29,12 @@ impl Variable {
         self.0
     }
 
-    /// `None` if the column number is a position.
+    /// The variable that a column number stands for, or `None` if the number is a position.
     pub(crate) fn from_column(column: usize) -> Option<Self> {
         column.checked_sub(Self::FIRST).map(Self)
     }
 
-    /// The variable that `expr` is, if it is no more than that.
+    /// The variable that `expr` reads, if `expr` is nothing but a reference to one.
     pub(crate) fn of(expr: &Expr) -> Option<Self> {
         if let Expr::Column(column, _) = expr { Self::from_column(*column) } else { None }
     }
@@ -86,14 +87,14 @@ impl LogicalRows {
         project(self.relation.clone(), exprs.into_iter().map(|expr| self.place(expr)).collect())
     }
 
-    /// The relation with whichever of `exprs` it lacks added at the end, and the position of each.
+    /// Appends a column for each of `exprs` that the relation lacks, and returns the position of each expression.
     pub(crate) fn with(&self, exprs: impl IntoIterator<Item = Expr>) -> (Relation, Vec<usize>) {
         let mut columns = self.relation.columns();
         let positions = exprs.into_iter().map(|expr| position_or_push(&mut columns, self.place(expr))).collect();
         (project(self.relation.clone(), columns), positions)
     }
 
-    /// Only the first `width` columns.
+    /// Keeps only the first `width` columns.
     pub(crate) fn truncate(mut self, width: usize) -> Self {
         self.variables.truncate(width);
         let columns = self.relation.columns().into_iter().take(width).collect();
@@ -101,12 +102,12 @@ impl LogicalRows {
     }
 }
 
-/// Adds no operator that would change nothing.
+/// Projects `exprs`, without adding an operator if that would change nothing.
 pub(crate) fn project(relation: Relation, exprs: Vec<Expr>) -> Relation {
     if exprs == relation.columns() { relation } else { relation.project(exprs) }
 }
 
-/// A join, unless it is an inner one with the one row of no columns.
+/// Joins two relations. An inner join with [`LogicalRows::unit`] becomes a filter of the other side.
 pub(super) fn joined(left: Relation, right: Relation, kind: JoinType, on: Expr) -> Relation {
     let unit = LogicalRows::unit().relation;
     match kind {
@@ -131,7 +132,7 @@ pub(crate) fn parts_reading_clock(relation: &Relation) -> usize {
     relation.parts().into_iter().filter(|part| expressions(part).into_iter().any(Expr::mentions_now)).count()
 }
 
-/// Whether some row might make it report an error.
+/// Whether some row might make the relation report an error.
 pub(crate) fn can_fail(relation: &Relation) -> bool {
     let fails = |part: &Relation| {
         matches!(part.operator(), Operator::Recursion { .. }) || expressions(part).into_iter().any(Expr::can_fail)
@@ -139,7 +140,7 @@ pub(crate) fn can_fail(relation: &Relation) -> bool {
     relation.parts().into_iter().any(fails)
 }
 
-/// Whether it reads the value of a subquery that may have several rows.
+/// Whether the relation reads the value of a scalar subquery that may have several rows.
 pub(super) fn may_find_several(relation: &Relation) -> bool {
     let raises = |part: &Expr| matches!(part, Expr::Call(Function::Raise(_), ..));
     relation.parts().into_iter().flat_map(expressions).any(|expr| expr.any(&raises))

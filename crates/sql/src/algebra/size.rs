@@ -1,4 +1,4 @@
-//! Bounds what a statement may build, so that whoever walks a relation may recurse, and will finish.
+//! Limits the size of a statement's relation, so that code which walks it may recurse and will finish in time.
 
 use deltaflow_ir::Relation;
 use deltaflow_model::Result;
@@ -30,7 +30,7 @@ pub(crate) fn check_dimensions(relation: &Relation) -> Result<()> {
     }
 }
 
-/// How many parts the expression has.
+/// The number of nodes in the expression's tree.
 pub(crate) fn size(expr: &Expr) -> usize {
     1 + expr.children().map(size).sum::<usize>()
 }

@@ -7,7 +7,11 @@ use deltaflow_scalar::{Comparison, Expr};
 use super::window::{AnalyticCall, FrameBound, Over};
 use super::{LogicalRows, Variable};
 
-/// Windows of one `size` that start at each multiple of `slide`, both in microseconds.
+/// Copies each row for every window that contains it. The windows have one `size` and start at each multiple of
+/// `slide`, both in microseconds.
+///
+/// For example, with a slide of 10 and a size of 25, a row at time 47 is in the windows that start at 40 and 30. The
+/// one that starts at 20 has ended.
 pub(crate) fn fixed(
     rows: LogicalRows,
     time: &Expr,
@@ -15,6 +19,7 @@ pub(crate) fn fixed(
     size: i64,
     bounds: [Variable; 2],
 ) -> Result<LogicalRows> {
+    debug_assert!(slide > 0 && size > 0, "the lengths of windows are positive");
     let rows = rows.filter(!time.clone().test_null());
     let latest = Expr::call("date_bin", vec![span(slide)?, time.clone(), Expr::Literal(Value::Word(0), time.ty())])?;
     let mut inputs = Vec::new();
@@ -28,7 +33,9 @@ pub(crate) fn fixed(
     Ok(LogicalRows { relation, variables: [&rows.variables[..], &bounds].concat() })
 }
 
-/// Runs of rows that agree on `keys`, which end once there has been none for `gap` microseconds.
+/// Adds session windows: runs of rows with the same `keys` that end once no row has come for `gap` microseconds.
+///
+/// For example, with a gap of 5, rows at times 1, 3 and 10 form the sessions from 1 to 8 and from 10 to 15.
 pub(crate) fn sessions(
     rows: LogicalRows,
     time: &Expr,
@@ -42,11 +49,12 @@ pub(crate) fn sessions(
     let greatest = |value| Aggregate::new(AggregateFunction::Max, value);
     let mut over = Over { partition: keys, order: vec![(time.clone(), SortKey::ascending(0))] };
 
-    // Until it is known, `end` names the time of the row before.
+    // A row opens a session unless the previous row is less than `gap` earlier. For now, `end` names that row's time.
     let rows =
         over.add(rows, &[(end, AnalyticCall::Pick(time.clone(), Some(0), [Edge::Rows(-1); 2].map(FrameBound::Fixed)))]);
     let continues = time.clone().compare(Comparison::Lt, later(&end.read(ty), gap)?);
     let opening = Expr::Case(vec![(continues, Expr::null(ty))], Box::new(time.clone()));
+    // The session starts at the latest opening so far, and ends `gap` after the last row that has the same start.
     let so_far = [Edge::Unbounded, Edge::Ties(0)].map(FrameBound::Fixed);
     let mut rows = over.add(rows, &[(start, AnalyticCall::Aggregate(greatest(opening), so_far))]);
     rows.variables.remove(width);
@@ -56,6 +64,7 @@ pub(crate) fn sessions(
     Ok(over.add_totals(rows.clone(), &rows, vec![(end, greatest(later(time, gap)?))]))
 }
 
+/// Adds a constant number of microseconds to a timestamp.
 pub(crate) fn later(time: &Expr, micros: i64) -> Result<Expr> {
     if micros == 0 { Ok(time.clone()) } else { Expr::call("+", vec![time.clone(), span(micros)?]) }
 }

@@ -1,4 +1,4 @@
-//! Adds the columns of window functions, each by the cheapest operator that will do.
+//! Adds the columns of window functions, each with the cheapest operator that can compute it.
 
 use deltaflow_ir::{Aggregate, Edge, Fold, Framed, Framing, JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::{SortKey, Type};
@@ -7,37 +7,38 @@ use deltaflow_scalar::Expr;
 use super::equality::identical;
 use super::{LogicalRows, Variable, position_or_push, project};
 
-/// The rows that agree on `partition`, in an order. A sort key's own column counts for nothing.
+/// The `PARTITION BY` and `ORDER BY` of a window. The `column` of each sort key is unused.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Over {
     pub partition: Vec<Expr>,
     pub order: Vec<(Expr, SortKey)>,
 }
 
+/// One of the simple calls that every window function is expressed in.
 #[derive(Clone, PartialEq)]
 pub(crate) enum AnalyticCall {
     Rank(Ranking),
-    /// Of the whole partition.
+    /// An aggregate over the whole partition.
     Total(Aggregate),
     Aggregate(Aggregate, FrameBounds),
-    /// The value in the frame's row at an index, or else in its last.
+    /// The value in the frame's row at the given index, or in its last row if there is no index.
     Pick(Expr, Option<u32>, FrameBounds),
 }
 
-/// Its start and its end.
+/// The start and the end of a frame.
 pub(crate) type FrameBounds = [FrameBound; 2];
 
 #[derive(Clone, PartialEq)]
 pub(crate) enum FrameBound {
     Fixed(Edge),
-    /// As [`Edge::Value`].
+    /// Like [`Edge::Value`], with expressions in place of columns.
     Value {
         of: Expr,
         bound: Expr,
     },
 }
 
-/// An operator's input columns and calls, as they are collected.
+/// Collects the input columns and the calls of one window operator.
 struct WindowBuilder<'a> {
     rows: &'a LogicalRows,
     columns: Vec<Expr>,
@@ -49,7 +50,7 @@ impl Over {
         self.partition.iter_mut().chain(self.order.iter_mut().map(|(expr, _)| expr))
     }
 
-    /// Adds the value of each of `calls`, which break ties alike. None is a [`AnalyticCall::Total`].
+    /// Adds a column for each of `calls`, which all break ties in the same way. None may be an [`AnalyticCall::Total`].
     pub(crate) fn add(&self, rows: LogicalRows, calls: &[(Variable, AnalyticCall)]) -> LogicalRows {
         let mut builder = WindowBuilder { rows: &rows, columns: rows.relation.columns(), calls: Vec::new() };
         let group = self.partition.iter().map(|key| builder.column(key.clone().canonical())).collect();
@@ -62,7 +63,8 @@ impl Over {
         let values = values.into_iter().map(|value| value.remap(|call| input.width() + call));
         let columns = rows.relation.columns().into_iter().chain(values).collect();
         let extended = match calls {
-            // The planner knows how to keep just the first few places of these.
+            // A single ranking gets its own operator, which the planner turns into a top-k if only the first places are
+            // wanted.
             &[(_, AnalyticCall::Rank(ranking))] => {
                 Operator::Number { input, window: Window { group, order, ranking } }.into()
             }
@@ -72,7 +74,7 @@ impl Over {
         LogicalRows { relation: project(extended, columns), variables }
     }
 
-    /// Joins `rows` to the `totals` of `source`, which has as many rows and perhaps fewer columns.
+    /// Joins `rows` to the `totals` of each partition of `source`, which has the same rows and perhaps fewer columns.
     pub(crate) fn add_totals(
         &self,
         rows: LogicalRows,
@@ -117,7 +119,7 @@ impl AnalyticCall {
 }
 
 impl WindowBuilder<'_> {
-    /// It reads the operator's calls as if they were its first columns.
+    /// The expression for a call's value. Its column `i` stands for the result of the operator's call `i`.
     fn value(&mut self, call: &AnalyticCall) -> Expr {
         match call {
             AnalyticCall::Rank(ranking) => self.call(Framed::ranking(*ranking)),

@@ -35,6 +35,8 @@ impl Binder<'_> {
         self.note_aggregate(name, aggregate)
     }
 
+    /// Registers an aggregate with the query that owns it, and returns the variable that stands for it. Equal
+    /// aggregates share one.
     pub(super) fn note_aggregate(&mut self, name: &str, aggregate: Aggregate) -> Result<Expr> {
         let level = self.owner(&aggregate)?;
         let ty = aggregate.ty();
@@ -56,7 +58,7 @@ impl Binder<'_> {
     ) -> Result<Aggregate> {
         let argument = self.aggregated(name, function, arguments)?;
         let filter = filter.map(|filter| self.in_clause(Clause::Filter, |binder| binder.condition(filter, "FILTER")));
-        // Copies of a value cannot change its least, greatest or truest.
+        // Duplicates cannot change `min`, `max`, `bool_and` or `bool_or`, so `DISTINCT` is dropped for those.
         let distinct = arguments.distinct
             && matches!(function, AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Avg);
         Ok(Aggregate { function, argument, distinct, filter: filter.transpose()? })

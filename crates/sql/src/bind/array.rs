@@ -1,4 +1,4 @@
-//! Arrays: making them from values or from rows, and looking into them. Also the fields of a record.
+//! Binds array constructors, subscripts, `= ANY (array)` and the fields of a record.
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Type, Value};
@@ -14,7 +14,7 @@ use crate::errors::{refuse_any, unsupported};
 use crate::names;
 
 impl Binder<'_> {
-    /// `ARRAY[...]`. If it is being cast, that says what its `element` is.
+    /// Binds `ARRAY[...]`. If the array is being cast, `element` is the element type of the cast.
     pub(super) fn array(&mut self, items: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
         let items = self.operands(items)?;
         let is_nested = items.iter().filter_map(BoundOperand::ty).any(|ty| ty.element().is_some());
@@ -39,7 +39,8 @@ impl Binder<'_> {
         read(Expr::Coalesce(vec![joined, Expr::parse("", Type::Text)?]), fields[0].ty)
     }
 
-    /// `value = ANY (array)`. A constant array, such as a parameter, is a list of constants to the planner.
+    /// Binds `value = ANY (array)`. A constant array, such as a parameter, is given to the planner as a list of
+    /// constants.
     pub(super) fn any_element(&mut self, value: &ast::Expr, how: Comparison, list: &ast::Expr) -> Result<Expr> {
         let value = self.operand(value)?;
         let list = self.operand(list)?;
@@ -94,7 +95,7 @@ impl Binder<'_> {
         }
     }
 
-    /// A record that a subquery selected has been spread over a column for each field.
+    /// Binds `(record).field`. A record that a subquery selected has one column for each field, named `record.field`.
     fn field(&mut self, record: &ast::Expr, field: &str) -> Result<Expr> {
         match record {
             ast::Expr::Function(call) if gives_records(&call.name) => {
@@ -112,13 +113,13 @@ impl Binder<'_> {
     }
 }
 
-/// A value as it stands between the braces of an array's text. Rows become an array by way of that.
+/// The text of a value as an element of an array literal. Rows are aggregated into an array by way of this text.
 pub(super) fn written(value: Expr) -> Result<Expr> {
     let text = Expr::array(value.ty(), vec![value])?.cast(Type::Text, Coercion::Explicit)?;
     Expr::call("left", vec![Expr::call("substr", vec![text, Expr::number("2")?])?, Expr::number("-1")?])
 }
 
-/// The array of what was [`written`] and joined by commas.
+/// Parses the results of [`written`], joined by commas, as an array.
 pub(super) fn read(joined: Expr, element: Type) -> Result<Expr> {
     let [open, close] = [Expr::parse("{", Type::Text)?, Expr::parse("}", Type::Text)?];
     let text = Expr::call("||", vec![Expr::call("||", vec![open, joined])?, close])?;

@@ -1,7 +1,7 @@
 //! Joins subqueries to the rows whose expressions read them.
 //!
-//! Invariant: a subquery's column lasts only as long as the clause that asked for it, since under a `CASE` it may have
-//! been computed for only some of the rows.
+//! Invariant: a subquery's column is kept only for the clause that reads it, since under a `CASE` it may have been
+//! computed for only some of the rows.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use super::subquery::{Subquery, SubqueryKind};
 use crate::algebra::decorrelate::{join, join_on_demand};
 use crate::algebra::{LogicalRows, Variable, can_fail, check_size, project};
 
-/// The subqueries that some expressions read, each with the branches that a row must take to need it.
+/// The subqueries that some expressions read, each with the conditions under which a row needs it.
 type Demands = BTreeMap<Variable, Vec<Expr>>;
 
 impl Binder<'_> {
@@ -27,7 +27,8 @@ impl Binder<'_> {
         self.attach(rows.clone(), &rows, exprs)
     }
 
-    /// The rows for which `predicate` is true. Its plain terms go first, so that subqueries see fewer rows.
+    /// Keeps the rows for which `predicate` is true. Terms without subqueries are applied first, so that subqueries see
+    /// fewer rows.
     pub(super) fn filter(&self, rows: LogicalRows, predicate: Expr) -> Result<LogicalRows> {
         let width = rows.variables.len();
         let terms = self.when_true(predicate, false).conjuncts();
@@ -35,6 +36,8 @@ impl Binder<'_> {
         let source = rows.filter(Expr::and(plain));
         let mut rows = source.clone();
         let mut remaining = Vec::new();
+        // `EXISTS` and `NOT EXISTS` become semi-joins and anti-joins. Any other subquery gets a column, which a filter
+        // reads.
         for term in nested {
             let Some((subquery, kind)) = self.as_join(&term) else {
                 remaining.push(term);
@@ -61,7 +64,10 @@ impl Binder<'_> {
         self.define(rows, source, demands.keys().copied().collect(), &demands)
     }
 
-    /// `path` is the conditions, each true or false but never null, that hold wherever `expr` is computed.
+    /// Records the subqueries that `expr` reads. `path` has the conditions, none of them ever null, under which `expr`
+    /// is computed.
+    ///
+    /// For example, in `CASE WHEN a THEN 0 ELSE (subquery) END` the subquery is needed only where `a` is not true.
     fn note_demands(&self, expr: &Expr, path: &mut Vec<Expr>, demands: &mut Demands) {
         let depth = path.len();
         match expr {
@@ -81,7 +87,8 @@ impl Binder<'_> {
                     path.push(choice.clone().test_null());
                 }
             }
-            // Their terms have no order, so any plain one may spare the subqueries in all the others.
+            // The terms have no order, so any term without a subquery can decide the result before a subquery is
+            // needed.
             Expr::And(terms) | Expr::Or(terms) => {
                 let is_plain =
                     |term: &&Expr| !(self.has_subquery(term) || term.can_fail() || term.columns().is_empty());
@@ -95,7 +102,8 @@ impl Binder<'_> {
         path.truncate(depth);
     }
 
-    /// A subquery that is read in two places is computed wherever their paths agree.
+    /// Records that a variable is needed under `path`. A subquery that is read twice keeps the common prefix of its two
+    /// paths.
     fn note_demand(&self, variable: Variable, path: &[Expr], demands: &mut Demands) {
         let Some(subquery) = self.subqueries.get(&variable) else { return };
         let known = demands.entry(variable).or_insert_with(|| path.to_vec());
@@ -103,7 +111,7 @@ impl Binder<'_> {
         subquery.free.iter().for_each(|&free| self.note_demand(free, path, demands));
     }
 
-    /// Adds the subqueries among `wanted` that the rows lack, each after any that it reads.
+    /// Adds a column for each subquery in `wanted` that the rows lack, after adding the subqueries that it reads.
     fn define(
         &self,
         mut rows: LogicalRows,
@@ -132,8 +140,8 @@ impl Binder<'_> {
         (subquery.kind == SubqueryKind::Exists).then_some((subquery, kind))
     }
 
-    /// A condition that is true exactly when `predicate` is (or is false, if `negated`). Null and false are alike to
-    /// a filter, so this leaves of `IN` one `EXISTS`, and of `NOT IN` a conjunction of `NOT EXISTS`.
+    /// A condition that is true exactly when `predicate` is true, or when it is false if `negated` is set. A filter
+    /// treats null as false, so `IN` reduces to one `EXISTS`, and `NOT IN` to a conjunction of `NOT EXISTS`.
     fn when_true(&self, predicate: Expr, negated: bool) -> Expr {
         let never = Expr::boolean(false);
         let each = |terms: Vec<Expr>| terms.into_iter().map(move |term| self.when_true(term, negated));
@@ -173,7 +181,7 @@ impl Subquery {
     }
 }
 
-/// Whether all the conditions hold. Unlike `AND`, it computes each only if those before it held.
+/// A test of whether all the conditions hold. Unlike `AND`, it computes each one only if those before it held.
 fn in_turn(conditions: &[Expr]) -> Expr {
     let exits: Vec<_> = conditions.iter().map(|condition| (!condition.clone(), Expr::boolean(false))).collect();
     if exits.is_empty() { Expr::boolean(true) } else { Expr::Case(exits, Box::new(Expr::boolean(true))) }

@@ -1,4 +1,4 @@
-//! Binds calls of functions by name, and sends aggregates and window functions on their way.
+//! Binds function calls by name, and dispatches aggregates and window functions to their modules.
 
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Coercion, Expr};
@@ -15,13 +15,13 @@ use super::window::WINDOW_FUNCTIONS;
 use crate::errors::{refuse_any, unsupported};
 use crate::{names, system};
 
-/// Drivers read PostgreSQL's version out of this, to learn what they may send.
+/// The result of `version()`. Drivers read PostgreSQL's version from it, to learn what they may send.
 const VERSION: &str = concat!("PostgreSQL 15.0 (DeltaFlow ", env!("CARGO_PKG_VERSION"), ")");
 
-/// Their results are not a function of the log, so no two nodes would agree on them.
+/// Functions that are refused because their results do not follow from the log, so replicas would disagree.
 const VOLATILE: [&str; 6] = ["random", "gen_random_uuid", "clock_timestamp", "timeofday", "nextval", "setseed"];
 
-/// What stands between a call's parentheses.
+/// The arguments and modifiers between a call's parentheses.
 #[derive(Default)]
 pub(super) struct Arguments<'s> {
     pub values: Vec<&'s ast::Expr>,
@@ -72,7 +72,7 @@ impl Binder<'_> {
                 let arguments = self.operands(arguments.values)?;
                 self.system_function(function, arguments)?
             }
-            // Having no `json`, we give `jsonb`.
+            // There is no type `json`, so this returns `jsonb`.
             _ if name == "json_build_object" => self.call("jsonb_build_object", arguments.values)?,
             _ => self.call(&name, arguments.values)?,
         };
@@ -83,7 +83,7 @@ impl Binder<'_> {
         }
     }
 
-    /// The one function whose arguments are mostly given by name.
+    /// Binds `make_interval`, the only function that accepts named arguments.
     fn make_interval(&mut self, given: &[FunctionArg]) -> Result<Expr> {
         const FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
         let mut counts = vec![None; FIELDS.len()];
@@ -108,7 +108,7 @@ impl Binder<'_> {
         )
     }
 
-    /// A column, or one of the functions that need no parentheses and that the parser does not know.
+    /// Binds a lone name: a column, or a function without parentheses that the parser does not know.
     pub(super) fn bare_name(&mut self, name: &ast::Ident) -> Result<Expr> {
         let folded = names::folded(name);
         let is_keyword = name.quote_style.is_none() && matches!(&*folded, "current_schema" | "current_role");

@@ -10,7 +10,7 @@ use super::operand::BoundOperand;
 use crate::errors::{syntax, too_deep, unsupported};
 use crate::names;
 
-/// Ordering rows nests one condition in another for each column.
+/// The maximum width of rows that are compared with `<` or `>`. Each column nests the condition one level deeper.
 const MAX_ORDERED_COLUMNS: usize = 32;
 
 impl Binder<'_> {
@@ -44,7 +44,7 @@ impl Binder<'_> {
         Ok(if negated { !test } else { test })
     }
 
-    /// A single value is a row of one.
+    /// Binds the columns of a row such as `(a, b)`. A single value counts as a row of one column.
     pub(super) fn row(&mut self, row: &ast::Expr) -> Result<Vec<BoundOperand>> {
         self.operands(columns_of(row)?)
     }
@@ -60,6 +60,7 @@ impl Binder<'_> {
         self.compare_rows(left, how, right)
     }
 
+    /// Compares two rows column by column. For example, `(a, b) <= (x, y)` becomes `a < x OR (a = x AND b <= y)`.
     pub(super) fn compare_rows(
         &mut self,
         left: Vec<BoundOperand>,
@@ -118,7 +119,7 @@ impl Binder<'_> {
         }
     }
 
-    /// `ALL` comes here too, since it holds when its opposite holds for none.
+    /// Binds `ANY`. `ALL` uses this too, since it holds when the opposite comparison holds for no candidate.
     fn any(&mut self, value: &ast::Expr, how: Comparison, candidates: &ast::Expr) -> Result<Expr> {
         match candidates {
             ast::Expr::Subquery(query) => self.any_row(value, how, query),

@@ -42,7 +42,7 @@ impl Binder<'_> {
         list.into_iter().map(|syntax| self.operand(syntax)).collect()
     }
 
-    /// An argument of `construct`, which must be boolean.
+    /// Binds an argument of `construct`, which must be boolean.
     pub(super) fn condition(&mut self, syntax: &ast::Expr, construct: &str) -> Result<Expr> {
         let operand = self.operand(syntax)?;
         if let Some(ty) = operand.ty().filter(|&ty| ty != Type::Bool) {
@@ -129,7 +129,7 @@ impl Binder<'_> {
         Ok(first.failing_if(is_other, Code::NotSupported, "a \"char\" that is not ASCII is not supported").fold())
     }
 
-    /// The functions that SQL spells with keywords.
+    /// Binds the functions that SQL spells with keywords, such as `extract(... FROM ...)`.
     fn special_form(&mut self, syntax: &ast::Expr) -> Result<Expr> {
         use ast::Expr::*;
         const PLAIN: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
@@ -170,7 +170,7 @@ impl Binder<'_> {
     fn unary(&mut self, operator: &UnaryOperator, argument: &ast::Expr) -> Result<Expr> {
         match (operator, argument) {
             (UnaryOperator::Not, _) => Ok(!self.condition(argument, "NOT")?),
-            // The least integer has no positive twin, so its sign must be read with it.
+            // The magnitude of the least integer does not fit in its type, so the sign must be parsed with the digits.
             (
                 UnaryOperator::Minus,
                 ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
@@ -207,7 +207,8 @@ impl Binder<'_> {
         }
     }
 
-    /// A chain of `AND` or of `OR`, which programs write too long to recurse along.
+    /// Binds a chain of `AND` or of `OR` in a loop, since generated queries have chains that are too long for
+    /// recursion.
     fn connective(&mut self, operator: &BinaryOperator, mut chain: &ast::Expr) -> Result<Expr> {
         let mut terms = Vec::new();
         while let ast::Expr::BinaryOp { left, op, right } = chain
@@ -237,7 +238,7 @@ impl Binder<'_> {
             });
             results.push(self.operand(&arm.result)?);
         }
-        // PostgreSQL weighs the type of `ELSE` first.
+        // PostgreSQL considers the type of `ELSE` first.
         results.insert(0, last.map_or(Ok(BoundOperand::Null), |last| self.operand(last))?);
         let mut results = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
@@ -263,7 +264,7 @@ impl Binder<'_> {
     }
 }
 
-/// An interval literal with so many `digits` after the point of its seconds. A half is rounded away from zero.
+/// Parses an interval literal, and rounds its seconds to `digits` decimals. A half is rounded away from zero.
 fn rounded_interval(text: &str, digits: u64) -> Result<Expr> {
     let exact = Expr::parse(text, Type::Interval)?;
     let unit = 10_i64.pow(6 - digits.min(6) as u32);

@@ -1,4 +1,4 @@
-//! What follows `OVER`: the partition, its order, and the frame around each row.
+//! Binds what follows `OVER`: the partition, its order, and the frame around each row.
 
 use deltaflow_ir::Edge;
 use deltaflow_model::{Code, Error, Result, Type};
@@ -52,7 +52,7 @@ impl Binder<'_> {
         Ok(FrameBound::Fixed(distance.map_or(Edge::Unbounded, edge)))
     }
 
-    /// `offset` further along the order, or back if `side` is negative.
+    /// Binds a `RANGE` bound that lies `offset` after the current row in the order, or before it if `side` is negative.
     fn range_bound(&mut self, offset: &ast::Expr, side: i64, over: &Over) -> Result<FrameBound> {
         let [(value, key)] = &over.order[..] else {
             return Err(windowing("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column".into()));
@@ -76,7 +76,8 @@ impl Binder<'_> {
         if Expr::call(">=", vec![offset.clone(), Expr::parse("0", offset_type)?])?.fold() != Expr::boolean(true) {
             return Err(bad_offset());
         }
-        // Near a month's end, a later row's frame could start earlier.
+        // With months, a later row's frame could start earlier near the end of a month, and frames must never move
+        // back.
         if offset.as_interval().is_some_and(|interval| interval.months != 0) {
             return Err(unsupported("a frame of months or years").with_hint("Give it in days."));
         }
@@ -89,7 +90,7 @@ impl Binder<'_> {
         Ok(FrameBound::Value { of: of.canonical(), bound: bound.canonical() })
     }
 
-    /// The `WINDOW` clause.
+    /// Binds the `WINDOW` clause.
     pub(super) fn name_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
         for ast::NamedWindowDefinition(name, definition) in definitions {
             let window = match definition {
@@ -108,7 +109,7 @@ impl Binder<'_> {
         found.map(|(_, window)| window.clone()).ok_or_else(missing)
     }
 
-    /// With the clauses that it takes from the window it is based on.
+    /// Expands a window definition with the clauses that it inherits from the window that it names.
     fn spelled_out(&mut self, window: &WindowSpec) -> Result<WindowSpec> {
         let Some(name) = &window.window_name else { return Ok(window.clone()) };
         let mut base = self.named_window(name)?;

@@ -58,7 +58,7 @@ impl Binder<'_> {
         Ok((LogicalRows { relation: query.visible(), variables }, Scope::of(name, columns, Vec::new())))
     }
 
-    /// `before` is what a `LATERAL` subquery in it may refer to.
+    /// Binds one item of `FROM` with its joins. `before` has the scopes that a `LATERAL` subquery in it may refer to.
     fn joined(&mut self, item: &ast::TableWithJoins, before: &[&Scope]) -> Result<(LogicalRows, Scope)> {
         let (mut rows, mut scope) = self.factor(&item.relation, before)?;
         for step in &item.joins {
@@ -69,7 +69,8 @@ impl Binder<'_> {
             if let JoinOperator::AsOf { match_condition, .. } = &step.join_operator {
                 let bind = |binder: &mut Self| binder.condition(match_condition, "MATCH_CONDITION");
                 let condition = self.in_scope(scope.clone(), bind)?;
-                (right, on) = (self.nearest(right, on, condition)?, Expr::boolean(true));
+                right = self.nearest(right, on, condition)?;
+                on = Expr::boolean(true);
             }
             self.note_window_join(&on);
             scope.order = match (kind, &step.join_operator) {
@@ -134,7 +135,7 @@ impl Binder<'_> {
         }
     }
 
-    /// The join's condition. Leaves in `scope` what the join offers.
+    /// Binds a join's condition, and leaves the columns of the join's result in `scope`.
     fn constraint(
         &mut self,
         scope: &mut Scope,
@@ -198,7 +199,7 @@ impl Binder<'_> {
         Ok(rows)
     }
 
-    /// For `ASOF`: of the rows that pass `on` and `condition`, the one that comes nearest to failing that.
+    /// For `ASOF JOIN`, keeps the one row of `right` that passes `on` and `condition` and is closest in time.
     fn nearest(&self, right: LogicalRows, on: Expr, condition: Expr) -> Result<LogicalRows> {
         let is_right = |side: &Expr| Variable::of(side).is_some_and(|variable| right.has(variable));
         let (time, how) = match &condition {
@@ -217,7 +218,7 @@ impl Binder<'_> {
         Ok(LogicalRows { relation: Operator::Top { input, window, offset: 0, limit: Some(1) }.into(), variables })
     }
 
-    /// A condition with subqueries becomes a filter of the right side, correlated with the left.
+    /// Joins two sides. A condition with subqueries becomes a filter of the right side, correlated with the left.
     fn matching(&self, left: &LogicalRows, right: &LogicalRows, kind: JoinType, on: Expr) -> Result<LogicalRows> {
         Ok(if self.has_subquery(&on) {
             join(left, left, &self.filter(right.clone(), on)?, kind, Expr::boolean(true))
@@ -238,7 +239,7 @@ impl Binder<'_> {
     }
 }
 
-/// The names of some columns, once an alias such as `t (a, b)` has replaced the first few.
+/// The names of some columns, after an alias such as `t (a, b)` has replaced the first few.
 pub(super) fn renamed(mut names: Vec<String>, alias: Option<&ast::TableAlias>) -> Result<Vec<String>> {
     let Some(ast::TableAlias { name, columns, .. }) = alias else { return Ok(names) };
     if columns.len() > names.len() {

@@ -1,7 +1,7 @@
-//! `GROUP BY`: builds the aggregation, and restates the expressions that come after it.
+//! `GROUP BY`: builds the aggregation, and rewrites the expressions that come after it.
 //!
-//! A column that is grouped by keeps its variable, so whatever reads it, even from within a subquery, needs no change.
-//! Any other variable of the input is gone afterwards, and to read one is an error.
+//! A grouping column keeps its variable, so an expression that reads it needs no change, even within a subquery. Every
+//! other variable of the input is gone after the aggregation, and reading one is an error.
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Result};
@@ -17,11 +17,11 @@ use crate::algebra::{LogicalRows, Variable};
 use crate::errors::unsupported;
 use crate::names;
 
-/// What the rows are grouped by, and the variable that holds each afterwards.
+/// The grouping expressions, each with the variable that holds it after the aggregation.
 type Keys = Vec<(Expr, Variable)>;
 
 impl Binder<'_> {
-    /// `None` without a `GROUP BY`.
+    /// Binds the keys of `GROUP BY`, or returns `None` if the query has no such clause.
     pub(super) fn group_keys(
         &mut self,
         clause: &ast::GroupByExpr,
@@ -89,7 +89,8 @@ impl Binder<'_> {
         }
     }
 
-    /// A column whose table's primary key is among the `keys` can be added to them without splitting any group.
+    /// Returns the column `variable` as one more key, which is allowed only if its table's primary key is among the
+    /// `keys`. It then splits no group.
     fn determined_by(&mut self, keys: &Keys, variable: Variable) -> Result<Expr> {
         let is_key = |column: &ScopeColumn| keys.iter().any(|(key, _)| *key == column.expr);
         let ranges = self.level().scope.ranges.iter();
@@ -118,7 +119,7 @@ impl Binder<'_> {
             if is_canonical(key.ty()) {
                 variables.push(variable);
             } else {
-                // The group of 1.50 and 1.500 is named by one of those, not by the canonical 1.5.
+                // A group of 1.50 and 1.500 outputs one of those two values as its key, and not the canonical 1.5.
                 variables.push(self.new_variable("?column?", true));
                 aggregates.push((variable, Aggregate::new(AggregateFunction::Min, key)));
             }
@@ -128,12 +129,13 @@ impl Binder<'_> {
         Ok(LogicalRows { relation: relation.aggregate(positions, placed.collect()), variables })
     }
 
-    /// Replaces the largest parts of `expr` that are keys.
+    /// Replaces each largest subexpression of `expr` that is a grouping key with that key's variable.
     fn read_keys(&mut self, expr: &mut Expr, keys: &Keys) {
         if let Some((key, variable)) = keys.iter().find(|(key, _)| key == expr) {
             *expr = variable.read(key.ty());
         } else if let Some((candidates, mut test)) = self.as_search(expr) {
-            // The left side of an `IN` is ours to restate, though it now lives inside the subquery.
+            // The left side of an `IN` belongs to this query and must be rewritten, although it has moved into the
+            // subquery.
             self.read_keys(&mut test, keys);
             *expr = self.any_exist(candidates.filter(test));
         } else {

@@ -32,10 +32,10 @@ pub(super) struct InputOrder(Vec<InputOrderTerm>);
 
 #[derive(Clone)]
 enum InputOrderTerm {
-    /// Its expression is already canonical, or is compared by representation.
+    /// A sort key, whose expression is already canonical or is compared by its stored form.
     Key(Ordering),
-    /// Rows that were made from one source row, which has these variables, belong together. SQL gives the source rows
-    /// no order, so this is not worth an extra column: it sorts only by values that the consumer keeps anyway.
+    /// Keeps together the rows that were made from one source row, which has these variables. SQL gives the source rows
+    /// no order, so no column is added for this: it sorts only by values that the consumer keeps anyway.
     SameSource(Vec<Variable>),
 }
 
@@ -101,7 +101,8 @@ impl InputOrder {
     }
 }
 
-/// With no `ORDER BY` all rows are peers, and they must stay so for the calls that count peers, such as `rank`.
+/// Whether a call should follow the order of its input. Without `ORDER BY` all rows are peers, and they must remain
+/// peers for calls such as `rank`.
 fn depends_on_position(call: &AnalyticCall) -> bool {
     match call {
         AnalyticCall::Rank(ranking) => *ranking == Ranking::RowNumber,
@@ -113,7 +114,8 @@ fn depends_on_position(call: &AnalyticCall) -> bool {
 }
 
 impl Binder<'_> {
-    /// As [`Self::name_columns`], for an item of `FROM`. The scope gets the query's order, and the rows its sort keys.
+    /// Like [`Self::name_columns`], for an item of `FROM`. The scope also gets the query's order, and the rows keep its
+    /// sort keys.
     pub(super) fn name_with_order(
         &mut self,
         query: &Query,

@@ -15,8 +15,8 @@ use crate::errors::{refuse_any, unsupported};
 impl Binder<'_> {
     pub(super) fn list(&mut self, name: &str, arguments: &Arguments<'_>, call: &ast::Function) -> Result<Expr> {
         refuse_any(&[(call.over.is_some(), &format!("{name} as a window function"))])?;
-        let (text, literal) =
-            (|expr: Expr| expr.cast(Type::Text, Coercion::Explicit), |text| Expr::parse(text, Type::Text));
+        let text = |expr: Expr| expr.cast(Type::Text, Coercion::Explicit);
+        let literal = |text| Expr::parse(text, Type::Text);
         let (value, written, separator) = match (name, &arguments.values[..]) {
             ("string_agg", [value, separator]) => {
                 let value = self.expr(value)?;

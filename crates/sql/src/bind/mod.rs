@@ -1,9 +1,9 @@
-//! Binds a query: resolves its names, settles its types, and builds its relation.
+//! Binds a query: resolves its names, infers its types, and builds its relation.
 //!
-//! Expressions are bound as they are met, over [`Variable`]s. An aggregate, a window function or a subquery cannot be
-//! computed from one row, so it is noted and stands in the expression as a new variable. The `SELECT` that owns it
-//! defines that variable when its rows reach the right stage. Start reading at [`select`].
-//! See `journal/a-binder-of-our-own.md`.
+//! Expressions are bound in the order in which they occur, over [`Variable`]s. An aggregate, a window function or a
+//! subquery cannot be computed from one row, so it is recorded, and a new variable takes its place in the expression.
+//! The `SELECT` that owns it defines that variable at the right stage. Start reading at [`select`]. See
+//! `journal/a-binder-of-our-own.md`.
 
 mod aggregate;
 mod array;
@@ -53,17 +53,18 @@ use crate::errors::too_deep;
 /// How deeply the binder may recurse, and so how tall an expression may be.
 const MAX_DEPTH: usize = 200;
 
-/// Binds one statement, and is of no use after an error.
+/// Binds one statement. It must not be used again after an error.
 pub(crate) struct Binder<'a> {
     pub catalog: &'a Catalog,
     pub parameters: QueryParameters<'a>,
-    /// What `now()` means.
+    /// The expression that `now()` binds to.
     pub now: Expr,
     /// The tables and views that have been mentioned.
     pub dependencies: BTreeSet<String>,
     /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
     pub locks: bool,
-    /// The session's. Without them this is a view, which would outlive whatever it read of the session or the catalog.
+    /// The session's settings. They are `None` for a view, which outlives the session and so may read neither them nor
+    /// the system catalog.
     pub settings: Option<&'a Settings>,
     /// The plain views whose text has been added to the statement's budget of work.
     inlined_views: BTreeSet<ViewId>,
@@ -71,22 +72,23 @@ pub(crate) struct Binder<'a> {
     system: BTreeMap<&'static str, Query>,
     /// The queries being bound, outermost first.
     levels: Vec<Level>,
-    /// The `WITH` queries in scope, outermost first. Under `RECURSIVE` a name comes before its query.
+    /// The `WITH` queries in scope, outermost first. Under `RECURSIVE`, a query is `None` until it has been bound.
     named_queries: Vec<(String, Option<Query>)>,
     variables: Vec<VariableFacts>,
     subqueries: BTreeMap<Variable, Subquery>,
     /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
     emits_final: bool,
     depth: usize,
-    /// The parts of expressions that were written once and are needed twice, as by `BETWEEN`.
+    /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
 }
 
+/// What `$1`, `$2` and so on stand for.
 pub(crate) enum QueryParameters<'a> {
-    /// Their types are being inferred, and they have no values yet.
+    /// The statement is being described, so the parameters have no values, and their types are being inferred.
     Open(Vec<Option<Type>>),
     Given(&'a [(Value, Type)]),
-    /// Those of the system function whose body is being bound.
+    /// The arguments of the system function whose body is being bound.
     Arguments(Vec<Expr>),
 }
 
@@ -97,9 +99,10 @@ struct Level {
     clause: Clause,
     aggregates: Vec<(Variable, Aggregate)>,
     windows: Vec<WindowCall>,
-    /// If its select list has functions that give several rows: how many rows came before, and how many each gives.
+    /// If the select list has set-returning functions: the variable that numbers their rows from 0, and the row count
+    /// of each.
     series: Option<(Variable, Vec<Expr>)>,
-    /// Those that its `FROM` has made.
+    /// The `TUMBLE`, `HOP` and `SESSION` items in the query's `FROM`.
     time_windows: Vec<TimeWindows>,
     named_windows: Vec<(String, sqlparser::ast::WindowSpec)>,
 }
@@ -128,7 +131,7 @@ struct VariableFacts {
     nullable: bool,
     /// The position in `levels` of the query that defines it.
     level: usize,
-    /// How errors name it.
+    /// The variable's name in error messages.
     label: String,
 }
 
@@ -178,7 +181,8 @@ impl<'a> Binder<'a> {
         Ok(bound)
     }
 
-    /// Every recursion over the syntax passes through here.
+    /// Runs `bind` one level deeper, unless that exceeds [`MAX_DEPTH`]. Every recursion over the syntax must go through
+    /// this.
     fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         if self.depth == MAX_DEPTH {
             return Err(too_deep());
@@ -206,7 +210,7 @@ impl<'a> Binder<'a> {
 }
 
 impl Clause {
-    /// As PostgreSQL's errors name it.
+    /// The clause's name in PostgreSQL's error messages.
     fn name(self) -> &'static str {
         match self {
             Self::Output => "the select list",

@@ -12,17 +12,19 @@ use deltaflow_scalar::postgres::unconstrained;
 
 /// The Postgres protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = 65_535;
-/// Nested constructs that each use their operand twice would otherwise fill memory.
+/// The maximum number of expression nodes that a statement may copy. Nested constructs that each use their operand
+/// twice would otherwise fill memory.
 const MAX_PARTS_COPIED: usize = 1_000_000;
 
+/// A bound expression, or a value whose type is not known until it is used.
 #[derive(Clone)]
 pub(super) enum BoundOperand {
     Typed(Expr),
     Quoted(String),
     Null,
-    /// Counted from 0.
+    /// A parameter without a type yet, by its index from 0.
     Parameter(usize),
-    /// Such as `'hubs'::regclass`, which is a number among numbers, and otherwise a name.
+    /// A catalog object such as `'hubs'::regclass`. It is its name where text is wanted, and otherwise its OID.
     Object(Registry, Expr),
 }
 
@@ -73,7 +75,7 @@ impl Binder<'_> {
         typed.cast(ty, coercion)
     }
 
-    /// Text, unless it has a type already.
+    /// Gives an operand the type `text`, unless it has a type already.
     pub(super) fn settle(&mut self, operand: BoundOperand) -> Result<Expr> {
         match operand {
             BoundOperand::Typed(expr) => Ok(expr),
@@ -87,7 +89,7 @@ impl Binder<'_> {
         branches.into_iter().map(|branch| self.coerce(branch, ty, Coercion::Implicit)).collect()
     }
 
-    /// Calls the form of a function or operator that suits the arguments.
+    /// Calls the overload of a function or operator that suits the arguments.
     pub(super) fn apply(&mut self, name: &str, arguments: Vec<BoundOperand>) -> Result<Expr> {
         let signature = Signature::resolve(name, &arguments.iter().map(BoundOperand::ty).collect::<Vec<_>>())?;
         let arguments = arguments.into_iter().zip(&signature.parameters).map(|(argument, &ty)| match argument {
@@ -97,6 +99,7 @@ impl Binder<'_> {
         signature.call(arguments.collect::<Result<_>>()?)
     }
 
+    /// Copies an operand, and fails if the statement has copied too much.
     pub(super) fn copy(&mut self, operand: &BoundOperand) -> Result<BoundOperand> {
         if let BoundOperand::Typed(expr) | BoundOperand::Object(_, expr) = operand {
             self.parts_copied += size(expr);

@@ -70,7 +70,7 @@ impl Binder<'_> {
         items.iter().map(|item| Ordering::new(self.sort_key(&item.expr, outputs, "ORDER BY")?, item)).collect()
     }
 
-    /// An output's name or position, or else an expression over the input.
+    /// Binds a sort key, which is an output's name or position, or else an expression over the input.
     pub(super) fn sort_key(&mut self, item: &ast::Expr, outputs: &[ScopeColumn], clause: &str) -> Result<Expr> {
         let output = match item {
             ast::Expr::Nested(inner) => return self.sort_key(inner, outputs, clause),
@@ -119,7 +119,7 @@ impl Binder<'_> {
         Ok(Query { relation, ..query })
     }
 
-    /// `None` if it is absent or null.
+    /// Evaluates the constant of a clause such as `LIMIT`. Returns `None` if it is absent or null.
     pub(super) fn count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<u64>> {
         let Some(count) = count else { return Ok(None) };
         let operand = self.in_new_level(Clause::Limit, |binder| binder.operand(count))?;

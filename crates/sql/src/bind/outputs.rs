@@ -10,7 +10,7 @@ use super::series::gives_records;
 use crate::errors::{syntax, too_complex, unsupported};
 use crate::{names, types};
 
-/// PostgreSQL's limit.
+/// The maximum number of columns in a select list, as in PostgreSQL.
 const MAX_OUTPUTS: usize = 1_664;
 
 impl Binder<'_> {
@@ -108,7 +108,7 @@ fn title<'a>(value: &'a ast::Expr) -> Option<String> {
     Some(name.into())
 }
 
-/// The name that it falls back on.
+/// The name of an output column that has no [`title`].
 fn weak_title(value: &ast::Expr) -> String {
     use ast::Expr::*;
     match value {

@@ -14,12 +14,12 @@ use crate::{budget, names, system};
 
 #[derive(Clone)]
 pub(crate) struct Query {
-    /// Has a column for each of `fields`, and then any that only `order` needs.
+    /// The rows, with a column for each of `fields`, followed by any hidden columns that only `order` needs.
     pub relation: Relation,
     pub fields: Vec<Field>,
-    /// The order of its rows, whether declared by its own `ORDER BY` or carried up from its input.
+    /// The order of the rows, which the query's own `ORDER BY` declares or its input provides.
     pub order: Vec<SortKey>,
-    /// How many of the first keys of `order` its own `ORDER BY` declared.
+    /// How many of the first keys of `order` come from the query's own `ORDER BY`.
     pub declared_keys: usize,
 }
 
@@ -28,7 +28,8 @@ impl Query {
         Self { relation, fields, order: Vec::new(), declared_keys: 0 }
     }
 
-    /// Rows whose last column, which `fields` may leave out, is their position.
+    /// A query that is ordered by the last column of `relation`, which holds each row's position. `fields` may leave it
+    /// out.
     pub(super) fn by_position(relation: Relation, fields: Vec<Field>) -> Self {
         let order = vec![SortKey { column: relation.width() - 1, descending: false, nulls_first: false }];
         Self { relation, fields, order, declared_keys: 0 }

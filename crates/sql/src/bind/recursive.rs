@@ -12,7 +12,7 @@ use crate::errors::syntax;
 use deltaflow_scalar::postgres::unconstrained;
 
 impl Binder<'_> {
-    /// It is `slot` among the named queries, and need not mention itself at all.
+    /// Binds the query at `slot` in `named_queries`. It is bound as a plain query if it does not refer to itself.
     pub(super) fn recursive(&mut self, query: &ast::Query, alias: &ast::TableAlias, slot: usize) -> Result<Query> {
         let ast::Query { body, with: None, order_by: None, limit_clause: None, fetch: None, .. } = query else {
             return self.query(query);

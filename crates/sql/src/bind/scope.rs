@@ -1,4 +1,4 @@
-//! Which columns an expression can see, and by what names.
+//! Name resolution: which columns an expression can see, and by what names.
 
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::{Expr, work};
@@ -8,15 +8,15 @@ use super::Binder;
 use super::input_order::InputOrder;
 use crate::{names, system};
 
-/// What some part of a `FROM` clause offers.
+/// The columns and tables that a part of a `FROM` clause makes visible.
 #[derive(Clone, Default)]
 pub(super) struct Scope {
-    /// Those that need no qualifying, in the order of `*`. A pair merged by `USING` is one column here.
+    /// The columns that need no qualifier, in the order of `*`. A pair that `USING` merged is one column here.
     pub columns: Vec<ScopeColumn>,
-    /// Other names for some of those, which `*` leaves out.
+    /// Other names for some of the `columns`, which `*` leaves out.
     pub synonyms: Vec<ScopeColumn>,
     pub ranges: Vec<Range>,
-    /// The order of its rows.
+    /// The order in which the rows arrive.
     pub order: InputOrder,
 }
 
@@ -25,7 +25,7 @@ pub(super) struct Scope {
 pub(super) struct Range {
     pub name: String,
     pub columns: Vec<ScopeColumn>,
-    /// The positions of its primary key, if it is a table that has one.
+    /// The positions of the primary key in `columns`. It is empty unless this is a table that has one.
     pub key: Vec<usize>,
 }
 
@@ -42,7 +42,7 @@ impl Clone for ScopeColumn {
 }
 
 impl Scope {
-    /// A subquery that has no alias has no `name`.
+    /// The scope of one item of `FROM`. `name` is `None` for a subquery without an alias.
     pub(super) fn of(name: Option<String>, columns: Vec<ScopeColumn>, key: Vec<usize>) -> Self {
         Self {
             ranges: name.map(|name| Range { name, columns: columns.clone(), key }).into_iter().collect(),
@@ -75,7 +75,7 @@ impl Scope {
     }
 }
 
-/// The one column with this name, if there is any.
+/// Finds the column with this name, if there is one. Fails if there are several.
 pub(super) fn find<'a>(columns: &'a [ScopeColumn], name: &str) -> Result<Option<&'a ScopeColumn>> {
     work::spend(columns.len() * (1 + name.len() / 32));
     columns.iter().filter(|column| column.name == name).at_most_one().map_err(|_| {
@@ -85,7 +85,7 @@ pub(super) fn find<'a>(columns: &'a [ScopeColumn], name: &str) -> Result<Option<
 }
 
 impl Binder<'_> {
-    /// Looks in this query first, and then in each that encloses it.
+    /// Resolves an unqualified column, first in this query and then in each enclosing one.
     pub(super) fn column(&self, name: &str) -> Result<Expr> {
         for scope in self.scopes() {
             if let Some(column) = find(&scope.columns, name)?.or(find(&scope.synonyms, name)?) {

@@ -17,7 +17,7 @@ use super::{Binder, Clause, Query};
 use crate::algebra::{LogicalRows, Variable, equality, position_or_push, project};
 use crate::errors::refuse_any;
 
-/// The clauses that say what becomes of the rows at the very end.
+/// The clauses that are applied last: the select list, `ORDER BY` and `DISTINCT`.
 struct Finish {
     outputs: Vec<ScopeColumn>,
     /// The `ORDER BY` clause.
@@ -62,12 +62,14 @@ impl Binder<'_> {
         })
     }
 
+    /// Binds and applies all the clauses that come after `WHERE`.
     fn after_where(
         &mut self,
         mut rows: LogicalRows,
         select: &ast::Select,
         order_by: Option<&ast::OrderBy>,
     ) -> Result<Query> {
+        // Bind every clause first. That collects the query's aggregates, window functions and set-returning functions.
         let outputs = self.outputs(&select.projection)?;
         let keys = self.group_keys(&select.group_by, &outputs)?;
         let mut having = self.optional_condition(select.having.as_ref(), Clause::Having)?;
@@ -79,6 +81,7 @@ impl Binder<'_> {
         let mut series = self.take_series(keys.as_deref().unwrap_or_default())?;
         let mut windows = std::mem::take(&mut self.level().windows);
 
+        // Apply the clauses in their logical order, starting with the aggregation.
         if keys.is_some() || having.is_some() || !self.level().aggregates.is_empty() {
             let in_windows = windows.iter_mut().flat_map(|(_, over, call)| over.exprs_mut().chain(call.exprs_mut()));
             let counts = series.iter_mut().flat_map(|(_, counts)| counts);
@@ -106,8 +109,9 @@ impl Binder<'_> {
         self.finish(rows, finish)
     }
 
-    /// PostgreSQL runs the select list's set-returning functions after `ORDER BY` and `DISTINCT ON`, unless those read
-    /// their results. So each row's series stays whole and in order. `position` numbers the rows of a series.
+    /// Applies what must precede the select list's set-returning functions. PostgreSQL runs those after `ORDER BY` and
+    /// `DISTINCT ON`, unless these clauses read their results, so each row's series stays whole and in order.
+    /// `position` numbers the rows of a series.
     fn before_series(&mut self, mut rows: LogicalRows, finish: &mut Finish, position: Variable) -> Result<LogicalRows> {
         let distinct_keys = if let DistinctClause::On(keys) = &finish.distinct { keys.clone() } else { Vec::new() };
         let sorted_by = finish.order.iter().map(|term| &term.expr).chain(&distinct_keys).cloned().collect_vec();
@@ -193,7 +197,7 @@ impl Finish {
         outputs.chain(self.order.iter_mut().map(|ordering| &mut ordering.expr)).chain(keys)
     }
 
-    /// Rows that `DISTINCT` makes one must not be told apart by the order.
+    /// Fails if `ORDER BY` sorts by a value in which the rows that `DISTINCT` merges may differ.
     fn check_order(&self) -> Result<()> {
         let mut sorted_by = self.order.iter().map(|ordering| &ordering.expr).unique();
         let complaint = match &self.distinct {

@@ -1,4 +1,4 @@
-//! Functions that give several rows: in `FROM`, where they may read the items before them, or in the select list.
+//! Set-returning functions, both in `FROM`, where they may read the items before them, and in the select list.
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Field, Result, Type};
@@ -13,14 +13,16 @@ use crate::algebra::{LogicalRows, Variable};
 use crate::errors::{refuse_any, unsupported};
 use crate::names;
 
-/// How many rows a function gives, and its named columns, which read as column 0 how many rows came before.
+/// The number of rows that a set-returning function gives, and its columns, which may read [`BEFORE`].
 struct SeriesFunction {
     count: Expr,
     columns: Vec<(Option<&'static str>, Expr)>,
 }
 
+/// Stands for the number of rows that the function has given before the current one.
 const BEFORE: Expr = Expr::Column(0, Type::Int8);
 
+/// The set-returning functions that give one column.
 const OF_VALUES: [&str; 6] = [
     "generate_series",
     "generate_subscripts",
@@ -29,7 +31,7 @@ const OF_VALUES: [&str; 6] = [
     "jsonb_array_elements_text",
     "jsonb_object_keys",
 ];
-/// The last is how JDBC numbers the elements of an array.
+/// The set-returning functions that give several columns. JDBC uses the last to number the elements of an array.
 const OF_RECORDS: [&str; 3] = ["jsonb_each", "jsonb_each_text", "information_schema._pg_expandarray"];
 
 pub(super) fn gives_values(function: &ast::ObjectName) -> bool {
@@ -49,7 +51,7 @@ impl Binder<'_> {
         alias: Option<&ast::TableAlias>,
     ) -> Result<(LogicalRows, Scope)> {
         let SeriesFunction { count, mut columns } = self.series(name, arguments)?;
-        // The ordinality is the order of the rows, so it is there even if it has no field.
+        // The ordinality orders the rows, so its column is kept even if the query does not ask for it.
         let visible = columns.len() + usize::from(ordinality);
         columns.push((Some("ordinality"), BEFORE.shift_count(1)));
         let exprs = || columns.iter().map(|(_, expr)| expr);
@@ -59,7 +61,7 @@ impl Binder<'_> {
         let place = |expr: &Expr| source.place(with_before(expr.clone(), &before));
         let relation =
             Relation::from(Operator::Series { input, count: count[0] }).project(exprs().map(place).collect());
-        // A lone column goes by the function's alias.
+        // A column without a name of its own takes the function's alias.
         let own = alias.map_or(name.into(), |alias| names::folded(&alias.name));
         let field = |(name, expr): &(Option<&str>, Expr)| Field {
             name: name.unwrap_or(&own).into(),
@@ -68,7 +70,7 @@ impl Binder<'_> {
         };
         let query = Query::by_position(relation, columns[..visible].iter().map(field).collect());
         let (rows, mut scope) = self.name_with_order(&query, Some(name.into()), alias)?;
-        // It may also be read by the alias when it has a name of its own.
+        // A single column that has a name of its own can also be read by the alias.
         if let [only] = &scope.columns[..]
             && only.name != own
         {
@@ -77,7 +79,8 @@ impl Binder<'_> {
         Ok((rows, scope))
     }
 
-    /// The columns of a function in the select list. Several such run side by side, and the shorter end with nulls.
+    /// Binds the columns of a set-returning function in the select list. Several such functions advance together, and
+    /// the shorter ones are padded with nulls.
     pub(super) fn each_row_of(&mut self, call: &ast::Function) -> Result<Vec<(&'static str, Expr)>> {
         let arguments = arguments(call)?;
         let clause = self.level().clause;
@@ -103,7 +106,8 @@ impl Binder<'_> {
         Ok(columns.into_iter().map(column).collect())
     }
 
-    /// Takes the select list's series, which must not be needed by anything that is computed before them.
+    /// Takes the select list's set-returning functions from the level. Fails if anything that is computed before them
+    /// reads them.
     pub(super) fn take_series(&mut self, keys: &[Expr]) -> Result<Option<(Variable, Vec<Expr>)>> {
         let Some((before, counts)) = self.level().series.take() else { return Ok(None) };
         let level = self.level();
@@ -117,7 +121,7 @@ impl Binder<'_> {
         Ok(Some((before, counts)))
     }
 
-    /// Each row as many times as the longest of the series.
+    /// Repeats each row as many times as the longest series has rows, and numbers the copies.
     pub(super) fn with_series(
         &self,
         rows: LogicalRows,
@@ -225,7 +229,7 @@ fn parts_of_json(function: &str, json: Expr) -> Result<SeriesFunction> {
     Ok(SeriesFunction { count: Expr::call("jsonb_array_length", vec![list])?, columns })
 }
 
-/// How many multiples of `step`, from zero, don't pass `distance`.
+/// The number of multiples of `step`, from zero, that do not pass `distance`.
 fn steps(distance: Expr, step: Expr) -> Result<Expr> {
     let sign = |number: &Expr| Expr::call("sign", vec![number.clone().cast(Type::Numeric(None), Coercion::Implicit)?]);
     let is_backwards = Expr::call("<", vec![Expr::call("*", vec![sign(&distance)?, sign(&step)?])?, Expr::bigint(0)])?;

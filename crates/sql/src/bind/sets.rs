@@ -12,7 +12,7 @@ use crate::algebra::{check_dimensions, equality, project};
 use crate::errors::{syntax, unsupported};
 
 impl Binder<'_> {
-    /// A chain of them, which programs write too long to recurse along.
+    /// Binds a chain of set operations in a loop, since generated queries have chains that are too long for recursion.
     pub(super) fn set_operations(&mut self, mut chain: &SetExpr) -> Result<Query> {
         let mut steps = Vec::new();
         while let SetExpr::SetOperation { left, op, set_quantifier, right } = chain {
@@ -61,13 +61,14 @@ impl Binder<'_> {
         Ok(Query::unordered(relation, fields))
     }
 
+    /// Casts the columns of one side of a set operation to the types of `fields`.
     pub(super) fn conformed(&mut self, side: &Query, fields: &[Field]) -> Result<Relation> {
         let cast = |(index, field): (usize, &Field)| self.coerce(operand(side, index), field.ty, Coercion::Implicit);
         Ok(project(side.relation.clone(), fields.iter().enumerate().map(cast).try_collect()?))
     }
 }
 
-/// One column of a query. A quoted literal or `NULL` in its select list is still open to any type.
+/// One column of a query. A quoted literal or `NULL` in the select list can still take any type.
 pub(super) fn operand(query: &Query, index: usize) -> BoundOperand {
     let Operator::Project { exprs, .. } = query.relation.operator() else { return query.relation.column(index).into() };
     match &exprs[index] {
@@ -77,14 +78,14 @@ pub(super) fn operand(query: &Query, index: usize) -> BoundOperand {
     }
 }
 
-/// Flat, so that a long chain is not a tall tree.
+/// Builds `UNION ALL`, flattened so that a long chain does not become a tall tree.
 fn union(left: Relation, right: Relation) -> Relation {
     let mut inputs = if let Operator::Union { inputs } = left.operator() { inputs.clone() } else { vec![left] };
     inputs.push(right);
     Operator::Union { inputs }.into()
 }
 
-/// Skips a `DISTINCT` that the one to come makes needless.
+/// Removes an outermost `DISTINCT`, for a caller that is about to apply its own.
 pub(super) fn with_copies(relation: Relation) -> Relation {
     if let Operator::Distinct { input } = relation.operator() { input.clone() } else { relation }
 }

@@ -1,4 +1,5 @@
-//! `variance` and `stddev`, from a count and two exact sums. Being exact, those lose nothing when they are subtracted.
+//! `variance` and `stddev`, computed from a count and two exact sums. Because the sums are exact, subtracting them
+//! loses no precision.
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Result, Type, float_to_word};
@@ -9,6 +10,7 @@ use super::Binder;
 use super::call::Arguments;
 use crate::errors::refuse_any;
 
+/// Which of the variance and standard deviation functions a call is.
 #[derive(Clone, Copy)]
 pub(super) struct Spread {
     is_root: bool,
@@ -21,7 +23,8 @@ impl Spread {
         known.then(|| Self { is_root: name.starts_with("stddev"), is_of_sample: !name.ends_with("pop") })
     }
 
-    /// `aggregate` stands for a call on the same rows as the `given` one.
+    /// Builds the function's value as `(n * sum(x * x) - sum(x) * sum(x)) / (n * degrees of
+    /// freedom)`, or its root. `aggregate` binds a simpler aggregate over the same rows as the `given` one.
     fn of(self, name: &str, given: &Aggregate, mut aggregate: impl FnMut(Aggregate) -> Result<Expr>) -> Result<Expr> {
         let value = given.argument.clone();
         let numeric = Type::Numeric(None);

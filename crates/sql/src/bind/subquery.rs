@@ -21,7 +21,8 @@ pub(super) struct Subquery {
     pub relation: Relation,
     pub free: BTreeSet<Variable>,
     pub value: Variable,
-    /// How many rows it has, unless that is sure to be at most one. It comes before `value`.
+    /// The variable for the subquery's number of rows, unless that is sure to be at most one. It is created before
+    /// `value`.
     pub count: Option<Variable>,
 }
 
@@ -32,7 +33,7 @@ pub(super) enum SubqueryKind {
 }
 
 impl Binder<'_> {
-    /// The values of a subquery that may have only one row.
+    /// Binds a subquery that may have only one row, and returns its columns.
     pub(super) fn row_subquery(&mut self, query: &ast::Query, width: usize) -> Result<Vec<Expr>> {
         let query = self.query_of_width(query, width)?;
         let value = |(column, field): (usize, &Field)| {
@@ -53,7 +54,7 @@ impl Binder<'_> {
         self.note_subquery(SubqueryKind::Exists, relation).value.read(Type::Bool)
     }
 
-    /// The rows and the test, if `expr` asks whether any of some rows pass a test.
+    /// If `expr` is an `EXISTS` of a filter, returns the filter's input and its predicate.
     pub(super) fn as_search(&self, expr: &Expr) -> Option<(Relation, Expr)> {
         let subquery =
             self.subqueries.get(&Variable::of(expr)?).filter(|subquery| subquery.kind == SubqueryKind::Exists)?;
@@ -61,7 +62,8 @@ impl Binder<'_> {
         Some((input.clone(), predicate.clone()))
     }
 
-    /// True if the comparison is true of some row, or else null if it is null for some row, or else false.
+    /// Binds `value op ANY (query)`. It is true if the comparison is true for some row, or else null if it is null for
+    /// some row, or else false.
     pub(super) fn any_row(&mut self, value: &ast::Expr, how: Comparison, query: &ast::Query) -> Result<Expr> {
         let value = self.row(value)?;
         let query = self.query_of_width(query, value.len())?;
@@ -72,7 +74,7 @@ impl Binder<'_> {
         let (candidates, scope) = self.name_columns(query, None, None)?;
         let row = scope.columns.into_iter().map(|column| BoundOperand::Typed(column.expr)).collect();
         let test = self.compare_rows(value, how, row)?;
-        // Testing the two sides apart spares us a join of every row with every other.
+        // Testing each side for null separately avoids a cross join.
         let sides = if let Expr::Call(Function::Compare(_), sides, _) = &test { sides } else { &vec![test.clone()] };
         let doubts: Vec<Expr> = sides.iter().filter(|side| self.nullable(side)).cloned().map(Expr::test_null).collect();
         let mut exists = |condition: Expr| self.any_exist(candidates.clone().filter(condition).relation);
@@ -83,7 +85,8 @@ impl Binder<'_> {
 
     /// The variables that `expr` reads, looking through its subqueries.
     pub(super) fn variables_behind(&self, expr: &Expr) -> BTreeSet<Variable> {
-        let (mut waiting, mut seen): (Vec<_>, _) = (Variable::all_in(expr).collect(), BTreeSet::new());
+        let mut waiting: Vec<_> = Variable::all_in(expr).collect();
+        let mut seen = BTreeSet::new();
         while let Some(variable) = waiting.pop() {
             if seen.insert(variable) {
                 waiting.extend(self.subqueries.get(&variable).into_iter().flat_map(|subquery| &subquery.free));

@@ -15,7 +15,7 @@ use crate::{Settings, names};
 /// A kind of object that has both a name and an OID.
 #[derive(Clone, Copy)]
 pub(super) struct Registry {
-    /// Of the type that stands for one. `system/functions.sql` has a `NAME_in` and a `NAME_out` for each.
+    /// The name of the type, such as `regclass`. `system/functions.sql` has a `NAME_in` and a `NAME_out` for each.
     name: &'static str,
     noun: &'static str,
     undefined: Code,
@@ -71,14 +71,15 @@ impl<'a> Binder<'a> {
         Ok(query)
     }
 
-    /// Its body, with the arguments in place of its parameters.
+    /// Inlines a system function: binds its body with the arguments in place of its parameters.
     pub(super) fn system_function(&mut self, function: &SystemFunction, arguments: Vec<BoundOperand>) -> Result<Expr> {
         let arguments = arguments.into_iter().zip(&function.parameters);
         let arguments = arguments.map(|(argument, &ty)| self.coerce(argument, ty, Coercion::Implicit)).try_collect()?;
         let parameters = std::mem::replace(&mut self.parameters, QueryParameters::Arguments(arguments));
         let named_queries = std::mem::take(&mut self.named_queries);
         let body = self.expr(&function.body);
-        (self.parameters, self.named_queries) = (parameters, named_queries);
+        self.parameters = parameters;
+        self.named_queries = named_queries;
         body
     }
 
@@ -106,7 +107,7 @@ impl<'a> Binder<'a> {
         Ok(Expr::Literal(value, Type::Text))
     }
 
-    /// A cast, such as to `regclass`, of an object's OID or of its name.
+    /// Binds a cast, such as to `regclass`, of an object's OID or name.
     pub(super) fn object(&mut self, registry: Registry, value: BoundOperand) -> Result<BoundOperand> {
         let oid = match value {
             BoundOperand::Object(_, oid) => oid,
@@ -116,7 +117,7 @@ impl<'a> Binder<'a> {
         Ok(BoundOperand::Object(registry, oid.cast(Type::Int8, Coercion::Implicit)?))
     }
 
-    /// Such as `to_regclass(name)`, which is null if there is no such object.
+    /// Binds a call such as `to_regclass(name)`, which is null if there is no such object.
     pub(super) fn search(&mut self, registry: Registry, call: &ast::Function) -> Result<BoundOperand> {
         let [name] = arguments(call)?.values[..] else {
             return Err(Error::new(Code::UndefinedFunction, format!("{} takes one argument", call.name)));
@@ -129,7 +130,8 @@ impl<'a> Binder<'a> {
         self.system_function(registry.function("out"), vec![oid.into()])
     }
 
-    /// A constant is read as SQL would read it. Any other name must be spelled as the catalog prints it.
+    /// Looks up an object's OID by name. A constant is parsed as SQL. Any other name must be spelled as the catalog
+    /// prints it.
     fn oid_of(&mut self, registry: Registry, name: BoundOperand, must_exist: bool) -> Result<Expr> {
         self.session()?;
         let name = self.coerce(name, Type::Text, Coercion::Implicit)?.fold();

@@ -1,7 +1,8 @@
 //! `TUMBLE`, `HOP` and `SESSION`, and `EMIT FINAL`, which shows each of their windows once it can no longer change.
 //!
-//! Invariant: `EMIT FINAL` is a mere filter on `now()`. It remembers nothing, so the view still follows from its table,
-//! and a query is refused unless the table's own rules keep its windows still. See `journal/windows.md`.
+//! Invariant: `EMIT FINAL` is only a filter on `now()`. It has no state, so the view is still a function of its table.
+//! A query is refused unless the table's options guarantee that a sealed window never changes. See
+//! `journal/windows.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,24 +21,25 @@ use crate::errors::{syntax, too_complex, unsupported};
 use crate::names;
 
 pub(super) const NAMES: [&str; 3] = ["tumble", "hop", "session"];
-/// Each row is copied for each window that it is in.
+/// The maximum number of windows that one row may be in. The row is copied for each of them.
 const MAX_OVERLAPS: i64 = 1_000;
-/// In microseconds: some thousands of years, so that a few can be added.
+/// The maximum length of a window. It is some thousands of years, so a few lengths can be added without overflow.
 const MAX_WINDOW_MICROS: i64 = 1 << 57;
 
+/// One `TUMBLE`, `HOP` or `SESSION` in `FROM`.
 pub(super) struct TimeWindows {
     bounds: [Expr; 2],
-    /// The table that they are of, if they go by its event time.
+    /// The source table, if the windows are over its event time.
     table: Option<Arc<Table>>,
-    /// In microseconds. A session's size is the least that it can be, and a fixed window has no gap.
+    /// The size and the gap, in microseconds. For a session, `size` is the minimum size. A fixed window has a gap of 0.
     size: i64,
     gap: i64,
-    /// Whether each is joined only to an equal window of those that came before it in `FROM`.
+    /// Whether the join condition equates both bounds with those of an earlier item of `FROM`.
     is_tied: bool,
 }
 
 impl Binder<'_> {
-    /// A table or view with two more columns, `window_start` and `window_end`.
+    /// Binds a window function in `FROM`: a table or view with two more columns, `window_start` and `window_end`.
     pub(super) fn time_windows(
         &mut self,
         name: &str,
@@ -91,7 +93,7 @@ impl Binder<'_> {
         Ok((rows, Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new())))
     }
 
-    /// Takes the condition by which the latest item of `FROM` is joined.
+    /// Records whether `on`, which joins the latest item of `FROM`, equates its windows with earlier ones.
     pub(super) fn note_window_join(&mut self, on: &Expr) {
         let Some((last, earlier)) = self.level().time_windows.split_last_mut() else { return };
         let terms = on.clone().conjuncts();
@@ -102,7 +104,7 @@ impl Binder<'_> {
         last.is_tied = (0..2).all(|at| earlier.iter().any(|other| are_equated(&last.bounds[at], &other.bounds[at])));
     }
 
-    /// A query that ended in `EMIT FINAL`.
+    /// Binds a query that ends in `EMIT FINAL`. Fails if its windows could change after they appear.
     pub(crate) fn final_query(&mut self, query: &ast::Query) -> Result<Query> {
         let is_bare = query.with.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
         let is_simple = |select: &ast::Select| select.distinct.is_none() && select.from.len() == 1;
@@ -119,11 +121,11 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    /// The rows whose window is sealed, and has yet to lose any row to the table's retention.
+    /// Keeps the rows whose window is sealed and has not yet lost any row to the table's retention.
     pub(super) fn only_final(&mut self, rows: LogicalRows, has_window_functions: bool) -> Result<LogicalRows> {
         let sources = std::mem::take(&mut self.level().time_windows);
         let Some((TimeWindows { bounds, .. }, joined)) = sources.split_first() else { return Err(not_by_event_time()) };
-        // Joined windows are the same window, which is final once it is so in every table.
+        // Joined windows have the same bounds, so they are final once they are final in every table.
         let lateness = sources.iter().filter_map(|source| source.table.as_ref()?.lateness).max().unwrap_or_default();
         let terms: Vec<Vec<Expr>> = sources.iter().map(|source| source.while_final(bounds, lateness)).try_collect()?;
         if !joined.iter().all(|source| source.is_tied) {
@@ -136,7 +138,7 @@ impl Binder<'_> {
         Ok(rows.filter(Expr::and(terms.into_iter().flatten().unique())))
     }
 
-    /// In microseconds.
+    /// Binds the length of a window, in microseconds.
     fn length(&mut self, interval: &ast::Expr) -> Result<i64> {
         let operand = self.operand(interval)?;
         let interval = self.coerce(operand, Type::Interval, Coercion::Implicit)?.fold().as_interval();
@@ -150,7 +152,7 @@ impl Binder<'_> {
 }
 
 impl TimeWindows {
-    /// When one of these windows, with these bounds, is sealed and whole.
+    /// The conditions on `now()` under which a window with these bounds is sealed and still has all its rows.
     fn while_final(&self, [start, end]: &[Expr; 2], longest_lateness: Duration) -> Result<Vec<Expr>> {
         let table = self.table.as_ref().ok_or_else(not_by_event_time)?;
         if table.lateness.is_none() || !table.only_grows() {

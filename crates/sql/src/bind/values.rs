@@ -38,7 +38,8 @@ impl Binder<'_> {
         })
     }
 
-    /// Rows for `table`, of which `source` gives the `targets` columns, or else the first few.
+    /// Binds the rows of an `INSERT` into `table`. `source` provides the `targets` columns, or else the first few
+    /// columns.
     pub(super) fn inserted(
         &mut self,
         table: &Table,
@@ -65,7 +66,7 @@ impl Binder<'_> {
         Ok(project(query.relation, self.assigned(table, targets, values)?))
     }
 
-    /// Every column's default is null.
+    /// Binds a value, or the word `DEFAULT`. Every column's default is null.
     pub(super) fn value_or_default(&mut self, value: &ast::Expr) -> Result<BoundOperand> {
         match value {
             ast::Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") => {
@@ -100,7 +101,8 @@ impl Binder<'_> {
         })
     }
 
-    /// The constant rows are computed now, and are one operator however many there are.
+    /// Builds a relation from listed rows. The constant rows are evaluated now, and form one operator however many
+    /// there are.
     fn listed(&self, types: Vec<Type>, rows: Vec<Vec<Expr>>) -> Result<Relation> {
         let varies = |expr: &Expr| expr.any(&|part| matches!(part, Expr::Column(..) | Expr::Now));
         let (varying, constant): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| row.iter().any(varies));

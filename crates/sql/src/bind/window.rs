@@ -67,11 +67,12 @@ impl Binder<'_> {
         })
     }
 
-    /// Adds a column for each call.
+    /// Adds a column for each window function in `calls`.
     pub(super) fn with_windows(&mut self, rows: LogicalRows, mut calls: Vec<WindowCall>) -> Result<LogicalRows> {
         let exprs = calls.iter_mut().flat_map(|(_, over, call)| over.exprs_mut().chain(call.exprs_mut()));
         let source = self.with_subqueries(rows.clone(), exprs.map(|expr| &*expr))?;
-        // A lone ranking goes last, and then totals, so that a filter on the place can get at it.
+        // A single ranking is applied after the other frames, so that a filter on the rank can turn it into a top-k.
+        // Totals come last.
         let mut extended = source.clone();
         let mut framed = Vec::new();
         let mut totals = Vec::new();
@@ -96,7 +97,7 @@ impl Binder<'_> {
         Ok(LogicalRows { relation: extended.project(columns), variables })
     }
 
-    /// The functions that go by a row's position.
+    /// Binds the window functions that depend on a row's position, such as `rank` and `lag`.
     fn positional(&mut self, name: &str, arguments: &[&ast::Expr], over: &Over, frame: FrameBounds) -> Result<Expr> {
         let float = |count: Expr| count.cast(Type::Float8, Coercion::Explicit);
         let one = || Expr::bigint(1);
@@ -125,7 +126,7 @@ impl Binder<'_> {
                 let tiles = Expr::bigint(self.positive(tiles, name)?);
                 let before = call("-", self.note_window(over, AnalyticCall::Rank(Ranking::RowNumber)), one())?;
                 let [each, spare] = ["/", "%"].map(|name| call(name, size(self, WHOLE), tiles.clone()));
-                // The first tiles have one row more.
+                // The first `spare` tiles have one row more than the others.
                 let each = each?;
                 let spare = spare?;
                 let if_long = call("/", before.clone(), call("+", each.clone(), one())?)?;
@@ -144,7 +145,7 @@ impl Binder<'_> {
         Ok(self.note_window(over, call_of))
     }
 
-    /// `lag` or `lead`, whose `rest` may be a distance and a default.
+    /// Binds `lag` or `lead`. `rest` may have a distance and a default.
     fn neighbour(&mut self, name: &str, value: &ast::Expr, rest: &[&ast::Expr], over: &Over) -> Result<Expr> {
         let distance = rest.first().map_or(Ok(Some(1)), |distance| self.constant_integer(distance, name))?;
         let operands = self.operands([value].into_iter().chain(rest.get(1).copied()))?;

@@ -1,4 +1,4 @@
-//! Roles, grants and tokens. Whether the caller may change them is for the gateway to say.
+//! Binds the statements about roles, grants and tokens. The gateway checks whether the caller may run them.
 
 use deltaflow_catalog::{Access, AccessEdit, Catalog, Edit, Item, Limits, Privilege, Role};
 use deltaflow_model::{Code, Error, Field, Result, Type};
@@ -8,9 +8,9 @@ use super::invalid;
 use crate::parse::{AccessSyntax, GrantSyntax, Limit, Targets};
 use crate::{Issue, Statement, names};
 
-/// As in PostgreSQL, where a token's name is the user.
+/// The maximum length of a token's name. Clients send it as the user name, so it has PostgreSQL's limit for those.
 const MAX_NAME_BYTES: usize = 63;
-/// Each takes up to a millisecond to make.
+/// The maximum number of tokens in one statement. Each takes up to a millisecond to create.
 const MAX_TOKENS_AT_ONCE: usize = 10_000;
 
 pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax) -> Result<Statement> {
@@ -35,7 +35,7 @@ pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax) -> Result<Stateme
         AccessSyntax::Revoke(grant) => ("REVOKE", regrant(catalog, grant, false)?),
         AccessSyntax::CreateTokens { names, role, or_replace } => return issue(access, names, role, *or_replace),
         AccessSyntax::DropTokens { names, if_exists } => {
-            // The name is not repeated, since what was given in its place may well be the token itself.
+            // The error does not quote the name, since the user may have written the secret token in its place.
             if let Some(place) = names.iter().position(|name| !if_exists && !access.tokens().contains_key(&**name)) {
                 let error =
                     Error::new(Code::UndefinedObject, format!("token {} of those named does not exist", place + 1));
@@ -49,7 +49,7 @@ pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax) -> Result<Stateme
 }
 
 impl Issue {
-    /// Of the answer, which is the one place where the tokens are ever seen.
+    /// The columns of the result of `CREATE TOKEN`, which is the only place where the tokens are ever shown.
     pub fn fields() -> Vec<Field> {
         ["name", "token"].map(|name| Field { name: name.into(), ty: Type::Text, nullable: false }).into()
     }
@@ -99,7 +99,7 @@ fn regrant(
         Targets::Named(listed) => {
             listed.iter().map(|it| names::look_up(catalog, &names::relation(it)?)).try_collect()?
         }
-        // In PostgreSQL this takes in views, so to revoke less would leave open what its author meant to close.
+        // In PostgreSQL `ALL TABLES` includes views, so revoking less would leave access that the user meant to remove.
         Targets::AllTables => catalog.items().filter(|item| !applicable(item).is_empty()).collect(),
         Targets::AllMaterializedViews => catalog.materialized_views().filter_map(|it| catalog.get(&it.name)).collect(),
     };
@@ -125,7 +125,8 @@ fn regrant(
     roles.iter().map(edit).collect()
 }
 
-/// A plain view is merged into the query that reads it, whose errors could then tell of rows that the view leaves out.
+/// The privileges that can be granted on an item. A plain view has none: it is inlined into the query that reads it,
+/// whose errors could then reveal rows that the view filters out.
 fn applicable(item: &Item) -> &'static [Privilege] {
     match item {
         Item::Table(_) => &Privilege::ALL,

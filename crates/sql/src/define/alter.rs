@@ -17,7 +17,8 @@ pub(crate) fn alter_table(catalog: &Catalog, syntax: &ast::AlterTable) -> Result
         Err(error) if error.code == Code::UndefinedTable && syntax.if_exists => return statement(Vec::new()),
         table => table?,
     };
-    // Rows that are on their way, or in a checkpoint, have been placed by the columns that the table had.
+    // Rows in flight or in a checkpoint were partitioned by the table's old columns, so the partitioning must not
+    // change.
     let mut table = Table { partition_by: old.placement(), ..Table::clone(old) };
     for operation in &syntax.operations {
         let AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } = operation else {

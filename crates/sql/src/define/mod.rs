@@ -25,7 +25,7 @@ pub(crate) use self::table::create_table;
 pub(crate) use self::view::create_view;
 use crate::{Statement, names, system};
 
-/// Creates what `item` makes of the name, unless the name is taken.
+/// Creates the item that `item` builds from the name, unless the name is taken.
 fn create(
     catalog: &Catalog,
     tag: &'static str,
@@ -34,7 +34,7 @@ fn create(
     item: impl FnOnce(String) -> Result<Item>,
 ) -> Result<Statement> {
     let name = names::relation(name)?;
-    // Queries would read the catalog's, while statements that write would find this one.
+    // With such a name, queries would read the system relation while writes went to the user's.
     if system::relation(std::slice::from_ref(&name)).is_some() {
         return Err(invalid(format!("the name \"{name}\" belongs to the system catalog")).with_hint("Choose another."));
     }

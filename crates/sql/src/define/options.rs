@@ -14,7 +14,8 @@ use crate::names;
 const OPTIONS: [&str; 8] =
     ["append_only", "earliness", "event_time", "lateness", "max_row_size", "partition_by", "replicated", "retention"];
 
-/// Longer than anyone means, and short enough to add to any time without overflow.
+/// The maximum lateness, earliness or retention. It exceeds any real need, and can be added to any time without
+/// overflow.
 const MAX_SPAN: Duration = Duration::from_secs(1_000 * 365 * 24 * 60 * 60);
 
 pub(super) fn apply(table: &mut Table, options: &CreateTableOptions) -> Result<()> {
@@ -99,7 +100,7 @@ fn columns(table: &Table, text: &str) -> Result<Vec<usize>> {
     names::columns_of(table, &listed_names(text))
 }
 
-/// A list such as `a, "B"`.
+/// Parses a list of names such as `a, "B"`. Names without quotes are put in lower case.
 pub(super) fn listed_names(text: &str) -> Vec<String> {
     let folded = |name: &str| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(quoted) => quoted.to_owned(),

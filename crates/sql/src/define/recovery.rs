@@ -1,4 +1,4 @@
-//! `PURGE` and `CANCEL QUERY`, with which an administrator takes back what the workers can't get past.
+//! `PURGE` and `CANCEL QUERY`, with which an administrator removes rows or a query that the workers cannot process.
 
 use std::sync::Arc;
 
@@ -7,12 +7,12 @@ use deltaflow_model::{Code, Error, Result, ViewId};
 
 use crate::Statement;
 
-/// Puts a purge in the log. It looks at no row, so it can't say how many it removes.
+/// Puts a purge in the log. The statement reads no rows, so it cannot report how many it removes.
 pub(crate) fn purge(purge: Purge) -> Statement {
     Statement::Define { tag: "PURGE", edits: vec![Edit::Purge(Arc::new(purge))] }
 }
 
-/// Withdraws a one-off query from the log.
+/// Withdraws an ad-hoc query from the log.
 pub(crate) fn cancel_query(catalog: &Catalog, id: ViewId) -> Result<Statement> {
     if !catalog.ad_hoc_queries().contains_key(&id) {
         return Err(Error::new(Code::UndefinedObject, format!("query {} is not in the log", id.0))

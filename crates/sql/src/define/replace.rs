@@ -1,6 +1,7 @@
-//! `CREATE OR REPLACE`, of a view that exists.
+//! `CREATE OR REPLACE` of a view that exists.
 //!
-//! A plan never changes, so the view is made anew, and so is every view that depends on it, from its text.
+//! A view's plan never changes, so the view is created anew. Every view that depends on it is also created anew from
+//! its text.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
         return Err(invalid(format!("view \"{}\" would depend on itself", view.name)));
     }
 
-    // Whoever made an understudy knows it by its id, and so would never drop one that was made anew.
+    // The creator of a shadow view knows it by its id, and would never drop one with a new id, so it is dropped here.
     let understudies = Vec::from_iter(dependents.extract_if(.., |other| other.is_shadow()));
     let mut edits = Vec::from_iter(understudies.iter().rev().map(|other| Edit::Drop(other.name.clone())));
     let name = view.name.clone();
@@ -48,7 +49,8 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     Ok(edits)
 }
 
-/// A view's text lacks any list of names that it was given, so those are told by how they differ from its query's own.
+/// Binds a dependent view against the catalog `after` the replacement. A view's text lacks its list of column names, so
+/// that list is recovered by comparing the view's names with those of its query.
 fn bind_again(view: &View, mut syntax: CreateView, is_final: bool, before: &Catalog, after: &Catalog) -> Result<View> {
     let fields_in = |catalog: &Catalog| bind_query(&catalog.known_to(view), &syntax, is_final).map(|it| it.0.fields);
     let own = fields_in(before)?;

@@ -1,5 +1,4 @@
-//! `ALTER MATERIALIZED VIEW ... SUSPEND` and `RESUME`. Neither changes a view that is as it asks already, so both are safe
-//! to send again.
+//! `ALTER MATERIALIZED VIEW ... SUSPEND` and `RESUME`. Both are idempotent, so they are safe to send again.
 
 use deltaflow_catalog::{Catalog, Edit, Item, View};
 use deltaflow_model::{Code, Error, Result};
@@ -17,7 +16,7 @@ pub(crate) fn suspend_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<
     Ok(Statement::Define { tag: TAG, edits: Vec::from_iter(is_running.then_some(edit)) })
 }
 
-/// Has the view, and every view that reads it, computed again.
+/// Recomputes the view, and every view that reads it, and maintains them again.
 pub(crate) fn resume_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<Statement> {
     let view = materialized_view(catalog, name)?;
     if let Some(reason) = catalog.inherited_suspension(view) {

@@ -13,7 +13,7 @@ use crate::algebra::equality::is_canonical;
 use crate::errors::{refuse_any, unsupported};
 use crate::{Statement, names, types};
 
-/// PostgreSQL's limit.
+/// The maximum number of columns in a table, as in PostgreSQL.
 pub(super) const MAX_COLUMNS: usize = 1_600;
 
 pub(crate) fn create_table(catalog: &Catalog, syntax: &ast::CreateTable) -> Result<Statement> {

@@ -39,7 +39,7 @@ pub(crate) fn create_view(catalog: &Catalog, statement: &ast::CreateView, is_fin
     }
 }
 
-/// Also gives the names of the tables and views that it mentions.
+/// Binds a view's query, and also returns the names of the tables and views that it mentions.
 pub(super) fn bind_query(
     catalog: &Catalog,
     statement: &ast::CreateView,

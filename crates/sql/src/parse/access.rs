@@ -20,7 +20,7 @@ pub(crate) enum AccessSyntax {
 
 #[derive(Debug)]
 pub(crate) struct GrantSyntax {
-    /// None means `ALL`.
+    /// The listed privileges, or `None` for `ALL`.
     pub privileges: Option<Vec<Privilege>>,
     pub on: Targets,
     pub roles: Vec<String>,
@@ -40,7 +40,7 @@ pub(crate) enum Limit {
     QueryBytes(u64),
 }
 
-/// `None`, with nothing consumed, if the statement is of another kind.
+/// Parses a statement about access. Returns `None`, and consumes nothing, if the statement is of another kind.
 pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<AccessSyntax>, ParserError> {
     Ok(Some(if take_words(parser, &["create", "role"]) {
         let if_not_exists = take_words(parser, &["if", "not", "exists"]);

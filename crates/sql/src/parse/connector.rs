@@ -22,7 +22,7 @@ pub(crate) struct ConnectorStatement {
 
 #[derive(Debug)]
 pub(crate) enum Action {
-    /// `relation` is the table to write, or the view to read.
+    /// `CREATE SOURCE` or `CREATE SINK`. `relation` is the table to write, or the view to read.
     Create {
         if_not_exists: bool,
         relation: ObjectName,
@@ -42,7 +42,7 @@ pub(crate) enum ConnectorOptionValue {
     Default,
 }
 
-/// `None`, with nothing consumed, if the statement is of another kind.
+/// Parses a statement about a connector. Returns `None`, and consumes nothing, if the statement is of another kind.
 pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError> {
     for (kind, [noun, nouns, near, far]) in WORDS {
         let (name, action) = if take_words(parser, &["create", noun]) {
@@ -114,7 +114,7 @@ fn expect_words(parser: &mut Parser<'_>, words: &[&str]) -> Result<(), ParserErr
     if take_words(parser, words) { Ok(()) } else { expected(parser, &words.join(" ").to_uppercase()) }
 }
 
-/// It doesn't say what it found instead, which might be a password.
+/// A syntax error that does not quote the token it found, which might be a password.
 fn expected<T>(parser: &Parser<'_>, what: &str) -> Result<T, ParserError> {
     Err(ParserError::ParserError(format!("Expected: {what}{}", parser.peek_token_ref().span.start)))
 }

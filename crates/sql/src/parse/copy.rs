@@ -11,9 +11,9 @@ use crate::names;
 #[derive(Debug)]
 pub(crate) struct CopySyntax {
     pub subject: Subject,
-    /// `STDIN` or `STDOUT`, as befits, rather than a file or a program.
+    /// Whether the data comes from `STDIN` or goes to `STDOUT`, and not a file or a program.
     pub is_with_client: bool,
-    /// Names in lower case, each with its value if it was given one.
+    /// The options' names in lower case, each with its value if it has one.
     pub options: Vec<(String, Option<String>)>,
 }
 
@@ -23,7 +23,7 @@ pub(crate) enum Subject {
     OutOf(Box<ast::Query>),
 }
 
-/// What follows the word `COPY`.
+/// Parses what follows the word `COPY`.
 pub(super) fn parse(parser: &mut Parser<'_>) -> Result<CopySyntax, ParserError> {
     let subject = if parser.consume_token(&Token::LParen) {
         let query = parser.parse_query()?;
@@ -73,7 +73,7 @@ fn option(parser: &mut Parser<'_>) -> Result<(String, Option<String>), ParserErr
     Ok((name, Some(value)))
 }
 
-/// The older spelling, such as `CSV HEADER DELIMITER AS ';'`.
+/// Parses one option in the older syntax without parentheses, as in `CSV HEADER DELIMITER AS ';'`.
 fn bare_option(parser: &mut Parser<'_>) -> Result<(String, Option<String>), ParserError> {
     let name = names::folded(&parser.parse_identifier()?);
     Ok(match &*name {

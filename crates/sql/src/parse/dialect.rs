@@ -1,8 +1,9 @@
 //! PostgreSQL's dialect, with a charge to the [budget of work](work) for every token that the parser passes over.
 //!
 //! The parser backtracks. It reads the argument of `position(...)` once looking for `IN` and again as that of an
-//! ordinary call, so forty nested calls would take 2^40 steps. It asks its dialect about every expression and
-//! operator, which is where we see how far it has moved, forwards or backwards, since it last asked.
+//! ordinary call, so forty nested calls would take 2^40 steps. The parser calls its dialect for every expression and
+//! operator. Each call is charged for the distance that the parser has moved, forwards or backwards, since the previous
+//! call.
 
 use std::any::TypeId;
 use std::cell::Cell;
@@ -23,7 +24,7 @@ const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 pub(super) struct MeteredDialect {
     /// For each position, the charge for all the tokens before it.
     charges: Vec<usize>,
-    /// Where the parser was when it last asked.
+    /// The parser's position at its previous call to the dialect.
     position: Cell<usize>,
 }
 
@@ -57,7 +58,7 @@ pub(super) fn text_bytes(token: &Token) -> usize {
     counter.0
 }
 
-/// Answers these questions as [`PostgreSqlDialect`] does.
+/// Implements these methods by delegating to [`PostgreSqlDialect`].
 macro_rules! as_postgres {
     ($($name:ident($($argument:ident: $ty:ty),*) -> $answer:ty;)*) => {
         $(fn $name(&self, $($argument: $ty),*) -> $answer {
@@ -82,19 +83,20 @@ impl Dialect for MeteredDialect {
         POSTGRES.is_table_alias(keyword, parser)
     }
 
-    /// Asked before every table in `FROM`, also one that has no expression and no alias.
+    /// The parser calls this before every table in `FROM`, including one that has no expression and no alias.
     fn supports_semantic_view_table_factor(&self) -> bool {
         work::spend(size_of::<TableWithJoins>());
         POSTGRES.supports_semantic_view_table_factor()
     }
 
-    /// Asked after every query. A pair of brackets is enough to make one, and it takes several kilobytes.
+    /// The parser calls this after every query. A pair of brackets is enough to make a query, which takes several
+    /// kilobytes.
     fn supports_pipe_operator(&self) -> bool {
         work::spend(size_of::<Query>() + size_of::<SetExpr>() + size_of::<Select>());
         POSTGRES.supports_pipe_operator()
     }
 
-    /// No statement that we run has another inside it.
+    /// Refuses a nested statement, since no supported statement contains another.
     fn parse_statement(&self, parser: &mut Parser<'_>) -> Option<Result<Statement, ParserError>> {
         (parser.index() > 0).then(|| parser.expected_ref("end of statement", parser.peek_token_ref()))
     }

@@ -1,7 +1,7 @@
 //! Splits a script into statements and parses each, without looking at any catalog.
 //!
-//! `sqlparser` reads what PostgreSQL has and we bind. The statements that are our own, and those about the connection,
-//! are a few words each, and are read here.
+//! `sqlparser` parses queries, writes and the definitions of tables and views. This module parses DeltaFlow's own
+//! statements and those about the session, which are a few words each.
 
 mod access;
 mod connector;
@@ -35,16 +35,16 @@ const MAX_NESTING: usize = 500;
 pub struct Parsed {
     syntax: Syntax,
     stack: StackSize,
-    /// The length of its tokens, which decides how much work binding it may take.
+    /// The total length of the statement's tokens, which decides its budget for binding.
     text_bytes: usize,
 }
 
 #[derive(Debug)]
 pub(crate) enum Syntax {
     Standard(Box<ast::Statement>),
-    /// One that ends in `EMIT FINAL`.
+    /// A `CREATE VIEW` that ends in `EMIT FINAL`.
     FinalView(Box<ast::CreateView>),
-    /// No names means `*`.
+    /// `SUBSCRIBE`. An empty list of views means `*`.
     Subscribe {
         views: Vec<ast::ObjectName>,
         after: Option<CommitTime>,
@@ -108,7 +108,7 @@ pub(crate) fn parse_trusted(script: &str) -> Result<Vec<ast::Statement>> {
     parser.parse_statements().map_err(syntax_error)
 }
 
-/// Gives `bind` a statement that would make a view with this text, and whether that ends in `EMIT FINAL`.
+/// Parses a view's stored text, and calls `bind` with its `CREATE VIEW` and whether it ends in `EMIT FINAL`.
 pub(crate) fn with_view_syntax<T>(
     sql: &str,
     materialized: bool,
@@ -125,17 +125,17 @@ pub(crate) fn with_view_syntax<T>(
 }
 
 impl Parsed {
-    /// Runs `bind` on the statement's syntax, with enough stack for that, and within the statement's budget of work.
+    /// Runs `bind` on the statement's syntax, on a large enough stack and within the statement's budget of work.
     pub(crate) fn with_syntax<T>(&self, parameter_bytes: usize, bind: impl FnOnce(&Syntax) -> Result<T>) -> Result<T> {
         self.stack.run(|| budget::for_binding(self.text_bytes + parameter_bytes, || bind(&self.syntax)))
     }
 
-    /// Whether it binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
+    /// Whether the statement binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
     pub fn is_subscription(&self) -> bool {
         matches!(self.syntax, Syntax::Subscribe { .. })
     }
 
-    /// Whether it binds to a [`Statement::Write`](crate::Statement::Write).
+    /// Whether the statement binds to a [`Statement::Write`](crate::Statement::Write).
     pub fn writes(&self) -> bool {
         use ast::{SetExpr, Statement::*};
         let Syntax::Standard(statement) = &self.syntax else { return false };
@@ -190,7 +190,7 @@ fn syntax_of(tokens: Vec<TokenWithSpan>, is_final: bool) -> Result<Syntax> {
     }
 }
 
-/// Parses one of the statements that this crate reads itself. `None`, with nothing consumed, if it is of another kind.
+/// Parses a statement that this crate reads itself. Returns `None`, and consumes nothing, if it is of another kind.
 fn own_statement(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError> {
     let syntax = if take_words(parser, &["subscribe"]) {
         subscribe(parser, false)
@@ -282,12 +282,12 @@ fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
     })
 }
 
-/// What `read` makes of `text`, if that is the whole of it.
+/// Parses a short `text`, such as a name, with `read`. Returns `None` unless that consumes all of it.
 pub(crate) fn phrase<T>(text: &str, read: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>) -> Option<T> {
     const MAX_PHRASE_BYTES: usize = 256;
     let text = Some(text).filter(|text| text.len() <= MAX_PHRASE_BYTES)?;
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?;
-    // This happens during binding, whose budget it is charged to.
+    // This runs during binding, so it is charged to the budget for binding.
     StackSize::of(&tokens).ok()?.run(|| {
         let dialect = MeteredDialect::new(&tokens);
         let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);

@@ -1,4 +1,4 @@
-//! Respells the few things that `sqlparser` would read otherwise than PostgreSQL does.
+//! Rewrites the tokens of the few constructs that `sqlparser` would parse differently from PostgreSQL.
 
 use deltaflow_scalar::work;
 use sqlparser::keywords::Keyword;
@@ -22,8 +22,8 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     spelled
 }
 
-/// It makes little of `OPERATOR(pg_catalog.=)`, which tools write to be sure which `=` they get. Here there is only one.
-/// Arithmetic is left alone, since written so it has another precedence.
+/// Reduces `OPERATOR(pg_catalog.=)`, which tools write and `sqlparser` barely supports, to the plain operator.
+/// Arithmetic operators are left alone, since they have another precedence in that form.
 fn take_operator<'a>(tokens: &mut &'a [TokenWithSpan]) -> Option<&'a TokenWithSpan> {
     let [word, open, schema, dot, operator, close, rest @ ..] = *tokens else { return None };
     let frame = [(word, "operator"), (open, "("), (schema, "pg_catalog"), (dot, "."), (close, ")")];
@@ -35,7 +35,8 @@ fn take_operator<'a>(tokens: &mut &'a [TokenWithSpan]) -> Option<&'a TokenWithSp
     })
 }
 
-/// After `= ANY (` it knows a query only by its first word, so `(a) UNION b` becomes `SELECT * FROM (a) AS q UNION b`.
+/// After `= ANY (`, `sqlparser` recognises a query only by its first word. So `(a) UNION b` becomes
+/// `SELECT * FROM (a) AS q UNION b`.
 fn open_quantified_query(tokens: &mut Vec<TokenWithSpan>, at: usize) {
     use Keyword::{ALL, ANY, EXCEPT, INTERSECT, NoKeyword, SOME, UNION};
     let [.., operator, quantifier, outer, inner] = &tokens[..=at] else { return };
@@ -61,7 +62,8 @@ fn open_quantified_query(tokens: &mut Vec<TokenWithSpan>, at: usize) {
     }
 }
 
-/// It drops the precision of `INTERVAL (2) '1.234'`, so that becomes `INTERVAL '1.234' SECOND (2)`, which means the same.
+/// `sqlparser` drops the precision of `INTERVAL (2) '1.234'`. So that becomes the equivalent
+/// `INTERVAL '1.234' SECOND (2)`.
 fn move_interval_precision(tokens: &mut Vec<TokenWithSpan>, at: usize) {
     let [word, open, _, close, text, ..] = &tokens[at..] else { return };
     let is_text = matches!(
@@ -84,11 +86,11 @@ fn move_interval_precision(tokens: &mut Vec<TokenWithSpan>, at: usize) {
 fn respelling(token: &Token, before: Option<&Token>) -> Option<Vec<Token>> {
     let word = Token::make_keyword;
     match token {
-        // It loses the quotes around the name in `TABLE "T"`.
+        // `sqlparser` loses the quotes around the name in `TABLE "T"`.
         Token::Word(table) if table.keyword == Keyword::TABLE && before.is_none_or(may_precede_query) => {
             Some(vec![word("SELECT"), Token::Mul, word("FROM")])
         }
-        // It takes this for an alias.
+        // `sqlparser` takes `ISNULL` for an alias.
         Token::Word(test) if test.quote_style.is_none() && test.value.eq_ignore_ascii_case("isnull") => {
             Some(vec![word("IS"), word("NULL")])
         }
@@ -103,7 +105,7 @@ fn may_precede_query(token: &Token) -> bool {
         || matches!(keyword(token), ALL | AS | DISTINCT | EXCEPT | EXPLAIN | INTERSECT | UNION)
 }
 
-/// In `a>=-1` the sign belongs to the number.
+/// Splits trailing signs off an operator. In `a>=-1`, the sign belongs to the number.
 fn operator_and_signs(run: &str) -> Option<Vec<Token>> {
     let (operator, signs) = run.split_at(run.trim_end_matches(['+', '-']).len());
     let operator = match operator {

@@ -1,4 +1,4 @@
-//! Reads the statements that drivers send to set up a connection and to bracket their work.
+//! Parses the statements that drivers send to set up a session and to control transactions.
 
 use itertools::Itertools;
 use sqlparser::ast::{TransactionAccessMode, TransactionMode};
@@ -8,7 +8,7 @@ use sqlparser::tokenizer::{Token, Word};
 use super::take_words;
 use crate::{Control, names};
 
-/// `None`, with nothing consumed, if the statement is of another kind.
+/// Parses a statement about the session. Returns `None`, and consumes nothing, if the statement is of another kind.
 pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserError> {
     Ok(Some(if take_words(parser, &["set"]) {
         set(parser)?

@@ -14,11 +14,13 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::keyword;
 use crate::errors::too_deep;
 
-/// The most tokens on one path from the root of a statement. It allows a chain of 2,000 comparisons joined by `OR`.
+/// The maximum number of tokens on one path from the root of a statement. It allows 2,000 comparisons joined by `OR`.
 const MAX_DEPTH: usize = 8_000;
-/// Reached before the parser's own limit, which it sometimes reports as a syntax error.
+/// The maximum nesting of brackets. It is reached before the parser's own limit, which is sometimes reported as a
+/// syntax error.
 const MAX_BRACKETS: usize = 100;
-/// For what does not depend on the text: the binder's own depth, and the height of the views that a statement reads.
+/// The stack that does not depend on the text: for the binder's own depth, and for the height of the views that it
+/// reads.
 const BASE_BYTES: usize = 1 << 20;
 /// Stack for each token on the deepest path. It is address space, of which only the pages that are touched take
 /// memory. Nested joins need the most: they overflow with 2 KiB a token and not with 4 KiB, and we allow 8 times that.
@@ -30,10 +32,10 @@ pub(crate) struct StackSize {
     bytes: usize,
 }
 
-/// What has been seen inside one pair of brackets, or outside them all.
+/// The counts for the tokens inside one pair of brackets, or outside all brackets.
 #[derive(Default)]
 struct Group {
-    /// These nest across commas: `SELECT 1, 2 UNION SELECT 3, 4 UNION ...`.
+    /// The number of set operations, which nest across commas: `SELECT 1, 2 UNION SELECT 3, 4 UNION ...`.
     set_operations: usize,
     /// Tokens since the last comma, each of which may add a level.
     run: usize,
@@ -82,7 +84,7 @@ impl StackSize {
         Ok(Self { bytes: BASE_BYTES + depth * BYTES_PER_LEVEL })
     }
 
-    /// Runs `work` on this thread: on its own stack if enough of that is left, and otherwise on a new one.
+    /// Runs `work` on this thread, switching to a new stack if too little of the current one is left.
     pub(crate) fn run<T>(self, work: impl FnOnce() -> T) -> T {
         stacker::maybe_grow(self.bytes, self.bytes, work)
     }

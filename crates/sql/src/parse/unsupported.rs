@@ -1,4 +1,4 @@
-//! Refuses, by their first words, the statements that are not ours to run, before `sqlparser` reads any of them.
+//! Refuses unsupported statements by their first words, before `sqlparser` reads them.
 //!
 //! `sqlparser` knows the statements of many databases, and its errors list words that mean nothing here. The statements
 //! that this crate parses itself are tried earlier, so a new one of those needs no entry here.

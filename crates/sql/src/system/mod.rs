@@ -1,10 +1,11 @@
-//! The system catalog: `pg_catalog` and `information_schema`, through which PostgreSQL's tools learn what there is.
+//! The system catalog: `pg_catalog` and `information_schema`, which PostgreSQL's tools query to discover tables and
+//! types.
 //!
-//! It is written in SQL, in the files beside this one, and bound and run like any other query. A few tables there are
-//! filled from the [`Catalog`] each time a statement reads them, and any other table is of something that we don't have,
-//! and so is empty. See `journal/a-catalog-in-sql.md`.
+//! It is written in SQL, in the files beside this one, and is bound and run like any other query. A few of its tables
+//! are filled from the [`Catalog`] each time a statement reads them. The other tables describe features that DeltaFlow
+//! lacks, and are empty. See `journal/a-catalog-in-sql.md`.
 //!
-//! Invariant: a statement sees the catalog that it is bound against, so its own transaction's definitions too.
+//! Invariant: a statement sees the catalog that it is bound against, which includes its own transaction's definitions.
 
 mod keywords;
 mod rows;
@@ -22,7 +23,7 @@ use sqlparser::ast;
 use crate::parse::{parse_trusted, phrase};
 use crate::{names, types};
 
-/// Only the first is searched for a name that has no schema.
+/// The system schemas. Only the first is searched for a name that has no schema.
 pub(crate) const SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
 
 const SOURCES: [&str; 4] = [
@@ -57,7 +58,7 @@ pub(crate) struct SystemFunction {
     pub body: ast::Expr,
 }
 
-/// The OID of the object that some text names.
+/// A function that finds the OID of the object that a text names.
 pub(crate) type Find = fn(&Catalog, &str) -> Option<i64>;
 
 pub(crate) fn relation(path: &[String]) -> Option<&'static SystemRelation> {

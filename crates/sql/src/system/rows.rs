@@ -15,9 +15,10 @@ use crate::{Settings, names};
 
 pub(super) const NAMESPACES: [(i64, &str); 3] = [(11, SCHEMAS[0]), (2200, names::SCHEMA), (13_000, SCHEMAS[1])];
 const FIRST_SYSTEM_OID: i64 = 12_000;
-/// As in PostgreSQL, where tools tell a user's objects by it.
+/// The first OID of a user's object. It is the same as in PostgreSQL, since tools use it to tell those from system
+/// objects.
 const FIRST_USER_OID: i64 = 16_384;
-/// Its own, that of its key's index, and that of its key's constraint.
+/// Each item has three OIDs: its own, that of its key's index, and that of its key's constraint.
 const OIDS_PER_ITEM: i64 = 3;
 
 /// A table or a view, or the index that tools expect a table's key to have.
@@ -25,7 +26,7 @@ pub(super) struct Class<'a> {
     pub oid: i64,
     pub schema: &'static str,
     pub name: String,
-    /// As in `pg_class.relkind`.
+    /// The letter in `pg_class.relkind`.
     kind: &'static str,
     fields: Vec<&'a Field>,
     item: Option<&'a Item>,
@@ -92,7 +93,8 @@ impl Class<'_> {
     fn columns(&self) -> impl Iterator<Item = Vec<Value>> {
         (1..).zip(&self.fields).map(|(position, Field { name, ty, nullable })| {
             let about = postgres::about(*ty);
-            // PostgreSQL says that only of a table's columns, though we know it of a view's too.
+            // PostgreSQL reports `NOT NULL` only for a table's columns, so it is left out for views even where it is
+            // known.
             let is_required = self.kind == "r" && !nullable;
             let numbers = [self.oid, position, about.oid.into(), about.size.into(), postgres::modifier(*ty).into()];
             let rest = [text(name), text(&quoted(name)), i64::from(is_required).into(), collation(*ty)];
@@ -112,7 +114,7 @@ fn key(table: &Table) -> Vec<Value> {
     [oid, oid + 1, oid + 2].map(Value::from).into_iter().chain(names).chain([positions, zeros]).collect()
 }
 
-/// What its `WITH` said.
+/// The table's `WITH` options, as an array of `name=value`, or null if it has none.
 fn options(table: &Table) -> Value {
     let name = |&column: &usize| table.fields[column].name.clone();
     let span = |span: Duration| {
@@ -149,7 +151,7 @@ fn type_row(postgres::About { ty, name, oid, size, category }: postgres::About) 
         .collect()
 }
 
-/// The default one for text, and none for the rest.
+/// The OID of a type's collation: the default collation for text, and 0 for any other type.
 fn collation(ty: Type) -> Value {
     if matches!(ty.element().unwrap_or(ty), Type::Text | Type::Varchar(_)) { 100 } else { 0 }.into()
 }

@@ -1,7 +1,8 @@
-//! Recognises "the latest row as of the outer row's time", which over a domain would pair every two rows of a key.
+//! Recognises an as-of join: "the latest inner row as of the outer row's time". General decorrelation would pair every
+//! two rows that have the same key.
 //!
-//! Both sides' rows go into one window, by key and in order of time. Each outer row then takes the last inner row
-//! before it, so a change costs only the outer rows up to the next inner one.
+//! Instead, the rows of both sides go into one window, partitioned by key and ordered by time. Each outer row takes the
+//! last inner row before it, so a change affects only the outer rows up to the next inner row.
 
 use deltaflow_ir::{Edge, Fold, Framed, Framing, JoinType, Operator, Ranking, Relation, Window};
 use deltaflow_model::{SortKey, Type};
@@ -13,8 +14,13 @@ use crate::algebra::equality::is_canonical;
 use crate::algebra::{LogicalRows, Variable};
 
 impl Correlation<'_> {
-    /// An inner or a left join to `... WHERE key = outer.key AND at <= outer.at ORDER BY at DESC LIMIT 1`.
+    /// Builds an inner or a left join to `... WHERE key = outer.key AND at <= outer.at ORDER BY at DESC LIMIT
+    /// 1`, or returns `None` if the inner relation has another shape.
+    ///
+    /// For example, with inner rows at times 1 and 5 and outer rows at times 3 and 7, the window's order is inner 1,
+    /// outer 3, inner 5, outer 7. The outer rows take the inner rows at 1 and 5.
     pub(super) fn join_as_of(&self, outer: &LogicalRows, names: &[Variable], kind: JoinType) -> Option<LogicalRows> {
+        // Check the shape: equalities on keys, and one inequality on the time that the inner rows are ordered by.
         let (input, order, picked) = first_row(self.inner)?;
         let LiftedRows { relation, condition, outputs } = self.lift_part(input)?;
         let sides: Vec<_> = condition.into_iter().map(|term| self.compared(term)).collect::<Option<_>>()?;
@@ -29,19 +35,23 @@ impl Correlation<'_> {
             return None;
         }
 
-        // Each row has its key, its time, a mark if it is an inner row, the outer columns, and the inner ones.
-        let (inner_front, outer_front): (Vec<Expr>, Vec<Expr>) =
+        // Give both sides the same columns: the key, the time, a marker for inner rows, the outer columns, and the
+        // inner ones.
+        let (inner_prefix, outer_prefix): (Vec<Expr>, Vec<Expr>) =
             keys.into_iter().map(|(inner, _, outer)| (inner, outer)).chain([(time, outer_time)]).unzip();
-        let mark = inner_front.len();
+        let mark = inner_prefix.len();
         let width = outer.variables.len();
         let nulls = |exprs: &[Expr]| exprs.iter().map(|expr| Expr::null(expr.ty())).collect_vec();
         let own = outer.relation.columns();
-        let can_match = Expr::and(inner_front.iter().map(|value| !value.clone().test_null()));
+        let can_match = Expr::and(inner_prefix.iter().map(|value| !value.clone().test_null()));
         let inputs = vec![
-            outer.project([outer_front, vec![Expr::null(Type::Bool)], own.clone(), nulls(&outputs)].concat()),
-            relation.filter(can_match).project([inner_front, vec![Expr::boolean(true)], nulls(&own), outputs].concat()),
+            outer.project([outer_prefix, vec![Expr::null(Type::Bool)], own.clone(), nulls(&outputs)].concat()),
+            relation
+                .filter(can_match)
+                .project([inner_prefix, vec![Expr::boolean(true)], nulls(&own), outputs].concat()),
         ];
 
+        // Reverse the subquery's order, so that its first row is the last one before the outer row.
         let inner = |column: usize| mark + 1 + width + column;
         let reversed = |key: &SortKey| SortKey {
             column: inner(key.column),
@@ -61,6 +71,7 @@ impl Correlation<'_> {
             calls: [mark].into_iter().chain(picked.into_iter().map(inner)).map(last).collect(),
         };
         let framed = Relation::from(Operator::Union { inputs }).framed(framing);
+        // Keep only the outer rows, and for an inner join only those that found a match.
         let found = inner(input.width());
         let has_match = (kind == JoinType::Inner).then(|| !framed.column(found).test_null());
         let wanted = Expr::and([framed.column(mark).test_null()].into_iter().chain(has_match));
@@ -72,7 +83,7 @@ impl Correlation<'_> {
     }
 }
 
-/// If `relation` is some columns of the first of some rows: those rows, their order, and the columns.
+/// If `relation` selects columns from the first row of an ordered input, returns that input, its order and the columns.
 fn first_row(relation: &Relation) -> Option<(&Relation, &[SortKey], Vec<usize>)> {
     match relation.operator() {
         Operator::Top {

@@ -31,7 +31,8 @@ impl Correlation<'_> {
         LiftedRows::after_keys(self.over(domain), self.variables.len(), condition)
     }
 
-    /// Each of `rows` followed by what the inner relation holds for it. If that groups or joins, they must be distinct.
+    /// Each of `rows` followed by the inner relation's rows for it. If the inner relation groups or joins, `rows` must
+    /// be distinct.
     pub(super) fn over(&self, rows: LogicalRows) -> Relation {
         let mut domain = CorrelationDomain { rows, rebuilt: HashMap::new() };
         for part in &self.parts {
@@ -46,18 +47,20 @@ impl CorrelationDomain<'_> {
         self.rows.variables.len()
     }
 
-    /// The part with the domain in front. One that is not correlated is the same for every value.
+    /// The part with the domain's columns in front. A part that is not correlated is cross-joined with the domain.
     fn prefixed(&self, part: &Relation) -> Relation {
         let for_every_value = || joined(self.rows.relation.clone(), part.clone(), JoinType::Inner, Expr::and([]));
         self.rebuilt.get(part).cloned().unwrap_or_else(for_every_value)
     }
 
-    /// Reads the domain in place of its variables, and `moved(position)` in place of each position.
+    /// Rewrites `expr` to read the domain's columns in place of its variables, and `moved(position)` in place of each
+    /// position.
     fn restate(&self, expr: Expr, moved: impl Fn(usize) -> usize) -> Expr {
         let positional = |column| Variable::from_column(column).is_none();
         self.rows.place(expr.remap(|column| if positional(column) { moved(column) } else { column }))
     }
 
+    /// Rebuilds a correlated operator over its prefixed inputs, which must have been rebuilt already.
     fn rebuild(&self, part: &Relation) -> Relation {
         let moved = |expr: Expr| self.restate(expr, |column| column + self.width());
         match part.operator() {
@@ -91,6 +94,7 @@ impl CorrelationDomain<'_> {
         }
     }
 
+    /// Rebuilds a join. If both sides need the domain, they are also joined on it, and its second copy is dropped.
     fn rebuild_join(&self, left: &Relation, right: &Relation, kind: JoinType, on: &Expr) -> Relation {
         let width = self.width();
         let left_width = left.width();
@@ -114,7 +118,8 @@ impl CorrelationDomain<'_> {
         joined.project(columns)
     }
 
-    /// An aggregation without `GROUP BY` has a row for every value, even one that no input row has.
+    /// Adds the missing groups. An aggregation without `GROUP BY` has a row for every value of the domain, even one
+    /// without input rows.
     fn with_empty_groups(&self, groups: Relation, aggregates: &[Aggregate]) -> Relation {
         let joined = self.rows.relation.clone().join(groups, JoinType::Left, Expr::and(self.agree(self.width())));
         let values = joined.columns().split_off(2 * self.width());

@@ -1,7 +1,7 @@
 //! Moves correlated conditions up through a relation, until they can be the condition of a join.
 //!
-//! Any condition passes through filters, projections and inner joins. Only an equality passes a grouping operator,
-//! by becoming one more of its keys: `max(x) WHERE k = outer.k` is `max(x) GROUP BY k`, joined on `k`.
+//! Any condition passes through filters, projections and inner joins. Only an equality passes through a grouping
+//! operator, by becoming one more of its keys: `max(x) WHERE k = outer.k` is `max(x) GROUP BY k`, joined on `k`.
 
 use std::collections::HashMap;
 
@@ -14,10 +14,12 @@ use crate::algebra::cardinality::reads_row;
 use crate::algebra::rows::{expressions, joined};
 use crate::algebra::{project, size};
 
-/// Lifting inlines projections into each other, which can double an expression each time.
+/// The maximum number of parts in a lifted expression. Lifting inlines projections, which can double an expression at
+/// each step.
 const MAX_OUTPUT_SIZE: usize = 200;
 
 impl Correlation<'_> {
+    /// Lifts the whole inner relation, or returns `None` if some condition cannot be moved to the top.
     pub(super) fn lift(&self) -> Option<LiftedRows> {
         self.lift_part(self.inner)
     }
@@ -38,6 +40,7 @@ impl Correlation<'_> {
         Some(LiftedRows { outputs: exprs.into_iter().map(|expr| lifted.read(expr)).collect(), ..lifted })
     }
 
+    /// Lifts the part `root` of the inner relation, working from its leaves upwards.
     pub(super) fn lift_part(&self, root: &Relation) -> Option<LiftedRows> {
         let mut done: HashMap<&Relation, LiftedRows> = HashMap::new();
         let whole = |relation: &Relation| LiftedRows::after_keys(relation.clone(), 0, Vec::new());
@@ -94,6 +97,8 @@ impl Correlation<'_> {
         Some(LiftedRows { relation: joined(both.relation, right.relation, kind, Expr::and(local)), ..both })
     }
 
+    /// Lifts conditions through a grouping operator. Each one that reads the row must be an equality, whose inner side
+    /// becomes a key.
     fn lift_grouping(&self, part: &Relation, input: LiftedRows) -> Option<LiftedRows> {
         if expressions(part).into_iter().chain(&input.outputs).any(|expr| self.touches(expr)) {
             return None;
@@ -114,7 +119,7 @@ impl Correlation<'_> {
         Some(LiftedRows::after_keys(for_each_key(part, keyed, count, |expr| shifted(expr, count)), count, condition))
     }
 
-    /// A comparison that keeps its inner and its outer side apart, with the inner first.
+    /// Splits a comparison of an inner value with an outer value into the inner side, the operator and the outer side.
     pub(super) fn compared(&self, term: Expr) -> Option<(Expr, Comparison, Expr)> {
         let Expr::Call(Function::Compare(how), sides, _) = term else { return None };
         let (left, right) = sides.into_iter().collect_tuple()?;
@@ -122,7 +127,7 @@ impl Correlation<'_> {
         (!self.touches(&inner) && !reads_row(&outer)).then_some((inner, how, outer))
     }
 
-    /// The conjuncts that are correlated, and those that are not.
+    /// Splits a predicate into the conjuncts that are correlated and those that are not.
     fn split(&self, predicate: Expr) -> (Vec<Expr>, Vec<Expr>) {
         predicate.conjuncts().into_iter().partition(|term| self.touches(term))
     }

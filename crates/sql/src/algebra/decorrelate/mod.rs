@@ -43,10 +43,10 @@ struct LiftedRows {
     outputs: Vec<Expr>,
 }
 
-/// Joins each row of `outer` to what `inner` holds for that row. `on` reads the variables of both.
+/// Joins each row of `outer` to the rows that `inner` has for it. `on` reads the variables of both.
 ///
-/// `source` has at least the outer values that `outer` has. Several subqueries that name one source are computed side
-/// by side, where otherwise each would wait for the joins of all before it.
+/// `source` has at least the outer values that `outer` has, and is what a domain is computed from. Subqueries with the
+/// same source are computed independently, where otherwise each would depend on the joins of all before it.
 pub(crate) fn join(
     outer: &LogicalRows,
     source: &LogicalRows,
@@ -57,8 +57,9 @@ pub(crate) fn join(
     let always_matches = kind == JoinType::Left && on == Expr::boolean(true) && exactly_one_row(&inner.relation);
     let kind = if always_matches { JoinType::Inner } else { kind };
     let correlation = Correlation::new(outer, &inner.relation);
-    // LiftedRows, it would be computed for all values, and could fail for one that no outer row has.
+    // A lifted relation is computed for all values, so it could fail for a value that no outer row has.
     let may_lift = correlation.parts.is_empty() || !may_find_several(&inner.relation);
+    // Try the special cases first: a `LATERAL` that reads no table, an as-of join, and an aggregate without keys.
     if kind == JoinType::Inner && correlation.is_row_by_row() {
         let variables = [&outer.variables[..], &inner.variables].concat();
         return LogicalRows { relation: correlation.over(outer.clone()), variables }.filter(on);
@@ -75,6 +76,7 @@ pub(crate) fn join(
     {
         return total.join_to(outer, &inner.variables, JoinType::Left).filter(on);
     }
+    // In the general case, lift the conditions if that is possible, and otherwise compute over the domain.
     let lifted = if may_lift { correlation.lift() } else { None };
     let mut lifted = lifted.unwrap_or_else(|| correlation.over_domain(outer, source));
     lifted.condition.push(lifted.read(inner.place(on)));
@@ -84,10 +86,10 @@ pub(crate) fn join(
     lifted.join_to(outer, &inner.variables, kind)
 }
 
-/// Each row of `outer`, followed by the row that `inner` holds for it, or by nulls. If there may be several, `count`
-/// names one more column, which says how many.
+/// Each row of `outer`, followed by the row that `inner` has for it, or by nulls. If there may be several such rows,
+/// `count` names one more column, which holds their number.
 ///
-/// It is computed only for the values that the `asking` rows have, so that no others can make it fail.
+/// `inner` is computed only for the values that the `asking` rows have, so that no other value can make it fail.
 pub(crate) fn join_on_demand(
     outer: &LogicalRows,
     asking: &LogicalRows,
@@ -123,7 +125,7 @@ impl<'a> Correlation<'a> {
         Self { inner, variables, parts }
     }
 
-    /// Whether it makes its rows of the outer row alone.
+    /// Whether the inner relation computes its rows from the outer row alone, without reading a table.
     fn is_row_by_row(&self) -> bool {
         let is_simple = |part: &Relation| match part.operator() {
             Operator::Filter { .. } | Operator::Project { .. } | Operator::Series { .. } => true,
@@ -132,13 +134,14 @@ impl<'a> Correlation<'a> {
         !self.parts.is_empty() && self.inner.parts().into_iter().all(is_simple)
     }
 
+    /// Whether `expr` reads a variable of the outer rows.
     fn touches(&self, expr: &Expr) -> bool {
         expr.any(&|part| Variable::of(part).is_some_and(|variable| self.variables.contains(&variable)))
     }
 }
 
 impl LiftedRows {
-    /// All but the first `keys` columns of `relation`.
+    /// A lifted relation whose outputs are all but the first `keys` columns of `relation`.
     fn after_keys(relation: Relation, keys: usize, condition: Vec<Expr>) -> Self {
         Self { outputs: relation.columns().split_off(keys), relation, condition }
     }
@@ -148,7 +151,8 @@ impl LiftedRows {
         expr.substitute(|column, ty| self.outputs.get(column).cloned().unwrap_or(Expr::Column(column, ty)))
     }
 
-    /// A left join makes the relation's columns null, but an output such as `coalesce(x, 0)` would not follow.
+    /// Makes every output null for an outer row without a match. A left join does that for columns, but not for an
+    /// output such as `coalesce(x, 0)`.
     fn null_unless_matched(self) -> Self {
         let follows = |output: &Expr| matches!(output, Expr::Column(..)) && Variable::of(output).is_none();
         if self.outputs.iter().all(follows) {
@@ -175,8 +179,9 @@ impl LiftedRows {
     }
 }
 
-/// Does what the grouping operator of `part` does, but apart for each value of the `keys` columns that `input` has
-/// in front of the operator's own input. The result has them in front too. `moved` restates its expressions.
+/// Applies the grouping operator of `part` separately for each value of the first `keys` columns of `input`, which
+/// precede the operator's own input columns. The result begins with those columns too. `moved` rewrites the operator's
+/// expressions.
 fn for_each_key(part: &Relation, input: Relation, keys: usize, moved: impl Fn(Expr) -> Expr) -> Relation {
     let keyed = |columns: &[usize]| (0..keys).chain(columns.iter().map(|column| column + keys)).collect();
     let within_keys = |window: &Window| Window {
@@ -206,12 +211,12 @@ fn for_each_key(part: &Relation, input: Relation, keys: usize, moved: impl Fn(Ex
     }
 }
 
-/// An aggregate of no rows at all, from the null that a left join supplies for a missing group.
+/// Replaces the null that a left join gives for a missing group with the aggregate's value over no rows.
 fn or_empty(aggregate: &Aggregate, value: Expr) -> Expr {
     if aggregate.function == AggregateFunction::Count { Expr::Coalesce(vec![value, Expr::bigint(0)]) } else { value }
 }
 
-/// Moves positions along, and leaves variables alone.
+/// Adds `by` to each column position in `expr`, and leaves variables unchanged.
 fn shifted(expr: Expr, by: usize) -> Expr {
     expr.remap(|column| if Variable::from_column(column).is_some() { column } else { column + by })
 }

@@ -1,7 +1,7 @@
-//! Takes the recursive half of a `UNION` apart, into a join with something that is not recursive.
+//! Rewrites the recursive term of a recursive `UNION` as a join with a relation that is not recursive.
 //!
-//! It is bound as if the rows so far were one outer row. Lifting that correlation leaves just what is needed: the
-//! edges, the condition on which a row meets one, and the next row.
+//! The term is bound as if the rows found so far were one outer row. Lifting that correlation yields the three parts
+//! that the operator needs: the edges, the condition on which a row matches an edge, and the next row.
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Result};
@@ -10,7 +10,7 @@ use deltaflow_scalar::Expr;
 use super::{Correlation, LiftedRows, shifted};
 use crate::algebra::LogicalRows;
 
-/// `step` reads the variables of `seed` as the columns of any one row so far.
+/// Builds the recursion from `seed`. `step` reads the variables of `seed` as the columns of any one row found so far.
 pub(crate) fn recursion(seed: &LogicalRows, step: &Relation, all: bool) -> Result<Relation> {
     let correlation = Correlation::new(seed, step);
     let goes_row_by_row = |part: &&Relation| match part.operator() {

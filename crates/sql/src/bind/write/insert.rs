@@ -1,4 +1,4 @@
-//! `INSERT`, and what `ON CONFLICT` makes of the rows that it proposes.
+//! Binds `INSERT` and its `ON CONFLICT` clause.
 
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Code, Error, Result, Table};
@@ -38,7 +38,7 @@ impl Binder<'_> {
         })
     }
 
-    /// The `proposed` rows whose keys are free, and what `action` makes of the others.
+    /// The `proposed` rows whose keys are not in the table, and the result of `action` for the others.
     fn merged(&mut self, target: &Target, mut proposed: Relation, action: &OnConflictAction) -> Result<Relation> {
         let table = &target.table;
         if *action == OnConflictAction::DoNothing {
@@ -65,7 +65,8 @@ impl Binder<'_> {
     }
 }
 
-/// What to do about a conflict, if one is possible and the statement says.
+/// The statement's `ON CONFLICT` action. It is `None` if there is no such clause, or if the table has no key to
+/// conflict on.
 fn action<'a>(table: &Table, on: Option<&'a ast::OnInsert>) -> Result<Option<&'a OnConflictAction>> {
     let Some(on) = on else { return Ok(None) };
     let ast::OnInsert::OnConflict(ast::OnConflict { conflict_target, action }) = on else {
@@ -87,7 +88,7 @@ fn action<'a>(table: &Table, on: Option<&'a ast::OnInsert>) -> Result<Option<&'a
     Err(Error::new(Code::InvalidReference, message).with_hint("Name the columns of the table's primary key."))
 }
 
-/// The rows of a query have no order, so there any one will do.
+/// Keeps one row for each key: the first of a `VALUES` list, or any row of a query, since those have no order.
 fn first_with_each_key(table: &Table, proposed: Relation) -> Relation {
     let Operator::Constant { types, rows } = proposed.operator() else {
         return one_of_each(proposed, table.key.clone());

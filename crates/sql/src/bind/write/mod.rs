@@ -1,5 +1,5 @@
-//! `INSERT`, `UPDATE` and `DELETE`, each as a query for the rows that it affects. [`Write`](crate::WriteStatement) says what
-//! the columns of that are.
+//! Binds `INSERT`, `UPDATE` and `DELETE`, each as a query for the rows that it affects.
+//! [`WriteStatement`](crate::WriteStatement) describes the columns of that query.
 
 mod insert;
 mod update;
@@ -33,7 +33,7 @@ struct Target {
 }
 
 impl Binder<'_> {
-    /// `None` if the statement changes no rows.
+    /// Binds `INSERT`, `UPDATE` or `DELETE`, and returns `None` for any other statement.
     pub(crate) fn writing(&mut self, statement: &ast::Statement) -> Result<Option<Writing>> {
         let writing = match statement {
             ast::Statement::Insert(insert) => self.insert(insert)?,
@@ -74,16 +74,16 @@ impl Binder<'_> {
         Ok(Target { name: alias.map_or_else(|| table.name.clone(), names::folded), table })
     }
 
-    /// Rows that have the target's columns, under this `name`.
+    /// Names the columns of `relation` as those of the target table, under the table name `name`.
     fn rows_named(&mut self, target: &Target, name: &str, relation: Relation) -> Result<(LogicalRows, Scope)> {
-        // Rows on their way in have yet to be checked for nulls.
+        // Rows that are being inserted have not been checked for nulls yet.
         let is_stored = matches!(relation.operator(), Operator::Table(_));
         let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
         let query = Query::unordered(relation, target.table.fields.iter().map(field).collect());
         self.name_columns(&query, Some(name.into()), None)
     }
 
-    /// The `row` as `SET` leaves it.
+    /// Applies the assignments of `SET` to `row`.
     fn set(&mut self, table: &Table, mut row: Vec<Expr>, assignments: &[ast::Assignment]) -> Result<Vec<Expr>> {
         let mut pairs = Vec::new();
         for ast::Assignment { target, value } in assignments {
@@ -107,7 +107,7 @@ impl Binder<'_> {
         Ok(row)
     }
 
-    /// Puts the columns of `RETURNING`, which see the present scope, between `row` and `rest`.
+    /// Completes a write. The columns of `RETURNING` are bound in the current scope, and go between `row` and `rest`.
     fn returning(
         &mut self,
         (Target { table, .. }, verb): (Target, Verb),
@@ -134,7 +134,7 @@ fn same_key(table: &Table, this: &[Expr], that: &[Expr]) -> Expr {
     Expr::and(table.key.iter().map(|&column| this[column].clone().compare(Comparison::Eq, that[column].clone())))
 }
 
-/// One of the rows that agree on `group`.
+/// Keeps one arbitrary row for each value of the columns `group`.
 fn one_of_each(input: Relation, group: Vec<usize>) -> Relation {
     let window = Window { group, order: Vec::new(), ranking: Ranking::RowNumber };
     Operator::Top { input, window, offset: 0, limit: Some(1) }.into()

@@ -13,7 +13,7 @@ use crate::bind::scope::Scope;
 use crate::bind::{Binder, Clause};
 use crate::errors::{refuse_any, unsupported};
 
-/// The rows that a statement affects, each once, beside those of other tables that it was matched with.
+/// The rows that a statement affects, each once, with the columns of the other tables' rows that they matched.
 struct Chosen {
     rows: LogicalRows,
     old: Vec<Expr>,
@@ -82,7 +82,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Leaves all their columns in scope.
+    /// Finds the rows of `target` that the statement affects, and leaves the columns of all its tables in scope.
     fn choose(
         &mut self,
         target: &Target,
@@ -101,7 +101,8 @@ impl Binder<'_> {
             return Ok(Chosen { rows: self.filter(rows, condition)?, old, others });
         }
 
-        // However many matches a row has, it is affected once. With no key, its copies go through that as one.
+        // A row is affected once, however many matches it has. Without a key, duplicates are counted first and restored
+        // afterwards.
         let is_multiset = target.table.key.is_empty();
         if is_multiset {
             rows.relation = rows.relation.aggregate((0..width).collect(), vec![Aggregate::count_rows()]);

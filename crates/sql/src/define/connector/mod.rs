@@ -1,6 +1,6 @@
 //! `CREATE`, `ALTER` and `DROP` of a source or a sink.
 //!
-//! Nothing here reaches a broker, so a connector may be declared while Kafka is down. `SHOW` says how it fares.
+//! Binding never contacts a broker, so a connector may be created while Kafka is down. `SHOW` reports its status.
 
 mod options;
 
@@ -16,7 +16,7 @@ use super::invalid;
 use crate::parse::{Action, ConnectorOptionValue, ConnectorStatement};
 use crate::{Statement, names};
 
-/// The gateway writes these, in this order.
+/// The columns of a source's table of refused records, in the order in which the source writes them.
 const REFUSED_COLUMNS: &str = "kafka_partition int NOT NULL, kafka_offset bigint NOT NULL, key text, value text, \
     code text NOT NULL, message text NOT NULL, refused_at timestamptz NOT NULL";
 

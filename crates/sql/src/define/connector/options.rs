@@ -1,7 +1,7 @@
 //! The options in `KAFKA (...)`.
 //!
-//! Invariant: only these reach the Kafka client, whose own would let SQL read the server's files and load its libraries.
-//! No error quotes a value, since it might be a password in the wrong place.
+//! Invariant: only these options reach the Kafka client, whose own options would let SQL read the server's files and
+//! load libraries. No error quotes a value, since it might be a password in the wrong place.
 
 use deltaflow_catalog::{Brokers, Connector, Envelope, Flow, Secret};
 use deltaflow_model::{Error, Result};
@@ -11,13 +11,13 @@ use super::super::invalid;
 use super::super::options::listed_names;
 use crate::parse::ConnectorOptionValue;
 
-/// These may be altered, since they don't change what the offsets or the topic's records mean.
+/// The options about brokers. They may be altered, since they do not change the meaning of offsets or records.
 const OF_BROKERS: [&str; 8] =
     ["brokers", "tls", "tls_authority", "tls_certificate", "tls_key", "sasl_mechanism", "username", "password"];
 const MECHANISMS: [&str; 3] = ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"];
 const EPOCH_UNITS: [(&str, u32); 4] =
     [("seconds", 1), ("milliseconds", 1_000), ("microseconds", 1_000_000), ("nanoseconds", 1_000_000_000)];
-/// Kafka's limit.
+/// The maximum length of a topic's name in Kafka.
 const MAX_TOPIC_BYTES: usize = 249;
 
 pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOptionValue)]) -> Result<()> {
