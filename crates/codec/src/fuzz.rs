@@ -1,4 +1,5 @@
-//! The fuzzer's way in to the decoders of batches. Whatever they accept is printed too, as a subscriber would see it.
+//! The fuzzer's entry points to the batch decoders. Whatever a decoder accepts is also written as JSON, as it would be
+//! for a subscriber.
 
 use bytes::Bytes;
 use deltaflow_model::{Op, Table};
@@ -6,14 +7,17 @@ use deltaflow_model::{Op, Table};
 use crate::decode::BatchFormat;
 use crate::json::{Bigints, RowWriter};
 
+/// Decodes `body` as NDJSON, and panics if an accepted row is written as invalid JSON.
 pub fn ndjson(body: &[u8], table: &Table, op: Op) {
     decode(BatchFormat::Ndjson, body, table, op);
 }
 
+/// Decodes `body` as CSV, and panics if an accepted row is written as invalid JSON.
 pub fn csv(body: &[u8], table: &Table, op: Op) {
     decode(BatchFormat::Csv, body, table, op);
 }
 
+/// Decodes `body` as an Arrow stream, and panics if an accepted row is written as invalid JSON.
 pub fn arrow(body: &[u8], table: &Table, op: Op) {
     decode(BatchFormat::Arrow, body, table, op);
 }

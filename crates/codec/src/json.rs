@@ -10,20 +10,24 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Bigints {
+    /// As a JSON number, such as `7`.
     #[default]
     Number,
+    /// As a JSON string, such as `"7"`.
     String,
 }
 
 /// Writes the rows of chunks that have these `fields`.
 #[derive(Clone, Copy)]
 pub struct RowWriter<'a> {
+    /// The name and the type of each column of the chunks.
     pub fields: &'a [Field],
+    /// How to write the values of `bigint` columns.
     pub bigints: Bigints,
 }
 
 impl RowWriter<'_> {
-    /// Writes `[diff, row], ...`, which are elements of an array. `is_first` says that it has no others yet.
+    /// Writes `[diff, row], ...` as elements of a JSON array. `is_first` says that the array has no elements yet.
     pub fn changes(self, chunk: &Chunk, is_first: bool, out: &mut Vec<u8>) {
         for (row, &diff) in chunk.diffs().iter().enumerate() {
             if row > 0 || !is_first {
@@ -37,11 +41,12 @@ impl RowWriter<'_> {
         }
     }
 
+    /// Writes one row of `chunk` as a JSON array, in column order.
     pub fn row(self, chunk: &Chunk, row: usize, out: &mut Vec<u8>) {
         array(chunk.row(row).zip(self.fields), out, |(value, field), out| self.value(value, field.ty, out));
     }
 
-    /// Writes `{"name": value, ...}`, of some of the row's columns.
+    /// Writes the given `columns` of one row as `{"name": value, ...}`.
     pub fn object(self, chunk: &Chunk, row: usize, columns: impl Iterator<Item = usize>, out: &mut Vec<u8>) {
         list(*b"{}", columns, out, |column, out| {
             string(self.fields[column].name.as_bytes(), out);
@@ -74,7 +79,7 @@ impl RowWriter<'_> {
     }
 }
 
-/// For the small parts of an answer, around its rows.
+/// Writes any value with serde. It is meant for the small parts of an answer that surround the rows.
 pub fn any(value: &(impl Serialize + ?Sized), out: &mut Vec<u8>) {
     serde_json::to_writer(out, value).expect("our own types serialise, and a vector takes any bytes");
 }

@@ -3,9 +3,10 @@
 use deltaflow_log::Write;
 use deltaflow_model::{Chunk, CommitTime, Error, Op, Table, Value};
 
-/// Kafka's usual limit on a record, so few are ever cut short.
+/// The longest key, value or message that is stored. It is Kafka's usual limit on a record, so few are ever truncated.
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
+/// One record as a source received it, with its position in the external system.
 #[derive(Clone, Copy)]
 pub(crate) struct SourceRecord<'a> {
     pub partition: usize,
@@ -14,6 +15,7 @@ pub(crate) struct SourceRecord<'a> {
     pub value: Option<&'a [u8]>,
 }
 
+/// Makes the write that adds each refused record, with the reason for its refusal, to `table`.
 pub(crate) fn write<'a>(
     table: &Table,
     refused: impl Iterator<Item = (SourceRecord<'a>, &'a Error)>,
@@ -29,14 +31,15 @@ pub(crate) fn write<'a>(
             text(Some(why.message.as_bytes())),
             Value::Word(now.as_event_time().0),
         ];
-        // For any columns that a user has added.
+        // Columns that a user has added to the table are null.
         row.resize(table.fields.len(), Value::Null);
         (row, 1)
     };
     (table.id, Op::Upsert, Chunk::from_rows(&table.layouts(), refused.map(row)))
 }
 
-/// Bytes that a `text` can't hold are given in hexadecimal, as PostgreSQL prints a `bytea`.
+/// Converts bytes to a `text` value. Bytes that are not valid text are given in hexadecimal, as PostgreSQL prints a
+/// `bytea`.
 fn text(bytes: Option<&[u8]>) -> Value {
     let Some(bytes) = bytes else { return Value::Null };
     match str::from_utf8(bytes) {

@@ -4,12 +4,13 @@ use deltaflow_model::{CommitTime, Error};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// A report travels in a tick.
+/// The longest error message in a report. Reports are kept small because each renewal travels in a tick.
 const MAX_ERROR_BYTES: usize = 500;
 
+/// The state that `SHOW SOURCES` and `SHOW SINKS` list for a connector.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ConnectorState {
-    /// No gateway has it, or one has and is finding its place.
+    /// No node holds the lease, or the holder is still finding out where to resume.
     #[default]
     Starting,
     Running,
@@ -17,22 +18,23 @@ pub(crate) enum ConnectorState {
     Paused,
 }
 
-/// What the holder of a lease says of its work.
+/// What the holder of a lease reports about the connector's progress.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ConnectorReport {
     pub state: ConnectorState,
+    /// The last error, until the connector makes progress again.
     pub error: Option<String>,
-    /// A source's.
+    /// For a source, how many records it has yet to commit.
     pub records_behind: Option<u64>,
-    /// A sink's.
+    /// For a sink, the time up to which it has delivered the view's changes.
     pub delivered: Option<CommitTime>,
 }
 
-/// Where an instance keeps its report, for the next renewal to pick up.
+/// Holds a running connector's latest report, for the next renewal of the lease to publish.
 pub(crate) struct StatusReporter(Mutex<ConnectorReport>);
 
 impl ConnectorReport {
-    /// An error stands until somebody gets past it.
+    /// The report that a new holder starts from. An error stays in it until some instance makes progress.
     pub(crate) fn handed_over(self) -> Self {
         Self { state: if self.error.is_some() { ConnectorState::Failing } else { ConnectorState::Starting }, ..self }
     }
@@ -47,6 +49,7 @@ impl StatusReporter {
         self.0.lock().clone()
     }
 
+    /// Reports that a source is running, and has this many records yet to commit.
     pub(crate) fn behind(&self, records: u64) {
         *self.0.lock() = ConnectorReport {
             state: ConnectorState::Running,
@@ -55,17 +58,19 @@ impl StatusReporter {
         };
     }
 
+    /// Reports that a sink is running, and has delivered all changes up to `time`.
     pub(crate) fn delivered(&self, time: CommitTime) {
         *self.0.lock() =
             ConnectorReport { state: ConnectorState::Running, delivered: Some(time), ..ConnectorReport::default() };
     }
 
-    /// It has reached the brokers, but has long work to do before it runs. Nobody should take that from it.
+    /// Reports that the connector has reached the external system but has a long recovery ahead. It stops counting as
+    /// failing, so that no other node takes the lease meanwhile.
     pub(crate) fn recovering(&self) {
         self.0.lock().state = ConnectorState::Starting;
     }
 
-    /// Says whether that is news.
+    /// Reports a failure, and returns whether it is the first since the connector last made progress.
     pub(crate) fn fail(&self, Error { message, .. }: &Error) -> bool {
         let mut report = self.0.lock();
         report.state = ConnectorState::Failing;

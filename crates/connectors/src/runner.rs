@@ -15,10 +15,12 @@ use crate::kafka::run as run_instance;
 use crate::lease::LeaseCandidate;
 use crate::report::StatusReporter;
 
+/// How often the catalog is checked for connectors that were created, changed or dropped.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// `address` is what `SHOW` calls this gateway.
+/// Stands by for every connector in the catalog, and runs those whose lease this node wins, until the future is
+/// dropped. `address` is how `SHOW SOURCES` and `SHOW SINKS` name this node.
 pub async fn serve(context: ConnectorContext, address: String) -> Infallible {
     let mut tasks: HashMap<String, (Arc<Connector>, AbortOnDropHandle<Infallible>)> = HashMap::new();
     let candidate = LeaseCandidate::new(address);
@@ -36,6 +38,7 @@ pub async fn serve(context: ConnectorContext, address: String) -> Infallible {
     }
 }
 
+/// Wins one connector's lease, runs the connector until the lease is lost, and starts over.
 async fn stand_by(context: ConnectorContext, connector: Arc<Connector>, candidate: LeaseCandidate) -> Infallible {
     loop {
         let reporter = candidate.win(&context.writer, connector.id).await;

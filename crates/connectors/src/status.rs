@@ -1,4 +1,4 @@
-//! How each connector fares. It is read from the log, so every gateway gives the same account.
+//! The status of each connector. It is read from the log, so every gateway reports the same.
 
 use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Flow};
 use deltaflow_log::Position;
@@ -8,15 +8,18 @@ use crate::lease::ConnectorLease;
 use crate::offsets::committed_offsets;
 use crate::report::{ConnectorReport, ConnectorState};
 
+/// A connector's state and progress, as of one position in the log.
 pub struct ConnectorStatus {
     state: ConnectorState,
-    /// A source's in records, and a sink's in milliseconds.
+    /// How far the connector is behind: in records for a source, and in milliseconds for a sink. It is `None` until the
+    /// connector has reported progress.
     pub lag: Option<u64>,
     gateway: Option<String>,
     report: ConnectorReport,
 }
 
 impl ConnectorStatus {
+    /// Reads the status of `connector` from its lease at `position`.
     pub fn of(connector: &Connector, position: &Position) -> Self {
         let lease = ConnectorLease::at(position, connector.id);
         let report = lease.as_ref().map(|lease| lease.report.clone()).unwrap_or_default();
@@ -30,13 +33,13 @@ impl ConnectorStatus {
         Self { state, lag, gateway, report }
     }
 
-    /// Whether it should be running and is not.
+    /// Whether the connector should be running and is not.
     pub fn is_stalled(&self) -> bool {
         !matches!(self.state, ConnectorState::Running | ConnectorState::Paused)
     }
 }
 
-/// The answer to `SHOW SOURCES` or `SHOW SINKS`, whose `fields` come from the binder.
+/// Returns the rows of `SHOW SOURCES` or `SHOW SINKS`, whose `fields` come from the binder.
 pub fn list(head: &Position, catalog: &Catalog, kind: ConnectorKind, fields: &[Field]) -> Chunk {
     let text = |text: Option<&str>| text.map_or(Value::Null, Value::from);
     let number = |number: Option<u64>| number.map_or(Value::Null, |number| Value::Word(number as i64));

@@ -1,7 +1,7 @@
-//! Keeps a value on a thread of its own.
+//! Keeps a value, such as the client of an external system, on a thread of its own.
 //!
-//! The Kafka client's calls may block for many seconds, and so may dropping it. On the runtime's few threads for blocking
-//! work, a broker's outage would hold up every client's batches.
+//! Calls to such a client may block for many seconds, and so may dropping it. If they ran on the runtime's few threads
+//! for blocking work, an outage of that system would hold up the batches of all our own clients.
 
 use std::sync::mpsc;
 use std::thread;
@@ -11,12 +11,15 @@ use tokio::sync::oneshot;
 
 type Job<T> = Box<dyn FnOnce(&mut T) + Send>;
 
-/// Dropping this drops the value, once the call that is running has returned.
+/// A handle on a value that lives on its own thread. Dropping the handle drops the value, once any running call has
+/// returned.
 pub(crate) struct DedicatedThread<T>(mpsc::Sender<Job<T>>);
 
 impl<T: 'static> DedicatedThread<T> {
+    /// Starts a thread called `name`, and makes the value on it.
     pub(crate) async fn start(name: &'static str, make: impl FnOnce() -> Result<T> + Send + 'static) -> Result<Self> {
-        let ((jobs, queue), (tell, made)) = (mpsc::channel::<Job<T>>(), oneshot::channel());
+        let (jobs, queue) = mpsc::channel::<Job<T>>();
+        let (tell, made) = oneshot::channel();
         let work = move || match make() {
             Ok(mut value) => {
                 _ = tell.send(Ok(()));
@@ -28,6 +31,7 @@ impl<T: 'static> DedicatedThread<T> {
         made.await.map_err(no_thread)?.map(|()| Self(jobs))
     }
 
+    /// Runs `work` on the value's thread, and waits for the result without blocking.
     pub(crate) async fn call<R: Send + 'static>(
         &self,
         work: impl FnOnce(&mut T) -> Result<R> + Send + 'static,

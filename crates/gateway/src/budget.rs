@@ -3,8 +3,9 @@
 //! A request that finds the budget spent is refused at once. Making it wait would only move the queue into sockets,
 //! where nobody can see it, and would keep the client from trying a gateway that has room.
 //!
-//! The larger a request, the more room it must leave, so that backlogs can't crowd out live rows. A token's
-//! requests count as one, and it must leave as much as it holds, so that it can't crowd out anyone by stalling many.
+//! The larger a request is, the more of the budget it must leave free, so that backlogs cannot displace live rows. All
+//! requests of one token count together, and must leave free as much as they hold, so that a token cannot take the
+//! whole budget by stalling many requests.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,8 +14,10 @@ use deltaflow_model::{Code, Error, Result};
 
 use crate::access::AccountCharge;
 
+/// How many bytes a request must leave free for each byte that it holds, up to a quarter of the budget.
 const SPARE_FOR_EACH_BYTE: usize = 8;
 
+/// A limit on the bytes that all allowances hold together. Clones share the count.
 #[derive(Clone)]
 pub(crate) struct ByteBudget {
     limit_bytes: usize,
@@ -25,8 +28,8 @@ pub(crate) struct ByteBudget {
 pub(crate) struct Allowance {
     budget: ByteBudget,
     bytes: usize,
-    /// Of all the input that its token has here.
-    portion: Option<AccountCharge>,
+    /// The same bytes, as a charge to the account of the client's token if that token has limits.
+    charge: Option<AccountCharge>,
 }
 
 impl ByteBudget {
@@ -34,8 +37,8 @@ impl ByteBudget {
         Self { limit_bytes, spent_bytes: Arc::default() }
     }
 
-    pub(crate) fn empty_allowance(&self, portion: Option<AccountCharge>) -> Allowance {
-        Allowance { budget: self.clone(), bytes: 0, portion }
+    pub(crate) fn empty_allowance(&self, charge: Option<AccountCharge>) -> Allowance {
+        Allowance { budget: self.clone(), bytes: 0, charge }
     }
 
     pub(crate) fn spent_bytes(&self) -> usize {
@@ -48,9 +51,13 @@ impl Allowance {
         self.bytes
     }
 
+    /// Takes `bytes` more from the budget, or fails with [`Code::Overloaded`] and takes nothing.
+    ///
+    /// For example, with a limit of 1,000 bytes, a request of 20 bytes must leave 160 free and one of 100 bytes must
+    /// leave 250 free. If its token already holds 400 bytes in other requests, it must leave 400 free.
     pub(crate) fn grow(&mut self, bytes: usize) -> Result<()> {
         let ByteBudget { limit_bytes, spent_bytes } = &self.budget;
-        let others = self.portion.as_ref().map_or(0, AccountCharge::others);
+        let others = self.charge.as_ref().map_or(0, AccountCharge::others);
         let spare_bytes =
             (others + self.bytes + bytes).saturating_mul(SPARE_FOR_EACH_BYTE).min(limit_bytes / 4).max(others);
         let spend = |spent: usize| spent.checked_add(bytes).filter(|&total| total + spare_bytes <= *limit_bytes);
@@ -59,7 +66,7 @@ impl Allowance {
                 .with_hint("Send it again shortly, or to another node.")
         })?;
         self.bytes += bytes;
-        self.portion.iter_mut().for_each(|portion| portion.grow(bytes));
+        self.charge.iter_mut().for_each(|charge| charge.grow(bytes));
         Ok(())
     }
 }
@@ -77,7 +84,8 @@ mod tests {
     #[test]
     fn a_refused_allowance_takes_nothing_and_a_dropped_one_gives_all_back() {
         let budget = ByteBudget::new(100);
-        let (mut first, mut second) = (budget.empty_allowance(None), budget.empty_allowance(None));
+        let mut first = budget.empty_allowance(None);
+        let mut second = budget.empty_allowance(None);
         first.grow(60).unwrap();
         assert_eq!(second.grow(16).unwrap_err().code, Code::Overloaded);
         second.grow(15).unwrap();
@@ -87,7 +95,8 @@ mod tests {
 
     #[test]
     fn one_token_leaves_half_however_it_divides_its_requests() {
-        let (budget, token) = (ByteBudget::new(1000), Arc::default());
+        let budget = ByteBudget::new(1000);
+        let token = Arc::default();
         let take = |bytes| {
             let mut allowance = budget.empty_allowance(Some(AccountCharge::empty(&token)));
             allowance.grow(bytes).ok().map(|()| allowance)

@@ -11,7 +11,8 @@ impl Gateway {
     /// Runs `decode`, which must stay within the quota that it is given, on an input of `sent_bytes`.
     ///
     /// An input of at most `quick_bytes` is first tried on this async thread, with a quota of about a millisecond. If
-    /// that is too little, or the input is larger, it waits for its token's turn and is decoded on another thread.
+    /// that is too little, or the input is larger, it waits for one of its token's permits and is decoded on another
+    /// thread.
     pub(crate) async fn decode<T, F>(
         &self,
         caller: &Principal,
@@ -29,10 +30,10 @@ impl Gateway {
                 outcome => return outcome,
             }
         }
-        let turn = self.decoding_permit(caller).await;
+        let permit = self.decoding_permit(caller).await;
         offload_decoding(move || {
-            // The turn lasts as long as the work does, even if the client has hung up.
-            let _turn = turn;
+            // The permit is held until the work ends, even if the client has disconnected.
+            let _permit = permit;
             decode(Quota::for_input(sent_bytes))
         })
         .await

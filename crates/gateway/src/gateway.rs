@@ -1,4 +1,4 @@
-//! What every connection shares.
+//! The state that all connections of a gateway share.
 
 use std::convert::Infallible;
 use std::ops::Deref;
@@ -17,16 +17,17 @@ use crate::follow::Snapshots;
 use crate::intake::IntakeStats;
 use crate::{Listener, http, postgres};
 
-/// For bodies that are arriving, and rows that await their stamp or their `COMMIT`.
+/// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
-/// A node that takes longer than this to learn the head of the log is of no use to a client.
+/// How long the readiness check waits for the head of the log. A slower node is of no use to a client.
 const READY_WITHIN: Duration = Duration::from_secs(1);
 
 /// Serves clients. It can't tell whether its log and its replicas are in this process or on other machines.
 #[derive(Clone)]
 pub struct Gateway(Arc<Parts>);
 
-/// Behind one pointer, since each request clones the gateway several times, on threads that contend for every count.
+/// The contents of a [`Gateway`]. They are behind one `Arc`, since each request clones the gateway several times, on
+/// threads that would contend for every reference count.
 pub struct Parts {
     pub(crate) writer: Writer,
     pub(crate) replicas: Replicas,
@@ -40,20 +41,23 @@ pub struct Parts {
     pub(crate) neighbours: Option<Box<dyn Neighbours>>,
 }
 
-/// The rest of a cluster, of which a gateway knows only so that it can tell its clients.
+/// The other nodes of a cluster. A gateway uses this only to describe the cluster to its clients.
 #[async_trait::async_trait]
 pub trait Neighbours: Send + Sync {
     /// The `host:port` at which each gateway speaks HTTP.
     fn gateways(&self) -> Vec<String>;
 
-    /// The name of each node but the workers, and whether it has caught up; if not, why not.
+    /// Returns the name of each node that is not a worker, with `Ok` if the node has caught up and the reason if it has
+    /// not.
     async fn check_nodes(&self) -> Vec<(String, Result<(), String>)>;
 }
 
+/// The counts behind this gateway's metrics.
 #[derive(Default)]
 pub(crate) struct Counters {
     /// Shared with the sources that run on this node, whose rows count too.
     pub rows: Arc<RowCounters>,
+    /// Batches that were refused as overloaded, and that the client should send again.
     pub batches_deferred: AtomicU64,
     pub subscribers: AtomicU64,
     pub subscribers_dropped: AtomicU64,
@@ -61,7 +65,7 @@ pub(crate) struct Counters {
 }
 
 impl Gateway {
-    /// With a `token`, clients must present it, or one that was created with it.
+    /// Creates a gateway. With a `token`, clients must present that token or one that was created with it.
     pub fn new(
         writer: Writer,
         replicas: Replicas,
@@ -81,7 +85,8 @@ impl Gateway {
         }))
     }
 
-    /// Serves both protocols, and takes its share of the sources and sinks, until it is dropped, which also closes every connection.
+    /// Serves both protocols and runs this node's share of the connectors, until the future is dropped. Dropping it
+    /// also closes every connection.
     pub async fn serve(self, http: Listener, postgres: Listener) -> Infallible {
         let address = http.address().map(|address| address.to_string()).unwrap_or_default();
         let context = ConnectorContext {
@@ -102,7 +107,7 @@ impl Gateway {
         }
     }
 
-    /// Whether it could take input and answer now, and if not, why.
+    /// Succeeds if the gateway could take input and answer reads now, and otherwise returns the reason.
     pub async fn ready(&self) -> Result<()> {
         if !self.replicas.is_ready() {
             return Err(no_replica());

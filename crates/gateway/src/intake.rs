@@ -1,7 +1,7 @@
-//! What this gateway has lately been sent: a sample of each table's rows, to show which keys are hot, and who was
-//! refused for what.
+//! Statistics on this gateway's recent input: a sample of each table's rows, which shows hot keys, and a list of the
+//! batches that were refused.
 //!
-//! Invariant: it takes a bounded amount of memory for each table, whatever is sent.
+//! Invariant: the statistics take a bounded amount of memory for each table, whatever is sent.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -17,15 +17,16 @@ use serde_json::json;
 const SAMPLE_EVERY: Duration = Duration::from_millis(40);
 const ROWS_AT_ONCE: usize = 16;
 const MAX_SAMPLED_ROWS: usize = 2000;
-/// In fewer, any value might look common.
+/// The smallest sample from which common values are reported. In a smaller one, any value might look common.
 const MIN_SAMPLED_ROWS: usize = 100;
 const MAX_VALUE_BYTES: usize = 256;
 const MAX_REFUSALS: usize = 200;
 
+/// The samples and the refusals that `GET /v1/input` reports.
 #[derive(Default)]
 pub(crate) struct IntakeStats {
     tables: Mutex<HashMap<TableId, TableSample>>,
-    /// The most recent last.
+    /// The recent refusals, with the most recent last.
     refusals: Mutex<VecDeque<Refusals>>,
 }
 
@@ -36,7 +37,7 @@ struct TableSample {
     sampled_at: Option<Instant>,
 }
 
-/// All those of one token, producer and table that have one code.
+/// All the refusals that share a token, a producer, a table and an error code.
 #[derive(Serialize)]
 struct Refusals {
     token: Option<String>,
@@ -44,21 +45,22 @@ struct Refusals {
     table: String,
     code: &'static str,
     batches: u64,
-    /// Of the latest.
+    /// The message of the latest of these refusals.
     message: String,
     time: CommitTime,
 }
 
 impl IntakeStats {
+    /// Counts the rows of a batch, and samples a few of them if the table's last sample is old enough.
     pub(crate) fn arrived(&self, table: TableId, rows: &Chunk) {
         let mut tables = self.tables.lock();
-        let arrivals = tables.entry(table).or_default();
-        arrivals.rows += rows.len() as u64;
-        if arrivals.sampled_at.is_none_or(|at| at.elapsed() >= SAMPLE_EVERY) {
-            arrivals.sampled_at = Some(Instant::now());
+        let stats = tables.entry(table).or_default();
+        stats.rows += rows.len() as u64;
+        if stats.sampled_at.is_none_or(|at| at.elapsed() >= SAMPLE_EVERY) {
+            stats.sampled_at = Some(Instant::now());
             let picked = (0..rows.len()).step_by(rows.len().div_ceil(ROWS_AT_ONCE).max(1));
-            arrivals.sample.extend(picked.map(|row| rows.row(row).map(unless_long).collect()));
-            arrivals.sample.drain(..arrivals.sample.len().saturating_sub(MAX_SAMPLED_ROWS));
+            stats.sample.extend(picked.map(|row| rows.row(row).map(unless_long).collect()));
+            stats.sample.drain(..stats.sample.len().saturating_sub(MAX_SAMPLED_ROWS));
         }
     }
 
@@ -71,7 +73,8 @@ impl IntakeStats {
         error: &Error,
         time: CommitTime,
     ) {
-        let (mut refusals, code) = (self.refusals.lock(), error.code.name());
+        let mut refusals = self.refusals.lock();
+        let code = error.code.name();
         let is_alike = |old: &Refusals| {
             old.code == code
                 && old.token.as_deref() == token
@@ -106,14 +109,15 @@ impl IntakeStats {
     }
 }
 
-/// The column's commonest value that is not null, its share of the rows, and how many values there are.
+/// Describes a column's most common value that is not null, its share of the rows, and the number of distinct values.
 fn commonest<'a>(field: &Field, sample: impl ExactSizeIterator<Item = Option<&'a Value>>) -> Option<serde_json::Value> {
     let rows = sample.len();
     let counts = sample.flatten().filter(|value| **value != Value::Null).counts();
     let (value, &count) = counts.iter().max_by_key(|&(value, count)| (count, value))?;
     let mut text = Vec::new();
     deltaflow_scalar::text::print(value.as_ref(), field.ty, &mut text);
-    let (value, share) = (String::from_utf8_lossy(&text), count as f64 / rows as f64);
+    let value = String::from_utf8_lossy(&text);
+    let share = count as f64 / rows as f64;
     Some(json!({ "column": field.name, "value": value, "share": share, "values": counts.len() }))
 }
 

@@ -1,4 +1,4 @@
-//! The front door: HTTP and the PostgreSQL protocol, over a log to write to and replicas to read from.
+//! Serves clients over HTTP and the PostgreSQL protocol, writing to the log and reading from the replicas.
 //!
 //! ```text
 //!  http ─────┬─ decode ───────────────▶ log
@@ -7,8 +7,8 @@
 //!            └─ follow ◀─────────────── replicas
 //! ```
 //!
-//! Invariant: a gateway keeps nothing that matters. Any gateway serves any client, and one that can't reach the log
-//! refuses rather than answer from what it last heard.
+//! Invariant: a gateway keeps no durable state. Any gateway can serve any client, and a gateway that cannot reach the
+//! log refuses a request instead of answering from stale information.
 
 mod access;
 mod budget;

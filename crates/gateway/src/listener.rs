@@ -19,14 +19,16 @@ use tokio::task::JoinSet;
 use crate::Tls;
 use crate::unauthenticated::{UnauthenticatedConnection, UnauthenticatedConnections};
 
-/// After an outage every producer reconnects at once, and one that overflows this queue waits a second to try again.
+/// The length of the kernel's accept queue. After an outage every producer reconnects at once, and one that overflows
+/// the queue waits a second to try again.
 const BACKLOG: u32 = 8192;
-/// How long what we send may go untaken. It is well under a view's minute of history, so a subscriber can resume.
+/// How long data that we send may go unacknowledged before the connection is closed. It is well under a view's minute
+/// of history, so a subscriber can resume.
 const STUCK_FOR: Duration = Duration::from_secs(30);
 const IDLE_BEFORE_PROBING: Duration = Duration::from_secs(60);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
-/// Of the files that the process may have open, clients are denied this many, or a quarter if that is less.
+/// How many of the process's file descriptors are kept from clients, or a quarter of them if that is less.
 const RESERVED_FILES: usize = 1024;
 
 /// How many of a listener's clients may be connected without having shown a token. Each can make us hold its headers
@@ -40,14 +42,15 @@ static MAX_CONNECTIONS: LazyLock<usize> = LazyLock::new(|| {
 });
 static FREE_CONNECTION_SLOTS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*MAX_CONNECTIONS));
 
+/// A bound TCP socket on which a gateway accepts the clients of one protocol.
 pub struct Listener {
     socket: TcpListener,
-    /// If it is there, no client is served without it.
+    /// The TLS configuration. If there is one, no client is served without TLS.
     pub(crate) tls: Option<Tls>,
 }
 
 impl Listener {
-    /// Clients may connect from now on, and wait until they are served.
+    /// Binds `address`. Clients may connect from now on, and wait until the gateway starts to serve them.
     pub fn bind(address: SocketAddr, tls: Option<Tls>) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -55,6 +58,7 @@ impl Listener {
         Ok(Self { socket: socket.listen(BACKLOG)?, tls })
     }
 
+    /// The address that is bound, which tells the port if port 0 was asked for.
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }
@@ -87,8 +91,8 @@ impl Listener {
     }
 }
 
-/// Whether clients should give up their connections between requests, so that those who are waiting get a turn.
-pub(crate) fn is_crowded() -> bool {
+/// Whether so few connections are free that clients should disconnect between requests, to let waiting clients in.
+pub(crate) fn is_near_connection_limit() -> bool {
     FREE_CONNECTION_SLOTS.available_permits() < *MAX_CONNECTIONS / 8
 }
 

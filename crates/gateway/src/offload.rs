@@ -5,7 +5,8 @@ use tokio::sync::Semaphore;
 /// Sorting or encoding this many rows takes about a millisecond.
 pub(crate) const QUICK_ROWS: usize = 4096;
 
-/// Bounds the cores and the scratch memory that clients' requests can take from the workers.
+/// Limits the jobs that run at once, and so the cores and scratch memory that clients' requests can take from the
+/// workers.
 static PERMITS: Semaphore = Semaphore::const_new(8);
 static UNTRUSTED_PERMITS: Semaphore = Semaphore::const_new(8);
 static DECODING_PERMITS: Semaphore = Semaphore::const_new(8);
@@ -15,12 +16,14 @@ pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send +
     with_permit(&PERMITS, work).await
 }
 
-/// The same, for work that may have been made never to end, and so must take none of the others' permits.
+/// Like [`offload`], for work that a client could make run for ever. It has its own permits, so that it cannot block
+/// other work.
 pub(crate) async fn offload_untrusted<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     with_permit(&UNTRUSTED_PERMITS, work).await
 }
 
-/// The same, for decoding input. That may take seconds, for which no read or subscription should wait.
+/// Like [`offload`], for decoding input. It has its own permits, because decoding may take seconds and no read or
+/// subscription should wait for that.
 pub(crate) async fn offload_decoding<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     with_permit(&DECODING_PERMITS, work).await
 }
@@ -30,12 +33,12 @@ async fn with_permit<T: Send + 'static>(permits: &'static Semaphore, work: impl 
     match tokio::task::spawn_blocking(move || (work(), permit).0).await {
         Ok(done) => done,
         Err(failure) if failure.is_panic() => std::panic::resume_unwind(failure.into_panic()),
-        // The runtime is shutting down, and this task is next.
+        // The runtime is shutting down, and is about to drop this task.
         Err(_) => std::future::pending().await,
     }
 }
 
-/// Waking another thread costs more than a small job does.
+/// Offloads `work` only if it `is_long`, since waking another thread costs more than a small job does.
 pub(crate) async fn offload_if<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
     if is_long { offload(work).await } else { work() }
 }

@@ -1,7 +1,8 @@
-//! Reads views and runs one-off queries.
+//! Reads views and runs ad-hoc queries.
 //!
-//! Invariant: every read is given a `head` that was learnt from the log after its request came. It resolves names in
-//! that catalog and answers at that time or later, so no gateway is ever behind what another has said.
+//! Invariant: every read is given a `head` that was fetched from the log after its request arrived. The read resolves
+//! names in that catalog and answers at that time or later, so no gateway's answer is older than one that another
+//! gateway has already given.
 
 use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_cluster::Content;
@@ -22,6 +23,7 @@ pub(crate) struct Answer {
 }
 
 impl Gateway {
+    /// Reads a materialized view in its order, at the time `as_of` or else at `head` or later.
     pub(crate) async fn read_view(&self, head: &Position, view: &View, as_of: Option<CommitTime>) -> Result<Answer> {
         let content = self.replicas.while_live(async {
             let feed = self.replicas.view(view.id, head.time).await?;
@@ -37,6 +39,7 @@ impl Gateway {
         Ok(Answer::sorted(content, view.fields.clone(), view.order.clone()).await)
     }
 
+    /// Runs an ad-hoc query at `head` or later, within the memory limit of the caller's role.
     pub(crate) async fn query(&self, head: &Position, relation: Relation, rights: &Rights) -> Result<Content> {
         let max_bytes = rights.limits().map(|limits| limits.query_bytes);
         unbroken(self.replicas.while_live(self.replicas.query(relation, head.time, max_bytes)).await?)
@@ -55,31 +58,34 @@ impl Gateway {
 }
 
 impl Answer {
-    /// Drops the columns beyond `fields`, which only `order` needed.
+    /// Sorts the rows by `order`, and then drops the columns beyond `fields`, which only the sort needed.
     pub(crate) async fn sorted(Content { time, rows, .. }: Content, fields: Vec<Field>, order: Vec<SortKey>) -> Self {
         let rows = offload_if(rows.len() > QUICK_ROWS, move || rows.sort(&order)).await;
         Self { time, rows: rows.project(0..fields.len()), fields }
     }
 
-    /// One column of text, with a row for each line.
+    /// Makes an answer with one text column, and a row for each line of `text`.
     pub(crate) fn text(time: CommitTime, name: &str, text: &str) -> Self {
         let rows = Chunk::from_rows(&[Layout::Bytes], text.split('\n').map(|line| ([Value::from(line)], 1)));
         Self { time, fields: vec![Field { name: name.into(), ty: Type::Text, nullable: false }], rows }
     }
 
-    /// The position in `rows` of each row to list. It is lazy, since a small chunk may stand for very many rows.
+    /// Yields the index in `rows` of each row to send, once for each copy. It is lazy, since a small chunk may stand
+    /// for very many rows.
     pub(crate) fn listing(&self) -> impl Iterator<Item = usize> + use<> {
         let rows = self.rows.clone();
         (0..rows.len()).flat_map(move |row| std::iter::repeat_n(row, rows.diffs()[row] as usize))
     }
 }
 
-/// A computed numeric may have a known scale, but to clients it is a plain `numeric`, as it is in PostgreSQL.
+/// Returns the type that clients are told. A computed numeric may have a known scale, but to clients it is a plain
+/// `numeric`, as in PostgreSQL.
 pub(crate) fn outward(ty: Type) -> Type {
     if matches!(ty, Type::Numeric(Some((MAX_PRECISION, _)))) { Type::Numeric(None) } else { ty }
 }
 
-/// A time beyond the head is a mistake, such as microseconds for milliseconds, and waiting for it would hide that.
+/// Checks that a client's `time` is not beyond the head of the log. Such a time is a mistake, such as microseconds for
+/// milliseconds, and waiting for it would hide that.
 pub(crate) fn declared(time: CommitTime, head: &Position) -> Result<CommitTime> {
     if time <= head.time {
         return Ok(time);
@@ -88,7 +94,7 @@ pub(crate) fn declared(time: CommitTime, head: &Position) -> Result<CommitTime> 
         .with_hint("Give a time that was declared complete, in milliseconds since the Unix epoch."))
 }
 
-/// The hint for a view that a row breaks.
+/// The hint for a view in which a row causes an error.
 fn how_to_mend(catalog: &Catalog, view: &View) -> String {
     let is_append_only = |name: &String| catalog.get(name).and_then(Item::as_table).is_some_and(|it| it.append_only);
     let mut hint = String::from("Delete or replace the row, and the view will recover.");
@@ -98,6 +104,7 @@ fn how_to_mend(catalog: &Catalog, view: &View) -> String {
     hint
 }
 
+/// Returns the content, or its first error if some row causes one.
 fn unbroken(content: Content) -> Result<Content> {
     match content.errors.iter().find(|(copies, _)| *copies > 0) {
         Some((_, error)) => Err(error.clone()),

@@ -8,21 +8,23 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
+/// A certificate chain and its private key, with the server's TLS settings.
 #[derive(Clone)]
 pub struct Tls {
     config: ServerConfig,
-    /// SCRAM ties a password's proof to the certificate, so that it is of no use to a man in the middle.
+    /// The certificate in PEM. SCRAM binds a password's proof to it, so that the proof is of no use to a man in the
+    /// middle.
     pub(crate) pem: Arc<[u8]>,
 }
 
 impl Tls {
-    /// `pem` holds a chain of certificates and its key.
+    /// Reads a certificate chain and its private key, which `pem` must both hold.
     pub fn from_pem(pem: &[u8]) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
         let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
         let config =
             ServerConfig::builder_with_provider(default_provider().into()).with_safe_default_protocol_versions()?;
         let mut config = config.with_no_client_auth().with_single_cert(chain, PrivateKeyDer::from_pem_slice(pem)?)?;
-        // Scanners come and go in their thousands, and tickets let each resume without our remembering it.
+        // Session tickets let thousands of devices resume their TLS sessions without the server storing any.
         config.ticketer = Ticketer::new()?;
         Ok(Self { config, pem: pem.into() })
     }

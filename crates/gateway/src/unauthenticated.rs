@@ -1,8 +1,9 @@
-//! Bounds the connections of clients that have yet to show a token, and so what such clients can make a gateway hold.
+//! Bounds the connections of clients that have yet to show a token, and so the memory that such clients can make a
+//! gateway hold.
 //!
-//! After an outage thousands of honest producers connect at once, perhaps all through one proxy, so no connection is
-//! refused for its address. Instead the listener stops accepting while every place is taken. It frees a place by closing
-//! the oldest connection of the address that has the most, once that connection has had time to show a token.
+//! After an outage thousands of legitimate producers connect at once, perhaps all through one proxy, so no connection
+//! is refused for its address. Instead the listener stops accepting while every slot is taken. It frees a slot by
+//! closing the oldest connection of the address that has the most, once that connection has had time to show a token.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
@@ -15,13 +16,14 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-/// A TLS handshake and a request's headers take three round trips, which this allows for on a slow mobile network.
+/// How long a connection is safe from eviction. A TLS handshake and a request's headers take three round trips, which
+/// fit in this time on a slow mobile network.
 const GRACE: Duration = Duration::from_secs(1);
 
-/// The unidentified connections of one listener.
+/// The unauthenticated connections of one listener.
 pub(crate) struct UnauthenticatedConnections {
     limit: usize,
-    places: Mutex<UnauthenticatedSlots>,
+    slots: Mutex<UnauthenticatedSlots>,
     vacated: Notify,
 }
 
@@ -29,11 +31,11 @@ pub(crate) struct UnauthenticatedConnections {
 struct UnauthenticatedSlots {
     taken: usize,
     next_id: u64,
-    /// Each address's connections, oldest first, with when each was accepted and what closes it.
+    /// Each address's connections, oldest first, with the time each was accepted and the token that closes it.
     by_address: HashMap<IpAddr, BTreeMap<u64, (Instant, CancellationToken)>>,
 }
 
-/// One connection's place among the strangers. Drop it once the client has been identified.
+/// One connection's slot among the unauthenticated connections. Drop it once the client has been authenticated.
 pub(crate) struct UnauthenticatedConnection {
     unauthenticated: Arc<UnauthenticatedConnections>,
     address: IpAddr,
@@ -43,31 +45,33 @@ pub(crate) struct UnauthenticatedConnection {
 impl UnauthenticatedConnections {
     /// Makes room for `limit` connections.
     pub(crate) fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit: limit.max(1), places: Mutex::default(), vacated: Notify::new() })
+        Arc::new(Self { limit: limit.max(1), slots: Mutex::default(), vacated: Notify::new() })
     }
 
-    /// Waits for a place for a connection from `address`. The connection must be closed if the token is cancelled.
+    /// Waits for a slot for a connection from `address`. The connection must be closed if the returned token is
+    /// cancelled.
     pub(crate) async fn admit(self: &Arc<Self>, address: IpAddr) -> (UnauthenticatedConnection, CancellationToken) {
         while let Some(retry_at) = self.make_room() {
             timeout_at(retry_at, self.vacated.notified()).await.ok();
         }
         let address = network(address);
         let evicted = CancellationToken::new();
-        let mut places = self.places.lock();
-        let id = places.next_id;
-        places.next_id += 1;
-        places.taken += 1;
-        places.by_address.entry(address).or_default().insert(id, (Instant::now(), evicted.clone()));
+        let mut slots = self.slots.lock();
+        let id = slots.next_id;
+        slots.next_id += 1;
+        slots.taken += 1;
+        slots.by_address.entry(address).or_default().insert(id, (Instant::now(), evicted.clone()));
         (UnauthenticatedConnection { unauthenticated: self.clone(), address, id }, evicted)
     }
 
-    /// Sees that a place is free, or else says when one can be freed.
+    /// Makes sure that a slot is free, evicting a connection if necessary. If none may be evicted yet, returns when to
+    /// try again.
     fn make_room(&self) -> Option<Instant> {
-        let mut places = self.places.lock();
-        if places.taken < self.limit {
+        let mut slots = self.slots.lock();
+        if slots.taken < self.limit {
             return None;
         }
-        let oldest_of_each = places.by_address.iter().filter_map(|(&address, connections)| {
+        let oldest_of_each = slots.by_address.iter().filter_map(|(&address, connections)| {
             let (&id, &(accepted_at, _)) = connections.first_key_value()?;
             Some((std::cmp::Reverse(connections.len()), id, address, accepted_at))
         });
@@ -75,7 +79,7 @@ impl UnauthenticatedConnections {
         if accepted_at.elapsed() < GRACE {
             return Some(accepted_at + GRACE);
         }
-        places.remove(address, id).expect("it has a place").cancel();
+        slots.remove(address, id).expect("it has a place").cancel();
         None
     }
 }
@@ -94,12 +98,13 @@ impl UnauthenticatedSlots {
 
 impl Drop for UnauthenticatedConnection {
     fn drop(&mut self) {
-        self.unauthenticated.places.lock().remove(self.address, self.id);
+        self.unauthenticated.slots.lock().remove(self.address, self.id);
         self.unauthenticated.vacated.notify_one();
     }
 }
 
-/// One IPv6 host usually has a whole /64 network, so that counts as one address.
+/// Returns the address under which a client is counted. One IPv6 host usually has a whole /64 network, so that counts
+/// as one address.
 fn network(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
@@ -126,7 +131,7 @@ mod tests {
         assert!(began.elapsed() >= GRACE);
         assert_eq!(Vec::from_iter(held.iter().map(|(_, evicted)| evicted.is_cancelled())), [false, true, false, false]);
 
-        // A client that has been identified leaves its place to the next, and is never closed.
+        // A client that has been authenticated frees its slot for the next, and is never evicted.
         let (identified, evicted) = held.remove(0);
         drop(identified);
         let _next = unauthenticated.admit(honest).now_or_never().expect("a place is free");

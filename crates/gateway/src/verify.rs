@@ -1,4 +1,4 @@
-//! `VERIFY`: holds a view, as its readers get it, against the same view worked out afresh from the log.
+//! `VERIFY`: compares a view, as its readers get it, with the same view recomputed from the log.
 
 use std::fmt::Write;
 
@@ -16,6 +16,8 @@ use crate::read::Answer;
 const MAX_EXAMPLES: usize = 20;
 
 impl Gateway {
+    /// Verifies one view, and returns one row with the time, the expected number of rows, the number of differences and
+    /// some examples.
     pub(crate) async fn verify(&self, head: Position, id: ViewId) -> Result<Answer> {
         let view = head.catalog.view(id).expect("it was just bound").clone();
         let _alone = self.verifying.lock().await;
@@ -25,7 +27,8 @@ impl Gateway {
         let at_least = self.writer.head().await?.time;
         let held =
             self.replicas.while_live(async { self.replicas.view(id, head.time).await?.read(at_least).await }).await?;
-        let (time, expected) = (held.time, recompute(replay, head.catalog, id, held.time).await?);
+        let time = held.time;
+        let expected = recompute(replay, head.catalog, id, held.time).await?;
 
         let row = offload(move || {
             let count: i64 = expected.rows.diffs().iter().sum();
@@ -40,9 +43,10 @@ impl Gateway {
     }
 }
 
-/// A line for each of the first few rows of which the view has too many copies, or too few.
+/// Returns a line for each of the first few rows of which the view has too many copies, or too few.
 fn examples(view: &View, Changes { rows, errors }: &Changes) -> String {
-    let (rows, mut lines) = (rows.sort(&[]), String::new());
+    let rows = rows.sort(&[]);
+    let mut lines = String::new();
     let print = |(value, field): (ValueRef<'_>, &Field)| {
         let mut printed = Vec::new();
         if value == ValueRef::Null {

@@ -1,5 +1,5 @@
-//! The part of decoding that every format shares: matching names, noting faults, and the table's rules on nulls and
-//! on the size of a row.
+//! The part of decoding that every format shares: matching names to columns, recording malformed rows, and enforcing
+//! the table's rules on nulls and on the size of a row.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -9,26 +9,31 @@ use deltaflow_model::{Chunk, Code, Column, ColumnBuilder, Error, Layout, Op, Res
 use super::quota::Cell;
 use super::{Decoded, MAX_ROWS, Quota, too_large};
 
-/// A message may quote a value, and a value may be huge.
+/// The longest message that is kept for a malformed row. A message may quote a value, and a value may be huge.
 const MAX_FAULT_BYTES: usize = 300;
-/// Looking through a string of this length costs about as much as its cell, which has been paid for.
+/// A string of up to this length is not charged for parsing, since scanning it costs about as much as its cell did.
 const SHORT_STRING_BYTES: usize = 32;
-/// Noting a fault takes a few allocations and some formatting.
+/// The estimated time to record one fault, which takes a few allocations and some formatting.
 const FAULT_NANOS: usize = 1_000;
-/// Comparing a name with that of one column.
+/// The estimated time to compare a name with the name of one column.
 const COMPARISON_NANOS: usize = 4;
 
-/// A table's columns, being filled. Rows are opened first and then filled, by row or by column. A cell that is never
+/// Builds the columns of one batch. Rows are opened first and then filled, by row or by column. A cell that is never
 /// filled is null.
+///
+/// For example, with columns `(id, hub)`, `open_rows(2)` followed by pushing `1` and a fault to `id` and `"a"` to `hub`
+/// finishes as the row `(1, "a")`, with row 1 listed as malformed.
+///
+/// A method that returns an error has exceeded the quota or the limits of a batch, unless it says otherwise.
 pub(super) struct BatchBuilder<'a> {
     table: &'a Table,
     op: Op,
     rows: usize,
     columns: Vec<ColumnBuilder>,
     pub(super) quota: Quota,
-    /// What the cells of one row take, apart from their values of variable length.
+    /// The bytes that the cells of one row take, apart from their values of variable length.
     cell_bytes_per_row: usize,
-    /// The size of each row so far.
+    /// The bytes of variable-length values that each row has so far.
     row_bytes: Vec<usize>,
     scratch: Vec<u8>,
     /// The first fault in each row that has one.
@@ -52,12 +57,13 @@ impl<'a> BatchBuilder<'a> {
         }
     }
 
-    /// Pays for looking up this many names among the columns.
-    pub(super) fn pay_for_names(&mut self, count: usize) -> Result<()> {
+    /// Charges the quota for looking up `count` names among the columns.
+    pub(super) fn charge_for_names(&mut self, count: usize) -> Result<()> {
         self.quota.spend_nanos(count * self.columns.len() * COMPARISON_NANOS)
     }
 
-    /// The column that each of `names` fills. There is none for a name outside the key of a row to delete.
+    /// Returns the column that each of `names` fills, or `None` for a column that a delete does not need. Fails if a
+    /// name is unknown or repeated.
     pub(super) fn match_names(&self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<Option<usize>>> {
         let mut named = vec![false; self.columns.len()];
         let mut find = |name: &str| {
@@ -79,6 +85,7 @@ impl<'a> BatchBuilder<'a> {
         self.table.fields[column].ty
     }
 
+    /// Adds `count` rows, whose cells are filled next. Unfilled cells of earlier rows become null.
     pub(super) fn open_rows(&mut self, count: usize) -> Result<()> {
         if count > MAX_ROWS - self.rows {
             return Err(too_large());
@@ -97,6 +104,7 @@ impl<'a> BatchBuilder<'a> {
     /// Fills the column's next cell.
     #[inline]
     pub(super) fn push(&mut self, column: usize, cell: Cell<'_>) -> Result<()> {
+        debug_assert!(self.columns[column].len() < self.rows, "a row must be opened before it is filled");
         let value = match cell {
             Ok(value) => value,
             Err(fault) => return self.push_fault(column, &fault),
@@ -145,17 +153,18 @@ impl<'a> BatchBuilder<'a> {
         Ok(self.quota.parse(text, ty, self.table, &mut self.scratch)?.map(ValueRef::to_value))
     }
 
-    /// Leaves the column's next cell null, and spoils its row.
+    /// Leaves the column's next cell null, and marks its row as malformed.
     #[cold]
     pub(super) fn push_fault(&mut self, column: usize, fault: &Error) -> Result<()> {
         self.quota.spend_nanos(FAULT_NANOS)?;
-        self.spoil_cell(column, self.columns[column].len(), fault);
+        self.reject_cell(column, self.columns[column].len(), fault);
         self.columns[column].push(ValueRef::Null);
         Ok(())
     }
 
-    /// Pays for the faults that [`Self::finish`] will find where the input has left out a `NOT NULL` column.
-    pub(super) fn pay_for_missing_values(&mut self) -> Result<()> {
+    /// Charges the quota for the faults that [`Self::finish`] will find where the input has left out a `NOT NULL`
+    /// column.
+    pub(super) fn charge_for_missing_values(&mut self) -> Result<()> {
         let required =
             (0..self.columns.len()).filter(|&column| self.needs(column) && !self.table.fields[column].nullable);
         let missing = required.map(|column| self.rows - self.columns[column].len()).max();
@@ -168,22 +177,24 @@ impl<'a> BatchBuilder<'a> {
         self.columns[column].extend_from(&words.into(), cells);
     }
 
-    /// Notes a fault in the row that was opened last.
-    pub(super) fn spoil_row(&mut self, fault: impl Display) -> Result<()> {
-        self.spoil(self.rows - 1, fault);
+    /// Marks the row that was opened last as malformed.
+    pub(super) fn reject_row(&mut self, fault: impl Display) -> Result<()> {
+        self.reject(self.rows - 1, fault);
         self.quota.spend_nanos(FAULT_NANOS)
     }
 
+    /// Checks `NOT NULL` columns, and separates the well-formed rows from the malformed ones.
     pub(super) fn finish(mut self) -> Decoded {
         self.fill_with_nulls();
         let columns: Vec<Column> = std::mem::take(&mut self.columns).into_iter().map(ColumnBuilder::finish).collect();
         for (index, column) in columns.iter().enumerate() {
             if let Some(nulls) = column.nulls().filter(|_| self.needs(index) && !self.table.fields[index].nullable) {
                 for row in (0..nulls.len()).filter(|&row| nulls[row]) {
-                    self.spoil_cell(index, row, &"a value is required, since the column is NOT NULL");
+                    self.reject_cell(index, row, &"a value is required, since the column is NOT NULL");
                 }
             }
         }
+        // A malformed row has kept its position until now, so that all columns stayed aligned.
         let mut rows = Chunk::new(columns, vec![1; self.rows]);
         if !self.faults.is_empty() {
             rows = rows.filter(|row| !self.faults.contains_key(&(row as u32)));
@@ -191,6 +202,7 @@ impl<'a> BatchBuilder<'a> {
         Decoded { rows, malformed: self.faults.into_iter().collect() }
     }
 
+    /// Whether the operation needs this column. A delete from a table with a primary key needs only the key.
     fn needs(&self, column: usize) -> bool {
         self.op == Op::Upsert || self.table.key.is_empty() || self.table.key.contains(&column)
     }
@@ -202,12 +214,12 @@ impl<'a> BatchBuilder<'a> {
     }
 
     #[cold]
-    fn spoil_cell(&mut self, column: usize, row: usize, fault: &dyn Display) {
+    fn reject_cell(&mut self, column: usize, row: usize, fault: &dyn Display) {
         let name = self.name(column);
-        self.spoil(row, format_args!("column \"{name}\": {fault}"));
+        self.reject(row, format_args!("column \"{name}\": {fault}"));
     }
 
-    fn spoil(&mut self, row: usize, fault: impl Display) {
+    fn reject(&mut self, row: usize, fault: impl Display) {
         self.faults.entry(row as u32).or_insert_with(|| {
             let fault = fault.to_string();
             fault[..fault.floor_char_boundary(MAX_FAULT_BYTES)].to_owned()

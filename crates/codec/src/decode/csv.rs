@@ -5,6 +5,7 @@ use deltaflow_model::{Code, Error, Result};
 
 use super::BatchBuilder;
 
+/// Reads a CSV body into `builder`. The first record names the columns.
 pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
     let mut fields = CsvFields { reader: csv_core::Reader::new(), input: body, output: vec![0; body.len() + 1] };
     let columns = read_header(&mut fields, builder)?;
@@ -20,7 +21,7 @@ pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
         if field.ends_record {
             if position != columns.len() {
                 builder
-                    .spoil_row(format_args!("the header has {} fields, but this row has {position}", columns.len()))?;
+                    .reject_row(format_args!("the header has {} fields, but this row has {position}", columns.len()))?;
             }
             position = 0;
         }
@@ -37,15 +38,16 @@ fn read_header(fields: &mut CsvFields<'_>, builder: &BatchBuilder<'_>) -> Result
     }))
 }
 
+/// Splits a CSV body into fields.
 struct CsvFields<'a> {
     reader: csv_core::Reader,
     input: &'a [u8],
-    /// Longer than the input, so that any field fits.
+    /// Holds the current field without its quotes. It is longer than the input, so that any field fits.
     output: Vec<u8>,
 }
 
 struct CsvField<'a> {
-    /// As it was sent, with its quotes and the separators around it.
+    /// The field as it was sent, with its quotes and the separators around it.
     raw: &'a [u8],
     content: &'a [u8],
     ends_record: bool,
@@ -53,13 +55,14 @@ struct CsvField<'a> {
 
 impl CsvFields<'_> {
     fn next(&mut self) -> Option<CsvField<'_>> {
-        let (start, mut len) = (self.input, 0);
+        let start = self.input;
+        let mut len = 0;
         loop {
             let (result, read, written) = self.reader.read_field(self.input, &mut self.output[len..]);
             self.input = &self.input[read..];
             len += written;
             match result {
-                // Reading on from an empty input tells the reader that this is the end.
+                // The next call passes an empty input, which tells the reader that the body has ended.
                 ReadFieldResult::InputEmpty => {}
                 ReadFieldResult::OutputFull => unreachable!("a field is no longer than the body"),
                 ReadFieldResult::End => return None,
@@ -73,7 +76,7 @@ impl CsvFields<'_> {
 }
 
 impl<'a> CsvField<'a> {
-    /// There is no text for a null.
+    /// Returns the field's text, or `None` for a null.
     fn text(&self) -> Result<Option<&'a str>> {
         let invalid = |message| Error::new(Code::InvalidText, message);
         let quoted = self.raw.iter().find(|byte| !matches!(byte, b'\r' | b'\n')) == Some(&b'"');

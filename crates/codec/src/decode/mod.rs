@@ -19,25 +19,32 @@ pub use self::notation::{Notation, Notations};
 pub use self::objects::Objects;
 pub use self::quota::Quota;
 
+/// The most rows that one batch may hold.
 pub const MAX_ROWS: usize = 100_000;
-/// For a body as it is sent, and again for what its compression and its dictionaries stand for.
+/// The most bytes that one batch may hold. The limit applies to the body as it is sent, and again after decompression
+/// and the expansion of dictionaries.
 pub const MAX_BYTES: usize = 64 << 20;
 
 /// Text of this size usually takes well under a millisecond to decode.
 pub const QUICK_TEXT_BYTES: usize = 32 << 10;
 
+/// The format of a batch's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BatchFormat {
+    /// One JSON object on each line.
     Ndjson,
+    /// Comma-separated values, with a header that names the columns.
     Csv,
+    /// An Arrow IPC stream.
     Arrow,
 }
 
+/// The result of decoding a batch.
 #[derive(Debug)]
 pub struct Decoded {
     /// The well-formed rows, in the order sent.
     pub rows: Chunk,
-    /// The position in the body of each other row, rising, and what is wrong with it.
+    /// Each malformed row's position in the body, in ascending order, with what is wrong with the row.
     pub malformed: Vec<(u32, String)>,
 }
 
@@ -47,7 +54,7 @@ impl BatchFormat {
         self.decode_within(Quota::for_input(body.len()), body, table, op)
     }
 
-    /// Fails with [`Code::TooLarge`] if the batch would take more than `quota`.
+    /// Decodes a batch, and fails with [`Code::TooLarge`] if that would take more than `quota`.
     pub fn decode_within(self, quota: Quota, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
         let mut builder = BatchBuilder::new(table, op, quota);
         match self {
@@ -55,11 +62,12 @@ impl BatchFormat {
             Self::Csv => csv::read(&body, &mut builder)?,
             Self::Arrow => arrow::read(body, &mut builder)?,
         }
-        builder.pay_for_missing_values()?;
+        builder.charge_for_missing_values()?;
         Ok(builder.finish())
     }
 
-    /// The largest body that usually takes well under a millisecond, and so is first tried within [`Quota::QUICK`].
+    /// The size of the largest body that usually decodes in well under a millisecond, and so is worth trying within
+    /// [`Quota::QUICK`] first.
     pub fn quick_bytes(self) -> usize {
         match self {
             Self::Ndjson | Self::Csv => QUICK_TEXT_BYTES,
@@ -68,7 +76,7 @@ impl BatchFormat {
     }
 }
 
-/// What a value adds to the size of its row, as a table's `max_row_bytes` counts it.
+/// The bytes that a value adds to the size of its row, as a table's `max_row_bytes` counts them.
 #[inline]
 pub fn variable_bytes(value: ValueRef<'_>) -> usize {
     match value {
@@ -77,6 +85,7 @@ pub fn variable_bytes(value: ValueRef<'_>) -> usize {
     }
 }
 
+/// The error for a batch that exceeds [`MAX_ROWS`] or [`MAX_BYTES`].
 pub(crate) fn too_large() -> Error {
     let message = format!("a batch may hold at most {MAX_ROWS} rows and {} MiB", MAX_BYTES >> 20);
     Error::new(Code::TooLarge, message).with_hint("Send it as several batches.")

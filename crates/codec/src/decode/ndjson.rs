@@ -14,6 +14,7 @@ use super::BatchBuilder;
 /// columns that a table may have, since a Kafka record may have members that fill no column.
 const MAX_MEMBERS: usize = 10_000;
 
+/// Reads an NDJSON body into `builder`.
 pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
     let mut object = Object::default();
     let mut order = MemberOrder::default();
@@ -21,15 +22,15 @@ pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
     for line in lines(body).filter(|line| !line.trim_ascii().is_empty()) {
         builder.open_rows(1)?;
         if let Err(fault) = object.read(line) {
-            builder.spoil_row(format_args!("not a JSON object: {fault}"))?;
+            builder.reject_row(format_args!("not a JSON object: {fault}"))?;
             continue;
         }
         if order.names != object.names {
-            builder.pay_for_names(object.names.len())?;
+            builder.charge_for_names(object.names.len())?;
             match builder.match_names(&object.names) {
                 Ok(columns) => order = MemberOrder { names: object.names.clone(), columns },
                 Err(fault) => {
-                    builder.spoil_row(fault)?;
+                    builder.reject_row(fault)?;
                     continue;
                 }
             }
@@ -48,7 +49,7 @@ fn lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     ends.scan(0, |start, end| Some(&body[std::mem::replace(start, end + 1)..end]))
 }
 
-/// The text to parse for a JSON value, or none for a null.
+/// Returns the text to parse for a JSON value, or `None` for a null.
 ///
 /// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits,
 /// so that none is rounded on the way.
@@ -70,14 +71,14 @@ pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Re
     Ok(Some(text))
 }
 
-/// The column that each name fills. Most lines have the same names as the one before.
+/// Caches the column that each member name fills, since most lines have the same names as the line before.
 #[derive(Default)]
 struct MemberOrder<'a> {
     names: Vec<Cow<'a, str>>,
     columns: Vec<Option<usize>>,
 }
 
-/// Members in their order, repeats included, with their values not yet interpreted.
+/// The members of one JSON object in their order, repeats included, with their values not yet interpreted.
 #[derive(Default)]
 pub(super) struct Object<'a> {
     pub names: Vec<Cow<'a, str>>,
@@ -88,6 +89,7 @@ pub(super) struct Object<'a> {
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl<'a> Object<'a> {
+    /// Replaces the members with those of the object in `line`.
     pub(super) fn read(&mut self, line: &'a [u8]) -> serde_json::Result<()> {
         self.names.clear();
         self.values.clear();

@@ -1,6 +1,7 @@
-//! The ways in which other systems write values that JSON has no form for.
+//! Reads the notations that other systems use for values that JSON has no form for, such as timestamps and exact
+//! decimals.
 //!
-//! Invariant: nothing is guessed. A number is a timestamp only if somebody has said what it counts.
+//! Invariant: nothing is guessed. A number is read as a timestamp only if a schema or an option gives its unit.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -11,23 +12,27 @@ use serde::Deserialize;
 
 use super::BatchBuilder;
 
-/// More than the thousand digits that a `numeric` may be declared with.
+/// The longest binary decimal that is read. It holds more than the thousand digits that a `numeric` may be declared
+/// with.
 const MAX_DECIMAL_BYTES: usize = 1024;
 
+/// A way of writing a value in JSON that differs from how a batch writes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notation {
-    /// A count since 1970, at this many to the second.
+    /// A timestamp as a count since 1970. The field is the number of units in a second.
     Epoch(u32),
-    /// Since 1970.
+    /// A date as the number of days since 1970.
     Days,
+    /// An interval as a number of microseconds.
     Microseconds,
-    /// A big-endian integer, with this scale. With none, it is the `value` of an object that also has its `scale`.
+    /// A decimal as a big-endian integer in Base64, with this scale. With `None`, the integer is the `value` member of
+    /// an object that also has a `scale` member.
     Base64Decimal(Option<i32>),
     /// A string whose content is JSON.
     QuotedJson,
 }
 
-/// Which notation each member of an object is in.
+/// Says which notation each member of an object is in.
 pub struct Notations {
     declared: Vec<(String, Notation)>,
     epoch_unit: Option<u32>,
@@ -35,15 +40,18 @@ pub struct Notations {
 }
 
 impl Notations {
+    /// The notations of plain JSON records. With an `epoch_unit`, in units per second, numbers may stand for
+    /// timestamps.
     pub fn plain(epoch_unit: Option<u32>) -> Self {
         Self { declared: Vec::new(), epoch_unit, is_debezium: false }
     }
 
+    /// The notations of Debezium's change events. `declared` lists those that the event's schema gives, by member name.
     pub fn of_debezium(epoch_unit: Option<u32>, declared: Vec<(String, Notation)>) -> Self {
         Self { declared, epoch_unit, is_debezium: true }
     }
 
-    /// None if the value is to be read as one in a batch is.
+    /// Returns the notation of the member `name`, or `None` if its value is read like a value in a batch.
     #[inline]
     pub(super) fn of(&self, name: &str, json: &str, ty: Type) -> Option<Notation> {
         let declared = self.declared.iter().find(|(declared, _)| declared == name).map(|&(_, notation)| notation);
@@ -89,6 +97,7 @@ fn microseconds(count: &str, per_second: u32) -> Option<i64> {
     micros.try_into().ok()
 }
 
+/// Converts a Base64 decimal to text. For example, `"z8c="` with scale 2 becomes `-12345e-2`.
 fn decimal(json: &str, scale: Option<i32>) -> Option<String> {
     #[derive(Deserialize)]
     struct Scaled {

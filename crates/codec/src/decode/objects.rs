@@ -1,6 +1,6 @@
-//! Reads JSON objects that were written with no thought of our table, such as a topic's records.
+//! Reads JSON objects that were not written for our table, such as the records of a Kafka topic.
 //!
-//! Unlike a batch's, their members that name no column are ignored, and a value may be in a notation of its own.
+//! Unlike in a batch, a member that names no column is ignored, and a value may be in another system's notation.
 
 use std::borrow::Cow;
 
@@ -13,6 +13,7 @@ use super::{BatchBuilder, Decoded, MAX_BYTES, Quota};
 /// What Debezium sends for a large value that an update left alone, unless the table's replica identity is full.
 const UNAVAILABLE: &str = "\"__debezium_unavailable_value\"";
 
+/// Decodes JSON objects, one at a time, into rows of a table.
 pub struct Objects<'a> {
     table: &'a Table,
     op: Op,
@@ -25,6 +26,7 @@ pub struct Objects<'a> {
 }
 
 impl<'a> Objects<'a> {
+    /// Starts with no rows. `op` says whether the objects are rows to upsert or keys to delete.
     pub fn new(table: &'a Table, op: Op) -> Self {
         let builder = BatchBuilder::new(table, op, Quota::for_input(MAX_BYTES));
         Self {
@@ -46,7 +48,7 @@ impl<'a> Objects<'a> {
         match self.fill_row(json, notations) {
             Err(fault) if self.builder.quota.is_out_of_time() => {
                 self.builder.quota.begin_record(0);
-                self.builder.spoil_row(fault)
+                self.builder.reject_row(fault)
             }
             outcome => outcome,
         }
@@ -55,21 +57,22 @@ impl<'a> Objects<'a> {
     fn fill_row(&mut self, json: &'a [u8], notations: &Notations) -> Result<()> {
         match (self.object.read(json), &self.table.key[..], str::from_utf8(json)) {
             (Ok(()), ..) => {}
-            // A record's key is often just its one column, in quotes or not.
+            // The key of a record is often the bare value of the one key column, with or without quotes.
             (Err(_), &[column], Ok(key)) if self.op == Op::Delete && !key.starts_with('{') => {
                 let key: String = serde_json::from_str(key).unwrap_or_else(|_| key.to_owned());
                 return self.builder.push_text(column, Ok(Some(&key)));
             }
-            (Err(fault), ..) => return self.builder.spoil_row(format_args!("not a JSON object: {fault}")),
+            (Err(fault), ..) => return self.builder.reject_row(format_args!("not a JSON object: {fault}")),
         }
         if (self.columns.is_empty() || self.names != self.object.names)
             && let Err(fault) = self.match_names()
         {
-            return self.builder.spoil_row(fault);
+            return self.builder.reject_row(fault);
         }
         for ((column, name), json) in self.columns.iter().zip(&self.names).zip(&self.object.values) {
             let Some(column) = *column else { continue };
-            let (json, ty) = (json.get(), self.builder.ty(column));
+            let json = json.get();
+            let ty = self.builder.ty(column);
             match notations.of(name, json, ty) {
                 _ if json == UNAVAILABLE => self.builder.push(column, Err(unavailable()))?,
                 Some(notation) => notation.push(json, column, &mut self.builder)?,
@@ -79,11 +82,13 @@ impl<'a> Objects<'a> {
         Ok(())
     }
 
+    /// Returns the rows. A malformed row's position counts the calls to [`Self::push`].
     pub fn finish(self) -> Decoded {
         self.builder.finish()
     }
 
-    /// A member fills the column of its name or else, as in SQL, of its name in lower case.
+    /// Works out which column each member fills: the column with the member's name or else, as in SQL, with that name
+    /// in lower case.
     fn match_names(&mut self) -> Result<()> {
         let named = |name: &str| self.table.fields.iter().map(|field| &field.name).find(|column| *column == name);
         let known = self.object.names.iter().map(|name| named(name).or_else(|| named(&name.to_ascii_lowercase())));

@@ -11,33 +11,38 @@ use super::MAX_BYTES;
 /// Input may expand to this many times its size. With the floor below, that keeps an input of 64 KiB within 100 MB,
 /// counting its buffers, its cells, its values and their copies. A body of 512 KiB may expand to a whole batch.
 const EXPANSION: usize = 128;
+/// The size to which even the smallest input may expand.
 const MIN_EXPANDED_BYTES: usize = 8 << 20;
-/// For cells, which a wide table has many of even when they are null. It is half of a gateway's room for input.
+/// The most memory that an input's cells may take. A wide table has many cells even when they are null. The limit is
+/// half of a gateway's budget for input.
 const MAX_CELL_BYTES: usize = 256 << 20;
 /// The estimated time that each byte sent pays for. Dense `jsonb`, the costliest ordinary input, needs a tenth of it.
 const NANOS_PER_BYTE: usize = 1_500;
-/// A tenth of the second that a small input may take, since a slow machine or a fuzzer's build is several times slower.
+/// The time that even the smallest input may take. It is a tenth of the one second that we promise, since a slow
+/// machine or a fuzzer's build is several times slower than the estimate.
 const MIN_NANOS: usize = 100_000_000;
-/// Enough for a whole batch of dense `jsonb`.
+/// The most time that any input may take. It is enough for a whole batch of dense `jsonb`.
 const MAX_NANOS: usize = 16_000_000_000;
-/// What a Kafka record gets besides [`NANOS_PER_BYTE`]. It is enough for a few numbers of a thousand digits.
+/// The time that one source record gets besides [`NANOS_PER_BYTE`]. It is enough for a few numbers of a thousand
+/// digits.
 const RECORD_NANOS: usize = 100_000;
 
-/// What is left for one input to spend.
+/// The memory and the estimated time that decoding one input may still use.
 #[derive(Clone, Copy)]
 pub struct Quota {
     buffer_bytes: usize,
     cell_bytes: usize,
     value_bytes: usize,
-    /// None once it has been exceeded.
+    /// The estimated time that is left, or `None` once it has been exceeded.
     nanos: Option<usize>,
 }
 
-/// A value, or the fault that spoils its row.
+/// A decoded value, or the fault that makes its row malformed.
 pub(super) type Cell<'a> = Result<ValueRef<'a>>;
 
 impl Quota {
-    /// For decoding on an async thread, where it delays other clients. An ordinary Arrow batch of 256 KiB fits.
+    /// The quota for decoding on an async thread, where the work delays other clients. An ordinary Arrow batch of 256
+    /// KiB fits.
     pub const QUICK: Self =
         Self { buffer_bytes: 1 << 20, cell_bytes: 1 << 20, value_bytes: 1 << 20, nanos: Some(2_000_000) };
 
@@ -52,7 +57,7 @@ impl Quota {
         }
     }
 
-    /// Replaces the time that is left with that for one Kafka record, so that each record is judged alone.
+    /// Resets the remaining time to the allowance for one source record, so that each record is judged alone.
     pub(super) fn begin_record(&mut self, sent_bytes: usize) {
         self.nanos = Some((RECORD_NANOS + sent_bytes * NANOS_PER_BYTE).min(MAX_NANOS));
     }
@@ -62,41 +67,41 @@ impl Quota {
         self.nanos.is_none()
     }
 
-    /// Pays for estimated time.
+    /// Charges estimated time.
     #[inline]
     pub(super) fn spend_nanos(&mut self, nanos: usize) -> Result<()> {
         self.nanos = self.nanos.and_then(|left| left.checked_sub(nanos));
         self.nanos.map(drop).ok_or_else(too_slow)
     }
 
-    /// Pays for an Arrow buffer, at its size once it is decompressed.
+    /// Charges an Arrow buffer, at its decompressed size.
     pub(super) fn spend_on_buffer(&mut self, bytes: usize) -> Result<()> {
         spend(&mut self.buffer_bytes, bytes)?;
         self.spend_nanos(bytes)
     }
 
-    /// Pays for the part of some cells that has a fixed size.
+    /// Charges the fixed-size part of some cells.
     #[inline]
     pub fn spend_on_cells(&mut self, bytes: usize) -> Result<()> {
         spend(&mut self.cell_bytes, bytes)?;
         self.spend_nanos(bytes / 2)
     }
 
-    /// Pays for keeping a value of variable length.
+    /// Charges the memory for a value of variable length.
     #[inline]
     pub fn spend_on_value(&mut self, bytes: usize) -> Result<()> {
         spend(&mut self.value_bytes, bytes)
     }
 
-    /// Pays for parsing a value, and for the digits that its numbers stand for.
+    /// Charges the time to parse a value, and the memory for the digits that its numbers expand to.
     #[inline]
     pub fn spend_on_parsing(&mut self, cost: Cost) -> Result<()> {
         self.spend_on_value(cost.growth_bytes)?;
         self.spend_nanos(cost.nanos)
     }
 
-    /// Parses a value for a row of `table`. One that is too long for any row is not parsed, and spoils its row.
-    /// The outer error means that the quota is spent.
+    /// Parses a value for a row of `table`. The inner error makes the row malformed, as for a text that is too long for
+    /// any row and so is not parsed. The outer error means that the quota is spent.
     #[inline]
     pub fn parse<'a>(&mut self, text: &'a str, ty: Type, table: &Table, scratch: &'a mut Vec<u8>) -> Result<Cell<'a>> {
         if text.len() > table.max_row_bytes {

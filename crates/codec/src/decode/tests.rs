@@ -9,7 +9,7 @@ use deltaflow_model::{Field, TableId, Type};
 use super::*;
 use crate::json::{Bigints, RowWriter};
 
-/// `id` is the key, and the other columns may be null.
+/// Makes a table whose key is `id` and whose `others` columns may be null.
 fn table(others: &[(&str, Type)]) -> Table {
     let field = |&(name, ty): &(&str, Type)| Field { name: name.into(), ty, nullable: name != "id" };
     Table {
@@ -18,7 +18,7 @@ fn table(others: &[(&str, Type)]) -> Table {
     }
 }
 
-/// The good rows as JSON, then a line for each fault.
+/// Decodes `body`, and returns the well-formed rows as JSON, followed by a line for each malformed row.
 fn read(format: BatchFormat, body: impl Into<Bytes>, table: &Table, op: Op) -> Result<Vec<String>> {
     let Decoded { rows, malformed } = format.decode(body.into(), table, op)?;
     let json = |row| {
@@ -41,7 +41,7 @@ fn ids(count: usize) -> (&'static str, ArrayRef) {
     ("id", Arc::new(Int64Array::from_iter_values(0..count as i64)))
 }
 
-/// What `array` becomes in a column of type `ty`.
+/// Returns what `array` becomes in a column of type `ty`.
 fn converted(array: impl Array + 'static, ty: Type) -> Result<Vec<String>> {
     let columns = vec![ids(array.len()), ("x", Arc::new(array) as ArrayRef)];
     read(BatchFormat::Arrow, stream(columns, None), &table(&[("x", ty)]), Op::Upsert)
@@ -58,7 +58,7 @@ fn json_values_keep_every_digit_and_escape() {
 }
 
 #[test]
-fn each_bad_json_line_spoils_only_itself() {
+fn each_bad_json_line_is_refused_alone() {
     let body = r#"[1]
         {"id": 2147483648}
         {"id": 2, "note": 7}
@@ -168,7 +168,7 @@ fn no_damage_to_an_arrow_stream_panics() {
     }
 }
 
-/// `rows` rows whose `x` is the one value of a dictionary.
+/// Makes an Arrow stream of `rows` rows whose `x` is the only value of a dictionary.
 fn repeated(rows: usize, value: String) -> Vec<u8> {
     let dictionary = DictionaryArray::new(Int8Array::from(vec![0; rows]), Arc::new(StringArray::from(vec![value])));
     stream(vec![ids(rows), ("x", Arc::new(dictionary))], Some(CompressionType::ZSTD))
@@ -227,7 +227,7 @@ fn an_ordinary_arrow_batch_fits_the_quick_quota_and_a_small_costly_one_does_not(
 }
 
 #[test]
-fn an_object_with_too_many_members_spoils_its_row() {
+fn an_object_with_too_many_members_is_malformed() {
     let body = format!("{{{}\"id\":1}}\n{{\"id\":2}}", "\"\":0,".repeat(100_000));
     let lines = read(BatchFormat::Ndjson, body, &table(&[]), Op::Upsert).unwrap();
     assert!(lines[0] == "[2]" && lines[1].contains("more than 10000 members"), "{lines:?}");

@@ -1,7 +1,7 @@
-//! Sets up librdkafka's clients, and words their failures.
+//! Sets up librdkafka's clients, and turns their failures into our errors.
 //!
-//! Invariant: secrets are read here and go only into a client's settings. Whatever the client says passes through
-//! [`Context::scrubbed`] before anyone sees it, since some of its errors quote a setting.
+//! Invariant: secrets are read here and go only into a client's settings. Every message from a client passes through
+//! [`Context::scrubbed`] before anyone sees it, since some of the client's errors quote a setting.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -17,9 +17,10 @@ use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext, Offset, Statistics, TopicPartitionList};
 
-/// How long a broker may take over anything.
+/// How long a broker may take to answer any request.
 pub(super) const BROKER_TIMEOUT: Duration = Duration::from_secs(10);
-const HEARING: Duration = Duration::from_millis(100);
+/// How long a consumer is polled after a failure, to collect the reason for it.
+const ERROR_POLL_TIME: Duration = Duration::from_millis(100);
 
 /// Reads the partitions that it is given, from the offsets that it is given. It joins no group and commits nothing.
 pub(super) struct Consumer {
@@ -27,23 +28,25 @@ pub(super) struct Consumer {
     topic: String,
 }
 
+/// The result of polling a [`Consumer`].
 pub(super) enum Polled<'a> {
     Record(BorrowedMessage<'a>),
-    /// Only if it was asked for, with `enable.partition.eof`.
+    /// The consumer has reached the end of this partition. This is reported only with `enable.partition.eof`.
     EndOf(usize),
     Nothing,
 }
 
+/// Receives the callbacks of one librdkafka client.
 #[derive(Default)]
 pub(super) struct Context {
     secrets: Vec<String>,
-    /// A call that times out doesn't say why. The client's last complaint does.
-    complaint: Mutex<Option<String>>,
-    /// Where each partition ends, or a negative number, by the latest statistics.
+    /// The last error that the client reported. It explains a call that times out, which gives no reason of its own.
+    last_error: Mutex<Option<String>>,
+    /// The end offset of each partition according to the latest statistics, or a negative number if it is unknown.
     ends: Mutex<BTreeMap<usize, i64>>,
 }
 
-/// A client of any kind, with the settings that all share, and then its `own`.
+/// Creates a producer or a consumer with the settings that all clients share, overridden by its `own` settings.
 pub(super) fn connect<C: FromClientConfigAndContext<Context>>(brokers: &Brokers, own: &[(&str, &str)]) -> Result<C> {
     let password = brokers.password.as_ref().map(|secret| reveal(secret, brokers)).transpose()?;
     let tls_key = brokers.tls_key.as_ref().map(|secret| reveal(secret, brokers)).transpose()?;
@@ -74,8 +77,9 @@ pub(super) fn connect<C: FromClientConfigAndContext<Context>>(brokers: &Brokers,
 }
 
 impl Consumer {
+    /// Creates a consumer of the connector's topic. Its `own` settings override the usual ones.
     pub(super) fn new(connector: &Connector, own: &[(&str, &str)]) -> Result<Self> {
-        // The client insists on a group, though it only ever looks for its coordinator.
+        // librdkafka requires a group id, though this consumer only ever looks up the group's coordinator.
         let group = format!("deltaflow-{}", connector.name);
         let usual = [
             ("group.id", &*group),
@@ -89,21 +93,21 @@ impl Consumer {
         Ok(Self { client: connect(&connector.brokers, &[&usual, own].concat())?, topic: connector.topic.clone() })
     }
 
-    /// For each partition, the first offset that it still holds and the one after the last that may be read.
+    /// Returns, for each partition, the first offset that it still holds and the offset after the last readable record.
     pub(super) fn extents(&self) -> Result<Vec<(i64, i64)>> {
         let count = count_partitions(self.client.client(), &self.topic);
         let extent = |partition| self.client.fetch_watermarks(&self.topic, partition, BROKER_TIMEOUT);
         count.and_then(|count| (0..count as i32).map(extent).collect()).map_err(|error| {
-            // Its complaints are heard only as it is polled.
+            // The client reports the reason for a failure only while it is being polled.
             let began = Instant::now();
-            while began.elapsed() < HEARING {
-                self.client.poll(HEARING);
+            while began.elapsed() < ERROR_POLL_TIME {
+                self.client.poll(ERROR_POLL_TIME);
             }
             self.failure(error)
         })
     }
 
-    /// Begins to read these partitions too.
+    /// Starts to read more partitions, each from the given offset.
     pub(super) fn follow(&self, starts: impl IntoIterator<Item = (usize, i64)>) -> Result<()> {
         let mut list = TopicPartitionList::new();
         let add = |(partition, next)| list.add_partition_offset(&self.topic, partition as i32, Offset::Offset(next));
@@ -111,12 +115,13 @@ impl Consumer {
         listed.and_then(|()| self.client.incremental_assign(&list)).map_err(|error| self.failure(error))
     }
 
+    /// Waits up to `wait` for the next record.
     pub(super) fn poll(&self, wait: Duration) -> Result<Polled<'_>> {
         use RDKafkaErrorCode::{BrokerTransportFailure, OperationTimedOut, Resolve};
         match self.client.poll(wait) {
             Some(Ok(record)) => Ok(Polled::Record(record)),
             Some(Err(KafkaError::PartitionEOF(partition))) => Ok(Polled::EndOf(partition as usize)),
-            // The client gets over the loss of one broker by itself.
+            // The client recovers from the loss of one broker by itself.
             None | Some(Err(KafkaError::MessageConsumption(BrokerTransportFailure | OperationTimedOut | Resolve))) => {
                 Ok(Polled::Nothing)
             }
@@ -124,14 +129,15 @@ impl Consumer {
         }
     }
 
-    /// The next offset of each partition that it has read from. It counts transactions' markers, which are not records.
+    /// Returns the next offset of each partition that has been read from. The offsets count transaction markers, which
+    /// are not records.
     pub(super) fn positions(&self) -> Result<Vec<(usize, i64)>> {
         let list = self.client.position().map_err(|error| self.failure(error))?;
         let position = |partition, offset| if let Offset::Offset(at) = offset { Some((partition, at)) } else { None };
         Ok(list.elements().iter().filter_map(|it| position(it.partition() as usize, it.offset())).collect())
     }
 
-    /// Needs `statistics.interval.ms`.
+    /// Returns the end offset of each partition. The consumer must have been given `statistics.interval.ms`.
     pub(super) fn ends(&self) -> BTreeMap<usize, i64> {
         self.client.context().ends.lock().clone()
     }
@@ -141,6 +147,7 @@ impl Consumer {
     }
 }
 
+/// Asks the brokers how many partitions `topic` has.
 pub(super) fn count_partitions(client: &rdkafka::client::Client<Context>, topic: &str) -> KafkaResult<usize> {
     let metadata = client.fetch_metadata(Some(topic), BROKER_TIMEOUT)?;
     match metadata.topics().first().map(|topic| (topic.error(), topic.partitions().len())) {
@@ -151,9 +158,10 @@ pub(super) fn count_partitions(client: &rdkafka::client::Client<Context>, topic:
 }
 
 impl Context {
+    /// Makes the error for a failed `attempt`, with the client's last error added and all secrets removed.
     pub(super) fn failure(&self, attempt: impl Display, why: impl Display) -> Error {
-        let complaint = self.complaint.lock().as_ref().map_or(String::new(), |complaint| format!(": {complaint}"));
-        Error::new(Code::Unavailable, self.scrubbed(format!("cannot {attempt}: {why}{complaint}")))
+        let last_error = self.last_error.lock().as_ref().map_or(String::new(), |last_error| format!(": {last_error}"));
+        Error::new(Code::Unavailable, self.scrubbed(format!("cannot {attempt}: {why}{last_error}")))
     }
 
     fn scrubbed(&self, text: String) -> String {
@@ -169,7 +177,7 @@ impl ClientContext for Context {
     fn error(&self, error: KafkaError, reason: &str) {
         use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
         if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
-            *self.complaint.lock() = Some(reason.into());
+            *self.last_error.lock() = Some(reason.into());
         }
     }
 
@@ -184,10 +192,10 @@ impl ConsumerContext for Context {}
 impl ProducerContext for Context {
     type DeliveryOpaque = ();
 
-    /// A record that fails dooms its transaction, so this is only for the wording.
+    /// Remembers why a record could not be delivered, for the error message. The failure itself aborts the transaction.
     fn delivery(&self, outcome: &DeliveryResult<'_>, (): ()) {
         if let Err((error, _)) = outcome {
-            self.complaint.lock().get_or_insert_with(|| error.to_string());
+            self.last_error.lock().get_or_insert_with(|| error.to_string());
         }
     }
 }

@@ -1,6 +1,7 @@
-//! Counts what each token holds of a gateway, so that one stolen device or rash analyst can't take it all.
+//! Counts the connections, memory and threads that each token uses on a gateway, so that no one token can take them
+//! all.
 //!
-//! The server's own token and administrators' are held to nothing, since they could as well drop every table.
+//! The server's own token and administrators' tokens have no limits, since they could drop every table anyway.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -23,10 +24,12 @@ const PERMITS: usize = 2;
 /// How many of one token's inputs may be decoded at once. It is a quarter of what the gateway decodes at once.
 const DECODING_PERMITS: usize = 2;
 
-/// By the token's digest, so that the new holder of a name never waits for the old one to leave.
+/// The account of each token. Accounts are keyed by the token's digest, so that a new token with an old name does not
+/// inherit the old token's usage.
 #[derive(Default)]
 pub(super) struct Accounts(Mutex<HashMap<[u8; 32], Arc<Account>>>);
 
+/// What one token is using on this gateway.
 struct Account {
     name: Arc<str>,
     connections: Arc<AtomicUsize>,
@@ -37,61 +40,63 @@ struct Account {
     permits: Arc<Semaphore>,
 }
 
-/// A part of one of an account's totals, until it is dropped.
+/// An amount that is added to one of an account's totals until the charge is dropped.
 pub(crate) struct AccountCharge {
     total: Arc<AtomicUsize>,
     amount: usize,
 }
 
-/// The right to one connection.
+/// Counts one connection against a token's limit until it is dropped.
 pub(crate) struct ConnectionPermit {
     token: Arc<AccessToken>,
-    _portion: AccountCharge,
+    _charge: AccountCharge,
 }
 
 impl Gateway {
     /// Counts a connection against its token's limit.
     pub(crate) fn connection_permit(&self, token: &Arc<AccessToken>) -> Result<ConnectionPermit> {
         let limit = self.rights(&Principal::Holder(token.clone()))?.limits().map_or(u32::MAX, |it| it.connections);
-        let Some(portion) =
-            AccountCharge::within(&self.authenticator.accounts.of(token).connections, 1, limit as usize)
+        let Some(charge) = AccountCharge::within(&self.authenticator.accounts.of(token).connections, 1, limit as usize)
         else {
             let message = format!("token \"{}\" has as many connections as its role allows: {limit}", token.name);
             return Err(Error::new(Code::Overloaded, message).with_hint("Close one, or raise its CONNECTION LIMIT."));
         };
-        Ok(ConnectionPermit { token: token.clone(), _portion: portion })
+        Ok(ConnectionPermit { token: token.clone(), _charge: charge })
     }
 
-    /// An empty allowance of the room for input.
+    /// Returns an empty allowance of the gateway's budget for input.
     pub(crate) fn allowance(&self, caller: &Principal) -> Allowance {
-        let portion = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).input_bytes);
-        self.budget.empty_allowance(caller.limited().map(portion))
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).input_bytes);
+        self.budget.empty_allowance(caller.limited().map(charge))
     }
 
-    /// Waits until the caller's token may decode one more input. The turn ends when the permit is dropped.
+    /// Waits until the caller's token may decode one more input, which it may until the permit is dropped. A caller
+    /// without limits needs no permit.
     pub(crate) async fn decoding_permit(&self, caller: &Principal) -> Option<OwnedSemaphorePermit> {
         let permits = self.authenticator.accounts.of(caller.limited()?).decoding_permits.clone();
         Some(permits.acquire_owned().await.expect("the semaphore is never closed"))
     }
 
-    /// An empty allowance of the room for rows that are being sent to subscribers.
+    /// Returns an empty allowance of the gateway's budget for rows that are being sent to subscribers.
     pub(crate) fn snapshot_allowance(&self, caller: &Principal) -> Allowance {
-        let portion = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).snapshot_bytes);
-        self.snapshots.budget.empty_allowance(caller.limited().map(portion))
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).snapshot_bytes);
+        self.snapshots.budget.empty_allowance(caller.limited().map(charge))
     }
 
-    /// The right to keep a statement, or its parameters or its answer, of this size.
+    /// Charges the caller's token for keeping `bytes` of a statement, its parameters or its answer. A caller without
+    /// limits is not charged.
     pub(crate) fn keep(&self, caller: &Principal, bytes: usize) -> Result<Option<AccountCharge>> {
         let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else { return Ok(None) };
-        let portion =
+        let charge =
             AccountCharge::within(&self.authenticator.accounts.of(token).sql_bytes, bytes, limits.query_bytes as usize);
-        portion.map(Some).ok_or_else(|| {
+        charge.map(Some).ok_or_else(|| {
             beyond(limits, "this token's statements and portals")
                 .with_hint("Send less at once, close what you have prepared, or have the MEMORY LIMIT raised.")
         })
     }
 
-    /// Parses or binds. That takes whatever the text's author likes, so a role's does not queue with anyone's batches.
+    /// Runs `work`, which parses or binds a statement, on a blocking thread. The statement's author controls how long
+    /// that takes, so the work of a limited role has its own permits and cannot delay anyone's batches.
     pub(crate) async fn interpret<T, F>(&self, caller: &Principal, work: F) -> Result<T>
     where
         T: Send + 'static,
@@ -109,22 +114,23 @@ impl Gateway {
 impl Accounts {
     fn of(&self, token: &AccessToken) -> Arc<Account> {
         let open = || {
-            let (connections, input_bytes, sql_bytes) = Default::default();
-            let (name, permits) = (token.name.clone(), Arc::new(Semaphore::new(PERMITS)));
+            let name = token.name.clone();
+            let permits = Arc::new(Semaphore::new(PERMITS));
             let decoding_permits = Arc::new(Semaphore::new(DECODING_PERMITS));
             Arc::new(Account {
                 name,
-                connections,
-                input_bytes,
+                connections: Arc::default(),
+                input_bytes: Arc::default(),
                 decoding_permits,
                 snapshot_bytes: Arc::default(),
-                sql_bytes,
+                sql_bytes: Arc::default(),
                 permits,
             })
         };
         self.0.lock().entry(token.verifier.digest).or_insert_with(open).clone()
     }
 
+    /// Forgets the accounts of tokens that no longer exist.
     pub(super) fn close_revoked(&self, access: &Access) {
         let digest_of = |name: &str| access.tokens().get(name).map(|token| &token.verifier.digest);
         self.0.lock().retain(|digest, account| digest_of(&account.name) == Some(digest));
@@ -141,7 +147,7 @@ impl AccountCharge {
         total.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Self { total: total.clone(), amount })
     }
 
-    /// What the token holds besides.
+    /// The part of the total that the token's other charges make up.
     pub(crate) fn others(&self) -> usize {
         self.total.load(Relaxed) - self.amount
     }

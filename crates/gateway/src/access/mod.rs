@@ -1,7 +1,9 @@
-//! Who is calling, and what they may do, for either protocol. `docs/operations/security.md` has the threats that this answers.
+//! Authentication and authorization, for both protocols. `docs/operations/security.md` lists the threats that they
+//! address.
 //!
-//! Invariant: a [`Principal`] says only what was proved. Its [`Rights`] are looked up afresh for each act, in the latest
-//! catalog, so whoever learns the head of the log first obeys every revocation that has been acknowledged.
+//! Invariant: a [`Principal`] holds only the identity that was proved. Its [`Rights`] are looked up again for each
+//! action, in the latest catalog, so a request that first learns the head of the log respects every acknowledged
+//! revocation.
 
 mod accounts;
 mod rights;
@@ -21,26 +23,28 @@ pub(crate) use self::rights::Rights;
 pub(crate) use self::statements::privileges;
 use crate::Gateway;
 
+/// The identity that a client has proved.
 #[derive(Clone)]
 pub(crate) enum Principal {
-    /// Of a server that has no token.
+    /// Any client of a server that has no token.
     Anyone,
-    /// It has the server's own token.
+    /// A client that has presented the server's own token.
     Owner,
+    /// A client that has presented this token from the catalog.
     Holder(Arc<AccessToken>),
 }
 
-/// What a gateway needs, besides the catalog, to let callers in.
+/// The state that a gateway needs, besides the catalog, to authenticate clients and enforce their limits.
 pub(crate) struct Authenticator {
-    /// Of the server's own token.
+    /// The verifier of the server's own token, if the server has one.
     pub owner: Option<Verifier>,
     accounts: Accounts,
-    /// Marked when roles or tokens change, which spares those who wait for that from waking at every tick.
+    /// Signalled when roles or tokens change, so that tasks waiting for a revocation need not wake at every tick.
     changes: watch::Sender<()>,
 }
 
 impl Principal {
-    /// Its token, if that is held to a role's limits.
+    /// Returns the principal's token if a role's limits apply to it.
     pub(crate) fn limited(&self) -> Option<&AccessToken> {
         match self {
             Self::Holder(token) if token.role != ADMIN => Some(token),
@@ -57,11 +61,13 @@ impl Authenticator {
 }
 
 impl Gateway {
-    /// Whether it lets in whoever comes. A gateway that was started without its token must not open a locked cluster.
+    /// Whether the gateway accepts clients without a token. It does not if the catalog has tokens, even when this
+    /// gateway was started without one of its own.
     pub(crate) fn is_open(&self) -> bool {
         self.authenticator.owner.is_none() && self.writer.latest().catalog.access().tokens().is_empty()
     }
 
+    /// Returns the principal that the `presented` token proves.
     pub(crate) async fn identify(&self, presented: &[u8]) -> Result<Principal> {
         if self.is_open() {
             return Ok(Principal::Anyone);
@@ -77,11 +83,13 @@ impl Gateway {
         };
         match find(self.writer.latest()) {
             Some(caller) => Ok(caller),
-            // It may have been issued a moment ago, at another gateway.
+            // The token may have been issued a moment ago at another gateway, so look again at the head of the log.
             None => find(self.writer.head().await?).ok_or_else(unauthorized),
         }
     }
 
+    /// Returns the caller's rights in the latest catalog that this gateway knows, and fails if its token has been
+    /// revoked.
     pub(crate) fn rights(&self, caller: &Principal) -> Result<Rights> {
         let token = match caller {
             Principal::Anyone => return if self.is_open() { Ok(Rights::All) } else { Err(unauthorized()) },
@@ -99,19 +107,21 @@ impl Gateway {
         })
     }
 
-    /// The head of the log, and the caller's rights there or later.
+    /// Returns the head of the log, and the caller's rights at that position or later.
     pub(crate) async fn head_for(&self, caller: &Principal) -> Result<(Position, Rights)> {
         Ok((self.writer.head().await?, self.rights(caller)?))
     }
 
-    /// Marked whenever anyone's rights may have changed.
+    /// Returns a receiver that is signalled whenever anyone's rights may have changed.
     pub(crate) fn access_changes(&self) -> watch::Receiver<()> {
         self.authenticator.changes.subscribe()
     }
 
     /// Resolves once the caller's token is revoked.
     pub(crate) fn revocation(&self, caller: &Principal) -> impl Future<Output = Error> + use<> {
-        let (gateway, caller, mut changes) = (self.clone(), caller.clone(), self.access_changes());
+        let gateway = self.clone();
+        let caller = caller.clone();
+        let mut changes = self.access_changes();
         async move {
             loop {
                 if let Err(error) = gateway.rights(&caller) {
@@ -122,9 +132,10 @@ impl Gateway {
         }
     }
 
-    /// Marks [`Self::access_changes`], until dropped.
+    /// Follows the log and signals [`Self::access_changes`], until the future is dropped.
     pub(crate) async fn watch_access(&self) {
-        let (mut positions, mut known) = (self.writer.positions(), Arc::default());
+        let mut positions = self.writer.positions();
+        let mut known = Arc::default();
         loop {
             let access = positions.borrow_and_update().catalog.access().clone();
             if !Arc::ptr_eq(&access, &known) {

@@ -7,11 +7,14 @@ use deltaflow_model::{Code, Error, Result};
 
 use super::Principal;
 
+/// The privileges of a principal at one moment.
 #[derive(Clone)]
 pub(crate) enum Rights {
+    /// Every privilege, as an administrator has.
     All,
-    /// The engine's figures, and none of its rows.
+    /// The right to read the engine's metrics and status, but no rows.
     Monitor,
+    /// The privileges that have been granted to this role.
     Granted(Arc<Role>),
 }
 
@@ -24,12 +27,13 @@ impl Rights {
         }
     }
 
-    /// Whether it may keep other writers out of a table for a moment. PostgreSQL asks the same of those who lock one.
+    /// Whether the caller may briefly keep other writers out of a table. PostgreSQL requires the same privileges to
+    /// lock one.
     pub(crate) fn may_hold(&self, table: &str) -> bool {
         self.may(Privilege::Update, table) || self.may(Privilege::Delete, table)
     }
 
-    /// The refusal is the same whether or not the relation exists.
+    /// Fails unless the caller has `privilege` on `relation`. The error is the same whether or not the relation exists.
     pub(crate) fn check(&self, privilege: Privilege, relation: &str) -> Result<()> {
         if self.may(privilege, relation) {
             return Ok(());
@@ -58,7 +62,8 @@ impl Rights {
         if let Self::Granted(_) = self { Err(only_for("roles \"monitor\" and \"admin\"")) } else { Ok(()) }
     }
 
-    /// Whoever could use another's producer could spend its sequences, and so have its batches refused.
+    /// Fails unless the caller may use this producer name. A caller that could use another's name could use up its
+    /// sequence numbers, and so have its batches refused.
     pub(crate) fn check_producer(&self, caller: &Principal, producer: &str) -> Result<()> {
         let (Self::Granted(_) | Self::Monitor, Principal::Holder(token)) = (self, caller) else { return Ok(()) };
         if producer.split('/').next() == Some(&token.name) {
@@ -68,7 +73,8 @@ impl Rights {
             .with_hint(format!("This token's producers are \"{0}\" and any that begin with \"{0}/\".", token.name)))
     }
 
-    /// Names are resolved and listed in this, so that no answer, error or hint can tell of anything else.
+    /// Returns the part of the catalog that the caller may see. Names are resolved and listed in that part, so that no
+    /// answer, error or hint reveals anything else.
     pub(crate) fn visible(&self, catalog: &Catalog) -> Catalog {
         match self {
             Self::All => catalog.clone(),
@@ -77,6 +83,7 @@ impl Rights {
         }
     }
 
+    /// The limits of the caller's role, or `None` for an administrator.
     pub(crate) fn limits(&self) -> Option<Limits> {
         match self {
             Self::All => None,

@@ -13,7 +13,7 @@ use subtle::ConstantTimeEq;
 pub(crate) const OWNER: &str = "deltaflow";
 const SECRET_BYTES: usize = 24;
 
-/// What the catalog keeps of a new token, and the token itself.
+/// Makes a new token. Returns what the catalog stores for it, and the secret text to show once.
 pub(crate) fn mint(name: &str, role: &str) -> (AccessToken, String) {
     let mut secret = [0; SECRET_BYTES];
     aws_lc_rs::rand::fill(&mut secret).expect("the system has random numbers");
@@ -32,7 +32,8 @@ pub(super) fn verifier(name: &str, token: &str) -> Verifier {
     Verifier { digest: digest(token.as_bytes()), stored_key: key(stored_key), server_key: key(server_key) }
 }
 
-/// With no `verifier`, no password fits, and the client can't tell that from a wrong one.
+/// Returns the SCRAM secret for a user. With no `verifier`, no password matches, and the client cannot tell that from a
+/// wrong password.
 pub(crate) fn scram(name: &str, verifier: Option<&Verifier>) -> ScramSecret {
     let [stored_key, server_key] = verifier.map_or([[0; 32]; 2], |it| [it.stored_key, it.server_key]).map(Vec::from);
     ScramSecret::Verifier { salt: salt(name), iterations: SCRAM_ITERATIONS, stored_key, server_key }
@@ -50,7 +51,7 @@ pub(super) fn matches(verifier: &Verifier, digest: &[u8; 32]) -> bool {
     verifier.digest.ct_eq(digest).into()
 }
 
-/// It follows from the name, so that a stranger is shown the same whether or not there is such a token.
+/// Derives the salt from the name, so that a client sees the same salt whether or not such a token exists.
 fn salt(name: &str) -> Vec<u8> {
     digest(format!("deltaflow token {name}").as_bytes())[..16].to_vec()
 }

@@ -1,7 +1,7 @@
-//! Which rights each kind of statement takes.
+//! The privileges that each kind of statement requires.
 //!
-//! Invariant: no arm here is a wildcard, so a new kind of statement doesn't compile until it has been given a place.
-//! What is judged is the bound statement and not its text, so it makes no difference how a table came to be read.
+//! Invariant: no match arm here is a wildcard, so a new kind of statement does not compile until its privileges are
+//! decided. The check applies to the bound statement and not to its text, so it covers every way of reading a table.
 
 use deltaflow_catalog::{Catalog, Privilege};
 use deltaflow_ir::{Operator, Relation};
@@ -10,11 +10,12 @@ use deltaflow_sql::{SelectSource, Statement, Verb, WriteStatement};
 
 use super::Rights;
 
-/// A replica copies and hashes them many times as it plans a query, and reads no tick meanwhile.
+/// The most bytes of literals in a limited role's query. A replica copies and hashes literals many times while it plans
+/// a query, and processes no tick meanwhile.
 const MAX_LITERAL_BYTES: usize = 4 << 20;
 
 impl Rights {
-    /// `catalog` is the one that it was bound against.
+    /// Fails unless the caller may run `statement`, which was bound against `catalog`.
     pub(crate) fn check_statement(&self, statement: &Statement, catalog: &Catalog) -> Result<()> {
         self.check_login()?;
         match statement {
@@ -27,14 +28,14 @@ impl Rights {
                 self.check_source(source, catalog)
             }
             Statement::ListConnectors { .. } => self.check_admin(),
-            // A plan shows what it shares with other views.
+            // `EXPLAIN` is for administrators, because a plan shows the operators that it shares with other views.
             Statement::Explain { .. } | Statement::Verify(_) | Statement::Define { .. } | Statement::Issue(_) => {
                 self.check_admin()
             }
         }
     }
 
-    /// Whether the workers may be asked to compute this.
+    /// Fails unless the caller may read every table and view in `relation`.
     pub(crate) fn check_query(&self, relation: &Relation, catalog: &Catalog) -> Result<()> {
         relation.parts().into_iter().try_for_each(|part| match part.operator() {
             Operator::Table(table) => self.check(Privilege::Select, &table.name),
@@ -68,7 +69,7 @@ impl Rights {
     }
 }
 
-/// What a write takes on its table, besides the right to read whatever it reads.
+/// The privileges that a write requires on its table, besides the right to read whatever it reads.
 pub(crate) fn privileges(verb: Verb) -> &'static [Privilege] {
     match verb {
         Verb::Insert | Verb::Merge { updates: false } => &[Privilege::Insert],

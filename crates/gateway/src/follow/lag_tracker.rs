@@ -1,19 +1,24 @@
-//! Tells a subscriber that is catching up from one that never will, while there is still history for it to resume from.
+//! Detects a subscriber that will never catch up, early enough that the view still has the history for it to resume
+//! from.
 
 use std::time::{Duration, Instant};
 
 use deltaflow_model::{Code, CommitTime, Error};
 
+/// Tracks whether one subscriber's lag is shrinking.
 #[derive(Default)]
 pub(super) struct LagTracker {
-    /// Its least lag since it fell behind, and when that was.
+    /// The subscriber's smallest lag since it fell behind, and when it had that lag.
     best: Option<(Duration, Instant)>,
 }
 
 impl LagTracker {
+    /// A subscriber with at most this lag does not count as behind.
     const HARMLESS_LAG: Duration = Duration::from_secs(5);
+    /// How long a subscriber that is behind may go without reaching a new smallest lag.
     const GRACE: Duration = Duration::from_secs(20);
 
+    /// Records the current lag, and returns false if the subscriber should be dropped.
     pub(super) fn keeps_up(&mut self, lag: Duration, now: Instant) -> bool {
         match self.best {
             _ if lag <= Self::HARMLESS_LAG => self.best = None,
@@ -33,9 +38,11 @@ pub(super) fn too_slow(position: CommitTime) -> Error {
 mod tests {
     use super::*;
 
-    /// The second at which a subscriber is dropped, given its lag in each.
+    /// Returns the second at which a subscriber is dropped, given its lag in each second.
     fn dropped_at(lags: impl Iterator<Item = u64>) -> Option<u64> {
-        let (mut lag_tracker, start, seconds) = (LagTracker::default(), Instant::now(), Duration::from_secs);
+        let mut lag_tracker = LagTracker::default();
+        let start = Instant::now();
+        let seconds = Duration::from_secs;
         (0..)
             .zip(lags)
             .find(|&(second, lag)| !lag_tracker.keeps_up(seconds(lag), start + seconds(second)))

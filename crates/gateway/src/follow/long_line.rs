@@ -1,4 +1,5 @@
-//! Writes one view's opening, or one large update, a piece at a time.
+//! Writes a line that may be too long to hold in memory, which is a view's initial content or one large update, a piece
+//! at a time.
 
 use std::sync::Arc;
 
@@ -21,7 +22,7 @@ pub(super) struct LongLine {
     encoding: Arc<dyn LineEncoding>,
     snapshot: Arc<SharedSnapshot>,
     correction: Option<Correction>,
-    /// Counts through the snapshot's rows, and then through the correction's new rows.
+    /// The next row to write. It counts through the snapshot's rows, and then through the correction's new rows.
     next_row: usize,
     has_begun: bool,
     has_written_rows: bool,
@@ -38,13 +39,13 @@ impl LongLine {
         Self { view, time, encoding, snapshot, correction, next_row: 0, has_begun: false, has_written_rows: false }
     }
 
-    /// Whether it is too long to be written on an async thread.
+    /// Whether encoding the line would take too long for an async thread.
     pub(super) fn is_slow(&self) -> bool {
         let rows = &self.snapshot.changes.rows;
         rows.len() > QUICK_ROWS || rows.heap_bytes() > PIECE_BYTES
     }
 
-    /// The next piece, and the rest of the line unless that piece is the last.
+    /// Returns the next piece, and the rest of the line unless that piece is the last.
     pub(super) fn next_piece(mut self) -> (Bytes, Option<Self>) {
         let mut out = Vec::new();
         if !std::mem::replace(&mut self.has_begun, true) {
@@ -61,13 +62,14 @@ impl LongLine {
         (out.into(), Some(self))
     }
 
-    /// Ends the line where it is, so that an error can follow it. No `complete` will cover the rows that it has.
+    /// Ends the line early, so that an error can follow it. No `complete` will cover the rows that have been written.
     pub(super) fn cut_short(self) -> Bytes {
         let mut out = Vec::new();
         self.encoding.end(&self.view, self.time, &[], &mut out);
         out.into()
     }
 
+    /// Returns the next slice of rows with the correction applied, which may be empty, or `None` after the last slice.
     fn next_rows(&mut self) -> Option<Chunk> {
         let shared = &self.snapshot.changes.rows;
         let start = self.next_row;
@@ -93,7 +95,7 @@ impl LongLine {
     }
 }
 
-/// About [`SLICE_BYTES`] of rows from `start` on, and at least one row, unless there are none left.
+/// Returns about [`SLICE_BYTES`] of rows from `start` on and at least one row, or `None` if no rows are left.
 fn slice_from(rows: &Chunk, start: usize) -> Option<Chunk> {
     let mut end = start;
     let mut bytes = 0;

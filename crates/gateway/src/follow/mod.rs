@@ -1,9 +1,10 @@
 //! Turns a subscription into bytes, for either protocol.
 //!
-//! Invariant: nothing is queued for a subscriber. Its connection asks for the next piece when it has sent the last, so
-//! a slow one costs a position and one piece, and holds up nobody. Each change is encoded by the first subscriber to
-//! reach it, and copied by the others. See `journal/subscribers-pull.md`. An opening or a large update is too long
-//! for one piece, so subscribers share its rows instead, and each encodes them as it sends them.
+//! Invariant: nothing is queued for a subscriber. Its connection asks for the next piece of output when it has sent the
+//! last, so a slow subscriber costs a position and one piece, and delays nobody else. Each change is encoded by the
+//! first subscriber to reach it, and copied by the others. See `journal/subscribers-pull.md`. A view's initial content
+//! or a large update is too long for one piece, so subscribers share its rows instead, and each encodes them as it
+//! sends them.
 
 mod encoding;
 mod lag_tracker;
@@ -33,40 +34,47 @@ use crate::access::Principal;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::declared;
 
-/// A piece ends with the line that takes it past this.
+/// The target size of one piece of output. A piece ends with the line that takes it past this size.
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
 /// An update that is larger than this when packed is sent in pieces. A smaller one is encoded once for all subscribers.
 const LARGE_UPDATE_BYTES: usize = 512 << 10;
-/// Generous guesses, so that a line is seldom moved while it is written.
+/// A generous estimate of a line's size without its values, so that its buffer seldom has to grow.
 const LINE_BYTES: usize = 128;
+/// A generous estimate of one encoded value's size.
 const VALUE_BYTES: usize = 16;
-/// With no view to wait for, `complete` follows the log at this pace.
-const IDLE_PACE: Duration = Duration::from_millis(50);
-/// Longer than it takes for another sequencer to take over.
+/// How often a subscription with no views is told the log's time as `complete`.
+const IDLE_COMPLETE_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a subscription waits for the log to reach the time that its views have reached. It is longer than a
+/// failover of the sequencer takes.
 const LOG_MAY_TRAIL: Duration = Duration::from_secs(5);
 
+/// Produces the output of one subscription, a piece at a time.
 pub(crate) struct ViewFollower {
     gateway: Gateway,
     caller: Principal,
     access_changes: watch::Receiver<()>,
     encoding: Arc<dyn LineEncoding>,
     views: Vec<Arc<View>>,
+    /// The id under which each view was first created, by which its replacement is recognised.
     origins: Vec<ViewId>,
     feeds: Vec<Arc<ViewFeed>>,
-    /// None if there are no views.
+    /// The subscription to the feeds, or `None` if there are no views.
     subscription: Option<FeedSubscription>,
+    /// The largest lateness of any view, from which `sealed` is computed.
     lateness: Option<Duration>,
-    /// What is yet to be sent of the present step. It is a few seconds' worth at most, and shared with the feed.
+    /// The lines of the current step that have yet to be sent. They cover a few seconds at most, and their rows are
+    /// shared with the feed.
     due: VecDeque<Line>,
-    /// The line that is partly sent, which comes before all that is due.
+    /// The line that is partly sent. Its rest comes before the lines in `due`.
     unfinished: Option<LongLine>,
     /// The error that ends the subscription, once the line that it interrupted has been closed.
     ending: Option<Error>,
+    /// The complete time that the subscriber will have reached once `due` has been sent.
     position: CommitTime,
     lag_tracker: LagTracker,
 }
 
-/// Views are given by their position in the subscription.
+/// A line that has yet to be encoded. A view is given by its index in the subscription.
 enum Line {
     Content(usize),
     Update(usize, Arc<Update>),
@@ -87,7 +95,9 @@ impl ViewFollower {
         let access_changes = gateway.access_changes();
         gateway.rights(caller)?.check_views(&views)?;
         let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
-        let (mut head, mut views) = (head.clone(), views);
+        let mut head = head.clone();
+        let mut views = views;
+        // A view may be replaced while we subscribe. In that case, try again with its replacement.
         let (feeds, subscription) = loop {
             let subscription = gateway.replicas.while_live(async {
                 let feeds = feeds_of(gateway, &views, &head).await?;
@@ -124,7 +134,8 @@ impl ViewFollower {
         })
     }
 
-    /// Waits for more to send. An error ends the subscription, and so must cancelling this.
+    /// Waits for the next piece to send. An error ends the subscription, and the caller must also end it if it cancels
+    /// this call.
     pub(crate) async fn next(&mut self) -> Result<Bytes> {
         if let Some(error) = self.ending.take() {
             return Err(error);
@@ -142,15 +153,16 @@ impl ViewFollower {
         if self.due.is_empty() && self.unfinished.is_none() {
             self.step().await?;
         }
+        // Check the caller's rights again before each piece, if they may have changed.
         if let Principal::Holder(_) = self.caller {
-            self.hear_of_revocations().await?;
+            self.wait_for_revocations().await?;
         }
         if self.access_changes.has_changed().unwrap_or(true) {
             self.access_changes.mark_unchanged();
             self.gateway.rights(&self.caller)?.check_views(&self.views)?;
         }
         let piece = match self.unfinished.take() {
-            // The rest of a line is alone in its piece, so that it is never lost with a later line that fails.
+            // The rest of a line gets a piece to itself, so that an error in a later line cannot discard it.
             Some(rest) => self.write_some(rest).await,
             None => self.write_due().await?,
         };
@@ -180,12 +192,14 @@ impl ViewFollower {
         Ok(lines.concat().into())
     }
 
-    /// Changes come from workers, and revocations from the log. A gateway that has lost only the log must not go on.
-    async fn hear_of_revocations(&mut self) -> Result<()> {
-        let (mut log, position) = (self.gateway.writer.positions(), self.position);
+    /// Waits until this gateway has read the log up to the subscription's position. Changes come from workers but
+    /// revocations come from the log, so a gateway that has lost only the log must stop sending.
+    async fn wait_for_revocations(&mut self) -> Result<()> {
+        let mut log = self.gateway.writer.positions();
+        let position = self.position;
         if log.borrow().time < position {
-            let heard = tokio::time::timeout(LOG_MAY_TRAIL, log.wait_for(|heard| heard.time >= position));
-            if !heard.await.is_ok_and(|heard| heard.is_ok()) {
+            let known = tokio::time::timeout(LOG_MAY_TRAIL, log.wait_for(|known| known.time >= position));
+            if !known.await.is_ok_and(|known| known.is_ok()) {
                 return Err(Error::new(
                     Code::Unavailable,
                     "this node cannot reach the log, to check the token's rights",
@@ -197,7 +211,9 @@ impl ViewFollower {
         Ok(())
     }
 
+    /// Waits until the views advance, and queues the lines of that step in `due`.
     async fn step(&mut self) -> Result<()> {
+        debug_assert!(self.due.is_empty(), "the previous step must have been sent");
         let available = self.feeds.iter().filter_map(|feed| feed.complete()).min().unwrap_or_default();
         if !self.lag_tracker.keeps_up(available.since(self.position), Instant::now()) {
             self.gateway.counters.subscribers_dropped.fetch_add(1, Relaxed);
@@ -209,7 +225,8 @@ impl ViewFollower {
                 Err(ending) => return Box::pin(self.hand_over(ending)).await,
             };
             for (view, update) in advance.updates {
-                // One who is catching up can then use each time as it comes, and needn't wait for the whole step.
+                // Declare each time complete as soon as it is, so that a subscriber that is behind need not wait for
+                // the whole step.
                 if let Some(Line::Update(_, last)) = self.due.back()
                     && last.time() < update.time()
                 {
@@ -219,14 +236,14 @@ impl ViewFollower {
             }
             self.position = advance.complete;
         } else {
-            tokio::time::sleep(IDLE_PACE).await;
+            tokio::time::sleep(IDLE_COMPLETE_INTERVAL).await;
             self.position = self.position.max(self.gateway.writer.latest().time);
         }
         self.due.push_back(Line::Complete(self.position));
         Ok(())
     }
 
-    /// Even an empty view gets its opening line.
+    /// Starts the line with a view's initial content. Even an empty view gets one.
     async fn content(&mut self, view: usize) -> Result<Bytes> {
         let time = self.position;
         let (snapshot, correction) =
@@ -252,8 +269,10 @@ impl ViewFollower {
         piece
     }
 
+    /// Encodes a small update, or reuses the bytes that another subscriber has encoded for it.
     async fn update(&self, view: usize, update: Arc<Update>) -> Bytes {
-        let (view, encoding) = (self.views[view].clone(), self.encoding.clone());
+        let view = self.views[view].clone();
+        let encoding = self.encoding.clone();
         offload_if(update.weight() > QUICK_ROWS, move || {
             let encode = |changes: &Changes| {
                 let changes = visible_changes(&view, changes);

@@ -1,10 +1,10 @@
-//! Shares the rows of large openings and large updates among the subscribers that are being sent them.
+//! Shares the rows of large initial contents and large updates among the subscribers that are being sent them.
 //!
-//! Subscribers open at different times, and so need different contents. But those mostly differ by little, so a
+//! Subscribers start at different times, and so need different contents. But those mostly differ by little, so a
 //! subscriber takes the snapshot that an earlier one still holds, and keeps only its own [`Correction`] to it.
 //!
-//! Invariant: whatever is held here for longer than one piece is paid for from one budget, of which a token may take
-//! half at most. See `journal/openings-in-pieces.md`.
+//! Invariant: whatever is held here for longer than one piece is charged to one budget, of which a token may take half
+//! at most. See `journal/openings-in-pieces.md`.
 
 use std::sync::{Arc, Weak};
 
@@ -20,7 +20,7 @@ use crate::access::Principal;
 use crate::budget::{Allowance, ByteBudget};
 use crate::offload::{QUICK_ROWS, offload, offload_if};
 
-/// The room for snapshots and corrections. It is the same as the room for input.
+/// The budget for snapshots and corrections. It is the same size as the budget for input.
 const BUDGET_BYTES: usize = 512 << 20;
 /// A larger snapshot is charged only this much, so that a view of any size can be subscribed to.
 const MAX_CHARGED_BYTES: usize = BUDGET_BYTES / 2;
@@ -36,12 +36,14 @@ pub(crate) struct Snapshots {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum SnapshotKey {
-    /// The content of a view that was last worked out.
+    /// The most recently read content of a view.
     Content(ViewId),
+    /// One large update of a view.
     Update(ViewId, CommitTime),
 }
 
-/// Locked while its snapshot is being made, so that subscribers who come together make only one.
+/// Refers to the snapshot for one key. It is locked while the snapshot is being made, so that subscribers who arrive
+/// together make only one.
 type Slot = tokio::sync::Mutex<Weak<SharedSnapshot>>;
 
 /// A view's content at one time, or its changes at one time, in the columns that subscribers see.
@@ -82,7 +84,7 @@ impl Snapshots {
 }
 
 impl Gateway {
-    /// The right to hold `rows` while they are sent to a role that reads a whole view. They take the same room as a snapshot.
+    /// Charges `rows` to the budget for snapshots while they are sent to a limited role that reads a whole view.
     pub(crate) fn room_to_send(&self, caller: &Principal, rows: &Chunk) -> Result<Option<Allowance>> {
         if caller.limited().is_none() {
             return Ok(None);
@@ -91,7 +93,8 @@ impl Gateway {
         charge(&mut allowance, rows.heap_bytes()).map(|()| Some(allowance))
     }
 
-    /// The content of a view at `time`, as a snapshot that may be of another time, and the correction that it then needs.
+    /// Returns the content of a view at `time`, as a snapshot that may be of another time and the correction that it
+    /// then needs.
     pub(super) async fn share_content(
         &self,
         caller: &Principal,
@@ -101,6 +104,7 @@ impl Gateway {
     ) -> Result<(Arc<SharedSnapshot>, Option<Correction>)> {
         let slot = self.snapshots.slot(SnapshotKey::Content(view.id));
         let mut latest = slot.lock().await;
+        // Reuse the snapshot that another subscriber holds, if few rows have changed between its time and ours.
         if let Some(snapshot) = latest.upgrade()
             && let Some(updates) = snapshot.few_updates_to(time, feed)
         {
@@ -114,6 +118,7 @@ impl Gateway {
                 return Ok((snapshot, Some(correction)));
             }
         }
+        // Otherwise read the view, and offer the new snapshot to later subscribers.
         let Content { rows, errors, .. } = feed.read_as_of(time).await?;
         let view = view.clone();
         let allowance = self.snapshot_allowance(caller);
@@ -124,7 +129,7 @@ impl Gateway {
         Ok((snapshot, None))
     }
 
-    /// The changes in an update, unpacked once for all the subscribers that are being sent it.
+    /// Returns the changes in an update, unpacked once for all the subscribers that are being sent it.
     pub(super) async fn share_update(
         &self,
         caller: &Principal,
@@ -152,14 +157,15 @@ impl SharedSnapshot {
         Ok(Arc::new(Self { time, changes, _allowance: allowance }))
     }
 
-    /// The updates between this snapshot's time and `time`, unless they are too many or no longer known.
+    /// Returns the updates between this snapshot's time and `time`, unless they are too many or no longer known.
     fn few_updates_to(&self, time: CommitTime, feed: &ViewFeed) -> Option<Vec<Arc<Update>>> {
         let updates = feed.updates_between(self.time.min(time), self.time.max(time)).ok()?;
         let changed_rows: usize = updates.iter().map(|update| update.rows()).sum();
         (changed_rows * ROWS_PER_CHANGE <= self.changes.rows.len()).then_some(updates)
     }
 
-    /// There is no correction if the view's errors have changed, which is rare enough to be worth a new snapshot.
+    /// Computes the correction that turns this snapshot into the content at `time`. Returns `None` if the view's errors
+    /// have changed, which is rare enough to be worth a new snapshot.
     fn correction(
         &self,
         view: &View,
@@ -196,7 +202,7 @@ impl SharedSnapshot {
     }
 }
 
-/// What fits in one piece is free, since every subscriber may hold a piece.
+/// Charges `bytes` to the allowance. What fits in one piece is free, since every subscriber may hold a piece anyway.
 fn charge(allowance: &mut Allowance, bytes: usize) -> Result<()> {
     if bytes <= PIECE_BYTES {
         return Ok(());

@@ -1,4 +1,4 @@
-//! Carries a subscription over from a view to the one that replaces it, if that has the same columns.
+//! Finds the views that have replaced those of a subscription, so that it can continue if they have the same columns.
 
 use std::sync::Arc;
 
@@ -11,13 +11,14 @@ use super::{Line, ViewFollower};
 use crate::Gateway;
 
 impl ViewFollower {
-    /// Takes one step, past the replacement, unless there is more to the `ending` than that.
+    /// Handles the error that ended the feeds. If it ended them only because views were replaced, this switches to the
+    /// new views and queues one step that leads from the old contents to the new. Otherwise it returns the error.
     pub(super) async fn hand_over(&mut self, mut ending: Error) -> Result<()> {
         let subscription = self.subscription.as_mut().expect("only a view can end");
         loop {
             let head;
             (head, self.views) = successors(&self.gateway, &self.views, &self.origins, ending).await?;
-            // What has been declared sealed must stay so.
+            // A time that has been declared sealed must stay sealed, so the new views may not accept later rows.
             let lateness = self.views.iter().filter_map(|view| head.catalog.lateness(view)).max();
             if self.lateness.is_some() && lateness > self.lateness {
                 return Err(start_again("a view has been replaced by one that takes later rows".into()));
@@ -41,6 +42,7 @@ impl ViewFollower {
     }
 }
 
+/// Returns the feed of each view.
 pub(super) async fn feeds_of(gateway: &Gateway, views: &[Arc<View>], head: &Position) -> Result<Vec<Arc<ViewFeed>>> {
     let mut feeds = Vec::new();
     for view in views {
@@ -49,7 +51,8 @@ pub(super) async fn feeds_of(gateway: &Gateway, views: &[Arc<View>], head: &Posi
     Ok(feeds)
 }
 
-/// The head of the log and what the `views` are there, if some have been replaced. Otherwise the `ending` stands.
+/// Returns the head of the log and the current version of each of the `views`, if some have been replaced. Otherwise it
+/// returns `ending`, the error that ended their feeds.
 pub(super) async fn successors(
     gateway: &Gateway,
     views: &[Arc<View>],
@@ -59,7 +62,8 @@ pub(super) async fn successors(
     if ending.code != Code::UndefinedTable {
         return Err(ending);
     }
-    let (head, mut successors) = (gateway.writer.head().await?, Vec::new());
+    let head = gateway.writer.head().await?;
+    let mut successors = Vec::new();
     for (view, &origin) in views.iter().zip(origins) {
         let successor = head.catalog.successor(&view.name, origin).ok_or_else(|| ending.clone())?;
         let outward = |field: &Field| (field.name.clone(), field.ty);

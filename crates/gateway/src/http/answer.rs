@@ -14,14 +14,14 @@ use crate::read::{Answer, outward};
 
 const PIECE_BYTES: usize = 128 << 10;
 
-/// `room` is kept for as long as the answer's rows are.
+/// Makes the response for an answer. The allowance `room` is held until the answer's rows have been sent.
 pub(super) fn respond(answer: Answer, bigints: Bigints, room: Option<Allowance>) -> Response {
     let mut pieces = pieces(answer, bigints, room).peekable();
     let first = pieces.next().unwrap_or_default();
     let body = if pieces.peek().is_none() {
         Body::from(first)
     } else {
-        // A fast client never makes us wait, so we take turns of our own accord.
+        // Writing to a fast client never blocks, so yield after each piece to let other tasks run.
         Body::from_stream(futures::stream::iter([first].into_iter().chain(pieces)).then(async |piece| {
             tokio::task::yield_now().await;
             Ok::<_, Infallible>(piece)

@@ -1,7 +1,7 @@
-//! What `deltaflow backup` calls: the list of a fold's blobs, and each blob.
+//! The endpoints that `deltaflow backup` calls: one lists the blobs of a log snapshot, and one returns a blob.
 //!
-//! Invariant: nothing is remembered between calls, so each may go to any gateway. And the engine writes to no place that
-//! a client names, nor needs the keys to one.
+//! Invariant: nothing is remembered between calls, so each call may go to any gateway. The engine never writes to a
+//! location that a client names, and needs no credentials for one.
 
 use std::time::Duration;
 
@@ -15,8 +15,8 @@ use serde::Deserialize;
 use super::{HttpFailure, Options};
 use crate::Gateway;
 
-/// A fold comes every ten seconds, unless the log is overloaded.
-const PATIENCE: Duration = Duration::from_secs(40);
+/// How long a backup waits for a log snapshot. Compaction makes one every ten seconds, unless the log is overloaded.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,9 +26,10 @@ pub(super) struct BlobOptions {
 }
 
 pub(super) async fn inventory(State(gateway): State<Gateway>) -> Result<Json<Inventory>, HttpFailure> {
-    let (head, log) = (gateway.writer.head().await?, gateway.writer.log());
-    let behind = |_| Error::new(Code::Unavailable, "the log has not been folded lately").with_hint("Try again.");
-    Ok(Json(tokio::time::timeout(PATIENCE, log.snapshot_through(head.time)).await.map_err(behind)??))
+    let head = gateway.writer.head().await?;
+    let log = gateway.writer.log();
+    let behind = |_| Error::new(Code::Unavailable, "the log has not been compacted lately").with_hint("Try again.");
+    Ok(Json(tokio::time::timeout(SNAPSHOT_TIMEOUT, log.snapshot_through(head.time)).await.map_err(behind)??))
 }
 
 pub(super) async fn blob(State(gateway): State<Gateway>, options: Options<BlobOptions>) -> Result<Bytes, HttpFailure> {

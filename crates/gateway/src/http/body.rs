@@ -14,12 +14,15 @@ use futures::StreamExt;
 
 use crate::budget::Allowance;
 
-/// A client that stalls in the middle of a body holds its allowance this long.
+/// How long a client may stall in the middle of a body, and so hold its allowance, before the request fails.
 const MAX_SILENCE: Duration = Duration::from_secs(30);
+/// The most memory that is reserved for a body because of its announced length alone.
 const MAX_BYTES_ON_TRUST: usize = 256 << 10;
+/// The most bytes of a refused body that are read and thrown away.
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 
-/// Charges `allowance` for bytes as they arrive, so that merely announcing a large body takes none of the budget.
+/// Reads a body of at most `limit_bytes`. It charges `allowance` as the bytes arrive, so that merely announcing a large
+/// body takes none of the budget.
 pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut Allowance) -> Result<Bytes> {
     let announced_bytes = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
     if announced_bytes > limit_bytes {
@@ -39,8 +42,9 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
     Ok(body.into())
 }
 
+/// Reads and throws away the body of a request that has been refused.
 pub(super) async fn discard(request: Request) {
-    // Such a client has not sent its body yet, and reading would ask it to.
+    // A client that sent `Expect` has not sent its body yet, and reading would ask it to.
     if !request.headers().contains_key(header::EXPECT) {
         drain(request.into_body().into_data_stream()).await;
     }

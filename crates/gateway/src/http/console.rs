@@ -1,4 +1,4 @@
-//! Serves the console, and lets a page that one gateway served carry on at another.
+//! Serves the web console, and lets a page that one gateway served call the other gateways.
 
 use axum::Router;
 use axum::http::{HeaderValue, Method, header};
@@ -7,7 +7,8 @@ use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use crate::Gateway;
 
-/// They hold no data, and a browser can't send a token for them.
+/// The paths of the console's files. They are public, because they hold no data and a browser cannot send a token for
+/// them.
 pub(super) const PATHS: [&str; 3] = ["/", "/console.js", "/console.css"];
 const POLICY: &str =
     "default-src 'self'; connect-src *; style-src 'self' 'unsafe-inline'; img-src data:; frame-ancestors 'none'";
@@ -28,6 +29,7 @@ pub(super) fn files() -> Router<Gateway> {
         .route(style, file("text/css; charset=utf-8", deltaflow_console::STYLE))
 }
 
+/// Allows cross-origin requests from pages that another gateway of this cluster served.
 pub(super) fn across_gateways(gateway: &Gateway) -> CorsLayer {
     let gateway = gateway.clone();
     CorsLayer::new()

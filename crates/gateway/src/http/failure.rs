@@ -8,6 +8,7 @@ use deltaflow_log::Refusal;
 use deltaflow_model::{Code, Error};
 use serde::Serialize;
 
+/// An error together with the HTTP status that it is sent with.
 #[derive(Debug)]
 pub(super) struct HttpFailure {
     status: StatusCode,
@@ -21,11 +22,13 @@ impl HttpFailure {
         Self { status, error, rows: Vec::new() }
     }
 
+    /// The failure for a batch that was refused because of these `rows`.
     pub(super) fn of_rows(error: Error, rows: Vec<Refusal>) -> Self {
         Self { status: StatusCode::UNPROCESSABLE_ENTITY, error, rows }
     }
 
-    /// An unknown name in SQL is a bad statement, and not a bad path.
+    /// The failure for a SQL statement. An unknown table is a 400 here, since the statement is wrong and the path is
+    /// not.
     pub(super) fn of_statement(error: Error) -> Self {
         match error.code {
             Code::UndefinedTable => Self::new(StatusCode::BAD_REQUEST, error),
@@ -33,7 +36,8 @@ impl HttpFailure {
         }
     }
 
-    /// When a row breaks a view, there is nothing wrong with the request that reads it.
+    /// The failure for a read of a view. An error that a row causes in the view is a 409, since the request itself is
+    /// valid.
     pub(super) fn of_view(error: Error) -> Self {
         match Self::from(error) {
             Self { status: StatusCode::BAD_REQUEST, error, .. } if error.code != Code::BadRequest => {

@@ -1,4 +1,4 @@
-//! Stands before every route, and finds out who is calling.
+//! Authenticates every HTTP request before it is routed.
 //!
 //! Invariant: a path that is not listed here is for administrators alone. A handler that is open to other roles gets
 //! the [`Principal`] among the request's extensions, and checks the names that it is asked for.
@@ -17,22 +17,23 @@ use crate::access::{ConnectionPermit, Principal};
 use crate::unauthenticated::UnauthenticatedConnection;
 
 /// How long a connection is kept for a client that has shown no token.
-const STRANGERS_KEPT: Duration = Duration::from_secs(15);
-/// Time for a subscription to tell its client why it ends.
-const LAST_WORDS: Duration = Duration::from_secs(1);
+const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a connection stays open after its token is revoked, so that a subscription can tell its client why it ends.
+const REVOCATION_GRACE: Duration = Duration::from_secs(1);
 
-/// Of one connection.
+/// The authentication state of one HTTP connection.
 pub(super) struct ConnectionGuard {
     gateway: Gateway,
-    /// Held until the client has shown a token.
+    /// The connection's slot among the unauthenticated connections, held until the client has shown a token.
     unauthenticated: Mutex<Option<UnauthenticatedConnection>>,
-    /// For the token that it last showed. A proxy shows many.
+    /// The permit for the token that the client showed last. A proxy may show many tokens on one connection.
     connection_permit: Mutex<Option<ConnectionPermit>>,
 }
 
+/// Who may call a path.
 enum Audience {
     Public,
-    /// Any role, as far as it has been granted.
+    /// Any authenticated client. The handler checks the role's privileges.
     Roles,
     Monitors,
     Admins,
@@ -44,9 +45,10 @@ impl ConnectionGuard {
         Self { gateway, unauthenticated, connection_permit: Mutex::default() }
     }
 
-    /// There is no caller for what is public.
+    /// Authenticates a request, and checks that the caller may use its path. Returns `None` for a public path.
     pub(super) async fn admit(&self, method: &Method, path: &str, headers: &HeaderMap) -> Result<Option<Principal>> {
-        let (gateway, audience) = (&self.gateway, audience(method, path));
+        let gateway = &self.gateway;
+        let audience = audience(method, path);
         if let Audience::Public = audience {
             return Ok(None);
         }
@@ -70,16 +72,16 @@ impl ConnectionGuard {
         Ok(Some(caller))
     }
 
-    /// Whether the connection is kept only on sufferance.
-    pub(super) fn is_strangers(&self) -> bool {
+    /// Whether the client needs a token and has not shown one yet.
+    pub(super) fn is_unauthenticated(&self) -> bool {
         self.unauthenticated.lock().is_some() && !self.gateway.is_open()
     }
 
-    /// Resolves when the connection is to be closed, whatever it is doing: if a stranger has had it for long enough, or
-    /// the last token that it showed is revoked.
-    pub(super) async fn dismissal(&self) {
-        sleep(STRANGERS_KEPT).await;
-        if self.is_strangers() {
+    /// Resolves when the connection must be closed, whatever it is doing: when it has been unauthenticated for too
+    /// long, or when the last token that it showed is revoked.
+    pub(super) async fn must_close(&self) {
+        sleep(UNAUTHENTICATED_TIMEOUT).await;
+        if self.is_unauthenticated() {
             return;
         }
         let mut changes = self.gateway.access_changes();
@@ -87,7 +89,7 @@ impl ConnectionGuard {
             || self.connection_permit.lock().as_ref().is_some_and(|it| self.gateway.rights(&it.holder()).is_err());
         loop {
             if is_revoked() {
-                sleep(LAST_WORDS).await;
+                sleep(REVOCATION_GRACE).await;
                 if is_revoked() {
                     return;
                 }
@@ -121,10 +123,11 @@ fn bearer(headers: &HeaderMap) -> &[u8] {
     }
 }
 
-/// With no token, any page open in the operator's browser could otherwise post `DROP TABLE` to a server on localhost.
+/// Refuses requests that another site's page makes. On a server with no token, any page in the operator's browser could
+/// otherwise post `DROP TABLE` to localhost.
 ///
-/// A page can't hide where it is from. It can have its own domain resolve to our address, and so seem to be from here,
-/// but then that domain is the request's host.
+/// A page cannot hide its origin. It can make its own domain resolve to our address and so seem to be from here, but
+/// then that domain is the request's host.
 fn refuse_other_sites(gateway: &Gateway, headers: &HeaderMap) -> Result<()> {
     let host = headers.get(header::HOST).map_or("", |host| host.to_str().unwrap_or("?.?"));
     if !is_beyond_dns(host) && !console::is_a_gateway(gateway, host) {

@@ -1,7 +1,8 @@
-//! `POST /v1/tables/NAME/rows`: one batch, from its body to its receipt.
+//! `POST /v1/tables/NAME/rows`: handles one batch, from its body to its receipt.
 //!
-//! A batch is decoded against the catalog that this gateway last heard of, which costs no trip to the log. Only if it
-//! is then refused do we learn the head, lest the refusal be due to a table that was made or changed elsewhere.
+//! A batch is decoded against the latest catalog that this gateway knows, which needs no round trip to the log. Only if
+//! the batch is refused do we fetch the head of the log, in case the cause is a table that was created or changed
+//! through another gateway.
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use crate::offload::{QUICK_ROWS, offload_if};
 
 const PRODUCER: &str = "Deltaflow-Producer";
 const SEQUENCE: &str = "Deltaflow-Sequence";
-/// A producer's name is remembered for a week.
+/// The longest producer name. It is limited because the log remembers each name for a week.
 const MAX_PRODUCER_BYTES: usize = 256;
 
 #[derive(Deserialize)]
@@ -56,22 +57,23 @@ enum OnError {
     Skip,
 }
 
-/// What the address and the headers of a request say about its batch.
-struct Heading {
+/// What the URL and the headers of a request say about its batch.
+struct BatchHeaders {
     format: BatchFormat,
     op: Op,
     on_error: OnError,
-    /// The producer and the sequence.
+    /// The producer's name and the batch's sequence number, which make a resend idempotent.
     identity: Option<(String, i64)>,
 }
 
 /// A batch as it was sent.
 struct Upload {
-    heading: Heading,
+    batch_headers: BatchHeaders,
     body: Bytes,
     allowance: Allowance,
 }
 
+/// Receives a batch, appends it to the log, and answers with its receipt.
 pub(super) async fn accept(
     State(gateway): State<Gateway>,
     Extension(caller): Extension<Principal>,
@@ -92,6 +94,7 @@ pub(super) async fn accept(
         upload.deliver(&gateway, &caller, &name).await
     };
     let outcome = outcome.await;
+    // Record a refusal of the batch, or of some of its rows, for the console and the metrics.
     let refusal = match &outcome {
         Ok(receipt) => receipt.refused.first().filter(|_| !receipt.duplicate).map(|refusal| &refusal.error),
         Err(failure) => Some(&failure.error),
@@ -105,14 +108,14 @@ pub(super) async fn accept(
         let token = if let Principal::Holder(token) = &caller { Some(&*token.name) } else { None };
         gateway.intake.refused(token, producer.filter(is_own), &name, error, gateway.writer.latest().time);
     }
-    // The answer lists every refused row.
+    // The response lists every refused row, so a long one is written on a blocking thread.
     let listed_rows = outcome.as_ref().map_or_else(|failure| failure.rows.len(), |receipt| receipt.refused.len());
     let respond = move || outcome.map_or_else(IntoResponse::into_response, |receipt| acknowledge(&receipt));
     Ok(offload_if(listed_rows > QUICK_ROWS, respond).await)
 }
 
-impl Heading {
-    /// Reads the heading of a request, and checks that the caller may send such a batch to `table`.
+impl BatchHeaders {
+    /// Reads the options and headers of a request, and checks that the caller may send such a batch to `table`.
     async fn admit(
         gateway: &Gateway,
         caller: &Principal,
@@ -125,12 +128,13 @@ impl Heading {
             Operation::Upsert => Op::Upsert,
             Operation::Delete => Op::Delete,
         };
-        let heading = Self { format: format(headers)?, op, on_error, identity: identity(headers)? };
-        if heading.authorize(gateway, caller, table).is_err() {
+        let batch_headers = Self { format: format(headers)?, op, on_error, identity: identity(headers)? };
+        // The privilege may have been granted a moment ago at another gateway, so check again at the head of the log.
+        if batch_headers.authorize(gateway, caller, table).is_err() {
             gateway.writer.head().await?;
-            heading.authorize(gateway, caller, table)?;
+            batch_headers.authorize(gateway, caller, table)?;
         }
-        Ok(heading)
+        Ok(batch_headers)
     }
 
     fn authorize(&self, gateway: &Gateway, caller: &Principal, table: &str) -> Result<()> {
@@ -141,7 +145,8 @@ impl Heading {
 }
 
 impl Upload {
-    /// Keeps the body only if the caller may send it, so that nobody else can take up the room for input.
+    /// Reads a request. The body is kept only if the caller may send it, so that nobody else can use up the budget for
+    /// input.
     async fn receive(
         gateway: &Gateway,
         caller: &Principal,
@@ -149,8 +154,8 @@ impl Upload {
         options: Options<IngestOptions>,
         request: Request,
     ) -> Result<Self, HttpFailure> {
-        let heading = match Heading::admit(gateway, caller, table, options, request.headers()).await {
-            Ok(heading) => heading,
+        let batch_headers = match BatchHeaders::admit(gateway, caller, table, options, request.headers()).await {
+            Ok(batch_headers) => batch_headers,
             Err(failure) => {
                 body::discard(request).await;
                 return Err(failure);
@@ -158,9 +163,10 @@ impl Upload {
         };
         let mut allowance = gateway.allowance(caller);
         let body = body::read(request, MAX_BYTES, &mut allowance).await?;
-        Ok(Self { heading, body, allowance })
+        Ok(Self { batch_headers, body, allowance })
     }
 
+    /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it once more.
     async fn deliver(mut self, gateway: &Gateway, caller: &Principal, name: &str) -> Result<Receipt, HttpFailure> {
         let known = gateway.writer.latest().catalog;
         let failure = match self.submit(gateway, caller, &known, name).await {
@@ -168,7 +174,7 @@ impl Upload {
             outcome => return outcome,
         };
         let current = gateway.writer.head().await?.catalog;
-        self.heading.authorize(gateway, caller, name)?;
+        self.batch_headers.authorize(gateway, caller, name)?;
         if table(&current, name).ok() == table(&known, name).ok() {
             Err(failure)
         } else {
@@ -176,6 +182,7 @@ impl Upload {
         }
     }
 
+    /// Decodes the batch for the table as `catalog` defines it, and waits for the log's receipt.
     async fn submit(
         &mut self,
         gateway: &Gateway,
@@ -184,21 +191,22 @@ impl Upload {
         name: &str,
     ) -> Result<Receipt, HttpFailure> {
         let table = table(catalog, name)?;
-        if table.append_only && self.heading.op == Op::Delete {
+        if table.append_only && self.batch_headers.op == Op::Delete {
             let message = format!("table \"{name}\" is append-only, so rows can't be deleted from it");
             return Err(Error::new(Code::WrongObjectType, message).into());
         }
         let batch = self.decode(gateway, caller, table.clone()).await?;
         // The right may have been revoked while the body arrived, or while it waited to be decoded.
-        self.heading.authorize(gateway, caller, name)?;
-        // A row may have a column that was added a moment ago, and then it is not to be skipped.
+        self.batch_headers.authorize(gateway, caller, name)?;
+        // A row may look malformed only because it has a column that was added a moment ago. Such a row must not be
+        // skipped.
         let is_stale = async || Ok::<_, Error>(gateway.writer.head().await?.catalog.table(table.id) != Some(table));
-        if !batch.malformed.is_empty() && (self.heading.on_error == OnError::Fail || is_stale().await?) {
+        if !batch.malformed.is_empty() && (self.batch_headers.on_error == OnError::Fail || is_stale().await?) {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
             return Err(HttpFailure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
         self.allowance.grow(batch.rows.heap_bytes())?;
-        if self.heading.op == Op::Upsert {
+        if self.batch_headers.op == Op::Upsert {
             gateway.intake.arrived(table.id, &batch.rows);
         }
         let receipt = gateway.writer.submit(batch).await?;
@@ -213,8 +221,8 @@ impl Upload {
     }
 
     async fn decode(&self, gateway: &Gateway, caller: &Principal, table: Arc<Table>) -> Result<Batch> {
-        let Heading { format, op, .. } = self.heading;
-        let identity = self.heading.identity.clone();
+        let BatchHeaders { format, op, .. } = self.batch_headers;
+        let identity = self.batch_headers.identity.clone();
         let body = self.body.clone();
         gateway
             .decode(caller, body.len(), format.quick_bytes(), move |quota| {
@@ -247,11 +255,12 @@ fn acknowledge(&Receipt { time, order, accepted, expired, ref refused, duplicate
     let expired = NonZeroUsize::new(expired);
     let error = (!refused.is_empty()).then(|| summary(refused, "refused"));
     let status = if error.is_some() { StatusCode::MULTI_STATUS } else { StatusCode::OK };
-    let (refused, error) = (refused.iter().map(Into::into).collect(), error.as_ref().map(Into::into));
+    let refused = refused.iter().map(Into::into).collect();
+    let error = error.as_ref().map(Into::into);
     (status, Json(Acknowledgement { time, order, accepted, expired, refused, duplicate, error })).into_response()
 }
 
-/// Speaks for some refusals by way of the first.
+/// Summarises some refused rows as one error, which quotes the first. `fate` is "malformed" or "refused".
 fn summary(refusals: &[Refusal], fate: &str) -> Error {
     let Refusal { row, error } = &refusals[0];
     let message = match refusals.len() {

@@ -15,10 +15,12 @@ use deltaflow_log::{Clock, Position, SystemClock};
 
 use crate::Gateway;
 
+/// The most worker nodes for which operator metrics are reported node by node.
 const MAX_NODES_BY_OPERATOR: usize = 32;
 
 pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse {
-    let (mut page, processes) = (MetricsPage::default(), gateway.replicas.stats().await);
+    let mut page = MetricsPage::default();
+    let processes = gateway.replicas.stats().await;
     workers(&mut page, &processes);
     operators(&mut page, &processes);
     replicas(&mut page, &processes, &gateway.writer.latest().catalog);
@@ -49,12 +51,14 @@ fn workers(page: &mut MetricsPage, processes: &[ProcessStats]) {
     });
 }
 
-/// Summed over a process's workers, since there may be thousands of operators, and in a large cluster over all of them.
+/// Writes the metrics of each operator. There may be thousands of operators, so the values are summed over each node's
+/// workers, and in a large cluster over all nodes.
 fn operators(page: &mut MetricsPage, processes: &[ProcessStats]) {
     let together = if processes.len() > MAX_NODES_BY_OPERATOR { processes.len() } else { 1 };
     let mut family = |name, help, value: fn(&NodeStats) -> f64| {
         let samples = processes.chunks(together).flat_map(|group| {
-            let (node, mut sums) = (if let [only] = group { &only.node } else { "all" }, BTreeMap::new());
+            let node = if let [only] = group { &only.node } else { "all" };
+            let mut sums = BTreeMap::new();
             for operator in group.iter().flat_map(|process| &process.workers).flat_map(|worker| &worker.nodes) {
                 *sums.entry(operator.node).or_default() += value(operator);
             }
@@ -79,12 +83,12 @@ fn replicas(page: &mut MetricsPage, processes: &[ProcessStats], catalog: &Catalo
         |process| (!process.is_spare).then(|| process.checkpoint_age.map_or(f64::INFINITY, |age| age.as_secs_f64())),
     );
     family("replica_lag_seconds", "How far a replica trails the log.", |process| Some(process.lag?.as_secs_f64()));
-    let catching_up = processes.iter().flat_map(|process| {
+    let backfilling = processes.iter().flat_map(|process| {
         process.backfilling.iter().filter_map(|&(view, rows)| {
             Some((labels([("node", &process.node), ("view", &catalog.view(view)?.name)]), rows as f64))
         })
     });
-    page.family("view_catching_up_rows", "Rows that a new view has absorbed, until it has caught up.", catching_up);
+    page.family("view_backfill_rows", "Rows that a new view has absorbed, until it has caught up.", backfilling);
 }
 
 fn views(page: &mut MetricsPage, gateway: &Gateway) {
@@ -133,15 +137,15 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
 }
 
 fn connectors(page: &mut MetricsPage, position: &Position) {
-    let standings = Vec::from_iter(position.catalog.connectors().map(|it| (it, ConnectorStatus::of(it, position))));
+    let statuses = Vec::from_iter(position.catalog.connectors().map(|it| (it, ConnectorStatus::of(it, position))));
     let lags = |kind: ConnectorKind, unit: f64| {
-        let of_kind = standings.iter().filter(move |(connector, _)| connector.kind() == kind);
-        of_kind.filter_map(move |(it, standing)| Some((labels([("connector", &it.name)]), standing.lag? as f64 * unit)))
+        let of_kind = statuses.iter().filter(move |(connector, _)| connector.kind() == kind);
+        of_kind.filter_map(move |(it, status)| Some((labels([("connector", &it.name)]), status.lag? as f64 * unit)))
     };
     page.family("source_lag_records", "Records that a source has yet to commit.", lags(ConnectorKind::Source, 1.0));
     page.family("sink_lag_seconds", "How far a sink's topic trails the log.", lags(ConnectorKind::Sink, 0.001));
     let stalled =
-        standings.iter().map(|(it, standing)| (labels([("connector", &it.name)]), f64::from(standing.is_stalled())));
+        statuses.iter().map(|(it, status)| (labels([("connector", &it.name)]), f64::from(status.is_stalled())));
     page.family("connector_stalled", "A source or sink that is neither running nor paused.", stalled);
 }
 
@@ -149,7 +153,7 @@ fn connectors(page: &mut MetricsPage, position: &Position) {
 struct MetricsPage(String);
 
 impl MetricsPage {
-    /// By Prometheus's convention, the name says whether it is a counter.
+    /// Writes one Prometheus metric family. By Prometheus's convention, a name that ends in `_total` is a counter.
     fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, f64)>) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         _ = writeln!(self.0, "# HELP deltaflow_{name} {help}\n# TYPE deltaflow_{name} {kind}");

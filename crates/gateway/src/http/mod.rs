@@ -38,31 +38,35 @@ use tokio::time::timeout;
 use self::failure::HttpFailure;
 use self::guard::ConnectionGuard;
 use crate::access::Principal;
-use crate::listener::is_crowded;
+use crate::listener::is_near_connection_limit;
 use crate::{Gateway, Listener};
 
-/// A test holds it to the routes below.
+/// The OpenAPI description of this API. A test checks that it matches the routes below.
 const DESCRIPTION: &str = include_str!("../../../../docs/reference/openapi.yaml");
-/// Between one request on a connection and the next.
+/// How long a connection may be idle between one request and the next.
 const MAX_IDLE: Duration = Duration::from_mins(10);
 const MAX_HANDSHAKE: Duration = Duration::from_secs(15);
-/// For the first line of a request and its headers. A subscription's list of views may take 60 kB of that.
+/// The most bytes for the first line of a request and its headers. A subscription's list of views may take 60 kB of
+/// that.
 const MAX_HEADER_BYTES: usize = 72 << 10;
 
-/// Extractors are taken as results, so that their rejections get our shape of error.
+/// A name from the path. Handlers take extractors as results, so that a rejection is sent in our own error format.
 type Name = Result<Path<String>, PathRejection>;
+/// The options in a query string, or the reason why they could not be read.
 type Options<T> = Result<Query<T>, QueryRejection>;
 
+/// Serves HTTP on `listener` until the future is dropped.
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let router = TowerToHyperService::new(router(gateway.clone()));
     let acceptor = listener.tls.as_ref().map(|tls| tls.acceptor("http/1.1"));
     let welcome = |stream, unauthenticated| {
-        let (acceptor, router, guard) =
-            (acceptor.clone(), router.clone(), ConnectionGuard::new(gateway.clone(), unauthenticated));
+        let acceptor = acceptor.clone();
+        let router = router.clone();
+        let guard = ConnectionGuard::new(gateway.clone(), unauthenticated);
         async move {
             let conversation = async {
                 let Some(acceptor) = acceptor else { return converse(stream, &guard, &router).await };
-                // Boxed, so that a connection without TLS doesn't carry its room.
+                // The future is boxed, so that a connection without TLS does not reserve the memory for TLS.
                 Box::pin(async {
                     converse(timeout(MAX_HANDSHAKE, acceptor.accept(stream)).await??, &guard, &router).await
                 })
@@ -71,7 +75,7 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
             tokio::select! {
                 biased;
                 outcome = conversation => outcome.unwrap_or_else(|error| tracing::debug!(%error, "an HTTP connection broke")),
-                () = guard.dismissal() => {}
+                () = guard.must_close() => {}
             }
         }
     };
@@ -104,8 +108,9 @@ async fn respond(
             HttpFailure::from(refusal).into_response()
         }
     };
-    // More producers than we may have connections can then take turns, at the price of connecting for each batch.
-    if is_crowded() || guard.is_strangers() || response.status() == StatusCode::UNAUTHORIZED {
+    // Near the connection limit, close each connection after its response. That lets us serve more producers than we
+    // may have connections, at the price of connecting for each batch.
+    if is_near_connection_limit() || guard.is_unauthenticated() || response.status() == StatusCode::UNAUTHORIZED {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
@@ -145,7 +150,8 @@ async fn read_view(
     name: Name,
     options: Options<ReadOptions>,
 ) -> Result<Response, HttpFailure> {
-    let (Path(name), Query(options)) = (name?, options?);
+    let Path(name) = name?;
+    let Query(options) = options?;
     loop {
         let (head, rights) = gateway.head_for(&caller).await?;
         rights.check(Privilege::Select, &name)?;

@@ -1,4 +1,4 @@
-//! `POST /v1/sql`: runs a script in a session of its own, and answers for its last statement.
+//! `POST /v1/sql`: runs a script in a session of its own, and responds with the result of its last statement.
 
 use axum::Extension;
 use axum::extract::{Query, Request, State};
@@ -60,6 +60,7 @@ async fn run_script(script: String, mut session: SqlSession) -> Result<Answer> {
     Ok(answer.unwrap_or_else(|| Answer { time: session.time(), fields: Vec::new(), rows: Chunk::empty(&[]) }))
 }
 
+/// Returns the rows of an outcome if it has any, and fails for the outcomes that HTTP cannot carry.
 fn answerable(outcome: StatementOutcome) -> Result<Option<Answer>> {
     match outcome {
         StatementOutcome::Rows(answer) | StatementOutcome::Returned(answer, _) => Ok(Some(answer)),

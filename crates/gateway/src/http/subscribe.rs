@@ -1,4 +1,4 @@
-//! `GET /v1/subscribe`: changes and completed times without end, as lines of JSON or as server-sent events.
+//! `GET /v1/subscribe`: an endless stream of changes and complete times, as lines of JSON or as server-sent events.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -59,12 +59,13 @@ pub(super) async fn open(
     let headers = [
         (header::CONTENT_TYPE, if events { EVENT_STREAM } else { "application/x-ndjson" }),
         (header::CACHE_CONTROL, "no-store"),
-        // Or a proxy might hold lines back until it has a buffer's worth.
+        // Without this header, a proxy might hold lines back until it has filled a buffer.
         (HeaderName::from_static("x-accel-buffering"), "no"),
     ];
     Ok((headers, Body::from_stream(pieces)).into_response())
 }
 
+/// Resolves the `views` option, which is a list of names or `*`.
 fn select(catalog: &Catalog, names: &str, rights: &Rights) -> Result<Vec<Arc<View>>> {
     match names {
         "" => Err(Error::new(Code::BadRequest, "no views are named").with_hint("Use views=a,b or views=*.")),
@@ -82,6 +83,7 @@ fn select(catalog: &Catalog, names: &str, rights: &Rights) -> Result<Vec<Arc<Vie
     }
 }
 
+/// Encodes a subscription as NDJSON or, if `events` is set, as server-sent events.
 #[derive(Clone, Copy)]
 struct JsonLines {
     events: bool,

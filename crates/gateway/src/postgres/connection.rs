@@ -1,4 +1,4 @@
-//! One client's conversation, from its first query to its last.
+//! The state of one authenticated PostgreSQL connection, and the ways to send messages on it.
 
 use std::collections::HashMap;
 
@@ -14,11 +14,13 @@ use super::{PostgresSocket, Stop, error_info, receive};
 use crate::Gateway;
 use crate::session::{Block, MAX_SCRIPT_BYTES, SqlSession, StatementCall, StatementOutcome};
 
+/// One authenticated client's socket, session, prepared statements and portals.
 pub(super) struct Connection {
     pub socket: PostgresSocket,
     pub gateway: Gateway,
     pub session: SqlSession,
-    /// The unnamed statement and the unnamed portal go by the empty name.
+    /// The prepared statements by name. The unnamed statement has the empty name, as does the unnamed portal in
+    /// `portals`.
     pub statements: HashMap<String, Prepared>,
     pub portals: HashMap<String, Portal>,
 }
@@ -28,7 +30,7 @@ impl Connection {
         Self { socket, gateway, session, statements: HashMap::new(), portals: HashMap::new() }
     }
 
-    /// Whatever is not committed when the client leaves, or its token is revoked, is rolled back.
+    /// Serves the client until it leaves or its token is revoked. Whatever it has not committed by then is rolled back.
     pub(super) async fn run(mut self) -> PgWireResult<()> {
         let revoked = tokio::select! {
             biased;
@@ -39,6 +41,7 @@ impl Connection {
     }
 
     async fn converse(&mut self) -> PgWireResult<()> {
+        // After an error in the extended protocol, messages are ignored until the next `Sync`, as in PostgreSQL.
         let mut skipping_to_sync = false;
         while let Some(message) = receive(&mut self.socket, MAX_SCRIPT_BYTES).await? {
             let ends_request = match message {
@@ -96,8 +99,8 @@ impl Connection {
         Ok(())
     }
 
-    /// A request commits before its last statement is answered, so that a client is not told "UPDATE 1" and then that
-    /// it failed.
+    /// Runs one statement, including the data of a `COPY FROM`. A request commits before its last statement is
+    /// answered, so that a client is never told "UPDATE 1" and then that the commit failed.
     pub(super) async fn run_call(&mut self, call: &StatementCall, is_last: bool) -> Result<StatementOutcome, Stop> {
         let outcome = if is_last { self.session.execute_last(call).await? } else { self.session.execute(call).await? };
         let StatementOutcome::CopyIn(copy) = outcome else { return Ok(outcome) };
@@ -108,7 +111,8 @@ impl Connection {
         Ok(StatementOutcome::Done(format!("COPY {count}")))
     }
 
-    /// Answers in full, unless there are rows, which the client may want a few at a time.
+    /// Sends the whole response to a statement, unless it has rows. For rows it returns a cursor, since the client may
+    /// fetch them a few at a time.
     pub(super) async fn begin_answer(
         &mut self,
         outcome: StatementOutcome,
@@ -135,7 +139,7 @@ impl Connection {
         self.queue(Backend::CommandComplete(CommandComplete::new(tag))).await
     }
 
-    /// It is sent with the next flush, or sooner if much is waiting.
+    /// Buffers a message. It is sent with the next flush, or sooner if the buffer is full.
     pub(super) async fn queue(&mut self, message: Backend) -> Result<(), Stop> {
         Ok(self.socket.feed(message).await?)
     }

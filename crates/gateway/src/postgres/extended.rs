@@ -21,24 +21,27 @@ use super::{Stop, subscribe, types};
 use crate::access::AccountCharge;
 use crate::session::{StatementCall, check_name};
 
-/// Of statements, and of portals, on one connection.
+/// The most prepared statements that one connection may hold, and also the most portals.
 const MAX_NAMES: usize = 10_000;
 
+/// A prepared statement, with the types of its parameters and of its result.
 pub(super) struct Prepared {
-    /// None for a text with no statement in it.
+    /// The statement, or `None` if the text was empty.
     call: Option<StatementCall>,
     parameters: Vec<Type>,
     columns: Option<Arc<[Field]>>,
 }
 
+/// A prepared statement whose parameters have been bound, and which may be partly executed.
 pub(super) struct Portal {
     columns: Option<Arc<[Field]>>,
     formats: Formats,
     stage: Stage,
-    /// What its answer takes of its role's memory.
+    /// The charge for the portal's answer against its role's memory limit.
     room: Option<AccountCharge>,
 }
 
+/// How far a portal has been executed.
 enum Stage {
     Empty,
     Bound(StatementCall),
@@ -73,7 +76,8 @@ impl Connection {
 
     pub(super) async fn bind(&mut self, message: Bind) -> Result<(), Stop> {
         let statement = find(&mut self.statements, "prepared statement", message.statement_name.as_deref())?;
-        let (given, wanted) = (message.parameters.len(), statement.parameters.len());
+        let given = message.parameters.len();
+        let wanted = statement.parameters.len();
         if given != wanted {
             let message = format!("bind message supplies {given} parameters, but the statement requires {wanted}");
             return Err(Error::new(Code::BadRequest, message).into());
@@ -112,15 +116,18 @@ impl Connection {
 
     pub(super) async fn execute(&mut self, message: Execute) -> Result<(), Stop> {
         let portal = find(&mut self.portals, "portal", message.name.as_deref())?;
-        let (columns, formats) = (portal.columns.clone(), portal.formats.clone());
+        let columns = portal.columns.clone();
+        let formats = portal.formats.clone();
         let cursor = match std::mem::replace(&mut portal.stage, Stage::Done) {
             Stage::Empty => return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await,
             Stage::Done => return Err(Error::new(Code::BadRequest, "the portal has been run already").into()),
             Stage::Listing(cursor) => Some(cursor),
             Stage::Bound(call) => {
+                // If a `Sync` is already waiting, this statement ends its request, and a write can commit before it is
+                // answered.
                 let is_last = self.socket.read_buffer().first() == Some(&MESSAGE_TYPE_BYTE_SYNC);
                 if is_last && columns.is_some() && call.parsed.writes() {
-                    // Once it has committed, it is too late to refuse.
+                    // Check the result's types first, since it is too late to refuse once the statement has committed.
                     let declared = call.parameters.iter().map(|&(_, ty)| Some(ty)).collect();
                     let description = self.session.describe(call.parsed.clone(), declared).await?;
                     check_unchanged(columns.as_deref(), description.fields.as_deref())?;
@@ -128,7 +135,7 @@ impl Connection {
                 let outcome = self.run_call(&call, is_last && call.parsed.writes()).await?;
                 check_unchanged(columns.as_deref(), rows::columns(&outcome).as_deref())?;
                 let cursor = self.begin_answer(outcome, formats).await?;
-                // There is only one unnamed portal, so it can't pile up.
+                // Only named portals are charged. There is just one unnamed portal, so its answers cannot accumulate.
                 if let (Some(cursor), Some(name)) = (&cursor, &message.name) {
                     let room = self.gateway.keep(&self.session.caller, cursor.heap_bytes())?;
                     find(&mut self.portals, "portal", Some(name))?.room = room;
@@ -137,7 +144,8 @@ impl Connection {
             }
         };
         if let Some(mut cursor) = cursor {
-            self.send_rows(&mut cursor, usize::try_from(message.max_rows).ok().filter(|&most| most > 0)).await?;
+            self.send_rows(&mut cursor, usize::try_from(message.max_rows).ok().filter(|&max_rows| max_rows > 0))
+                .await?;
             find(&mut self.portals, "portal", message.name.as_deref())?.stage = Stage::Listing(cursor);
         }
         Ok(())
@@ -154,7 +162,8 @@ impl Connection {
     }
 }
 
-/// The client decodes rows by the description that it was given, which a table made anew could have falsified.
+/// Fails if the result's types differ from the description by which the client will decode it, as they can after a
+/// table is recreated.
 fn check_unchanged(described: Option<&[Field]>, actual: Option<&[Field]>) -> Result<()> {
     let oids = |fields: &[Field]| fields.iter().map(|field| types::oid(field.ty)).collect::<Vec<_>>();
     if described.map(oids) == actual.map(oids) {

@@ -24,25 +24,26 @@ use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as
 use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec};
 use tokio_util::codec::Framed;
 
-use self::startup::Door;
+use self::startup::LoginService;
 use crate::{Gateway, Listener};
 
 type PostgresSocket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
 
 /// Why a client's message was not carried out.
 enum Stop {
-    /// The client is told, and may go on.
+    /// The client is sent this error, and may continue.
     Refused(Error),
-    /// The connection is of no more use.
+    /// The connection has failed and must be closed.
     Broken(PgWireError),
 }
 
+/// Serves the PostgreSQL protocol on `listener` until the future is dropped.
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
-    let door = Arc::new(Door::new(gateway, listener.tls.as_ref()));
+    let login = Arc::new(LoginService::new(gateway, listener.tls.as_ref()));
     let converse = |stream, unauthenticated| {
-        let door = door.clone();
+        let login = login.clone();
         async move {
-            if let Err(error) = door.converse(stream, unauthenticated).await {
+            if let Err(error) = login.converse(stream, unauthenticated).await {
                 tracing::debug!(%error, "a PostgreSQL connection broke");
             }
         }
@@ -50,7 +51,8 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     listener.serve(converse).await
 }
 
-/// The codec alone would gather a message of up to a gigabyte.
+/// Receives the next message, or `None` if the connection is to be closed. It refuses a message over `max_bytes`, since
+/// the codec alone would buffer up to a gigabyte.
 async fn receive(socket: &mut PostgresSocket, max_bytes: usize) -> PgWireResult<Option<Frontend>> {
     let arrival = poll_fn(|context| match socket.poll_next_unpin(context) {
         Poll::Pending if socket.read_buffer().len() > max_bytes => Poll::Ready(None),
@@ -66,7 +68,8 @@ async fn receive(socket: &mut PostgresSocket, max_bytes: usize) -> PgWireResult<
 
 fn error_info(severity: &str, Error { code, message, detail, hint }: Error) -> ErrorInfo {
     let mut info = ErrorInfo::new(severity.into(), code.sqlstate().into(), message);
-    (info.detail, info.hint) = (detail, hint);
+    info.detail = detail;
+    info.hint = hint;
     info
 }
 

@@ -16,7 +16,7 @@ use crate::session::StatementOutcome;
 
 pub(super) const PIECE_BYTES: usize = 128 << 10;
 
-/// Which values are sent in binary. By default, none is.
+/// Which values of a row are sent in binary format. By default, all are sent as text.
 #[derive(Clone)]
 pub(super) enum Formats {
     All { is_binary: bool },
@@ -29,13 +29,13 @@ pub(super) enum RowCursor {
         answer: Answer,
         listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
         formats: Formats,
-        /// What the number of rows follows, at the end.
+        /// The command tag, such as `SELECT`, which is sent with the number of rows at the end.
         tag: &'static str,
     },
     Changes(Box<subscribe::Following>),
 }
 
-/// The columns that a statement answers with, unless it has none.
+/// Returns the columns of a statement's result, or `None` if it has no row description.
 pub(super) fn columns(outcome: &StatementOutcome) -> Option<Vec<Field>> {
     match outcome {
         StatementOutcome::Rows(answer) | StatementOutcome::Returned(answer, _) => Some(answer.fields.clone()),
@@ -48,14 +48,15 @@ pub(super) fn columns(outcome: &StatementOutcome) -> Option<Vec<Field>> {
 }
 
 impl Connection {
-    /// Sends the rest of the answer, or at `most` so many rows of it.
-    pub(super) async fn send_rows(&mut self, cursor: &mut RowCursor, most: Option<usize>) -> Result<(), Stop> {
+    /// Sends the rest of the answer, or at most `max_rows` rows of it.
+    pub(super) async fn send_rows(&mut self, cursor: &mut RowCursor, max_rows: Option<usize>) -> Result<(), Stop> {
         let (Answer { rows, fields, .. }, listing, formats, tag) = match cursor {
             RowCursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
-            RowCursor::Changes(following) => return self.send_changes(following, most).await,
+            RowCursor::Changes(following) => return self.send_changes(following, max_rows).await,
         };
-        let (mut piece, mut count) = (Vec::new(), 0);
-        for row in listing.take(most.unwrap_or(usize::MAX)) {
+        let mut piece = Vec::new();
+        let mut count = 0;
+        for row in listing.take(max_rows.unwrap_or(usize::MAX)) {
             formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &mut piece);
             count += 1;
             if piece.len() >= PIECE_BYTES {
@@ -64,7 +65,7 @@ impl Connection {
             }
         }
         self.socket.write_buffer_mut().extend_from_slice(&piece);
-        if Some(count) == most {
+        if Some(count) == max_rows {
             self.queue(Backend::PortalSuspended(PortalSuspended::new())).await
         } else {
             self.complete(format!("{tag} {count}")).await
@@ -93,7 +94,7 @@ impl Default for Formats {
 }
 
 impl Formats {
-    /// From the codes that a client gives for `count` values.
+    /// Reads the format codes that a client gives for `count` values.
     pub(super) fn new(codes: &[i16], count: usize) -> Result<Self> {
         let refuse = |message| Err(Error::new(Code::BadRequest, message));
         match codes {
@@ -114,7 +115,8 @@ impl Formats {
 
     pub(super) fn describe(&self, fields: &[Field]) -> Backend {
         let describe = |(position, &Field { ref name, ty, .. }): (usize, &Field)| {
-            let (About { oid, size, .. }, modifier) = (postgres::about(ty), postgres::modifier(ty));
+            let About { oid, size, .. } = postgres::about(ty);
+            let modifier = postgres::modifier(ty);
             FieldDescription::new(name.clone(), 0, 0, oid, size, modifier, self.is_binary(position).into())
         };
         Backend::RowDescription(RowDescription::new(fields.iter().enumerate().map(describe).collect()))
@@ -122,7 +124,8 @@ impl Formats {
 
     pub(super) fn data_row<'a>(&self, values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Vec<u8>) {
         message(MESSAGE_TYPE_BYTE_DATA_ROW, out, |out| {
-            let (count_at, mut count) = (out.len(), 0);
+            let count_at = out.len();
+            let mut count = 0;
             out.extend_from_slice(&[0; 2]);
             for (value, ty) in values {
                 match value {
@@ -143,6 +146,7 @@ pub(super) fn message(kind: u8, out: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8
     with_length(size_of::<u32>(), out, body);
 }
 
+/// Writes a 32-bit length and then the bytes that `write` produces. The length is their number plus `extra`.
 fn with_length(extra: usize, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len() + size_of::<u32>();
     out.resize(start, 0);

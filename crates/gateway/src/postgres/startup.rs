@@ -1,4 +1,5 @@
-//! Lets clients in: checks the password, and keeps the keys by which a second connection can cancel a statement.
+//! Starts PostgreSQL connections: checks the password, and keeps the keys with which a second connection can cancel a
+//! statement.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -29,20 +30,23 @@ use crate::{Gateway, Tls};
 const MAX_STARTUP: Duration = Duration::from_secs(15);
 const MAX_STARTUP_BYTES: usize = 16 << 10;
 
-pub(super) struct Door {
+/// The state that all connections of one PostgreSQL listener need while they start.
+pub(super) struct LoginService {
     gateway: Gateway,
     acceptor: Option<TlsAcceptor>,
     certificate: Option<Arc<[u8]>>,
     keys: Arc<RandomPidSecretKeyGenerator>,
+    /// The cancellation flag of each session, by its process id and secret key.
     cancellers: Mutex<HashMap<(i32, Bytes), watch::Sender<bool>>>,
 }
 
-impl Door {
+impl LoginService {
     pub(super) fn new(gateway: Gateway, tls: Option<&Tls>) -> Self {
         let (acceptor, certificate) = tls.map(|tls| (tls.acceptor("postgresql"), tls.pem.clone())).unzip();
         Self { gateway, acceptor, certificate, keys: Arc::default(), cancellers: Mutex::default() }
     }
 
+    /// Authenticates a new connection, and then serves it until it ends.
     pub(super) async fn converse(
         &self,
         stream: TcpStream,
@@ -69,7 +73,7 @@ impl Door {
         };
         let mut settings = Settings::default();
         if let Some(name) = socket.metadata().get("application_name") {
-            // One that is too long is no reason to turn a client away.
+            // A name that is too long is ignored, since it is no reason to refuse the client.
             settings.set("application_name", Some(name)).ok();
         }
         let session = SqlSession::new(self.gateway.clone(), caller, settings);
@@ -81,7 +85,8 @@ impl Door {
         outcome
     }
 
-    /// There is no socket to go on with if the client was turned away, or only came to cancel.
+    /// Negotiates TLS and authenticates the client. Returns `None` if the client was refused, or only came to cancel a
+    /// statement.
     async fn admit(&self, stream: TcpStream) -> PgWireResult<Option<(PostgresSocket, Principal)>> {
         let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, self.acceptor.clone()).await? else {
             return Ok(None);
@@ -146,7 +151,7 @@ struct LoginClaim {
 
 impl std::fmt::Debug for LoginClaim {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("Claim")
+        f.write_str("LoginClaim")
     }
 }
 
@@ -174,6 +179,7 @@ fn fatal(error: Error) -> PgWireError {
     PgWireError::UserError(error_info("FATAL", error).into())
 }
 
+/// Supplies the settings that are reported to a client at startup.
 struct Reported;
 
 impl ServerParameterProvider for Reported {

@@ -17,7 +17,8 @@ use super::rows::Formats;
 use crate::follow::{LineEncoding, SharedAs, ViewFollower};
 use crate::session::Subscribe;
 
-/// These come first. One view's own columns follow them; or for several views, whose columns differ, [`MIXED`].
+/// The first columns of every subscription. The view's own columns follow them, or [`MIXED`] if there are several
+/// views.
 const LEADING: [(&str, Type); 5] = [
     ("time", Type::Int8),
     ("complete", Type::Bool),
@@ -25,10 +26,10 @@ const LEADING: [(&str, Type); 5] = [
     ("diff", Type::Int8),
     ("error", Type::Text),
 ];
-/// The row is a JSON array, as over HTTP.
+/// The last columns of a subscription to several views. The row is a JSON array, as over HTTP.
 const MIXED: [(&str, Type); 2] = [("view", Type::Text), ("row", Type::Text)];
 
-/// A `COPY` has no description of its columns.
+/// Returns the columns of a subscription, or `None` for a `COPY`, which has no row description.
 pub(super) fn columns(subscribe: &Subscribe) -> Option<Vec<Field>> {
     (!subscribe.copy).then(|| fields(&subscribe.views))
 }
@@ -39,7 +40,7 @@ fn fields(views: &[Arc<View>]) -> Vec<Field> {
     LEADING.map(field).into_iter().chain(own).collect()
 }
 
-/// A subscription that is under way, and the messages that have come of it but not been asked for.
+/// A running subscription, and the messages that it has produced but the client has not fetched yet.
 pub(super) struct Following {
     follower: ViewFollower,
     unsent: Bytes,
@@ -65,11 +66,16 @@ impl Connection {
         Ok(Following { follower, unsent: Bytes::new(), copy })
     }
 
-    /// Goes on until it is cancelled, the client leaves, a view ends, or it has sent the `most` rows that were asked for.
-    pub(super) async fn send_changes(&mut self, following: &mut Following, most: Option<usize>) -> Result<(), Stop> {
+    /// Sends changes until the statement is cancelled, the client leaves, a view ends, or `max_rows` rows have been
+    /// sent.
+    pub(super) async fn send_changes(
+        &mut self,
+        following: &mut Following,
+        max_rows: Option<usize>,
+    ) -> Result<(), Stop> {
         let Following { follower, unsent, copy } = following;
-        let mut wanted = most.filter(|_| !*copy);
-        // One wait for the whole subscription, but never in the middle of a piece, which would tear a message.
+        let mut wanted = max_rows.filter(|_| !*copy);
+        // One timeout covers the whole call. It is checked only between pieces, so that no message is cut in half.
         let mut interrupted = std::pin::pin!(self.session.interruptible(std::future::pending()));
         while wanted != Some(0) {
             if unsent.is_empty() {
@@ -86,27 +92,30 @@ impl Connection {
     }
 }
 
-/// The bytes that up to `wanted` of these messages take. It is lessened by as many as there are.
+/// Returns the length in bytes of the first `wanted` messages, or of all if there are fewer, and subtracts their number
+/// from `wanted`.
 fn length_of_first(wanted: &mut usize, messages: &[u8]) -> usize {
     let mut end = 0;
     while *wanted > 0
         && let Some((_kind, mut rest)) = messages[end..].split_first()
     {
-        (end, *wanted) = (end + 1 + rest.get_u32() as usize, *wanted - 1);
+        end = end + 1 + rest.get_u32() as usize;
+        *wanted = *wanted - 1;
     }
     end
 }
 
+/// Encodes a subscription as data rows or as the lines of a `COPY`.
 struct SubscriptionRows {
     types: Vec<Type>,
     is_mixed: bool,
-    /// None for `COPY`.
+    /// The formats of the data rows, or `None` for a `COPY`.
     formats: Option<Formats>,
     spelling: Spelling,
 }
 
 impl SubscriptionRows {
-    /// Columns beyond `values` are null.
+    /// Writes one row. The columns beyond `values` are null.
     fn write<'a>(&self, values: impl IntoIterator<Item = ValueRef<'a>>, out: &mut Vec<u8>) {
         let values = values.into_iter().chain(std::iter::repeat(ValueRef::Null)).zip(self.types.iter().copied());
         match &self.formats {

@@ -1,4 +1,4 @@
-//! Our types as the protocol names them.
+//! Maps our types to the protocol's type OIDs, and reads parameter values.
 
 use deltaflow_codec::decode::Quota;
 use deltaflow_model::{Code, Error, Result, Type, Value};
@@ -9,7 +9,7 @@ pub(super) fn oid(ty: Type) -> u32 {
     postgres::about(ty).oid
 }
 
-/// There is no type if the client leaves it to be inferred.
+/// Returns the type that a client declares by its OID, or `None` if the client leaves the type to be inferred.
 pub(super) fn from_oid(oid: u32) -> Result<Option<Type>> {
     if let Some(known) = postgres::TYPES.iter().find(|known| known.oid == oid) {
         return Ok(Some(known.ty));
@@ -26,7 +26,7 @@ pub(super) fn from_oid(oid: u32) -> Result<Option<Type>> {
     }
 }
 
-/// Reads a parameter of a prepared statement, having paid for that from `quota`.
+/// Parses a parameter of a prepared statement, after charging the work to `quota`.
 pub(super) fn parse(bytes: Option<&[u8]>, ty: Type, is_binary: bool, quota: &mut Quota) -> Result<Value> {
     let Some(bytes) = bytes else { return Ok(Value::Null) };
     if is_binary {

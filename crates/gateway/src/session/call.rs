@@ -1,6 +1,6 @@
-//! Makes a client's text into calls: statements that are parsed and have their parameters.
+//! A parsed statement together with its parameters.
 //!
-//! Invariant: a call is charged to its role's memory from before it is parsed until its last copy is dropped.
+//! Invariant: a call is charged to its role's memory limit from before it is parsed until its last copy is dropped.
 
 use std::sync::Arc;
 
@@ -10,11 +10,11 @@ use deltaflow_sql::Parsed;
 use super::{Settings, SqlSession};
 use crate::access::AccountCharge;
 
-/// Parsing takes many times a script's size in memory.
+/// The longest script. It is limited because parsing takes many times a script's size in memory.
 pub(crate) const MAX_SCRIPT_BYTES: usize = 16 << 20;
-/// That is about so many times, for a text that is dense with tokens.
+/// About how many bytes of syntax tree one byte of a script becomes, if the script is dense with tokens.
 const SYNTAX_BYTES_A_BYTE: usize = 128;
-/// Besides its syntax and its parameters.
+/// The memory that a call is charged for besides its syntax tree and its parameters.
 const CALL_BYTES: usize = 2 << 10;
 
 /// A statement, with the values of its parameters.
@@ -22,9 +22,9 @@ const CALL_BYTES: usize = 2 << 10;
 pub(crate) struct StatementCall {
     pub parsed: Arc<Parsed>,
     pub parameters: Vec<(Value, Type)>,
-    /// The session's, once it is running.
+    /// The session's settings, which are filled in when the statement starts to run.
     pub(super) settings: Settings,
-    /// What its text and its parameters take of its role's memory.
+    /// The charges for the call's text and parameters against its role's memory limit.
     pub(super) room: Vec<Arc<AccountCharge>>,
 }
 
@@ -43,6 +43,7 @@ impl SqlSession {
         Ok(statements.into_iter().map(call).collect())
     }
 
+    /// Gives a call its parameters, and charges their memory to the caller's role.
     pub(crate) fn with_parameters(
         &self,
         mut call: StatementCall,

@@ -12,8 +12,9 @@ use crate::budget::Allowance;
 
 const MAX_ROWS: usize = 1_000_000;
 
+/// The uncommitted row changes of one transaction, within the limits on its size.
 pub(super) struct TransactionChanges {
-    /// By name, since a table that is not yet committed may still be given another id.
+    /// The changes by table name, since an uncommitted table's id may still change.
     tables: BTreeMap<String, Pending>,
     rows: usize,
     allowance: Allowance,
@@ -21,7 +22,7 @@ pub(super) struct TransactionChanges {
 
 struct Pending {
     table: Arc<Table>,
-    /// In the order of their statements. A negative diff deletes.
+    /// The changes, in the order of their statements. A negative diff is a delete.
     chunks: Vec<Chunk>,
 }
 
@@ -38,6 +39,7 @@ impl TransactionChanges {
         self.tables.contains_key(table)
     }
 
+    /// Adds one statement's changes, after checking them against the table's rules and the transaction's limits.
     pub(super) fn add(&mut self, table: Arc<Table>, changes: &Chunk) -> Result<()> {
         let mut bytes = 0_usize;
         for (row, &diff) in changes.diffs().iter().enumerate() {
@@ -47,7 +49,8 @@ impl TransactionChanges {
             }
             let copies = diff.unsigned_abs() as usize;
             let size = row_bytes + changes.width() * size_of::<i64>();
-            (self.rows, bytes) = (self.rows.saturating_add(copies), bytes.saturating_add(size.saturating_mul(copies)));
+            self.rows = self.rows.saturating_add(copies);
+            bytes = bytes.saturating_add(size.saturating_mul(copies));
         }
         if self.rows > MAX_ROWS || bytes > MAX_BYTES - self.allowance.bytes() {
             return Err(too_large());
@@ -73,7 +76,10 @@ impl TransactionChanges {
         Ok(())
     }
 
-    /// What they come to for a table: the last word on each key, or without one, the net copies of each row.
+    /// Returns the net changes to a table: the last change to each key or, if the table has no key, the sum of each
+    /// row's diffs.
+    ///
+    /// For example, with the key `id`, the changes `+(1, a), -(1, a), +(1, b), -(2, c)` come to `+(1, b), -(2, c)`.
     pub(super) fn net(&self, table: &str) -> Option<Chunk> {
         let Pending { table, chunks } = self.tables.get(table)?;
         let all = Chunk::concat(&Vec::from_iter(chunks.iter().map(|rows| table.fit(rows.clone()))));
@@ -85,6 +91,7 @@ impl TransactionChanges {
         Some(all.gather(&lasts))
     }
 
+    /// Returns the net changes as writes to the log, with each table's deletes before its upserts.
     pub(super) fn writes(&self) -> Vec<Write> {
         let mut writes = Vec::new();
         for (name, Pending { table, .. }) in &self.tables {
@@ -102,7 +109,7 @@ pub(crate) fn too_large() -> Error {
     Error::new(Code::TooLarge, message).with_hint("Commit more often, or send a large file with `deltaflow load`.")
 }
 
-/// The same table in a later catalog, where it may have more columns.
+/// Finds the same table in a later catalog, where it may have more columns.
 pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>> {
     let is_same = |later: &&Arc<Table>| {
         let Table { id, fields, partition_by, .. } = Table::clone(later);
@@ -113,14 +120,15 @@ pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>>
     })
 }
 
-/// Each copy of the rows that have a positive diff.
+/// Returns the rows that have a positive diff, each repeated that many times.
 fn listed(rows: &Chunk) -> Chunk {
     let copies = |(row, &diff): (u32, &i64)| std::iter::repeat_n(row, diff.max(0) as usize);
     let listing: Vec<u32> = rows.positions().zip(rows.diffs()).flat_map(copies).collect();
     Chunk::new(rows.gather_columns(&listing), vec![1; listing.len()])
 }
 
-/// A delete by key has nothing else, and so can't be too late.
+/// Sets every column outside the key to null, if the table has a key. Such a delete has no event time, and so cannot be
+/// refused as late.
 fn as_deletes(table: &Table, rows: &Chunk) -> Chunk {
     let column = |(index, column): (usize, &Column)| match table.key.is_empty() || table.key.contains(&index) {
         true => column.clone(),
@@ -135,7 +143,8 @@ fn refuse_nulls(table: &Table, rows: &Chunk) -> Result<()> {
     let Some((field, _)) = columns.find(|(field, column)| !field.nullable && has_null(column)) else {
         return Ok(());
     };
-    let (column, table) = (&field.name, &table.name);
+    let column = &field.name;
+    let table = &table.name;
     let message = format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
     Err(Error::new(Code::NotNull, message))
 }

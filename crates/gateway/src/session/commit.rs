@@ -1,8 +1,8 @@
-//! Commits a transaction as if all of it had run at its stamp, though it locked nothing while it did run.
+//! Commits a transaction as if all of it had run at its stamp, although it locked nothing while it ran.
 //!
-//! The log takes its rows only if the tables that they rest on are as they were read. If they are not, we take a turn
-//! at those tables, which keeps other writers out for a moment, and run the statements again. That is the same
-//! transaction so long as each tells the client what it did before: if one would not, the commit is refused.
+//! The log accepts the rows only if the tables in the read set are unchanged. If they have changed, we take a lease on
+//! those tables, which keeps other writers out for a moment, and run the statements again. That is the same transaction
+//! as long as each statement gives the result that the client has already seen. Otherwise the commit is refused.
 //!
 //! Invariant: a commit is tried again only when the log has said that it was not applied.
 //! See `journal/changing-rows-that-were-read.md`.
@@ -17,12 +17,14 @@ use super::changes::find_again;
 use super::transaction::Step;
 use super::{SqlSession, StatementOutcome};
 
-/// A turn ends with its commit, so these matter only to slow statements, and if this node fails. The longest is short of
-/// the time for which a segment may wait to be admitted.
-const TURNS_MS: [u64; 4] = [500, 1_000, 2_000, 3_000];
+/// The length of the table lease for each attempt to run a transaction again. A lease ends with its commit, so the
+/// length matters only to slow statements, and if this node fails. The longest is shorter than the time for which a
+/// segment may wait to be admitted.
+const TABLE_LEASE_MS: [u64; 4] = [500, 1_000, 2_000, 3_000];
 
 impl SqlSession {
-    /// Leaves the transaction empty, whatever comes of it. If it was run again, gives what came of its last read.
+    /// Commits the transaction, and leaves it empty whether or not that succeeds. If the statements had to run again,
+    /// returns the new outcome of the last one that read rows.
     pub(super) async fn commit(&mut self) -> Result<Option<StatementOutcome>> {
         let outcome = self.persist().await;
         self.transaction.discard();
@@ -30,14 +32,16 @@ impl SqlSession {
     }
 
     async fn persist(&mut self) -> Result<Option<StatementOutcome>> {
-        self.rehearse().await?;
+        self.backfill_shadow_views().await?;
+        // Try without a lease first, which succeeds unless another writer has changed a table in the read set.
         if self.transaction.commit(None).await? {
             return Ok(None);
         }
-        for length in TURNS_MS.map(Duration::from_millis) {
-            let turn = self.lease_tables(length).await?;
+        // Otherwise keep other writers out of those tables, for longer at each attempt, and run the statements again.
+        for length in TABLE_LEASE_MS.map(Duration::from_millis) {
+            let table_lease = self.lease_tables(length).await?;
             let last = self.run_again().await?;
-            if self.transaction.commit(Some(turn)).await? {
+            if self.transaction.commit(Some(table_lease)).await? {
                 return Ok(last);
             }
         }
@@ -46,11 +50,13 @@ impl SqlSession {
         Err(conflict().with_detail(detail))
     }
 
+    /// Takes a lease of `length` on the tables in the read set.
     async fn lease_tables(&self, length: Duration) -> Result<TableLease> {
-        let reading = self.transaction.basis.reading(&self.transaction.head().catalog);
+        let reading = self.transaction.read_set.reading(&self.transaction.head().catalog);
         let tables = reading.map(|reading| reading.tables).unwrap_or_default();
-        // Or whoever may read a view could hold up the input of all the tables behind it.
-        let (rights, catalog) = (self.gateway.rights(&self.caller)?, &self.transaction.head().catalog);
+        // Without this check, anyone who may read a view could hold up the input of all the tables behind it.
+        let rights = self.gateway.rights(&self.caller)?;
+        let catalog = &self.transaction.head().catalog;
         if !tables.iter().filter_map(|&id| catalog.table(id)).all(|table| rights.may_hold(&table.name)) {
             return Err(
                 conflict().with_detail("Others have written to a table that this role may not make them wait for.")
@@ -59,8 +65,11 @@ impl SqlSession {
         self.interruptible(self.gateway.writer.lease_tables(tables, length)).await
     }
 
+    /// Runs the transaction's steps again at the head of the log, and returns the outcome of the last step that reads
+    /// rows. Fails if a result that the client has already seen would differ.
     pub(super) async fn run_again(&mut self) -> Result<Option<StatementOutcome>> {
-        let (steps, mut last) = (std::mem::take(&mut self.transaction.steps), None);
+        let steps = std::mem::take(&mut self.transaction.steps);
+        let mut last = None;
         let shadow_views = self.transaction.shadow_views.take();
         self.transaction.discard();
         self.transaction.shadow_views = shadow_views;
@@ -80,7 +89,8 @@ impl SqlSession {
                     let statement = self.transaction.bind_at(&call, now).await?;
                     let count = self.transaction.steps.len();
                     let outcome = self.touch_rows(&call, statement, now, told.is_some()).await?;
-                    // Savepoints count steps, so this stays one even if it would no longer be taken for one.
+                    // Savepoints count steps, so this statement must stay exactly one step, even if it would not be
+                    // recorded now.
                     self.transaction.steps.truncate(count);
                     self.transaction.steps.push(Step::Read { call, now, told });
                     if told.is_some_and(|told| told != outcome.digest()) {

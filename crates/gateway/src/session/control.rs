@@ -8,12 +8,12 @@ use deltaflow_sql::Control;
 use super::{Settings, SqlSession, StatementOutcome};
 use crate::read::Answer;
 
-/// Where a session stands with `BEGIN`.
+/// Whether a session is inside a transaction block, which `BEGIN` opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Block {
     Outside,
     Open,
-    /// A statement failed, and only the block's end is of any use.
+    /// A statement in the block has failed, so only statements that end the block or roll it back are accepted.
     Failed,
 }
 
@@ -36,7 +36,8 @@ impl SqlSession {
                 return Ok(StatementOutcome::Deallocate { name, tag });
             }
             Control::Discard => {
-                (self.settings, self.settings_on_commit) = Default::default();
+                self.settings = Settings::default();
+                self.settings_on_commit = Settings::default();
                 return Ok(StatementOutcome::Deallocate { name: None, tag: "DISCARD ALL" });
             }
             Control::Begin(modes) => {
@@ -48,11 +49,13 @@ impl SqlSession {
             Control::Release(name) => self.release(&name).map(|()| "RELEASE")?,
             Control::RollbackTo(name) => self.roll_back_to(&name).await.map(|()| "ROLLBACK")?,
             Control::Commit if self.block != Block::Failed => {
-                (self.block, self.savepoints) = (Block::Outside, Vec::new());
+                self.block = Block::Outside;
+                self.savepoints = Vec::new();
                 self.finish().await.map(|()| "COMMIT")?
             }
             Control::Commit | Control::Rollback => {
-                (self.block, self.savepoints) = (Block::Outside, Vec::new());
+                self.block = Block::Outside;
+                self.savepoints = Vec::new();
                 self.fail();
                 "ROLLBACK"
             }
@@ -63,8 +66,10 @@ impl SqlSession {
         Ok(StatementOutcome::Done(tag.into()))
     }
 
+    /// Makes `settings` the session's settings at the end of a transaction.
     pub(super) fn settle(&mut self, settings: Settings) {
-        (self.settings_on_commit, self.settings_on_rollback) = (settings.clone(), settings.clone());
+        self.settings_on_commit = settings.clone();
+        self.settings_on_rollback = settings.clone();
         self.settings = settings;
     }
 }

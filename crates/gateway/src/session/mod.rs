@@ -5,12 +5,12 @@
 //! [`SqlSession::finish`]. Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED` does.
 //! See `journal/transactions-held-in-the-gateway.md`.
 
-mod basis;
 mod call;
 mod changes;
 mod commit;
 mod control;
 mod overlay;
+mod read_set;
 mod rows;
 mod savepoints;
 mod shadow_view;
@@ -39,38 +39,42 @@ use crate::read::Answer;
 
 const MAX_NAME_BYTES: usize = 1 << 10;
 
+/// One client's SQL session: its open transaction, its settings and its savepoints.
 pub(crate) struct SqlSession {
     gateway: Gateway,
     pub caller: Principal,
     transaction: Transaction,
     block: Block,
     settings: Settings,
-    /// What the settings become when the transaction ends, one way or the other.
+    /// The settings that take effect if the transaction commits.
     settings_on_commit: Settings,
+    /// The settings that take effect if the transaction rolls back.
     settings_on_rollback: Settings,
-    /// Oldest first.
+    /// The savepoints of the open transaction, oldest first.
     savepoints: Vec<Savepoint>,
     /// Set to cancel the statement that is running.
     pub cancelled: watch::Sender<bool>,
 }
 
+/// The result of a statement, which the protocol must send or act on.
 pub(crate) enum StatementOutcome {
-    /// The command's tag, as PostgreSQL words it.
+    /// The statement has no rows. This is its command tag, as PostgreSQL words it.
     Done(String),
     Rows(Answer),
-    /// The rows of `RETURNING`, and the tag that their number is to follow.
+    /// The rows of `RETURNING`, and the command tag that is sent with their number.
     Returned(Answer, &'static str),
-    /// The client is to be asked for rows, for [`SqlSession::insert`].
+    /// The protocol must ask the client for rows, and pass them to [`SqlSession::insert`].
     CopyIn(CopyIn),
     CopyOut(Answer, Spelling),
     Subscribe(Subscribe),
-    /// Forget the prepared statement of this name, or all of them.
+    /// The protocol must forget the prepared statement of this name, or all of them for `None`.
     Deallocate {
         name: Option<String>,
         tag: &'static str,
     },
 }
 
+/// A `SUBSCRIBE` that has been bound and authorized, for the protocol to start.
 pub(crate) struct Subscribe {
     pub head: Position,
     pub views: Vec<Arc<View>>,
@@ -102,23 +106,27 @@ impl SqlSession {
         self.transaction.head().time
     }
 
-    /// After an error from here, or from anywhere else in the client's request, call [`Self::fail`].
+    /// Executes one statement. After an error from here, or from anywhere else in the client's request, call
+    /// [`Self::fail`].
     pub(crate) async fn execute(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
         self.perform(call, true).await
     }
 
-    /// The same, for a statement whose outcome the client will never see. So a commit is free to give it another.
+    /// Executes a statement whose outcome the client will never see, so that a commit may run it again with another
+    /// outcome.
     pub(crate) async fn execute_unseen(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
         self.perform(call, false).await
     }
 
-    /// Executes the last statement of a request, and [finishes](Self::finish) that before giving the outcome, unless rows are yet to come.
+    /// Executes the last statement of a request, and [finishes](Self::finish) the request before returning the outcome.
+    /// A `COPY FROM` is left unfinished, since its rows are yet to come.
     pub(crate) async fn execute_last(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
         let steps = self.transaction.steps.len();
         let outcome = self.perform(call, self.block != Block::Outside).await?;
         if let StatementOutcome::CopyIn(_) = outcome {
             return Ok(outcome);
         }
+        // If the commit had to run this statement again, the client gets the outcome of that run.
         let has_read = matches!(self.transaction.steps.get(steps), Some(Step::Read { .. }));
         let mut outcome = self.conclude().await?.filter(|_| has_read).unwrap_or(outcome);
         if let StatementOutcome::Returned(answer, _) = &mut outcome {
@@ -127,6 +135,7 @@ impl SqlSession {
         Ok(outcome)
     }
 
+    /// Binds and executes one statement. `is_told` says whether the client sees this outcome before the commit.
     async fn perform(&mut self, call: &StatementCall, is_told: bool) -> Result<StatementOutcome> {
         let call = &StatementCall { settings: self.settings.clone(), ..call.clone() };
         match self.bind(call).await? {
@@ -141,7 +150,8 @@ impl SqlSession {
             }
             Statement::Session(control) => self.control(control).await,
             Statement::Define { tag, edits } => {
-                // A purge removes what is committed, so other statements beside it would not see it or be seen by it.
+                // A purge removes only committed rows, so it would neither see the transaction's other statements nor
+                // be seen by them.
                 let is_purge = edits.iter().any(|edit| matches!(edit, Edit::Purge(_)));
                 if is_purge && (self.block != Block::Outside || !self.transaction.is_empty()) {
                     return Err(Error::new(Code::NotSupported, "PURGE cannot run inside a transaction")
@@ -177,20 +187,22 @@ impl SqlSession {
                 Ok(StatementOutcome::Rows(Answer { time: head.time, fields, rows }))
             }
             Statement::Explain { relation, verbose } => {
-                let (catalog, sharding) = (self.transaction.catalog().clone(), self.gateway.replicas.sharding());
+                let catalog = self.transaction.catalog().clone();
+                let sharding = self.gateway.replicas.sharding();
                 let plan = offload(move || explain(&catalog, &relation, sharding, verbose)).await?;
                 Ok(StatementOutcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
         }
     }
 
+    /// Adds the rows of a `COPY FROM` to the transaction.
     pub(crate) fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
         // A `COPY` may have been kept open since before the right was revoked.
         self.gateway.rights(&self.caller)?.check(Privilege::Insert, &table.name)?;
         self.transaction.insert(table, rows)
     }
 
-    /// What a statement takes and gives. It is left to the protocol to say what a subscription gives.
+    /// Returns the types of a statement's parameters and result. The protocol decides the columns of a subscription.
     pub(crate) async fn describe(&mut self, parsed: Arc<Parsed>, declared: Vec<Option<Type>>) -> Result<Description> {
         if self.block != Block::Failed {
             self.transaction.refresh().await?;
@@ -199,7 +211,7 @@ impl SqlSession {
         self.gateway.interpret(&self.caller, move || parsed.describe(&catalog, &declared)).await
     }
 
-    /// What a statement would follow, if it is a subscription.
+    /// Returns the views that a statement would subscribe to, or `None` if it is not a subscription.
     pub(crate) async fn subscription(&self, call: &StatementCall) -> Result<Option<Subscribe>> {
         if call.parsed.is_subscription()
             && let Statement::Subscribe { views, after, copy } = self.transaction.bind(call).await?
@@ -209,7 +221,7 @@ impl SqlSession {
         Ok(None)
     }
 
-    /// Ends a client's request: commits what it holds, unless that is for a `COMMIT` to do.
+    /// Ends a client's request, and commits the transaction unless a transaction block is open.
     pub(crate) async fn finish(&mut self) -> Result<()> {
         self.conclude().await.map(drop)
     }
@@ -223,7 +235,8 @@ impl SqlSession {
         Ok(last)
     }
 
-    /// Rolls back, but for what a savepoint may yet save. If a block is open, leaves it failed.
+    /// Handles an error: rolls back the transaction unless it has a savepoint to return to, and marks an open block as
+    /// failed.
     pub(crate) fn fail(&mut self) {
         if self.savepoints.is_empty() {
             self.transaction.discard();
@@ -234,12 +247,14 @@ impl SqlSession {
         }
     }
 
-    /// Only reads go through here. A commit that was given up might yet happen, and so can't be called cancelled.
+    /// Runs `read` until it ends, is cancelled, times out, or the caller's token is revoked. Commits must not use this:
+    /// an abandoned commit might still be applied, and so cannot be reported as cancelled.
     pub(crate) fn interruptible<T, F>(&self, read: F) -> impl Future<Output = Result<T>> + use<T, F>
     where
         F: Future<Output = Result<T>>,
     {
-        let (mut cancelled, timeout) = (self.cancelled.subscribe(), self.settings.statement_timeout());
+        let mut cancelled = self.cancelled.subscribe();
+        let timeout = self.settings.statement_timeout();
         let revoked = self.gateway.revocation(&self.caller);
         let cancel = |why| Err(Error::new(Code::Cancelled, format!("canceling statement due to {why}")));
         async move {
@@ -254,8 +269,8 @@ impl SqlSession {
         }
     }
 
-    /// Binds against the head of the log, unless the statement only adds to a transaction that has a catalog already:
-    /// its commit will find out if that was stale, and a long run of inserts needn't ask the log for each.
+    /// Binds a statement against the head of the log, unless it only adds to a transaction that already has a catalog.
+    /// The commit detects a stale catalog, so a long run of inserts need not ask the log for each one.
     async fn bind(&mut self, call: &StatementCall) -> Result<Statement> {
         if self.block != Block::Outside || !self.transaction.is_empty() {
             match self.transaction.bind(call).await {
@@ -276,10 +291,13 @@ impl SqlSession {
     }
 
     fn subscribe(&self, views: &[ViewId], after: Option<CommitTime>, copy: bool) -> Result<Subscribe> {
-        let (head, views) = (self.committed_head("subscribe")?, views.iter().map(|&id| self.view(id)).collect());
+        let head = self.committed_head("subscribe")?;
+        let views = views.iter().map(|&id| self.view(id)).collect();
         Ok(Subscribe { head, views, after, copy })
     }
 
+    /// Returns the head of the log for a statement that sees only committed data, and fails if the transaction has
+    /// changes.
     fn committed_head(&self, verb: &str) -> Result<Position> {
         if !self.transaction.is_empty() {
             return Err(Error::new(
@@ -296,7 +314,7 @@ impl SqlSession {
     }
 }
 
-/// Of a savepoint, a prepared statement or a portal.
+/// Checks the length of the name of a savepoint, a prepared statement or a portal.
 pub(crate) fn check_name(name: &str) -> Result<()> {
     if name.len() > MAX_NAME_BYTES {
         return Err(Error::new(Code::TooLarge, format!("a name may have at most {MAX_NAME_BYTES} bytes")));

@@ -10,6 +10,7 @@ use foldhash::HashMap;
 
 use super::Transaction;
 
+/// Rewrites `relation` so that it includes the transaction's uncommitted changes.
 pub(super) fn apply(relation: &Relation, transaction: &Transaction) -> Relation {
     if transaction.is_empty() {
         return relation.clone();
@@ -38,7 +39,7 @@ impl Overlay<'_> {
         self.rewritten[relation].clone()
     }
 
-    /// Its inputs are rewritten already.
+    /// Rewrites one operator, whose inputs have been rewritten already.
     fn rewrite_part(&mut self, part: &Relation) -> Relation {
         let transaction = self.transaction;
         let committed = &transaction.head().catalog;
@@ -67,7 +68,12 @@ impl Overlay<'_> {
     }
 }
 
+/// Applies the `net` changes to the relation `old`.
+///
+/// For example, with the key `id`, the changes `+(1, b), -(2, c)` give the rows of `old` whose `id` is neither 1 nor 2,
+/// plus `(1, b)`.
 fn changed(old: Relation, table: &Table, net: &Chunk) -> Relation {
+    // Remove every row whose key was changed or, without a key, the copies that were deleted.
     let kept = if !table.key.is_empty() {
         let touched = constant(table, &net.with_diffs(vec![1; net.len()]));
         let same =
@@ -82,7 +88,7 @@ fn changed(old: Relation, table: &Table, net: &Chunk) -> Relation {
     Operator::Union { inputs: vec![kept, constant(table, net)] }.into()
 }
 
-/// Each copy of the rows that have a positive diff.
+/// Makes a constant relation of the rows that have a positive diff, each repeated that many times.
 fn constant(table: &Table, rows: &Chunk) -> Relation {
     let types = table.fields.iter().map(|field| field.ty).collect();
     let copies =

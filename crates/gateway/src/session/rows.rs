@@ -15,7 +15,8 @@ use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::Answer;
 
 impl SqlSession {
-    /// Carries out a `SELECT` or a write, which was bound at `now`. `is_told` says whether the client gets the outcome.
+    /// Executes a `SELECT` or a write that was bound at `now`. `is_told` says whether the client sees the outcome
+    /// before the commit.
     pub(super) async fn touch_rows(
         &mut self,
         call: &StatementCall,
@@ -33,7 +34,7 @@ impl SqlSession {
                 (StatementOutcome::CopyOut(self.read(fields, source).await?, spelling), matters)
             }
             Statement::Write(write) => {
-                self.transaction.basis.aim_at(&write.table.name);
+                self.transaction.read_set.note_write_target(&write.table.name);
                 let matters = self.note_read(&write.source, false, true);
                 (self.write(write, matters).await?, matters)
             }
@@ -45,10 +46,12 @@ impl SqlSession {
         Ok(outcome)
     }
 
-    /// Says whether the read is one to make again if the transaction is run again. A plain `SELECT` is only if it may
-    /// see rows that the transaction has worked out, since the client would otherwise act on ones that never stand.
+    /// Adds a read to the read set if it belongs there, and returns whether it must be repeated if the transaction runs
+    /// again. A plain `SELECT` must be repeated only if it may see rows that the transaction has computed, since the
+    /// client might otherwise act on rows that are never committed.
     fn note_read(&mut self, source: &SelectSource, locks: bool, writes: bool) -> bool {
-        let (catalog, locks) = (self.transaction.catalog(), locks || self.settings.is_serializable());
+        let catalog = self.transaction.catalog();
+        let locks = locks || self.settings.is_serializable();
         let is_plain = !(locks || writes);
         let tables: BTreeSet<String> = match source {
             SelectSource::Rows(_) => return false,
@@ -56,13 +59,15 @@ impl SqlSession {
             SelectSource::View(id) => catalog.tables_under(&self.view(*id).relation),
             SelectSource::Query { relation, .. } => catalog.tables_under(relation),
         };
-        let (head, transaction) = (self.transaction.head().clone(), &mut self.transaction);
+        let head = self.transaction.head().clone();
+        let transaction = &mut self.transaction;
         transaction.has_read = true;
-        let sees_own_rows = |table: &String| transaction.basis.rests_on(table) && transaction.changes.touches(table);
+        let sees_own_rows =
+            |table: &String| transaction.read_set.depends_on(table) && transaction.changes.touches(table);
         if is_plain {
             return tables.iter().any(sees_own_rows);
         }
-        transaction.basis.read(&head, tables, locks);
+        transaction.read_set.read(&head, tables, locks);
         true
     }
 
@@ -70,7 +75,7 @@ impl SqlSession {
         let (time, rows) = match &write.source {
             SelectSource::Rows(rows) => (self.time(), rows.clone()),
             SelectSource::Query { relation, .. } => {
-                // In an order that doesn't depend on the workers.
+                // The rows are sorted, so that their order does not depend on the workers.
                 let Content { time, rows, .. } = self.query(relation).await?;
                 (time, offload_if(rows.len() > QUICK_ROWS, move || rows.sort(&[])).await)
             }
@@ -113,7 +118,7 @@ impl SqlSession {
         let relation = overlay::apply(relation, &self.transaction);
         let rights = self.gateway.rights(&self.caller)?;
         rights.check_query(&relation, self.transaction.catalog()).map_err(|_| behind_a_view())?;
-        // The binder saw neither those queries nor the views that the role may not know of.
+        // The binder checked neither the queries that replaced views nor the views that are hidden from the role.
         check_union_branches(self.transaction.catalog(), &relation)?;
         if !self.transaction.is_empty() {
             check_heights(&relation).map_err(|error| error.with_hint("COMMIT first, and then read the view."))?;
@@ -123,7 +128,7 @@ impl SqlSession {
 }
 
 impl StatementOutcome {
-    /// Equal if the client would be told the same.
+    /// A hash of the outcome, which is equal for two outcomes that tell the client the same.
     pub(super) fn digest(&self) -> u64 {
         match self {
             Self::Done(tag) => xxhash_rust::xxh3::xxh3_64(tag.as_bytes()),
@@ -133,7 +138,8 @@ impl StatementOutcome {
     }
 }
 
-/// It doesn't say which table, since the role may not know of that one.
+/// The error for a table that the role may not read. It does not name the table, since the role may not know that it
+/// exists.
 fn behind_a_view() -> Error {
     Error::new(Code::Forbidden, "permission denied for a table behind a view that this transaction has changed")
         .with_hint("COMMIT first, and then read the view.")

@@ -1,8 +1,8 @@
 //! `SAVEPOINT`, `RELEASE` and `ROLLBACK TO`.
 //!
-//! A savepoint is a count of the transaction's steps, and to return to it is to run those again. Like a commit, that is
-//! refused if one would now tell the client something else. Under `SERIALIZABLE` it is always refused, since what was
-//! read after the savepoint would still count.
+//! A savepoint is a count of the transaction's steps, and rolling back to it runs those steps again. As in a commit,
+//! that is refused if a step would now give the client another result. Under `SERIALIZABLE` it is always refused, since
+//! the reads after the savepoint would still have to be checked.
 
 use deltaflow_model::{Code, Error, Result};
 
@@ -10,9 +10,11 @@ use super::{Block, Settings, SqlSession, check_name};
 
 const MAX_SAVEPOINTS: usize = 1_000;
 
+/// A point in a transaction to which it can be rolled back.
 pub(super) struct Savepoint {
     name: String,
-    /// None if it can't be returned to.
+    /// The number of steps before the savepoint, or `None` in a serializable transaction, which cannot be rolled back
+    /// in part.
     steps: Option<usize>,
     settings: Settings,
     settings_on_commit: Settings,
@@ -27,7 +29,8 @@ impl SqlSession {
             return Err(Error::new(Code::TooLarge, message).with_hint("RELEASE those that you are done with."));
         }
         check_name(&name)?;
-        let (settings, settings_on_commit) = (self.settings.clone(), self.settings_on_commit.clone());
+        let settings = self.settings.clone();
+        let settings_on_commit = self.settings_on_commit.clone();
         let steps = (!self.settings.is_serializable()).then_some(self.transaction.steps.len());
         self.savepoints.push(Savepoint { name, steps, settings, settings_on_commit });
         Ok(())
@@ -45,10 +48,11 @@ impl SqlSession {
             return Err(Error::new(Code::NotSupported, "cannot roll back only a part of a serializable transaction")
                 .with_hint("Send ROLLBACK, and begin again."));
         };
-        (self.settings, self.settings_on_commit) = (settings.clone(), settings_on_commit.clone());
+        self.settings = settings.clone();
+        self.settings_on_commit = settings_on_commit.clone();
         self.savepoints.truncate(position + 1);
         self.transaction.steps.truncate(steps);
-        // What is left of a run that failed is nothing to return to.
+        // If the run fails, the transaction has lost some of its steps, and no savepoint is valid any more.
         self.run_again().await.inspect_err(|_| self.savepoints.clear())?;
         self.block = Block::Open;
         Ok(())

@@ -1,9 +1,10 @@
-//! Has the views that are to replace others catch up first, so that their readers never wait for that.
+//! Backfills a view's replacement before the replacement is committed, so that readers never wait for the backfill.
 //!
-//! Each is created under another name, with the very plan that it is going to have. The change that makes the
-//! replacement also drops these *understudies*, and since equal plans are one node, their state simply passes on.
+//! The new view is first created as a *shadow view*, under another name but with the plan that it is going to have. The
+//! catalog change that makes the replacement also drops the shadow view. Equal plans share their operators, so the new
+//! view takes over the shadow view's state.
 //!
-//! Invariant: nothing here bears on any answer. See `journal/replacing-a-view.md`.
+//! Invariant: nothing here affects any answer. See `journal/replacing-a-view.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,26 +19,28 @@ use super::SqlSession;
 use crate::Gateway;
 use crate::offload::offload;
 
-/// A view that takes less than this to reach the head of the log has drawn level.
-const LEVEL: Duration = Duration::from_millis(200);
-/// One that never does is as ready as it will be.
-const MAX_LAPS: usize = 20;
+/// A view that reaches the head of the log within this time counts as caught up.
+const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(200);
+/// How many times we wait for the views to reach the head of the log. A view that is still slow then is used as it is.
+const MAX_CATCH_UP_ATTEMPTS: usize = 20;
 
-/// If they are not taken over, they go when this does.
+/// The shadow views of one transaction. Dropping this drops any that the transaction has not taken over.
 pub(super) struct ShadowViews {
     gateway: Gateway,
-    /// Each after those that it reads.
+    /// The shadow views, each listed after the views that it reads.
     views: Vec<ViewId>,
 }
 
 impl SqlSession {
-    /// Returns once they have caught up, if the transaction calls for any.
-    pub(super) async fn rehearse(&mut self) -> Result<()> {
+    /// If the transaction replaces a materialized view, creates the shadow views and waits until they have caught up.
+    pub(super) async fn backfill_shadow_views(&mut self) -> Result<()> {
         while self.transaction.edits().iter().any(|edit| matches!(edit, Edit::Replace(view) if view.materialized)) {
             self.transaction.refresh().await?;
-            let (mut draft, edits) = (self.transaction.catalog().clone(), self.transaction.edits());
-            let Some(views) = cast(edits, &draft) else { break };
-            let (version, ids) = (draft.version(), views.iter().map(|view| view.id).collect());
+            let mut draft = self.transaction.catalog().clone();
+            let edits = self.transaction.edits();
+            let Some(views) = shadow_views_for(edits, &draft) else { break };
+            let version = draft.version();
+            let ids = views.iter().map(|view| view.id).collect();
             let plans = offload(move || choose_plans(&mut draft)).await;
             let edits = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view)))).chain(plans).collect();
             if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
@@ -52,23 +55,24 @@ impl SqlSession {
 }
 
 impl ShadowViews {
-    /// The edits that drop those that are left.
-    pub(super) fn dismissal(&self, catalog: &Catalog) -> Vec<Edit> {
-        dismissal(&self.views, catalog)
+    /// Returns the edits that drop the shadow views which still exist.
+    pub(super) fn drop_edits(&self, catalog: &Catalog) -> Vec<Edit> {
+        drop_edits(&self.views, catalog)
     }
 
     async fn catch_up(&self) -> Result<()> {
-        for _ in 0..MAX_LAPS {
-            let (head, began) = (self.gateway.writer.head().await?, Instant::now());
+        for _ in 0..MAX_CATCH_UP_ATTEMPTS {
+            let head = self.gateway.writer.head().await?;
+            let began = Instant::now();
             for view in self.views.iter().filter_map(|&id| head.catalog.view(id)).filter(|view| view.materialized) {
-                let level = async { self.gateway.replicas.view(view.id, head.time).await?.reach(head.time).await };
-                match self.gateway.replicas.while_live(level).await {
+                let caught_up = async { self.gateway.replicas.view(view.id, head.time).await?.reach(head.time).await };
+                match self.gateway.replicas.while_live(caught_up).await {
                     // With no working replica nobody is reading the old view, and replacing it may be what lets a replica start.
                     Err(error) if error == no_replica() => return Ok(()),
                     outcome => outcome?,
                 };
             }
-            if began.elapsed() < LEVEL {
+            if began.elapsed() < CAUGHT_UP_WITHIN {
                 break;
             }
         }
@@ -78,10 +82,12 @@ impl ShadowViews {
 
 impl Drop for ShadowViews {
     fn drop(&mut self) {
-        let (writer, views) = (self.gateway.writer.clone(), std::mem::take(&mut self.views));
+        let writer = self.gateway.writer.clone();
+        let views = std::mem::take(&mut self.views);
         tokio::spawn(async move {
             while let Ok(head) = writer.head().await {
-                let change = CatalogChange { version: head.catalog.version(), edits: dismissal(&views, &head.catalog) };
+                let change =
+                    CatalogChange { version: head.catalog.version(), edits: drop_edits(&views, &head.catalog) };
                 if change.edits.is_empty() || !matches!(writer.change_catalog(change).await, Ok(None)) {
                     break;
                 }
@@ -90,9 +96,11 @@ impl Drop for ShadowViews {
     }
 }
 
-/// An understudy, with the same id, for each view that `edits` make. None if they may need more than is committed.
-fn cast(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
-    let (mut views, mut names) = (Vec::new(), BTreeMap::new());
+/// Returns a shadow view, with the same id, for each view that `edits` create or replace. Returns `None` if the views
+/// may depend on something that is not committed yet.
+fn shadow_views_for(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
+    let mut views = Vec::new();
+    let mut names = BTreeMap::new();
     for edit in edits {
         match edit {
             Edit::Create(Item::View(view)) | Edit::Replace(view) => {
@@ -109,7 +117,7 @@ fn cast(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
     views.iter().flat_map(|view| &view.dependencies).all(exists).then_some(views)
 }
 
-fn dismissal(views: &[ViewId], catalog: &Catalog) -> Vec<Edit> {
+fn drop_edits(views: &[ViewId], catalog: &Catalog) -> Vec<Edit> {
     views.iter().rev().filter_map(|&id| catalog.view(id)).map(|view| Edit::Drop(view.name.clone())).collect()
 }
 
@@ -121,9 +129,10 @@ mod tests {
 
     use super::*;
 
-    /// The edits of a script, and the draft that they make.
+    /// Returns the edits of a script, and the catalog that they lead to.
     fn bind(script: &str, catalog: &Catalog) -> (Vec<Edit>, Catalog) {
-        let (mut all, mut draft) = (Vec::new(), catalog.clone());
+        let mut all = Vec::new();
+        let mut draft = catalog.clone();
         for statement in deltaflow_sql::parse(script).unwrap() {
             let Ok(Statement::Define { edits, .. }) = statement.bind(&draft, &[], CommitTime(0)) else { panic!() };
             edits.iter().for_each(|edit| draft.edit(edit).unwrap());
@@ -133,7 +142,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replacement_needs_no_node_that_its_understudy_has_not_started() {
+    fn a_replacement_needs_no_node_that_its_shadow_view_has_not_started() {
         let busy = |name, hub| {
             format!(
                 "CREATE OR REPLACE MATERIALIZED VIEW {name} AS SELECT parcel, count(*) FROM scans JOIN parcels USING (parcel) WHERE hub = {hub} GROUP BY 1;"
@@ -141,7 +150,8 @@ mod tests {
         };
         let schema = "CREATE TABLE scans (hub int, parcel int); CREATE TABLE parcels (parcel int, weight int);";
         let reader = "CREATE MATERIALIZED VIEW most AS SELECT max(count) FROM one";
-        let (mut catalog, mut planner) = (Catalog::default(), Planner::default());
+        let mut catalog = Catalog::default();
+        let mut planner = Planner::default();
         let mut commit = |catalog: &mut Catalog, edits: Vec<Edit>, mut draft: Catalog| {
             let edits = [edits, choose_plans(&mut draft)].concat();
             catalog.apply(&CatalogChange { version: catalog.version(), edits }).unwrap();
@@ -152,13 +162,13 @@ mod tests {
         commit(&mut catalog, edits, draft);
 
         let (edits, draft) = bind(&busy("one", 3), &catalog);
-        let views = cast(&edits, &draft).unwrap();
+        let views = shadow_views_for(&edits, &draft).unwrap();
         let ids = Vec::from_iter(views.iter().map(|view| view.id));
         let creations = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view))));
         assert!(commit(&mut catalog, creations.collect(), draft) > 0);
 
         let (edits, mut draft) = bind(&busy("one", 3), &catalog);
-        let drops = dismissal(&ids, &draft);
+        let drops = drop_edits(&ids, &draft);
         drops.iter().for_each(|edit| draft.edit(edit).unwrap());
         assert_eq!(commit(&mut catalog, [edits, drops].concat(), draft), 0);
     }

@@ -1,4 +1,4 @@
-//! `CREATE TOKEN`: makes the secrets, commits what recognises them, and shows them this once.
+//! `CREATE TOKEN`: generates the secrets, commits their verifiers, and shows the secrets this one time.
 //!
 //! It is a transaction of its own, so that no token is shown that might yet be rolled back.
 
@@ -29,7 +29,7 @@ impl SqlSession {
         };
         let (tokens, rows): (Vec<_>, Vec<_>) = offload(move || names.iter().map(mint).unzip()).await;
         loop {
-            // Since it was first bound, a name may have been taken, or the caller's own token revoked.
+            // Bind the statement again, since a name may have been taken or the caller's own token revoked meanwhile.
             self.bind(call).await?;
             let edits = vec![Edit::Access(AccessEdit::Issue(tokens.clone()))];
             let change = CatalogChange { version: self.transaction.catalog().version(), edits };

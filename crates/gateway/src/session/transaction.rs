@@ -13,18 +13,20 @@ use deltaflow_plan::choose_plans;
 use deltaflow_sql::Statement;
 
 use super::StatementCall;
-use super::basis::Basis;
 use super::changes::TransactionChanges;
+use super::read_set::ReadSet;
 use super::shadow_view::ShadowViews;
 use crate::Gateway;
 use crate::access::Principal;
 use crate::offload::offload;
 
-/// Each lost race is another's change made, so this many means a storm of them.
+/// How often a commit is retried because another catalog change came first. So many in a row mean that the catalog is
+/// overloaded.
 const MAX_RACES: usize = 100;
-/// Of the steps that keep their statement's syntax.
+/// The most steps in a transaction that keep their statement's syntax tree, which is all steps but plain inserts.
 const MAX_CALLS: usize = 100_000;
 
+/// The uncommitted definitions and row changes of a session, with the steps that can reproduce them.
 pub(super) struct Transaction {
     gateway: Gateway,
     caller: Principal,
@@ -33,21 +35,22 @@ pub(super) struct Transaction {
     edits: Vec<Edit>,
     definitions: Vec<StatementCall>,
     pub changes: TransactionChanges,
-    /// Those that its changes took, each with its table.
+    /// The privileges that the changes required, each with its table. They are checked again at the commit.
     privileges: BTreeSet<(Privilege, String)>,
-    pub basis: Basis,
+    pub read_set: ReadSet,
     pub steps: Vec<Step>,
+    /// The number of steps that count towards [`MAX_CALLS`].
     calls: usize,
     /// Whether any statement has asked the replicas for rows.
     pub has_read: bool,
     pub shadow_views: Option<ShadowViews>,
 }
 
-/// One statement, as it takes to run it again.
+/// One statement, in the form that is needed to run it again.
 pub(super) enum Step {
     Define(StatementCall),
     Insert(Arc<Table>, Chunk),
-    /// It has read tables. `told` is a digest of its outcome, if the client is given that.
+    /// A statement that has read tables. `told` is a digest of its outcome, if the client has seen that outcome.
     Read {
         call: StatementCall,
         now: CommitTime,
@@ -61,22 +64,22 @@ impl Transaction {
     }
 
     fn empty(gateway: Gateway, caller: Principal, head: Position) -> Self {
-        let (catalog, changes) = (Catalog::clone(&head.catalog), TransactionChanges::new(gateway.allowance(&caller)));
-        let (edits, definitions, basis, steps, calls, has_read, shadow_views) = Default::default();
+        let catalog = Catalog::clone(&head.catalog);
+        let changes = TransactionChanges::new(gateway.allowance(&caller));
         Self {
             gateway,
             caller,
             head,
             catalog,
-            edits,
-            definitions,
+            edits: Vec::new(),
+            definitions: Vec::new(),
             changes,
             privileges: BTreeSet::new(),
-            basis,
-            steps,
-            calls,
-            has_read,
-            shadow_views,
+            read_set: ReadSet::default(),
+            steps: Vec::new(),
+            calls: 0,
+            has_read: false,
+            shadow_views: None,
         }
     }
 
@@ -101,7 +104,8 @@ impl Transaction {
         self.bind_at(call, self.head.time).await
     }
 
-    /// The one way from a text to a statement, which is why the caller's rights are checked here.
+    /// Binds a statement with `now` as its current time. Every statement is bound here, which is why the caller's
+    /// rights are checked here.
     pub(super) async fn bind_at(&self, call: &StatementCall, now: CommitTime) -> Result<Statement> {
         let rights = self.gateway.rights(&self.caller)?;
         let catalog = rights.visible(&self.catalog);
@@ -121,13 +125,14 @@ impl Transaction {
     pub(super) async fn refresh(&mut self) -> Result<()> {
         self.head = self.gateway.writer.head().await?;
         if self.head.catalog.version() == self.catalog.version() {
-            // One-off queries come and go within a version.
+            // Ad-hoc queries are added to the catalog and removed from it without a change of version.
             if self.definitions.is_empty() {
                 self.catalog = Catalog::clone(&self.head.catalog);
             }
             return Ok(());
         }
-        (self.catalog, self.edits) = (Catalog::clone(&self.head.catalog), Vec::new());
+        self.catalog = Catalog::clone(&self.head.catalog);
+        self.edits = Vec::new();
         for definition in self.definitions.clone() {
             let Statement::Define { edits, .. } = self.bind(&definition).await? else {
                 unreachable!("a definition means a definition in any catalog");
@@ -152,7 +157,7 @@ impl Transaction {
 
     /// Adds rows that depend on nothing in any table.
     pub(super) fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
-        self.basis.aim_at(&table.name);
+        self.read_set.note_write_target(&table.name);
         self.changes.add(table.clone(), &rows)?;
         if rows.is_empty() {
             return Ok(());
@@ -161,10 +166,12 @@ impl Transaction {
         self.note(Step::Insert(table, rows))
     }
 
+    /// Records that the transaction's changes require these privileges on `table`.
     pub(super) fn relies_on(&mut self, privileges: &[Privilege], table: &Table) {
         self.privileges.extend(privileges.iter().map(|&privilege| (privilege, table.name.clone())));
     }
 
+    /// Records a step, so that it can be run again.
     pub(super) fn note(&mut self, step: Step) -> Result<()> {
         self.calls += usize::from(!matches!(step, Step::Insert(..)));
         self.steps.push(step);
@@ -175,8 +182,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// Says whether it could. If not, what it has read is outdated, and nothing has been applied.
-    pub(super) async fn commit(&mut self, mut turn: Option<TableLease>) -> Result<bool> {
+    /// Tries to commit. Returns false if the transaction's reads are outdated, in which case nothing has been applied.
+    pub(super) async fn commit(&mut self, mut table_lease: Option<TableLease>) -> Result<bool> {
         for _ in 0..MAX_RACES {
             if !self.definitions.is_empty() {
                 self.refresh().await?;
@@ -184,24 +191,28 @@ impl Transaction {
             if self.is_outdated() {
                 return Ok(false);
             }
-            // It may have been kept open while a right was revoked, or while another table took the name of one.
+            // While the transaction was open, a privilege may have been revoked, or another table may have taken a
+            // table's name.
             let rights = self.gateway.rights(&self.caller)?;
             self.privileges.iter().try_for_each(|(privilege, table)| rights.check(*privilege, table))?;
             let writes = self.changes.writes();
-            // Nobody else can have written to a table that this transaction creates, so those need no guard.
+            // Nobody else can have written to a table that this transaction creates, so the log need not check such
+            // tables.
             let reading =
-                self.basis.reading(&self.head.catalog).filter(|_| !writes.is_empty() || self.basis.spans_time());
+                self.read_set.reading(&self.head.catalog).filter(|_| !writes.is_empty() || self.read_set.spans_time());
             if self.edits.is_empty() {
-                return self.commit_rows(writes, reading, turn).await;
+                return self.commit_rows(writes, reading, table_lease).await;
             }
 
+            // Definitions and rows go to the log in one request, which is applied only if the catalog's version is
+            // unchanged.
             let change = self.planned_change().await?;
             let is_guarded = reading.as_ref().is_some_and(|reading| !reading.tables.is_empty());
             let writer = &self.gateway.writer;
             let after = if writes.is_empty() && !is_guarded {
                 writer.change_catalog(change).await?
             } else {
-                writer.transact_with_change(change, &self.catalog, writes, reading, turn.take()).await?
+                writer.transact_with_change(change, &self.catalog, writes, reading, table_lease.take()).await?
             };
             match after {
                 Some(after) => {
@@ -226,28 +237,29 @@ impl Transaction {
         Ok(())
     }
 
-    /// Whether the names that it has read have changed their meaning, for all that it can tell.
+    /// Whether the catalog has changed since a read that the transaction depends on, so that its names may mean other
+    /// tables now.
     fn is_outdated(&self) -> bool {
-        !self.basis.is_of(&self.catalog) && self.basis.reading(&self.catalog).is_some()
+        !self.read_set.is_of(&self.catalog) && self.read_set.reading(&self.catalog).is_some()
     }
 
     /// The definitions' edits, with the plans of the views that they create.
     async fn planned_change(&self) -> Result<CatalogChange> {
         let mut draft = self.catalog.clone();
-        let dismissal = self.shadow_views.as_ref().map(|it| it.dismissal(&draft)).unwrap_or_default();
-        dismissal.iter().try_for_each(|edit| draft.edit(edit))?;
+        let drop_edits = self.shadow_views.as_ref().map(|it| it.drop_edits(&draft)).unwrap_or_default();
+        drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
         let plans = offload(move || choose_plans(&mut draft)).await;
-        Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), dismissal, plans].concat() })
+        Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), drop_edits, plans].concat() })
     }
 
     async fn commit_rows(
         &mut self,
         writes: Vec<Write>,
         reading: Option<Reading>,
-        turn: Option<TableLease>,
+        table_lease: Option<TableLease>,
     ) -> Result<bool> {
         let stamp = match reading {
-            Some(reading) => self.gateway.writer.transact_if(writes, reading, turn).await?,
+            Some(reading) => self.gateway.writer.transact_if(writes, reading, table_lease).await?,
             None if writes.is_empty() => Some(self.head.time),
             None => Some(self.gateway.writer.transact(writes).await?),
         };

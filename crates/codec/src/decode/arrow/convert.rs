@@ -1,5 +1,5 @@
-//! Converts Arrow arrays to a table's columns. A value that doesn't fit its column spoils its row: none is wrapped or
-//! cut short, except that time finer than a microsecond is dropped.
+//! Converts Arrow arrays to a table's columns. A value that does not fit its column makes its row malformed. No value
+//! is wrapped or truncated, except that time finer than a microsecond is dropped.
 
 use std::collections::hash_map::Entry;
 use std::fmt::{Display, Write};
@@ -33,7 +33,7 @@ pub(super) fn is_readable(data_type: &DataType) -> bool {
     }
 }
 
-/// Fills the column's open cells with `array`.
+/// Appends the values of `array` to `column`, for the rows that the builder has opened.
 pub(super) fn append(array: &dyn Array, column: usize, builder: &mut BatchBuilder<'_>) -> Result<()> {
     let (values, keys) = match array.as_any_dictionary_opt() {
         // Every key is null, and so the cells may stay unfilled.
@@ -49,15 +49,16 @@ pub(super) fn append(array: &dyn Array, column: usize, builder: &mut BatchBuilde
         .convert()
 }
 
+/// The error for a column that was sent as the Arrow type `found`, which cannot be converted to `wanted`.
 pub(super) fn mismatch(name: &str, found: &DataType, wanted: impl Display) -> Error {
     Error::new(Code::TypeMismatch, format!("column \"{name}\" was sent as Arrow's {found}, which is not {wanted}"))
 }
 
-/// An array on its way into a column.
+/// An Arrow array that is being appended to one column of the builder.
 struct Cells<'a, 'table> {
     len: usize,
     nulls: Option<NullBuffer>,
-    /// For a dictionary, where in `values` each cell is.
+    /// For a dictionary array, the index in `values` of each cell.
     keys: Option<Vec<usize>>,
     values: &'a dyn Array,
     ty: Type,
@@ -66,9 +67,11 @@ struct Cells<'a, 'table> {
 }
 
 impl Cells<'_, '_> {
+    /// Chooses the conversion by the Arrow type and the column's type, and appends every cell.
     fn convert(self) -> Result<()> {
         use {DataType as Arrow, TimeUnit::*};
-        let (values, ty) = (self.values, self.ty);
+        let values = self.values;
+        let ty = self.ty;
         match (values.data_type(), ty) {
             (Arrow::Null, _) => Ok(()),
             (Arrow::Utf8, _) => {
@@ -79,7 +82,7 @@ impl Cells<'_, '_> {
                 let strings = values.as_string::<i64>();
                 self.strings(|at, _| Ok(Ok(strings.value(at))))
             }
-            // These were sent as string views, and have yet to be checked.
+            // These values were sent as string views, and have not been checked for UTF-8 yet. See `unvalidated`.
             (Arrow::BinaryView, _) => {
                 let views = values.as_binary_view();
                 self.strings(|at, quota| {
@@ -127,6 +130,7 @@ impl Cells<'_, '_> {
         }
     }
 
+    /// Converts Arrow durations and intervals to SQL intervals.
     fn spans(self) -> Result<()> {
         use {IntervalUnit::*, TimeUnit::*};
         let span = |months, days, time, unit| Some(Interval { months, days, micros: micros(time, unit)? });
@@ -159,6 +163,7 @@ impl Cells<'_, '_> {
         }
     }
 
+    /// Converts floats. `same` is the SQL type that holds a `T` exactly.
     fn floats<T: ArrowPrimitiveType<Native: Into<f64> + Display>>(self, same: Type) -> Result<()> {
         if self.ty == same || self.ty == Type::Float8 {
             let floats = self.values.as_primitive::<T>();
@@ -175,10 +180,12 @@ impl Cells<'_, '_> {
         })
     }
 
+    /// Appends values that are stored as one word. `word` must preserve order, and returns `None` on overflow.
     fn words<T: ArrowPrimitiveType<Native: Ord>>(self, word: impl Fn(T::Native) -> Option<i64>) -> Result<()> {
-        let (values, ty) = (self.values.as_primitive::<T>().values(), self.ty);
+        let values = self.values.as_primitive::<T>().values();
+        let ty = self.ty;
         let checked = |value| check_range(word(value).ok_or_else(|| out_of_range(ty))?, ty);
-        // Conversions keep order, so if the extremes fit, all do.
+        // Conversions preserve order, so if the minimum and the maximum fit the column, every value does.
         let extremes = [values.iter().copied().min(), values.iter().copied().max()];
         if self.nulls.is_none()
             && self.keys.is_none()
@@ -199,7 +206,8 @@ impl Cells<'_, '_> {
         })
     }
 
-    /// The rarer conversions between numbers go by way of text, whose rounding and limits are PostgreSQL's.
+    /// Converts numbers by printing and parsing them, which gives the rarer conversions PostgreSQL's rounding and
+    /// limits.
     fn by_digits<T: ArrowPrimitiveType, D: Display>(self, digits: impl Fn(T::Native) -> D) -> Result<()> {
         let values = self.values.as_primitive::<T>().values();
         let mut text = String::new();
@@ -213,7 +221,8 @@ impl Cells<'_, '_> {
         })
     }
 
-    /// `string` gives the text at a place in `values`, or the fault in it. Its outer error means that the quota is spent.
+    /// Appends strings. `string` returns the text at an index of `values`, or the fault in that text. An outer error
+    /// from `string` means that the quota is spent.
     fn strings<'s>(self, string: impl Fn(usize, &mut Quota) -> Result<Result<&'s str>>) -> Result<()> {
         // Parsing text costs no more than copying it, so only other types gain from parsing each value once.
         if self.keys.is_some() && self.ty != Type::Text {
@@ -259,6 +268,7 @@ impl Cells<'_, '_> {
         Ok(())
     }
 
+    /// Appends each cell's `value`, which is given the cell's index in `values` and a scratch buffer.
     fn fill(self, value: impl Fn(usize, &mut Vec<u8>) -> Result<ValueRef<'_>>) -> Result<()> {
         let mut scratch = Vec::new();
         (0..self.len).try_for_each(|cell| {
@@ -267,7 +277,7 @@ impl Cells<'_, '_> {
         })
     }
 
-    /// Where in `values` the cell is, unless it is null.
+    /// Returns the index in `values` of a cell, or `None` if the cell is null.
     #[inline]
     fn place(&self, cell: usize) -> Option<usize> {
         let is_null = self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(cell));

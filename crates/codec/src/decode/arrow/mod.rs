@@ -20,15 +20,17 @@ use flatbuffers::VerifierOptions;
 
 use super::{BatchBuilder, MAX_BYTES, Quota};
 
-/// Stands before a message's length, except in streams from before Arrow 0.15.
+/// The marker before each message's length. Streams from before Arrow 0.15 lack it.
 const CONTINUATION: [u8; 4] = [0xff; 4];
-/// The parts of a header may refer to the same bytes many times over. Honest writers share only small tables of offsets.
+/// How many times its own size a message header may appear to be, since its parts can refer to the same bytes
+/// repeatedly. Ordinary writers share only small tables of offsets.
 const HEADER_EXPANSION: usize = 8;
-/// Setting up for one buffer, however small it is.
+/// The estimated time to set up one buffer, however small the buffer is.
 const BUFFER_NANOS: usize = 500;
-/// The byte of an LZ4 frame that gives the size of its blocks.
+/// The offset of the byte in an LZ4 frame that gives the size of the frame's blocks.
 const LZ4_BLOCK_DESCRIPTOR: usize = 5;
 
+/// Reads a whole Arrow IPC stream, which is a schema followed by dictionaries and record batches, into `builder`.
 pub(super) fn read(mut stream: Bytes, builder: &mut BatchBuilder<'_>) -> Result<()> {
     let first = next_metadata(&mut stream)?.ok_or_else(|| malformed("it is empty"))?;
     let mut reader = ArrowReader::new(message(&first)?, builder)?;
@@ -40,9 +42,10 @@ pub(super) fn read(mut stream: Bytes, builder: &mut BatchBuilder<'_>) -> Result<
     if stream.is_empty() { Ok(()) } else { Err(malformed("it goes on after its end marker")) }
 }
 
+/// The state that carries over from one message of a stream to the next.
 struct ArrowReader {
     schema: SchemaRef,
-    /// The table's column for each of the schema's.
+    /// The table column that each field of the schema fills, or `None` if the field is ignored.
     columns: Vec<Option<usize>>,
     dictionaries: HashMap<i64, ArrayRef>,
     /// The size of all the dictionaries that have been read.
@@ -70,7 +73,7 @@ impl ArrowReader {
         let version = message.version();
         if let Some(dictionary) = message.header_as_dictionary_batch() {
             let header = dictionary.data().ok_or_else(|| malformed("a dictionary has no data"))?;
-            self.dictionary_bytes += vet(header, body, &mut builder.quota)?;
+            self.dictionary_bytes += charge_for_buffers(header, body, &mut builder.quota)?;
             if dictionary.isDelta() {
                 // Arrow copies the whole dictionary to add to it.
                 builder.quota.spend_nanos(self.dictionary_bytes)?;
@@ -79,7 +82,7 @@ impl ArrowReader {
                 .map_err(malformed);
         }
         let header = message.header_as_record_batch().ok_or_else(|| malformed("a message is not a record batch"))?;
-        vet(header, body, &mut builder.quota)?;
+        charge_for_buffers(header, body, &mut builder.quota)?;
         let batch = read_record_batch(body, header, self.schema.clone(), &self.dictionaries, None, &version);
         let batch = batch.map_err(malformed)?;
         builder.open_rows(batch.num_rows())?;
@@ -88,8 +91,8 @@ impl ArrowReader {
     }
 }
 
-/// Arrow would check each of an array's string views for UTF-8, and a million views may all refer to one long string.
-/// So we have it read them as binary, and check each when it is paid for.
+/// Replaces string views with binary views in a type. Arrow would check every string view for UTF-8, and a million
+/// views may all refer to one long string. We check each view ourselves, after charging it to the quota.
 fn unvalidated(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Utf8View => DataType::BinaryView,
@@ -98,8 +101,9 @@ fn unvalidated(data_type: &DataType) -> DataType {
     }
 }
 
-/// Pays for a message's buffers before they are decompressed, and returns how many bytes they will then hold.
-fn vet(header: BatchHeader<'_>, body: &[u8], quota: &mut Quota) -> Result<usize> {
+/// Charges a message's buffers to the quota before they are decompressed, and returns their decompressed size in bytes.
+fn charge_for_buffers(header: BatchHeader<'_>, body: &[u8], quota: &mut Quota) -> Result<usize> {
+    // Refuse counts that would make Arrow allocate or loop without bound.
     let mut lengths = header.nodes().into_iter().flatten().map(|node| node.length()).chain([header.length()]);
     let buffer_count = header.buffers().map_or(0, |buffers| buffers.len());
     let is_within = |most: usize| move |count: i64| (0..=most as i64).contains(&count);
@@ -126,7 +130,8 @@ fn vet(header: BatchHeader<'_>, body: &[u8], quota: &mut Quota) -> Result<usize>
     Ok(total_bytes)
 }
 
-/// The decoder of an LZ4 frame clears a whole block, of 64 KiB to 8 MiB, however little the frame holds.
+/// Estimates the time to start decoding an LZ4 frame. The decoder clears a whole block, of 64 KiB to 8 MiB, however
+/// little the frame holds.
 fn lz4_setup_nanos(frame: &[u8]) -> usize {
     const CLEARED_BYTES_PER_NANO: usize = 4;
     let block_bytes = match frame {
@@ -139,7 +144,8 @@ fn lz4_setup_nanos(frame: &[u8]) -> usize {
     block_bytes / CLEARED_BYTES_PER_NANO
 }
 
-/// A stream may end with a marker, or just end.
+/// Takes the next message's header from the stream. Returns `None` at the end marker, or if the stream ends without
+/// one.
 fn next_metadata(stream: &mut Bytes) -> Result<Option<Bytes>> {
     if stream.is_empty() {
         return Ok(None);

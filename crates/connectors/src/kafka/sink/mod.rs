@@ -26,9 +26,10 @@ use crate::context::ConnectorContext;
 use crate::report::StatusReporter;
 use crate::thread::DedicatedThread;
 
-/// Changes go at once, with their mark. Without any, a mark goes this often.
+/// How often a mark is sent while the view does not change. Changes are sent at once, together with their mark.
 const IDLE_MARK_EVERY: Duration = Duration::from_secs(1);
 
+/// One instance of a sink, which has fenced all earlier instances.
 struct KafkaSink<'a> {
     context: &'a ConnectorContext,
     connector: &'a Connector,
@@ -37,14 +38,16 @@ struct KafkaSink<'a> {
     topic_producer: DedicatedThread<TopicProducer>,
 }
 
+/// Runs one instance of a sink until it fails.
 pub(super) async fn run(
     context: &ConnectorContext,
     sink: &Connector,
     outflow: &Outflow,
     reporter: &StatusReporter,
 ) -> Result<Infallible> {
+    // Fence earlier instances first, so that the topic cannot change while we find out what it holds.
     let connector = sink.clone();
-    let topic_producer = DedicatedThread::start("kafka", move || TopicProducer::seize(&connector)).await?;
+    let topic_producer = DedicatedThread::start("kafka", move || TopicProducer::acquire(&connector)).await?;
     let connector = sink.clone();
     let progress = topic_producer.call(move |_| replay::progress(&connector)).await?;
     let last = progress.latest();
@@ -61,6 +64,7 @@ pub(super) async fn run(
     let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key, head.catalog.lateness(view))?);
     let sink = KafkaSink { context, connector: sink, feed, encoder, topic_producer };
 
+    // Resume from the topic's marks if the view's history allows it, and otherwise send the difference.
     let (subscription, mark) = match sink.resume(&progress).await? {
         Some(resumed) => resumed,
         None => {
@@ -87,14 +91,18 @@ impl KafkaSink<'_> {
         }
     }
 
-    /// The checksum tells if the mark is another view's, or one of a history that a restored backup has undone.
+    /// Whether the view's content at the mark's time has the mark's checksum. It does not if the mark belongs to
+    /// another view, or to a history that the restore of a backup has undone.
     async fn is_of_this_view(&self, mark: KafkaMark) -> Result<bool> {
         let content = self.content(mark.complete).await?;
         let encoder = self.encoder.clone();
         self.topic_producer.call(move |_| Ok(records::checksum(encoder.encode(&content)) == mark.checksum)).await
     }
 
-    /// Brings the topic to the view's present content in one step.
+    /// Brings the topic to the view's present content in one transaction, and subscribes from there.
+    ///
+    /// If the topic's changes add up to its `last` mark, only the difference is sent. Otherwise the transaction holds a
+    /// reset and the whole content.
     async fn reconcile(&self, last: Option<KafkaMark>) -> Result<(FeedSubscription, KafkaMark)> {
         let held = match last {
             Some(last) => {
@@ -103,14 +111,15 @@ impl KafkaSink<'_> {
                     self.connector.name,
                     last.complete
                 );
-                TopicReplay::whole_topic(self.connector).await?.if_it_has(last.checksum)
+                TopicReplay::whole_topic(self.connector).await?.with_checksum(last.checksum)
             }
             None => None,
         };
         let at_least = self.context.writer.head().await?.time.max(last.map_or(CommitTime(0), |it| it.complete.next()));
         let subscription =
             self.context.replicas.while_live(FeedSubscription::open(vec![self.feed.clone()], at_least)).await?;
-        let (time, encoder) = (subscription.position(), self.encoder.clone());
+        let time = subscription.position();
+        let encoder = self.encoder.clone();
         let content = self.content(time).await?;
         let deliver = move |topic_producer: &mut TopicProducer| {
             let mark = encoder.mark(time, records::checksum(encoder.encode(&content)));
@@ -125,7 +134,8 @@ impl KafkaSink<'_> {
         Ok((subscription, self.topic_producer.call(deliver).await?))
     }
 
-    /// Delivers the changes after `mark`, less those that the topic had by its `progress` when we found it.
+    /// Delivers the changes after `mark` until an error occurs. It leaves out those that `progress` says the topic
+    /// already had when this instance started.
     async fn follow(
         &self,
         mut subscription: FeedSubscription,
@@ -156,7 +166,8 @@ impl KafkaSink<'_> {
                 let mark = encoder.mark(advance.complete, checksum);
                 topic_producer.deliver(SinkTransaction { resets: false, changes: changes.into_iter(), mark }, &progress)
             };
-            (mark, marked_at) = (self.topic_producer.call(deliver).await?, Instant::now());
+            mark = self.topic_producer.call(deliver).await?;
+            marked_at = Instant::now();
             reporter.delivered(mark.complete);
         }
     }

@@ -1,4 +1,4 @@
-//! What a sink's records look like, and how they add up. No I/O in here.
+//! The format of a sink's records, and how they add up to a view. This module does no I/O.
 //!
 //! ```text
 //! {"reset":1000}                                                         on every partition
@@ -21,40 +21,45 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// What one transaction carries.
+/// The records of one Kafka transaction.
 pub(super) struct SinkTransaction<Changes> {
+    /// Whether the transaction begins with a reset, which tells consumers to forget all earlier changes.
     pub resets: bool,
-    /// By rising time.
+    /// The changes, in ascending order of time.
     pub changes: Changes,
     pub mark: KafkaMark,
 }
 
+/// A record that says that the topic holds all of the view's changes up to a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct KafkaMark {
     pub complete: CommitTime,
+    /// The view's sealed time in Unix milliseconds, if its tables limit lateness.
     sealed: Option<i64>,
     /// How many partitions the mark was sent to, or zero if it has not been sent yet.
     pub partitions: usize,
-    /// Of the view's content at that time.
+    /// The checksum of the view's content at the time `complete`.
     pub checksum: u64,
 }
 
-/// A row or an error, as it is sent.
+/// The row or the error that a change record inserts or retracts, as the bytes that are sent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct RecordSubject {
     pub key: Option<Vec<u8>>,
-    /// `"row":{...}` or `"error":"..."`.
+    /// The JSON member `"row":{...}` or `"error":"..."`.
     member: Vec<u8>,
 }
 
 pub(super) type Change = (RecordSubject, Diff);
 
+/// A record that was read back from a sink's topic.
 pub(super) enum ParsedRecord {
     Reset(CommitTime),
     Change(CommitTime, Change),
     Mark(KafkaMark),
 }
 
+/// Encodes the changes of one view as records.
 pub(super) struct Encoder {
     view: Arc<View>,
     key: Vec<usize>,
@@ -77,14 +82,16 @@ impl Encoder {
         Ok(Self { key: key.iter().map(position).collect::<Result<_>>()?, view, lateness })
     }
 
-    /// Retractions come first, so that whoever keeps one row for each key is left with the new one.
+    /// Encodes changes with the retractions first, so that a consumer that keeps one row for each key is left with the
+    /// new row.
     pub(super) fn encode(&self, changes: &Changes) -> impl Iterator<Item = Change> + use<'_> {
         let Changes { rows, errors } = visible_changes(&self.view, changes);
         let writer = RowWriter { fields: &self.view.fields, bigints: Bigints::Number };
         let mut order = Vec::from_iter(0..rows.len());
         order.sort_by_key(|&row| rows.diffs()[row] > 0);
         let of_row = move |row| {
-            let (mut key, mut member) = (Vec::new(), b"\"row\":".to_vec());
+            let mut key = Vec::new();
+            let mut member = b"\"row\":".to_vec();
             writer.object(&rows, row, 0..rows.width(), &mut member);
             writer.object(&rows, row, self.key.iter().copied(), &mut key);
             (RecordSubject { key: (!self.key.is_empty()).then_some(key), member }, rows.diffs()[row])
@@ -103,13 +110,14 @@ impl Encoder {
     }
 }
 
-/// That of two lots of changes is the sum of theirs.
+/// The checksum of some changes. It is additive: the checksum of two sets of changes is the wrapping sum of theirs.
 pub(super) fn checksum(changes: impl Iterator<Item = impl Borrow<Change>>) -> u64 {
-    changes.fold(0, |sum, change| sum.wrapping_add(change.borrow().0.weigh(change.borrow().1)))
+    changes.fold(0, |sum, change| sum.wrapping_add(change.borrow().0.weighted_hash(change.borrow().1)))
 }
 
 impl RecordSubject {
-    /// A row is retracted where it was inserted.
+    /// The partition for this subject. It depends only on the subject, so a row is retracted on the partition where it
+    /// was inserted.
     pub(super) fn partition(&self, partitions: usize) -> usize {
         (xxh3_64(self.key.as_ref().unwrap_or(&self.member)) % partitions as u64) as usize
     }
@@ -118,7 +126,7 @@ impl RecordSubject {
         [format!("{{\"time\":{time},\"diff\":{diff},").as_bytes(), &self.member, b"}"].concat()
     }
 
-    fn weigh(&self, copies: Diff) -> u64 {
+    fn weighted_hash(&self, copies: Diff) -> u64 {
         xxh3_64_with_seed(&self.member, self.key.as_deref().map_or(0, xxh3_64)).wrapping_mul(copies as u64)
     }
 }
@@ -130,14 +138,14 @@ impl KafkaMark {
         format!(r#"{{"complete":{complete},"sealed":{sealed},"partitions":{partitions},"checksum":"{checksum:016x}"}}"#)
     }
 
-    /// For the delivery that ends with this.
+    /// The reset record for the transaction that ends with this mark.
     pub(super) fn reset_value(&self) -> String {
         format!("{{\"reset\":{}}}", self.complete)
     }
 }
 
 impl ParsedRecord {
-    /// None if no sink wrote it.
+    /// Parses a record, or returns `None` if no sink wrote it.
     pub(super) fn of(key: Option<&[u8]>, value: Option<&[u8]>) -> Option<Self> {
         #[derive(Deserialize)]
         struct Members<'a> {
@@ -176,13 +184,16 @@ impl TopicSum {
         }
     }
 
-    /// Itself, unless records are missing, as when the topic's retention has removed them.
-    pub(super) fn if_it_has(self, checksum: u64) -> Option<Self> {
-        let own = self.copies.iter().fold(0, |sum: u64, (subject, &copies)| sum.wrapping_add(subject.weigh(copies)));
+    /// Returns the sum if it has this checksum. It does not if records are missing, as when the topic's retention has
+    /// removed them.
+    pub(super) fn with_checksum(self, checksum: u64) -> Option<Self> {
+        let own =
+            self.copies.iter().fold(0, |sum: u64, (subject, &copies)| sum.wrapping_add(subject.weighted_hash(copies)));
         (own == checksum).then_some(self)
     }
 
-    /// The changes that turn it into `content`, retractions first.
+    /// Returns the changes that turn this sum into `content`, retractions first. For example, the sum `a × 2, b × 1`
+    /// and the content `a × 1, c × 1` give `a × -1, b × -1, c × 1`.
     pub(super) fn difference(mut self, content: impl Iterator<Item = Change>) -> impl Iterator<Item = Change> {
         content.for_each(|(subject, copies)| self.change((subject, -copies)));
         let mut changes = Vec::from_iter(self.copies.into_iter().map(|(subject, excess)| (subject, -excess)));

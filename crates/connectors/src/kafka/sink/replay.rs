@@ -1,4 +1,5 @@
-//! Reads back what a topic's consumers have been given. Only for whoever has just seized it, so that it stands still.
+//! Reads back the committed records of a sink's topic. The caller must have fenced all other producers, so that the
+//! topic does not change meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -12,17 +13,19 @@ use super::records::{KafkaMark, ParsedRecord, TopicSum};
 use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Polled};
 use crate::thread::DedicatedThread;
 
-/// The last mark is usually the last record, unless a transaction was aborted after it.
+/// How many offsets before the end of a partition the search for its last mark starts. The last mark is usually the
+/// last record, unless a transaction was aborted after it.
 const FIRST_LOOK_BACK: i64 = 64;
-/// Between these, a replay that is no longer wanted is dropped.
-const STRETCH: Duration = Duration::from_millis(200);
+/// How long one call reads before it returns, which bounds how long a replay goes on after it has been dropped.
+const READ_SLICE: Duration = Duration::from_millis(200);
 
+/// One pass over some partitions of a topic, up to their ends.
 pub(super) struct TopicReplay {
     consumer: Consumer,
     unfinished: BTreeSet<usize>,
-    heard_at: Instant,
+    received_at: Instant,
     sum: TopicSum,
-    /// By partition.
+    /// The last mark that was read on each partition.
     last_marks: BTreeMap<usize, KafkaMark>,
 }
 
@@ -53,6 +56,7 @@ pub(super) fn partitions_with_open_transactions(sink: &Connector) -> Result<Vec<
 }
 
 impl TopicReplay {
+    /// Reads the whole topic, and returns the sum of its changes.
     pub(super) async fn whole_topic(sink: &Connector) -> Result<TopicSum> {
         let sink = sink.clone();
         let replay = DedicatedThread::start("kafka", move || {
@@ -64,10 +68,10 @@ impl TopicReplay {
         replay.call(|replay| Ok(std::mem::take(&mut replay.sum))).await
     }
 
-    /// Also gives the extent of each partition.
+    /// Connects to the topic, and also returns the first offset and the end offset of each partition.
     fn open(sink: &Connector) -> Result<(Self, Vec<(i64, i64)>)> {
         let consumer = Consumer::new(sink, &[("enable.partition.eof", "true")])?;
-        // Marks of ours that lay behind an open transaction could not be seen, and their changes would be sent again.
+        // A mark of ours behind an open transaction would be invisible, and its changes would be sent again.
         if !partitions_with_open_transactions(sink)?.is_empty() {
             return Err(consumer.failure("another producer has a transaction open on it"));
         }
@@ -75,7 +79,7 @@ impl TopicReplay {
         let replay = Self {
             consumer,
             unfinished: BTreeSet::new(),
-            heard_at: Instant::now(),
+            received_at: Instant::now(),
             sum: TopicSum::default(),
             last_marks: BTreeMap::new(),
         };
@@ -86,21 +90,21 @@ impl TopicReplay {
         self.consumer.follow(starts.into_iter().inspect(|&(partition, _)| _ = self.unfinished.insert(partition)))
     }
 
-    /// Says whether it has reached the end.
+    /// Reads for a short while, and returns whether every partition has been read to its end.
     fn read_on(&mut self) -> Result<bool> {
         let began = Instant::now();
-        while !self.unfinished.is_empty() && began.elapsed() < STRETCH {
-            match self.consumer.poll(STRETCH)? {
+        while !self.unfinished.is_empty() && began.elapsed() < READ_SLICE {
+            match self.consumer.poll(READ_SLICE)? {
                 Polled::Record(record) => match ParsedRecord::of(record.key(), record.payload()) {
                     Some(ParsedRecord::Mark(mark)) => _ = self.last_marks.insert(record.partition() as usize, mark),
                     Some(other) => self.sum.add(other),
                     None => {}
                 },
                 Polled::EndOf(partition) => _ = self.unfinished.remove(&partition),
-                Polled::Nothing if self.heard_at.elapsed() < 6 * BROKER_TIMEOUT => continue,
+                Polled::Nothing if self.received_at.elapsed() < 6 * BROKER_TIMEOUT => continue,
                 Polled::Nothing => return Err(self.consumer.failure("the brokers have stopped sending")),
             }
-            self.heard_at = began;
+            self.received_at = began;
         }
         Ok(self.unfinished.is_empty())
     }

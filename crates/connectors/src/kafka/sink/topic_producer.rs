@@ -1,7 +1,8 @@
-//! Writes to a topic in transactions, as the only one that may.
+//! Writes to a topic in transactions, as the only producer that may.
 //!
-//! Invariant: once [`TopicProducer::seize`] returns, the transaction that any earlier outlet had open has been settled, and the
-//! broker refuses whatever more that one sends. After an error, an outlet is of no further use.
+//! Invariant: once [`TopicProducer::acquire`] returns, any transaction that an earlier producer had open has been
+//! committed or aborted, and the broker refuses whatever else that producer sends. After an error, a producer must be
+//! dropped.
 
 use std::fmt::Display;
 use std::time::{Duration, Instant};
@@ -17,9 +18,10 @@ use super::replay;
 use crate::kafka::client::{BROKER_TIMEOUT, Context, connect, count_partitions};
 
 const COUNT_PARTITIONS_EVERY: Duration = Duration::from_secs(10);
-/// The client's own `flush` sleeps for 100 ms at a time.
+/// How often the producer is polled while we wait for the broker. The client's own `flush` sleeps for 100 ms at a time.
 const POLL: Duration = Duration::from_millis(1);
 
+/// The transactional producer of one sink's topic.
 pub(super) struct TopicProducer {
     producer: BaseProducer<Context>,
     topic: String,
@@ -28,8 +30,9 @@ pub(super) struct TopicProducer {
 }
 
 impl TopicProducer {
-    /// Fences every earlier outlet of this topic, and aborts a transaction of theirs that the broker has left hanging.
-    pub(super) fn seize(sink: &Connector) -> Result<Self> {
+    /// Fences every earlier producer of this topic, and aborts any transaction of theirs that the broker has left
+    /// hanging.
+    pub(super) fn acquire(sink: &Connector) -> Result<Self> {
         let topic_producer = Self::fence(sink)?;
         let hanging = replay::partitions_with_open_transactions(sink)?;
         if hanging.is_empty() {
@@ -42,11 +45,12 @@ impl TopicProducer {
     }
 
     fn fence(Connector { brokers, topic, .. }: &Connector) -> Result<Self> {
-        // Named for the topic, so that a sink that was dropped is fenced by the one that takes its place.
+        // The id depends only on the topic, so that a sink that was dropped is fenced by the sink that replaces it.
         let id = format!("deltaflow-sink-{topic}");
         let settings = [
             ("transactional.id", &*id),
-            // A large view's whole content goes in one transaction. A dead instance's is ended by its successor.
+            // The timeout is long because a large view's whole content goes in one transaction. The next instance ends
+            // the transaction of an instance that has died.
             ("transaction.timeout.ms", "600000"),
             ("message.max.bytes", "1000000000"),
             ("queue.buffering.max.kbytes", "65536"),
@@ -54,15 +58,17 @@ impl TopicProducer {
             ("linger.ms", "2"),
             ("retry.backoff.ms", "20"),
         ];
-        let (producer, topic) = (connect(brokers, &settings)?, topic.clone());
+        let producer = connect(brokers, &settings)?;
+        let topic = topic.clone();
         let mut topic_producer = Self { producer, topic, partitions: 0, counted_at: Instant::now() };
-        let seized =
+        let initialized =
             topic_producer.count_partitions().and_then(|()| topic_producer.producer.init_transactions(BROKER_TIMEOUT));
-        seized.map_err(|error| topic_producer.failure(error)).map(|()| topic_producer)
+        initialized.map_err(|error| topic_producer.failure(error)).map(|()| topic_producer)
     }
 
-    /// A partition keeps one open transaction for each producer id, which we share with earlier outlets. So the marker
-    /// that aborts a new transaction of ours also aborts an old one that the coordinator has forgotten.
+    /// Aborts the hanging transaction on these partitions. A partition keeps one open transaction for each producer id,
+    /// and we share our id with earlier producers. So the marker that aborts a new transaction of ours also aborts an
+    /// old one that the coordinator has forgotten.
     fn abort_on(&self, partitions: &[usize]) -> KafkaResult<()> {
         self.producer.begin_transaction()?;
         partitions.iter().try_for_each(|&partition| self.send(partition, None, b"{}"))?;
@@ -70,7 +76,8 @@ impl TopicProducer {
         self.producer.abort_transaction(BROKER_TIMEOUT)
     }
 
-    /// Leaves out the changes that the topic has by its `progress`, and returns the mark once it is committed.
+    /// Commits one transaction, leaving out the changes that `progress` says the topic already has. Returns the mark as
+    /// it was sent.
     pub(super) fn deliver(
         &mut self,
         delivery: SinkTransaction<impl Iterator<Item = (CommitTime, Change)>>,
@@ -100,7 +107,8 @@ impl TopicProducer {
     }
 
     fn count_partitions(&mut self) -> KafkaResult<()> {
-        (self.partitions, self.counted_at) = (count_partitions(self.producer.client(), &self.topic)?, Instant::now());
+        self.partitions = count_partitions(self.producer.client(), &self.topic)?;
+        self.counted_at = Instant::now();
         Ok(())
     }
 
@@ -119,10 +127,12 @@ impl TopicProducer {
 
     /// Waits until the broker has answered for every record, for as long as it keeps answering.
     fn drain(&self) -> KafkaResult<()> {
-        let (mut fewest, mut since) = (i32::MAX, Instant::now());
+        let mut fewest = i32::MAX;
+        let mut since = Instant::now();
         while let waiting @ 1.. = self.producer.in_flight_count() {
             if waiting < fewest {
-                (fewest, since) = (waiting, Instant::now());
+                fewest = waiting;
+                since = Instant::now();
             } else if since.elapsed() > BROKER_TIMEOUT {
                 return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
             }

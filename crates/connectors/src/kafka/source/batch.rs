@@ -1,6 +1,7 @@
-//! Turns some records into rows to upsert, keys to delete, and reasons to refuse the rest. No I/O in here.
+//! Decodes a batch of records into rows to upsert, keys to delete, and reasons to refuse the other records. This module
+//! does no I/O.
 //!
-//! Invariant: each record ends up in exactly one of the three, whatever its bytes, so none can stop a source.
+//! Invariant: each record ends up in exactly one of the three, whatever its bytes, so no record can stop a source.
 
 use std::ops::Range;
 
@@ -16,33 +17,36 @@ use crate::refused::SourceRecord;
 /// with its names and its schema.
 const RECORD_BYTES_PER_ROW_BYTE: usize = 4;
 
+/// Consecutive records of a topic, decoded and ready to commit.
 pub(super) struct SourceBatch {
-    /// Kept until the commit, since a row may yet turn out to be late.
+    /// The raw records. They are kept until the commit, since the log may still refuse a row as late.
     records: Records,
-    /// In the order in which they apply.
+    /// The decoded rows, in the order in which they must be applied.
     pub runs: Vec<RowRun>,
     pub malformed: Malformed,
-    /// Those after it.
+    /// The offsets that follow the batch's last records.
     pub offsets: Offsets,
+    /// How many records the topic held beyond those offsets.
     pub records_behind: u64,
 }
 
+/// Rows that are all upserts or all deletes.
 pub(super) struct RowRun {
     pub op: Op,
     pub rows: Chunk,
-    /// The one that each row came from.
+    /// For each row, the index in the batch of the record that it came from.
     pub records: Vec<u32>,
 }
 
-/// Records, end to end in one buffer.
+/// Raw records, stored end to end in one buffer.
 #[derive(Default)]
 pub(super) struct Records {
     bytes: Vec<u8>,
-    /// The partition, the offset, and where the key and the value are.
+    /// Each record's partition and offset, and the ranges of `bytes` that hold its key and its value.
     index: Vec<(usize, i64, [Span; 2])>,
 }
 
-/// Records by their place in a piece, and what is wrong with each.
+/// The index in the batch of each refused record, with what is wrong with it.
 type Malformed = Vec<(u32, Error)>;
 type Span = Option<Range<usize>>;
 
@@ -66,7 +70,8 @@ impl SourceBatch {
         self.records.push(record);
     }
 
-    /// Records that come to too much are taken by halves, until the one that is to blame stands alone.
+    /// Decodes a range of the records. If the range is too large to decode, it is split in halves, until a record that
+    /// is too large by itself is alone and can be refused.
     fn decode_some(&mut self, some: Range<u32>, inflow: &Inflow, table: &Table) {
         match self.records.decode(some.clone(), inflow, table) {
             Ok((runs, malformed)) => {
@@ -107,11 +112,14 @@ impl Records {
         SourceRecord { partition, offset, key, value }
     }
 
+    /// Decodes a range of the records, and fails only if their rows together are too large.
     fn decode(&self, some: Range<u32>, inflow: &Inflow, table: &Table) -> Result<(Vec<RowRun>, Malformed)> {
         let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, Objects::new(table, op), Vec::new()));
-        let (plain, mut malformed) = (Notations::plain(inflow.epoch_unit), Vec::new());
+        let plain = Notations::plain(inflow.epoch_unit);
+        let mut malformed = Vec::new();
         let mut events = DebeziumEvents::new(inflow.epoch_unit);
         let max_record_bytes = RECORD_BYTES_PER_ROW_BYTE * table.max_row_bytes.max(Table::DEFAULT_MAX_ROW_BYTES);
+        // Sort each record into the upserts, the deletes or the refused.
         for at in some {
             let SourceRecord { key, value, .. } = self.get(at);
             let record_bytes = key.map_or(0, <[u8]>::len) + value.map_or(0, <[u8]>::len);
@@ -136,6 +144,7 @@ impl Records {
                 Err(error) => malformed.push((at, error)),
             }
         }
+        // Move the records whose rows turned out to be malformed to the refused. `u32::MAX` marks them for removal.
         let [upserts, deletes] = builders.map(|(op, objects, mut records)| {
             let Decoded { rows, malformed: faults } = objects.finish();
             for (row, fault) in faults {
@@ -148,16 +157,22 @@ impl Records {
     }
 }
 
-/// Three runs have the effect of any interleaving: the upserts that a delete follows, the deletes, and the other upserts.
+/// Arranges upserts and deletes into at most three runs that have the effect of their original interleaving: the
+/// upserts that a delete of the same key follows, the deletes, and the other upserts.
+///
+/// For example, `upsert a, upsert b, delete a, upsert a` becomes `[upsert a]`, `[delete a]`, `[upsert b, upsert a]`.
 fn in_order(upserts: RowRun, deletes: RowRun, table: &Table) -> Vec<RowRun> {
+    debug_assert!(deletes.records.is_sorted(), "deletes must be in the order of their records");
     if deletes.records.is_empty() {
         return vec![upserts];
     }
+    // Number the distinct keys, and find the record of each key's last delete.
     let (keys, groups) = Chunk::concat(&[upserts.rows.clone(), deletes.rows.clone()]).group(table.key.iter().copied());
     let mut last_delete = vec![0; keys.len()];
     for (&key, &at) in groups[upserts.records.len()..].iter().zip(&deletes.records) {
         last_delete[key as usize] = at;
     }
+    // Split the upserts by whether a later record deletes their key.
     let is_undone = |&row: &u32| upserts.records[row as usize] < last_delete[groups[row as usize] as usize];
     let (undone, lasting): (Vec<u32>, Vec<u32>) = upserts.rows.positions().partition(is_undone);
     let pick = |rows: &[u32]| {
@@ -167,6 +182,7 @@ fn in_order(upserts: RowRun, deletes: RowRun, table: &Table) -> Vec<RowRun> {
     vec![pick(&undone), deletes, pick(&lasting)]
 }
 
+/// The error for a record that is refused as malformed.
 pub(super) fn bad(fault: impl Into<String>) -> Error {
     Error::new(Code::BadRow, fault)
 }

@@ -10,9 +10,11 @@ use serde_json::value::RawValue;
 
 use super::batch::bad;
 
+/// Reads a sequence of change events, and caches what their schemas say.
 pub(super) struct DebeziumEvents<'a> {
     epoch_unit: Option<u32>,
-    /// The last schema of a key and of a value, and what it says. Nearly every record repeats them.
+    /// The last schema of a key and the last schema of a value, each with the notations that it declares. Nearly every
+    /// record repeats them.
     known: [(&'a str, Notations); 2],
 }
 
@@ -52,7 +54,7 @@ impl<'a> DebeziumEvents<'a> {
         Self { epoch_unit, known: [(); 2].map(|()| ("null", Notations::of_debezium(epoch_unit, Vec::new()))) }
     }
 
-    /// What a record does, to which row, and how that is written.
+    /// Returns a record's operation, the JSON of its row, and the notations that the row is written in.
     pub(super) fn read(
         &mut self,
         key: Option<&'a [u8]>,
@@ -75,7 +77,8 @@ impl<'a> DebeziumEvents<'a> {
         Ok((op, row.get().as_bytes(), self.notations(1, schema)?))
     }
 
-    /// A tombstone repeats the delete before it, which compaction may have removed.
+    /// Reads a delete from a record's key. A tombstone counts as a delete, because compaction may have removed the
+    /// delete event before it.
     fn delete(&mut self, key: Option<&'a [u8]>) -> Result<(Op, &'a [u8], &Notations)> {
         let key = key.ok_or_else(|| bad("the delete has neither a \"before\" nor a key"))?;
         let wrapper = serde_json::from_slice::<Wrapper<'a>>(key).ok();
@@ -83,8 +86,10 @@ impl<'a> DebeziumEvents<'a> {
         Ok((Op::Delete, row, self.notations(0, wrapper.map(|wrapper| wrapper.schema))?))
     }
 
+    /// Returns the notations that `schema` declares. `part` is 0 for a key and 1 for a value.
     fn notations(&mut self, part: usize, schema: Option<&'a RawValue>) -> Result<&Notations> {
-        let (known, text) = (&mut self.known[part], schema.map_or("null", RawValue::get));
+        let known = &mut self.known[part];
+        let text = schema.map_or("null", RawValue::get);
         if known.0 != text {
             let schema: Option<Schema> = serde_json::from_str(text).map_err(|it| bad(format!("not a schema: {it}")))?;
             let schema = schema.unwrap_or_default();

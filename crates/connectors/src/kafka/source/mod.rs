@@ -1,8 +1,8 @@
 //! Copies a topic into a table.
 //!
-//! Invariant: every record before the offsets in the log is in the table or among the refused, once, and no later one is.
-//! Rows, refusals and offsets are committed together, as the next revision of one bookmark, so an instance that has been
-//! overtaken commits nothing.
+//! Invariant: every record before the offsets in the log is in the table or among the refused records, exactly once,
+//! and no later record is. Rows, refused records and offsets are committed together, as the next revision of one
+//! connector record, so an instance that another has overtaken commits nothing.
 
 mod batch;
 mod debezium;
@@ -27,7 +27,8 @@ use crate::refused;
 use crate::report::StatusReporter;
 use crate::thread::DedicatedThread;
 
-/// One commit is under way at a time, and takes a tick or two. It carries all that was read during the last, up to these.
+/// The most batches in one commit. One commit is in flight at a time and takes a tick or two. The next commit carries
+/// what was read meanwhile, up to this limit and [`MAX_BYTES_PER_COMMIT`].
 const MAX_BATCHES_PER_COMMIT: usize = 20;
 const MAX_BYTES_PER_COMMIT: usize = 64 << 20;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
@@ -36,13 +37,14 @@ const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Offsets(Vec<i64>);
 
-/// Where the records go.
+/// The tables that a source writes: one for its rows and one for the records that it refuses.
 #[derive(Clone, PartialEq)]
 struct SourceTables {
     rows: Arc<Table>,
     refused: Arc<Table>,
 }
 
+/// Runs one instance of a source until it fails. Reading and committing overlap.
 pub(super) async fn run(
     context: &ConnectorContext,
     source: &Connector,
@@ -50,11 +52,17 @@ pub(super) async fn run(
     reporter: &StatusReporter,
 ) -> Result<Infallible> {
     let head = context.writer.head().await?;
-    let (tables, mut committed) = (SourceTables::of(inflow, &head.catalog)?, Offsets::at(&head, source.id));
+    let tables = SourceTables::of(inflow, &head.catalog)?;
+    let mut committed = Offsets::at(&head, source.id);
     let mut revision = head.connector_records.revision(offsets_id(source.id));
-    let opening = (source.clone(), inflow.clone(), tables.rows.clone(), committed.clone());
-    let reader =
-        DedicatedThread::start("kafka", move || TopicReader::open(&opening.0, opening.1, opening.2, opening.3)).await?;
+    let open = {
+        let source = source.clone();
+        let inflow = inflow.clone();
+        let table = tables.rows.clone();
+        let from = committed.clone();
+        move || TopicReader::open(&source, inflow, table, from)
+    };
+    let reader = DedicatedThread::start("kafka", open).await?;
 
     let (hand_over, mut read) = mpsc::channel(MAX_BATCHES_PER_COMMIT);
     let reading = async {
@@ -66,9 +74,11 @@ pub(super) async fn run(
         loop {
             let batches = gather(&mut read).await;
             let last = &batches[batches.len() - 1];
-            let (offsets, records_behind) = (last.offsets.clone(), last.records_behind);
+            let offsets = last.offsets.clone();
+            let records_behind = last.records_behind;
             if committed.as_ref() != Some(&offsets) {
-                // These records may have a column that this gateway has yet to hear of, and so has left out.
+                // The records may have a column that was added after they were decoded, and that the rows therefore
+                // lack.
                 if SourceTables::of(inflow, &context.writer.head().await?.catalog)? != tables {
                     return Err(Error::new(Code::Unavailable, "its table has been altered"));
                 }
@@ -87,7 +97,7 @@ pub(super) async fn run(
     }
 }
 
-/// At least one piece.
+/// Waits for one batch, and adds those that are ready, up to the limits of a commit.
 async fn gather(read: &mut mpsc::Receiver<SourceBatch>) -> Vec<SourceBatch> {
     let mut batches = vec![read.recv().await.expect("the sender lives")];
     while batches.len() < MAX_BATCHES_PER_COMMIT
@@ -99,6 +109,7 @@ async fn gather(read: &mut mpsc::Receiver<SourceBatch>) -> Vec<SourceBatch> {
     batches
 }
 
+/// Commits the rows and the refused records of `batches` together with the offsets in `log_record`.
 async fn commit(
     context: &ConnectorContext,
     tables: &SourceTables,
@@ -106,6 +117,7 @@ async fn commit(
     log_record: ConnectorRecord,
 ) -> Result<()> {
     let now = context.writer.latest().time;
+    // The runs come first, so that a write's index is also its run's index.
     let runs = batches.iter().flat_map(|batch| &batch.runs);
     let mut writes: Vec<Write> = runs.map(|run| (tables.rows.id, run.op, run.rows.clone())).collect();
     let malformed = batches.iter().flat_map(|batch| batch.malformed.iter().map(|(at, why)| (batch.record(*at), why)));
@@ -113,8 +125,10 @@ async fn commit(
 
     let well_formed: usize = batches.iter().flat_map(|batch| &batch.runs).map(|run| run.rows.len()).sum();
     let malformed: usize = batches.iter().map(|batch| batch.malformed.len()).sum();
+    // Only the log knows which rows are too late or too early. It calls `divert` to turn those into refused records.
     let diverted = Arc::new(AtomicUsize::new(0));
-    let (refused, count) = (tables.refused.clone(), diverted.clone());
+    let refused = tables.refused.clone();
+    let count = diverted.clone();
     let divert: Divert = Arc::new(move |untimely| {
         count.store(untimely.len(), Relaxed);
         let runs = Vec::from_iter(batches.iter().flat_map(|batch| batch.runs.iter().map(move |run| (batch, run))));
@@ -146,14 +160,14 @@ impl SourceTables {
 }
 
 impl Offsets {
-    /// None until the source has first reached its topic.
+    /// Returns the committed offsets, or `None` if the source has never reached its topic.
     pub(super) fn at(position: &Position, source: ConnectorId) -> Option<Self> {
         let text = committed_offsets(position, source)?;
         Some(Self(serde_json::from_str(text).expect("only the source writes its offsets")))
     }
 }
 
-/// As a JSON array.
+/// Formats the offsets as a JSON array, which is how the log stores them.
 impl fmt::Display for Offsets {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "[{}]", itertools::join(&self.0, ", "))

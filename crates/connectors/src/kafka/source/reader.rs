@@ -1,7 +1,7 @@
-//! Reads every partition of a topic onwards from given offsets, a piece at a time.
+//! Reads every partition of a topic from given offsets on, one batch at a time.
 //!
-//! Invariant: no offset is passed over in silence. The client is told never to choose one itself, and records that the
-//! broker deleted before they were read are reported among the refused.
+//! Invariant: no offset is skipped silently. The client is told never to choose an offset itself, and records that the
+//! broker deleted before they were read are reported as refused.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,26 +17,29 @@ use crate::refused::SourceRecord;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
 const MAX_BATCH_BYTES: usize = 2 << 20;
-/// From a piece's first record.
+/// How long a batch waits for more records after its first.
 const GATHER_FOR: Duration = Duration::from_millis(8);
-/// A quiet topic gives an empty piece this often, which brings its lag up to date.
+/// How often a quiet topic yields an empty batch, which updates the source's lag.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
-const SURVEY_EVERY: Duration = Duration::from_millis(500);
+const REFRESH_EVERY: Duration = Duration::from_millis(500);
 const SETTINGS: [(&str, &str); 2] = [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000")];
 
+/// Reads and decodes a source's topic. Its methods block.
 pub(super) struct TopicReader {
     consumer: Consumer,
     inflow: Inflow,
     table: Arc<Table>,
+    /// The offset of the next record to read, by partition.
     next: Vec<i64>,
-    /// Where each partition was last known to end.
+    /// The last known end offset of each partition.
     ends: Vec<i64>,
-    surveyed_at: Instant,
-    /// For the first piece to tell of.
+    refreshed_at: Instant,
+    /// Ranges of offsets that the broker deleted before they were read. The first batch reports them as refused.
     lost: Vec<(SourceRecord<'static>, Error)>,
 }
 
 impl TopicReader {
+    /// Starts reading at the offsets `from`, or where the source's options say if it has no offsets yet.
     pub(super) fn open(source: &Connector, inflow: Inflow, table: Arc<Table>, from: Option<Offsets>) -> Result<Self> {
         let consumer = Consumer::new(source, &SETTINGS)?;
         let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
@@ -58,13 +61,13 @@ impl TopicReader {
             }
         }
         consumer.follow(next.iter().copied().enumerate())?;
-        Ok(Self { consumer, inflow, table, next, ends, surveyed_at: Instant::now(), lost })
+        Ok(Self { consumer, inflow, table, next, ends, refreshed_at: Instant::now(), lost })
     }
 
     pub(super) fn next_batch(&mut self) -> Result<SourceBatch> {
         let records = self.gather()?;
-        if self.surveyed_at.elapsed() >= SURVEY_EVERY {
-            self.survey()?;
+        if self.refreshed_at.elapsed() >= REFRESH_EVERY {
+            self.refresh_partitions()?;
         }
         let behind = self.ends.iter().zip(&self.next).map(|(end, next)| (end - next).max(0) as u64).sum();
         let mut batch = SourceBatch::decode(records, &self.inflow, &self.table, Offsets(self.next.clone()), behind);
@@ -73,7 +76,8 @@ impl TopicReader {
     }
 
     fn gather(&mut self) -> Result<Records> {
-        let (mut records, mut until) = (Records::default(), Instant::now() + IDLE_WAIT);
+        let mut records = Records::default();
+        let mut until = Instant::now() + IDLE_WAIT;
         while records.len() < MAX_BATCH_RECORDS
             && records.bytes() < MAX_BATCH_BYTES
             && let Some(wait) = until.checked_duration_since(Instant::now())
@@ -82,8 +86,9 @@ impl TopicReader {
             if records.len() == 0 {
                 until = Instant::now() + GATHER_FOR;
             }
-            let (partition, offset) = (message.partition() as usize, message.offset());
-            // The client goes back by itself if a new leader has less than the old one had.
+            let partition = message.partition() as usize;
+            let offset = message.offset();
+            // The client rewinds by itself if a new leader has fewer records than the old leader had.
             if offset < self.next[partition] {
                 return Err(self.consumer.failure(format_args!("partition {partition} went back to offset {offset}")));
             }
@@ -93,9 +98,9 @@ impl TopicReader {
         Ok(records)
     }
 
-    /// Learns where the partitions end, and of new ones.
-    fn survey(&mut self) -> Result<()> {
-        self.surveyed_at = Instant::now();
+    /// Updates the partitions' positions and end offsets, and starts to read any new partitions.
+    fn refresh_partitions(&mut self) -> Result<()> {
+        self.refreshed_at = Instant::now();
         for (partition, position) in self.consumer.positions()? {
             self.next[partition] = self.next[partition].max(position);
         }

@@ -10,8 +10,9 @@ use super::batch::Records;
 use super::*;
 use crate::refused::SourceRecord;
 
-/// A line for each row in the order in which it applies, and then for each refusal. A record is `key => value`.
-fn fates(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
+/// Decodes `topic`, whose records are written as `key => value`. Returns a line for each row in the order in which it
+/// applies, and then a line for each refused record.
+fn decode_topic(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
     let source = format!("CREATE SOURCE s INTO t FROM KAFKA (brokers = 'b', topic = 't'{options})");
     let mut catalog = Catalog::default();
     for parsed in deltaflow_sql::parse(&format!("CREATE TABLE t ({columns}); {source}")).unwrap() {
@@ -19,7 +20,8 @@ fn fates(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
         edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
     }
     let Flow::Source(inflow) = &catalog.connector("s").unwrap().flow else { panic!() };
-    let (table, mut records) = (SourceTables::of(inflow, &catalog).unwrap().rows, Records::default());
+    let table = SourceTables::of(inflow, &catalog).unwrap().rows;
+    let mut records = Records::default();
     for (offset, record) in (0..).zip(topic) {
         let parts = record.split_once(" =>").map_or(["", record], Into::into);
         let [key, value] = parts.map(|part| Some(part.trim().as_bytes()).filter(|part| !part.is_empty()));
@@ -42,7 +44,7 @@ fn fates(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
 fn a_record_may_have_more_members_than_the_table_has_columns() {
     let topic = ["{\"id\": 1,\n \"truck\": {}}", r#"{"Hub": "north", "ID": 2}"#, r#"{"truck": 3}"#, "[4]", "5 =>", ""];
     assert_eq!(
-        fates("id int, hub text", "", &topic),
+        decode_topic("id int, hub text", "", &topic),
         [
             "0 Upsert [1,null]",
             r#"1 Upsert [2,"north"]"#,
@@ -59,7 +61,7 @@ fn a_tombstone_undoes_only_what_came_before_it() {
     let topic = [r#"{"id": 1}"#, r#"{"id": 2}"#, "1 =>", r#"{"id": 1}"#, r#"{"id": 3} =>"#, r#"{"id": 3}"#, "x =>"];
     let invalid = r#"6 column "id": invalid input syntax for type integer: "x""#;
     assert_eq!(
-        fates("id int PRIMARY KEY", "", &topic),
+        decode_topic("id int PRIMARY KEY", "", &topic),
         ["0 Upsert [1]", "2 Delete [1]", "4 Delete [3]", "1 Upsert [2]", "3 Upsert [1]", "5 Upsert [3]", invalid]
     );
 }
@@ -67,9 +69,9 @@ fn a_tombstone_undoes_only_what_came_before_it() {
 #[test]
 fn a_number_is_a_time_only_in_a_unit_that_was_given() {
     let topic = [r#"{"at": 1798761600050}"#, r#"{"at": -0.5}"#, r#"{"at": 1e300}"#];
-    assert!(fates("at timestamptz", "", &topic).iter().all(|line| line.contains("but found")));
+    assert!(decode_topic("at timestamptz", "", &topic).iter().all(|line| line.contains("but found")));
     assert_eq!(
-        fates("at timestamptz", ", epoch_unit = 'milliseconds'", &topic),
+        decode_topic("at timestamptz", ", epoch_unit = 'milliseconds'", &topic),
         [
             r#"0 Upsert ["2027-01-01T00:00:00.05Z"]"#,
             r#"1 Upsert ["1969-12-31T23:59:59.9995Z"]"#,
@@ -81,7 +83,7 @@ fn a_number_is_a_time_only_in_a_unit_that_was_given() {
 #[test]
 fn a_record_too_large_to_decode_is_refused_alone() {
     let huge = format!(r#"{{"note": "{}"}}"#, "x".repeat(65 << 20));
-    let lines = fates("note text", "", &[r#"{"note": "a"}"#, &huge, r#"{"note": "b"}"#]);
+    let lines = decode_topic("note text", "", &[r#"{"note": "a"}"#, &huge, r#"{"note": "b"}"#]);
     assert_eq!(lines[..2], [r#"0 Upsert ["a"]"#, r#"2 Upsert ["b"]"#]);
 }
 
@@ -97,7 +99,7 @@ fn change_events_create_update_and_delete() {
         r#"{"op": "t"}"#,
         r#"{"id": 1, "hub": "c"}"#,
     ];
-    let lines = fates("id int PRIMARY KEY, hub text NOT NULL", ", format = 'debezium'", &topic);
+    let lines = decode_topic("id int PRIMARY KEY, hub text NOT NULL", ", format = 'debezium'", &topic);
     let deletes = ["1 Delete [1,null]", "2 Delete [1,null]", "3 Delete [2,null]"];
     assert_eq!(lines[..5], [&[r#"0 Upsert [1,"a"]"#][..], &deletes, &[r#"4 Upsert [1,"b"]"#]].concat());
     assert!(lines[5].contains("REPLICA IDENTITY") && lines[6].contains("truncate"), "{lines:?}");
@@ -124,7 +126,7 @@ fn a_schema_says_how_to_read_times_and_decimals() {
     let columns =
         "id int PRIMARY KEY, at timestamp, day date, price numeric, weight numeric, took interval, extra jsonb";
     assert_eq!(
-        fates(columns, ", format = 'debezium'", &[&event.to_string()]),
+        decode_topic(columns, ", format = 'debezium'", &[&event.to_string()]),
         [r#"0 Upsert [1,"2027-01-01T00:00:00.000001Z","2027-01-01","-123.45","25.5","00:01:30",{"a": 1}]"#]
     );
 }
@@ -134,7 +136,7 @@ fn a_record_that_is_too_large_or_too_costly_is_refused_alone() {
     let wide = json!({"id": 1, "note": "x".repeat((1 << 20) + 1)}).to_string();
     let padded = json!({"id": 2, "ignored": "x".repeat(5 << 20)}).to_string();
     let topic = [&wide, &padded, r#"{"id": 3, "amount": 9e131071}"#, r#"{"id": 4, "amount": 1e3}"#];
-    let lines = fates("id int, note text, amount numeric", "", &topic);
+    let lines = decode_topic("id int, note text, amount numeric", "", &topic);
     assert_eq!(lines[0], r#"3 Upsert [4,null,"1000"]"#);
     assert!(lines[1].contains("max_row_size") && lines[2].contains("max_row_size"), "{lines:?}");
     assert!(lines[3].contains("longer to decode"), "{lines:?}");

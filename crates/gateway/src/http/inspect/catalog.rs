@@ -1,4 +1,5 @@
-//! What exists, and how it is planned. Neither changes until the catalog's version does.
+//! `GET /v1/catalog` and `GET /v1/plans`: the tables and views, and their plans. Neither changes until the catalog's
+//! version does.
 
 use axum::extract::State;
 use axum::{Extension, Json};
@@ -24,13 +25,15 @@ pub(super) async fn definitions(
 }
 
 pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>, HttpFailure> {
-    let (catalog, sharding) = (gateway.writer.head().await?.catalog, gateway.replicas.sharding());
+    let catalog = gateway.writer.head().await?.catalog;
+    let sharding = gateway.replicas.sharding();
     Ok(Json(offload_if(true, move || plan(&catalog, sharding)).await))
 }
 
 fn definition(item: &Item) -> Value {
     let column = |field: &Field| json!({ "name": field.name, "type": outward(field.ty).to_string() });
-    let (name, columns) = (item.name(), Vec::from_iter(item.fields().iter().map(column)));
+    let name = item.name();
+    let columns = Vec::from_iter(item.fields().iter().map(column));
     let view = match item {
         Item::Table(table) => return json!({ "id": table.id, "name": name, "kind": "table", "columns": columns }),
         Item::View(view) => view,

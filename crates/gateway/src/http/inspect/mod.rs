@@ -1,4 +1,5 @@
-//! What the engine says about itself, for the console or anyone else. `docs/reference/http.md` describes each answer.
+//! The endpoints through which the engine describes itself, to the console or any other client.
+//! `docs/reference/http.md` describes each response.
 
 mod catalog;
 mod status;

@@ -1,4 +1,5 @@
-//! How things are going. None of this asks the log, so it is answered in an outage too.
+//! `GET /v1/status`, `/v1/nodes` and `/v1/input`: the current state of views, nodes and input. None of them asks the
+//! log, so they work during an outage too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,7 +30,8 @@ pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
     for node in processes.iter().flat_map(|process| &process.workers).flat_map(|worker| &worker.nodes) {
         let cost = operators.entry(node.node).or_default();
         cost.busy_s += node.busy.as_secs_f64();
-        (cost.rows, cost.bytes) = (cost.rows + node.rows, cost.bytes + node.bytes);
+        cost.rows = cost.rows + node.rows;
+        cost.bytes = cost.bytes + node.bytes;
         cost.spilled_bytes += node.spilled_bytes;
     }
     let operators = BTreeMap::from_iter(operators.into_iter().map(|(id, cost)| (id.to_string(), cost)));
@@ -64,18 +66,19 @@ fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessS
     })
 }
 
-/// A connector's error is left out, since it may name brokers and topics, which only administrators may see.
+/// Describes a connector. Its error is left out, since that may name brokers and topics, which only administrators may
+/// see.
 fn connector(connector: &Connector, latest: &Position) -> Value {
     let is_stalled = ConnectorStatus::of(connector, latest).is_stalled();
     json!({ "name": connector.name, "kind": connector.kind().to_string(), "is_stalled": is_stalled })
 }
 
-/// `names` are by rank.
+/// Describes the worker nodes of one shard, whose `names` are in order of rank.
 fn shard(names: &[String], processes: &[ProcessStats]) -> Value {
-    let heard = Vec::from_iter(names.iter().map(|name| processes.iter().find(|process| process.node == *name)));
+    let known = Vec::from_iter(names.iter().map(|name| processes.iter().find(|process| process.node == *name)));
     let node = |(rank, name): (usize, &String)| {
-        let leader = heard.iter().flatten().find(|process| process.members.contains(&rank));
-        let Some(process) = heard[rank] else { return json!({ "name": name, "is_up": false, "workers": [] }) };
+        let leader = known.iter().flatten().find(|process| process.members.contains(&rank));
+        let Some(process) = known[rank] else { return json!({ "name": name, "is_up": false, "workers": [] }) };
         json!({
             "name": name,
             "is_up": true,

@@ -17,15 +17,17 @@ use super::{Stop, receive};
 use crate::read::Answer;
 use crate::session::{MAX_SCRIPT_BYTES, too_large};
 
-/// What follows a backslash to stand for each of the bytes from 8 to 13.
-const LETTERS: [u8; 6] = *b"btnvfr";
+/// The letter that follows a backslash to stand for each of the control bytes from 8 to 13.
+const ESCAPE_LETTERS: [u8; 6] = *b"btnvfr";
 
 impl Connection {
-    /// Adds the rows to the transaction, and says how many there were. After an error, the rest of them are ignored.
+    /// Receives the rows of a `COPY FROM`, adds them to the transaction, and returns their number. After an error, the
+    /// client's remaining data is ignored.
     pub(super) async fn copy_in(&mut self, copy: CopyIn) -> Result<usize, Stop> {
         let width = copy.columns.len();
         self.socket.send(Backend::CopyInResponse(CopyInResponse::new(0, width as i16, vec![0; width]))).await?;
-        let (mut lines, mut allowance) = (Vec::new(), self.gateway.allowance(&self.session.caller));
+        let mut lines = Vec::new();
+        let mut allowance = self.gateway.allowance(&self.session.caller);
         loop {
             match receive(&mut self.socket, MAX_SCRIPT_BYTES).await.map_err(Stop::Broken)? {
                 Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MAX_BYTES => Err(too_large())?,
@@ -51,10 +53,12 @@ impl Connection {
         Ok(count)
     }
 
+    /// Sends the rows of `answer` as the data of a `COPY TO`.
     pub(super) async fn copy_out(&mut self, answer: Answer, spelling: &Spelling) -> Result<(), Stop> {
         let Answer { fields, rows, .. } = &answer;
         self.queue(copy_out_response(fields.len())).await?;
-        let (mut piece, mut count) = (Vec::new(), 0);
+        let mut piece = Vec::new();
+        let mut count = 0;
         if spelling.header {
             copy_row(
                 fields.iter().map(|field| (ValueRef::Bytes(field.name.as_bytes()), Type::Text)),

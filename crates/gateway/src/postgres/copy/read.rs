@@ -1,4 +1,4 @@
-//! Reads the lines of a `COPY` into rows. As in PostgreSQL, the first fault fails them all.
+//! Reads the lines of a `COPY` into rows. As in PostgreSQL, one malformed line fails the whole `COPY`.
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota, variable_bytes};
 use deltaflow_model::{Chunk, Code, ColumnBuilder, Error, Result, ValueRef};
@@ -6,10 +6,12 @@ use deltaflow_sql::{CopyIn, Quotes, Spelling};
 
 use crate::session::too_large;
 
+/// Decodes the data of a `COPY FROM` within `quota`. Columns that the statement does not list are null.
 pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, mut quota: Quota) -> Result<Chunk> {
     let mut lines = CopyLines { input, spelling, content: Vec::new() };
     let mut builders = Vec::from_iter(table.layouts().into_iter().map(|layout| ColumnBuilder::new(layout, 0)));
-    let (mut count, mut scratch) = (0, Vec::new());
+    let mut count = 0;
+    let mut scratch = Vec::new();
     while spelling.header && !lines.next_field()?.ends_line {}
     while !lines.is_at_end() {
         count += 1;
@@ -41,10 +43,10 @@ pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, m
 }
 
 struct CopyLines<'a> {
-    /// What is left.
+    /// The input that has yet to be read.
     input: &'a [u8],
     spelling: &'a Spelling,
-    /// Of the last field, without its quotes and escapes.
+    /// The content of the last field that was read, without its quotes and escapes.
     content: Vec<u8>,
 }
 
@@ -58,7 +60,8 @@ impl CopyLines<'_> {
         matches!(self.input, [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..])
     }
 
-    /// The text of the next field, or none for a null. So many more fields must `follow` it on its line.
+    /// Returns the text of the next field, or `None` for a null. Exactly `follow` more fields must follow it on its
+    /// line.
     fn next_text(&mut self, follow: usize) -> Result<Option<&str>> {
         match self.next_field()? {
             CopyField { ends_line: true, .. } if follow > 0 => Err(malformed("missing data for a column")),
@@ -94,7 +97,7 @@ impl CopyLines<'_> {
         }
     }
 
-    /// Up to and past the closing quote.
+    /// Reads the rest of a quoted section, including its closing quote.
     fn quoted(&mut self, Quotes { quote, escape }: Quotes) -> Result<()> {
         loop {
             let (byte, length) = match *self.input {
@@ -108,7 +111,7 @@ impl CopyLines<'_> {
         }
     }
 
-    /// What follows a backslash.
+    /// Reads the escape sequence that follows a backslash.
     fn escaped(&mut self) {
         let byte = match *self.input {
             [] => return,
@@ -119,7 +122,10 @@ impl CopyLines<'_> {
             }
             [other, ..] => {
                 self.input = &self.input[1..];
-                (8..).zip(super::LETTERS).find(|&(_, letter)| letter == other).map_or(other, |(control, _)| control)
+                (8..)
+                    .zip(super::ESCAPE_LETTERS)
+                    .find(|&(_, letter)| letter == other)
+                    .map_or(other, |(control, _)| control)
             }
         };
         self.content.push(byte);

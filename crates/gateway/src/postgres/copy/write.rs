@@ -35,7 +35,8 @@ pub(in crate::postgres) fn copy_row<'a>(
     });
 }
 
-/// Whether it can't be taken for a separator, a null, or the end of the data.
+/// Whether a printed value needs no quotes or escapes, because it cannot be taken for a separator, a null, or the end
+/// of the data.
 fn is_plain(printed: &[u8], Spelling { delimiter, null, quotes, .. }: &Spelling) -> bool {
     match quotes {
         Some(Quotes { quote, .. }) => {
@@ -58,7 +59,7 @@ fn quote(printed: &[u8], Quotes { quote, escape }: Quotes, out: &mut Vec<u8>) {
 fn escape(printed: &[u8], delimiter: u8, out: &mut Vec<u8>) {
     for &byte in printed {
         match byte {
-            8..=13 => out.extend([b'\\', super::LETTERS[usize::from(byte - 8)]]),
+            8..=13 => out.extend([b'\\', super::ESCAPE_LETTERS[usize::from(byte - 8)]]),
             _ if byte == b'\\' || byte == delimiter => out.extend([b'\\', byte]),
             _ => out.push(byte),
         }

@@ -1,7 +1,8 @@
-//! What a transaction has read, and so must still be true when it commits.
+//! A transaction's read set: the tables that must be unchanged when it commits.
 //!
-//! That is every table that it both reads and changes, and whatever it reads `FOR UPDATE` or as `SERIALIZABLE`. Other
-//! tables are only consulted, as of each statement's start, so that a summary of a busy table need not hold that up.
+//! The set holds every table that the transaction both reads and changes, and whatever it reads `FOR UPDATE` or as
+//! `SERIALIZABLE`. Other tables are read as of each statement's start and are not checked, so that a summary of a busy
+//! table need not hold up that table's writers.
 
 use std::collections::BTreeSet;
 
@@ -9,18 +10,22 @@ use deltaflow_catalog::{Catalog, Item};
 use deltaflow_log::{Position, Reading};
 use deltaflow_model::CommitTime;
 
-/// Tables go by name, as in [`Changes`](super::changes::Changes).
+/// The tables that a transaction has read and written. They are kept by name, since an uncommitted table's id may still
+/// change.
 #[derive(Default)]
-pub(super) struct Basis {
+pub(super) struct ReadSet {
     /// The head of the log at the first read, and the version of its catalog.
     began: Option<(CommitTime, u64)>,
     reads: usize,
+    /// The tables that were read without a lock.
     consulted: BTreeSet<String>,
+    /// The tables that statements may have changed.
     targets: BTreeSet<String>,
+    /// The tables that were read `FOR UPDATE` or as `SERIALIZABLE`.
     locked: BTreeSet<String>,
 }
 
-impl Basis {
+impl ReadSet {
     /// Notes a read of these tables, which begins after `head`.
     pub(super) fn read(&mut self, head: &Position, tables: BTreeSet<String>, locks: bool) {
         self.began.get_or_insert((head.time, head.catalog.version()));
@@ -29,27 +34,30 @@ impl Basis {
     }
 
     /// Notes a statement that may change this table, whether or not it finds any rows.
-    pub(super) fn aim_at(&mut self, table: &str) {
+    pub(super) fn note_write_target(&mut self, table: &str) {
         self.targets.insert(table.into());
     }
 
-    pub(super) fn rests_on(&self, table: &str) -> bool {
+    /// Whether `table` must be unchanged at the commit.
+    pub(super) fn depends_on(&self, table: &str) -> bool {
         self.locked.contains(table) || self.consulted.contains(table) && self.targets.contains(table)
     }
 
-    /// One read is true of some moment, whatever happens after it.
+    /// Whether the transaction has read more than once. A single read is consistent with some moment, whatever happens
+    /// afterwards.
     pub(super) fn spans_time(&self) -> bool {
         self.reads > 1
     }
 
-    /// Whether its names still mean what they did.
+    /// Whether `catalog` has the version of the first read, so that table names still mean what they did.
     pub(super) fn is_of(&self, catalog: &Catalog) -> bool {
         self.began.is_none_or(|(_, version)| version == catalog.version())
     }
 
-    /// What it rests on, if anything, leaving out the tables that `catalog` lacks.
+    /// Returns the tables that the log must check at the commit, leaving out those that `catalog` lacks, or `None` if
+    /// the transaction depends on no table.
     pub(super) fn reading(&self, catalog: &Catalog) -> Option<Reading> {
-        let names: Vec<&String> = self.locked.union(&self.consulted).filter(|name| self.rests_on(name)).collect();
+        let names: Vec<&String> = self.locked.union(&self.consulted).filter(|name| self.depends_on(name)).collect();
         let tables = names.iter().filter_map(|name| catalog.get(name).and_then(Item::as_table));
         let (time, _) = self.began.filter(|_| !names.is_empty())?;
         Some(Reading { tables: tables.map(|table| table.id).collect(), time })
