@@ -1,4 +1,4 @@
-//! Where bytes rest: a folder, two of three disks, or a bucket.
+//! The interface to blob storage, which may be a folder, a quorum of disks or a bucket.
 //!
 //! A blob's name ends in the checksum of its bytes. So a name can never come to mean other bytes, whoever holds a copy
 //! can check it, and the bytes need no wrapper: a table's file is plain Parquet.
@@ -15,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::segment::{ROWS_EXTENSION, Shares};
 
-/// Holds immutable blobs. Every call may be repeated, and ends by itself, with [`Code::Unavailable`] if need be.
+/// Holds immutable blobs. Every call may be repeated, and ends by itself, with [`Code::Unavailable`] if the store can't
+/// be reached.
 #[async_trait]
 pub trait BlobStore: Send + Sync + 'static {
     /// Returns once the blob is durable. After an error it may or may not exist.
@@ -24,7 +25,7 @@ pub trait BlobStore: Send + Sync + 'static {
     /// Returns bytes that have passed [`BlobName::verify`], or `None` if there is surely no such blob.
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>>;
 
-    /// The [`Shares`] of a segment that a replica needs. A store that can pick them out before they travel should.
+    /// The [`Shares`] of a segment that one shard needs. A remote store should override this to send only those.
     async fn get_shares(&self, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
         self.get(segment).await?.map(|bytes| Ok(Shares::of(segment, &bytes)?.needed_at(place))).transpose()
     }
@@ -33,7 +34,7 @@ pub trait BlobStore: Send + Sync + 'static {
     /// miss some, or name some that were deleted.
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>>;
 
-    /// A copy that is missed, or that comes back with an old disk, will be listed and deleted again.
+    /// Deletes blobs. A copy that is missed, or that comes back with an old disk, will be listed and deleted again.
     async fn delete(&self, names: &[BlobName]) -> Result<()>;
 }
 
@@ -43,16 +44,18 @@ pub trait BlobStore: Send + Sync + 'static {
 pub struct BlobName(String);
 
 impl BlobName {
-    /// Names `bytes`. `path` is `FOLDER/STEM`.
+    /// The name for a blob that holds `bytes`. `path` is `FOLDER/STEM`.
     pub fn new(path: &str, extension: &str, bytes: &[u8]) -> Self {
         format!("{path}.{:016x}.{extension}", xxh3_64(bytes)).parse().expect("our own blob names are well formed")
     }
 
+    /// The name as a relative path.
     pub fn as_str(&self) -> &str {
         &self.0
     }
 
-    /// Whether it is new input: what a disk that is nearly full should refuse first, and what replicas are about to read.
+    /// Whether the blob is a segment of rows. A nearly full disk refuses those first, and replicas read them soon after
+    /// they are written.
     pub fn holds_rows(&self) -> bool {
         self.extension() == ROWS_EXTENSION
     }
@@ -61,12 +64,13 @@ impl BlobName {
         self.0.rsplit('.').next().unwrap_or_default()
     }
 
-    /// The number that the log puts first in a stem, by which it can tell garbage without reading it.
+    /// The first number in the stem: a segment's admission deadline, or a snapshot's generation. Garbage is identified
+    /// by it.
     pub(crate) fn number(&self) -> Option<u64> {
         self.number_at(0)
     }
 
-    /// For a blob of a fold, the epoch of the lease that it was written under.
+    /// For a blob of a snapshot, the epoch of the lease that it was written under.
     pub(crate) fn epoch(&self) -> Option<u64> {
         self.number_at(1)
     }
@@ -76,7 +80,7 @@ impl BlobName {
         stem.split('-').nth(place)?.parse().ok()
     }
 
-    /// Whether these are the bytes that were named.
+    /// Fails with [`Code::Damaged`] unless `bytes` match the checksum in the name.
     pub fn verify(&self, bytes: &[u8]) -> Result<()> {
         if checksum_in(&self.0) == Some(xxh3_64(bytes)) {
             return Ok(());

@@ -9,12 +9,12 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// The longest forward step that is followed at once. It is how far one clock may move a cluster's commit time.
 const MAX_STEP: Duration = Duration::from_secs(5);
-/// Commit time gains on a clock that is ahead by one second in this many. So a true correction of a minute is made up in
-/// twenty, while a clock that is wrong for an hour expires rows only three minutes early.
+/// Commit time gains on a clock that is ahead by one second in this many. So a true correction of a minute is made up
+/// in twenty, while a clock that is wrong for an hour expires rows only three minutes early.
 const SLEW_DIVISOR: u32 = 20;
 /// A start that finds the log older than this is worth a warning. An ordinary restart takes far less.
 const LONG_OUTAGE: Duration = Duration::from_mins(10);
-/// This clock goes on while the process is stopped and while the machine is suspended, and it can't be set.
+/// A system clock that can't be set, and that keeps running while the process is stopped or the machine is suspended.
 #[cfg(target_os = "linux")]
 const UPTIME: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
@@ -22,7 +22,8 @@ const UPTIME: ClockId = ClockId::Monotonic;
 
 /// Proposes each tick's time. It may step back: a tick's time is this, or the last time plus one if that is later.
 pub trait Clock: Send + Sync + 'static {
-    /// `None` while the time can't be vouched for, as when too few machines agree. No tick is made meanwhile.
+    /// The current time, or `None` while it can't be trusted, as when too few machines agree. No tick is made without a
+    /// time.
     fn now(&self) -> Option<CommitTime>;
 
     /// Tells the clock the time of the log's last tick. A sequencer calls this before it first asks for the time.
@@ -33,7 +34,7 @@ pub trait Clock: Send + Sync + 'static {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SystemClock;
 
-/// This machine's clock, less any large step forward. It is for a lone server, which has no other clock to ask.
+/// This machine's clock, without any large step forward. It is for a lone server, which has no other clock to ask.
 ///
 /// One tick that is a day ahead would expire every row, and commit time never goes back. So each reading is compared
 /// with the machine's uptime. See `journal/a-clock-that-jumps.md`.
@@ -43,9 +44,10 @@ pub struct SteadyClock(Mutex<StepFilter>);
 /// Decides which readings of the wall clock to follow. It reads no clock itself.
 #[derive(Debug, Default)]
 struct StepFilter {
-    /// A wall clock that is behind the log's last tick is known to be wrong, so nothing is reckoned from it.
+    /// The time of the log's last tick. A wall clock that is behind it is known to be wrong, so no estimate starts from
+    /// such a reading.
     last_tick: CommitTime,
-    /// The time since the Unix epoch by our own reckoning, and the uptime at which that was so.
+    /// The filter's own estimate of the time since the Unix epoch, and the uptime at which it was made.
     reckoned: Option<(Duration, Duration)>,
     is_refusing: bool,
 }
@@ -86,14 +88,14 @@ impl Clock for SteadyClock {
 impl StepFilter {
     /// The time to use, given that the wall clock says `wall` at this `uptime`.
     ///
-    /// Say that the reckoning was 12:00:00, and 20 s of uptime have passed. It is now 12:00:20, or up to 12:00:21 if the
+    /// Say that the estimate was 12:00:00, and 20 s of uptime have passed. It is now 12:00:20, or up to 12:00:21 if the
     /// wall clock is ahead of that. A wall clock of 12:00:24 is followed, and so is one of 09:00, but not one of 13:00.
     fn read(&mut self, wall: Duration, uptime: Duration) -> Duration {
         let Some((earlier, earlier_uptime)) = self.reckoned else {
             self.reckoned = (wall >= Duration::from_millis(self.last_tick.0)).then_some((wall, uptime));
             return wall;
         };
-        // The reckoning never follows a step back, or the step that corrects it would be refused.
+        // The estimate never follows a step back, or the step that corrects it would be refused.
         let elapsed = uptime.saturating_sub(earlier_uptime);
         let reckoned = wall.clamp(earlier + elapsed, earlier + elapsed + elapsed / SLEW_DIVISOR);
         self.reckoned = Some((reckoned, uptime));
@@ -114,10 +116,12 @@ impl StepFilter {
 }
 
 impl ScriptedClock {
+    /// A clock that reads `time`.
     pub fn new(time: CommitTime) -> Self {
         Self(AtomicU64::new(time.0))
     }
 
+    /// Moves the clock to `time`, which may be earlier.
     pub fn set(&self, time: CommitTime) {
         self.0.store(time.0, Ordering::SeqCst);
     }

@@ -1,26 +1,28 @@
-//! Says which sequencer may fold the log. The lease is part of every tick, so the log itself settles who holds it.
+//! Says which sequencer may compact the log. The lease is part of every tick, so the log itself settles who holds it.
 //!
-//! Invariant: a tick publishes a fold only if that was written under the lease of the tick before, and each new lease has
-//! a higher epoch. So the blobs that were written under an earlier epoch, and are not published yet, never will be.
+//! Invariant: a tick publishes a snapshot only if that was written under the lease of the tick before, and each new
+//! lease has a higher epoch. So the blobs that were written under an earlier epoch, and are not published yet, never
+//! will be.
 //!
-//! The lease outlasts a change of leader, so that a fold is not thrown away whenever a tick is late. Its duration
-//! matters only to progress: safety rests on the epoch alone.
+//! The lease outlasts a change of leader, so that a snapshot is not thrown away whenever a tick is late. The lease's
+//! duration matters only to progress: safety rests on the epoch alone.
 
 use std::time::Duration;
 
 use deltaflow_model::CommitTime;
 use serde::{Deserialize, Serialize};
 
-/// How long a lease lasts after its holder's latest tick, at first. It is many times the fraction of a second for which a
-/// busy leader loses the lead, and short enough beside the time between folds that a dead holder is hardly noticed.
+/// How long a lease lasts after its holder's latest tick, at first. It is many times the fraction of a second for which
+/// a busy leader loses the lead, and short enough compared with the time between snapshots that a dead holder is hardly
+/// noticed.
 const DURATION: Duration = Duration::from_secs(3);
-/// A lease is doubled up to about an hour, which is far longer than any fold.
+/// A lease is doubled up to about an hour, which is far longer than any compaction.
 const MAX_DOUBLINGS: u32 = 10;
 
-/// The right to write and publish folds. The default has expired, and nobody holds it.
+/// The right to write and publish snapshots. The default has expired, and nobody holds it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CompactionLease {
-    /// How many leases there have been. It is in the name of every blob that the holder writes.
+    /// How many leases there have been. The epoch is in the name of every blob that the holder writes.
     pub epoch: u64,
     holder: u64,
     expires: CommitTime,
@@ -31,14 +33,14 @@ pub(crate) struct LeaseCandidate {
     sequencer: u64,
     /// The epoch of the last lease that this sequencer gave up.
     released: Option<u64>,
-    /// How many leases it has lost since a fold was last published. Each doubles the duration of its next, so that in
-    /// the end one lasts long enough however often the lead moves. A process that dies forgets the count, so restarts
-    /// do not lengthen the wait for a dead holder.
+    /// How many leases this sequencer has lost since a snapshot was last published. Each doubles the duration of its
+    /// next, so that in the end one lasts long enough however often the lead moves. A process that dies forgets the
+    /// count, so restarts do not lengthen the wait for a dead holder.
     interruptions: u32,
 }
 
 impl LeaseCandidate {
-    /// For the sequencer with this id.
+    /// A candidate for the sequencer with this id.
     pub(crate) fn new(sequencer: u64) -> Self {
         Self { sequencer, released: None, interruptions: 0 }
     }
@@ -60,7 +62,7 @@ impl LeaseCandidate {
         }
     }
 
-    /// Takes in a tick at which the lease went from `before` to `after`, and which may have published a fold.
+    /// Records a tick at which the lease went from `before` to `after`, and which may have published a snapshot.
     pub(crate) fn observe(&mut self, before: CompactionLease, after: CompactionLease, is_published: bool) {
         if is_published {
             self.interruptions = 0;

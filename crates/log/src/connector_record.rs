@@ -1,7 +1,8 @@
-//! Small notes that connectors keep in the log, such as how far a source has read.
+//! Small records that connectors keep in the log, such as a source's offsets or a lease.
 //!
-//! Invariant: a bookmark's revisions are applied in order and once each, and the rows that were sent with one are
-//! applied exactly if it is. So of all who read a revision and act on it, however slowly, only one has any effect.
+//! Invariant: a connector record's revisions are applied in order and once each, and the rows that were sent with one
+//! are applied if and only if the revision is. So if several workers read the same revision and act on it, only one has
+//! any effect.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,33 +12,38 @@ use bytes::Bytes;
 use deltaflow_catalog::{Catalog, ConnectorId};
 use serde::{Deserialize, Serialize};
 
+/// One revision of a value that a connector keeps in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConnectorRecord {
+    /// Which record this is a revision of.
     pub id: ConnectorRecordId,
-    /// Counts from 1.
+    /// The revision number, which counts from 1.
     pub revision: u64,
-    /// It travels in a tick, so keep it short.
+    /// The value, which is opaque to the log. It is stored in a tick, so it should be short.
     pub note: Bytes,
 }
 
-/// A connector numbers its own bookmarks. They go when it is dropped.
+/// A connector, and a number that it chooses for one of its records. The records are deleted when the connector is
+/// dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ConnectorRecordId(pub ConnectorId, pub u8);
 
-/// The latest revision of each, with the running time at which it was placed. Cheap to clone.
+/// The latest revision of each connector record. It is cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ConnectorRecords(Arc<BTreeMap<ConnectorRecordId, (Arc<ConnectorRecord>, Duration)>>);
 
 impl ConnectorRecords {
+    /// A record's latest revision, and the log's running time when that was stored.
     pub fn get(&self, id: ConnectorRecordId) -> Option<(&ConnectorRecord, Duration)> {
         self.0.get(&id).map(|(record, placed_at)| (&**record, *placed_at))
     }
 
-    /// Zero if there is none yet.
+    /// The number of a record's latest revision, or zero if there is none yet.
     pub fn revision(&self, id: ConnectorRecordId) -> u64 {
         self.get(id).map_or(0, |(record, _)| record.revision)
     }
 
+    /// Whether `record` is the next revision, and its connector still exists.
     pub(crate) fn would_take(&self, record: &ConnectorRecord, catalog: &Catalog) -> bool {
         record.revision == self.revision(record.id) + 1 && is_owned(record.id, catalog)
     }

@@ -1,6 +1,6 @@
 //! A tick as it is stored: a time, and every decision that was taken at it.
 //!
-//! It names segments and lists only the exceptions among their batches, so its size doesn't follow the number of
+//! A tick names segments and lists only the exceptions among their batches, so its size doesn't follow the number of
 //! batches. A refusal is not recorded at all, since a segment's writer can tell when no tick will ever admit it.
 
 use std::sync::Arc;
@@ -14,29 +14,33 @@ use crate::compaction_lease::CompactionLease;
 use crate::segment::Header;
 use crate::{BlobName, ConnectorRecord, TickIndex};
 
+/// The stored form of one tick.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TickEntry {
     pub index: TickIndex,
     pub time: CommitTime,
-    /// Which sequencer made it.
+    /// The id of the sequencer that made the tick.
     pub author: u64,
     pub admitted: Vec<Admission>,
-    /// Those that came with the batches that are applied. They are repeated here for whoever reads only ticks.
+    /// The connector records of the batches that are applied. They are repeated here for readers that fetch no
+    /// segments.
     pub connector_records: Vec<Arc<ConnectorRecord>>,
-    /// A segment that changes the catalog, after the rows have been applied. If it has rows too, the next tick admits them.
+    /// A segment that changes the catalog, after the rows have been applied. If it has rows too, the next tick admits
+    /// them.
     pub change: Option<BlobName>,
     /// Whether rows are being held back because the replicas lag.
     pub throttled: bool,
-    /// Repeated in every tick, so that the last one alone tells where to start reading.
+    /// The state of compaction. It is repeated in every tick, so that the last tick alone tells where to start reading.
     pub compaction: CompactionState,
-    /// Who may publish the next fold.
+    /// Which sequencer may publish the next snapshot.
     pub compaction_lease: CompactionLease,
 }
 
+/// A segment that a tick admits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Admission {
     pub segment: BlobName,
-    /// The `order` of its first batch. The others follow.
+    /// The `order` in the stamp of the segment's first batch. The other batches are numbered consecutively.
     pub first_order: u32,
     /// The batches that are not applied, by rising place in the segment.
     pub passed_over: Vec<(u32, PassedOver)>,
@@ -45,14 +49,18 @@ pub(crate) struct Admission {
 /// Why a batch in an admitted segment is not applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum PassedOver {
+    /// The same batch was applied before, at this stamp.
     Duplicate(Stamp),
+    /// The producer has used this sequence for other content.
     SequenceConflict,
+    /// The sequence was applied so long ago that its receipt is no longer kept.
     AlreadyApplied,
-    /// Another copy of the request, judged later, was told that nothing was applied. This one must not make that a lie.
+    /// Another copy of the request, judged later, was told that nothing was applied. This copy must be judged again, or
+    /// that answer would be false.
     JudgeAgain,
-    /// Its bookmark is not the next revision, or its connector is gone.
+    /// The batch's connector record is not the next revision, or its connector has been dropped.
     Overtaken,
-    /// A table that its guard names has been written to.
+    /// A table that the batch's guard names has been written to.
     Outdated,
 }
 
@@ -64,12 +72,12 @@ pub(crate) struct Stamp {
     pub judged_at: CommitTime,
 }
 
-/// How much of the log has been folded, and how much forgotten.
+/// How much of the log has been compacted, and how much has been trimmed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CompactionState {
-    /// How many folds there have been.
+    /// How many snapshots have been published.
     pub generation: u64,
-    /// What the last one left.
+    /// The manifest of the last snapshot.
     pub manifest: Option<BlobName>,
     /// The first tick that may still be read.
     pub oldest: TickIndex,
@@ -78,9 +86,11 @@ pub(crate) struct CompactionState {
 impl TickEntry {
     pub(crate) const FORMAT: Format = Format::new("tick", 3);
 
-    /// The tick that begins a restored log, and does nothing but publish what that starts with.
+    /// The first tick of a restored log, which only publishes the restored snapshot.
     pub(crate) fn first(time: CommitTime, compaction: CompactionState) -> Self {
-        let (admitted, connector_records, change) = Default::default();
+        let admitted = Default::default();
+        let connector_records = Default::default();
+        let change = Default::default();
         Self {
             index: 0,
             time,
@@ -94,13 +104,13 @@ impl TickEntry {
         }
     }
 
-    /// The change to the catalog that it makes, given a header for each of its segments. A segment that it admits for
-    /// its rows may have a change too, which was made by the tick before or has been passed over.
+    /// The catalog change that the tick makes, given a header for each of its segments. A segment that is admitted for
+    /// its rows may hold a change too, but that change was made by the tick before or was passed over.
     pub(crate) fn change_in<'a>(&self, headers: &'a [Arc<Header>]) -> Option<&'a CatalogChange> {
         self.change.as_ref().and(headers.last())?.change().map(Arc::as_ref)
     }
 
-    /// Every segment that it admits, in the order that they apply.
+    /// Every segment that the tick admits, in the order that they apply.
     pub(crate) fn segments(&self) -> impl Iterator<Item = &BlobName> {
         self.admitted.iter().map(|admission| &admission.segment).chain(&self.change)
     }

@@ -1,4 +1,4 @@
-//! The fuzzer's way in to the log's formats.
+//! Exposes the log's decoders to the fuzzer.
 
 use deltaflow_wire::fuzz::{messages, payload};
 
@@ -9,6 +9,7 @@ use crate::link::Notices;
 use crate::segment::Segment;
 use crate::share::Share;
 
+/// One function for each of the log's formats, which decodes arbitrary bytes and must not panic.
 pub const DECODERS: &[fn(&[u8])] = &[
     payload::<Segment>,
     payload::<Share>,

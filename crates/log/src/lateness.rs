@@ -1,8 +1,8 @@
-//! Which rows are in time.
+//! Decides which rows are too late or too early for their table.
 //!
-//! Rows are judged before they have a stamp, as of the latest tick that their gateway has heard of, and must then be
+//! Rows are judged before they have a stamp, as of the latest tick that their gateway has read, and must then be
 //! admitted within [`ADMISSION_WINDOW`] or be judged again. So `judged_at < stamp <= judged_at + ADMISSION_WINDOW`, and
-//! both bounds in `docs/guides/time.md` follow. No gateway's clock and no other row has any say.
+//! both bounds in `docs/guides/time.md` follow. No gateway's clock and no other row affects the decision.
 
 use std::time::Duration;
 
@@ -23,9 +23,11 @@ pub(crate) struct Cutoffs<'a> {
 }
 
 impl<'a> Cutoffs<'a> {
-    /// Both err towards accepting, wherever in the window the stamp falls.
+    /// The cutoffs for rows that are judged at `judged_at`. Both err towards accepting, wherever in the admission
+    /// window the stamp falls.
     pub(crate) fn new(table: &'a Table, judged_at: CommitTime) -> Self {
-        let (first, last) = (judged_at.as_event_time(), judged_at.saturating_add(ADMISSION_WINDOW).as_event_time());
+        let first = judged_at.as_event_time();
+        let last = judged_at.saturating_add(ADMISSION_WINDOW).as_event_time();
         let oldest = table.lateness.map_or(EventTime(i64::MIN), |lateness| first.saturating_sub(lateness));
         let newest = table.earliness.map_or(EventTime(i64::MAX), |earliness| last.saturating_add(earliness));
         Self { table, oldest, newest }
@@ -49,7 +51,7 @@ impl<'a> Cutoffs<'a> {
         rows.column(column).words().iter().filter(|&&time| expired.contains(&EventTime(time))).count()
     }
 
-    /// A delete by key has no event time, and is never refused.
+    /// The index and event time of each refused row. A delete by key has no event time, and is never refused.
     fn refused(&self, rows: &Chunk) -> impl Iterator<Item = (usize, EventTime)> {
         self.table.event_time.map(|index| rows.column(index)).into_iter().flat_map(move |column| {
             let times = column.words().iter().map(|&time| EventTime(time)).enumerate();
@@ -63,7 +65,9 @@ impl<'a> Cutoffs<'a> {
         } else {
             (Code::TooEarly, "after", self.newest, "earliness")
         };
-        let (time, cutoff, table) = (print(time), print(cutoff), &self.table.name);
+        let time = print(time);
+        let cutoff = print(cutoff);
+        let table = &self.table.name;
         Error::new(
             code,
             format!("event time {time} is {relation} {cutoff}, the cutoff set by the {option} of \"{table}\""),

@@ -1,4 +1,5 @@
-//! The one source of truth. Everything after the log is a deterministic function of it.
+//! The durable log of all input, which is the system's source of truth. Everything else is a deterministic function of
+//! it.
 //!
 //! ```text
 //! Writer ── segment ──▶ BlobStore ◀──────────────────────┐
@@ -10,8 +11,8 @@
 //!   └──────────────────────── Progress ────────────────────┘
 //! ```
 //!
-//! A batch is acknowledged once a tick names its segment, and not before. Old segments are folded into Parquet, from
-//! which a [`Base`] is read in their stead.
+//! A batch is acknowledged only once a tick names its segment. Old segments are compacted into snapshots in Parquet,
+//! which are read as a [`Base`]. [`flow_control`] explains how input is slowed to the speed of the replicas.
 
 mod blob_store;
 mod clock;

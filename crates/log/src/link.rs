@@ -1,4 +1,4 @@
-//! How writers and replicas reach the sequencers: one way, to all of them, and with no promise of arrival.
+//! Carries messages from writers and replicas to all the sequencers. Delivery is one-way and not guaranteed.
 //!
 //! Every message is repeated until it no longer matters, and every answer comes as a tick. So a full queue simply drops
 //! what it is given, and nobody needs to know which sequencer is leading.
@@ -16,16 +16,18 @@ use crate::segment::Notice;
 const QUEUE_LENGTH: usize = 4096;
 const CALLS_IN_FLIGHT: usize = 64;
 
-/// The way to every sequencer. Cheap to clone.
+/// A connection to every sequencer. It is cheap to clone.
 #[derive(Clone)]
 pub struct SequencerLink(Arc<[mpsc::Sender<Message>]>);
 
+/// What a sequencer can be told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Written(Notice),
     Progress(Report),
 }
 
+/// The wire protocol that carries a [`Message`].
 pub(crate) struct Notices;
 
 impl Protocol for Notices {
@@ -54,7 +56,7 @@ impl SequencerLink {
         .await;
     }
 
-    /// A link within this process, and its far end.
+    /// A link within this process, and the receiver for its sequencer.
     pub(crate) fn local() -> (Self, mpsc::Receiver<Message>) {
         let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
         (Self(Arc::new([sender])), receiver)
@@ -67,7 +69,7 @@ impl SequencerLink {
     }
 }
 
-/// Ends when the last clone of the link is dropped.
+/// Sends messages to one remote sequencer, until the last clone of the link is dropped.
 async fn forward(mut messages: mpsc::Receiver<Message>, client: Client<Notices>) {
     let client = &client;
     let messages = futures::stream::poll_fn(|context| messages.poll_recv(context));

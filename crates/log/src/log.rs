@@ -1,7 +1,7 @@
-//! The two stores as one log, read patiently.
+//! Reads the blob store and the tick store as one log.
 //!
-//! Reads here wait out any outage, so an error is final. What is missing is told apart into what was forgotten on
-//! purpose ([`Code::HistoryGone`]) and what was lost ([`Code::Damaged`]), and neither is ever skipped.
+//! Reads retry through any outage, so an error is final. Missing data is reported either as trimmed on purpose
+//! ([`Code::HistoryGone`]) or as lost ([`Code::Damaged`]), and is never skipped.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -20,17 +20,19 @@ use crate::{BlobName, BlobStore, Position, TickIndex, TickStore};
 
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
-/// The two stores that hold a log. Cheap to clone.
+/// The two stores that hold a log. It is cheap to clone.
 #[derive(Clone)]
 pub struct Log {
+    /// The store for segments and snapshots.
     pub blobs: Arc<dyn BlobStore>,
+    /// The store for ticks, which decides their order.
     pub ticks: Arc<dyn TickStore>,
 }
 
 impl Log {
-    /// Whether `position` is one of this log's, and not of another that once stood in its place. It takes the tick
-    /// before the position to tell, so this fails with [`Code::HistoryGone`] if that has been trimmed, or if
-    /// the log can no longer be read on from the position.
+    /// Whether `position` belongs to this log, and not to an earlier log in the same place. The check needs the tick
+    /// before the position, so it fails with [`Code::HistoryGone`] if that tick has been trimmed, or if the log can no
+    /// longer be read from the position.
     pub async fn contains(&self, position: &Position) -> Result<bool> {
         let Some(last) = position.next.checked_sub(1) else { return Ok(true) };
         if self.head().await? <= last {
@@ -43,7 +45,7 @@ impl Log {
         Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.time))
     }
 
-    /// Every tick from this one on, as it comes.
+    /// An endless stream of the ticks, starting at `from`.
     pub(crate) fn entries(&self, from: TickIndex) -> BoxStream<'static, Result<TickEntry>> {
         let pages = stream::try_unfold((self.clone(), from), |(log, from)| async move {
             let page = match retry_while_unavailable(|| log.ticks.read(from)).await {
@@ -61,7 +63,7 @@ impl Log {
         retry_while_unavailable(|| self.ticks.head()).await
     }
 
-    /// The state of the archive, as of a moment after this call began.
+    /// The state of compaction, as of a moment after this call began.
     pub(crate) async fn compaction(&self) -> Result<CompactionState> {
         loop {
             let Some(last) = self.head().await?.checked_sub(1) else { return Ok(CompactionState::default()) };
@@ -76,7 +78,7 @@ impl Log {
         self.blobs.put(&name, bytes).await.map(|()| name)
     }
 
-    /// A blob that must exist for as long as tick `needed_by` may be read.
+    /// Fetches a blob that must exist for as long as tick `needed_by` may be read.
     pub(crate) async fn fetch(&self, blob: &BlobName, needed_by: TickIndex) -> Result<Bytes> {
         match retry_while_unavailable(|| self.blobs.get(blob)).await? {
             Some(bytes) => Ok(bytes),
@@ -95,6 +97,7 @@ impl Log {
         Header::decode(&self.fetch(segment, admitted_at).await?).map_err(unreadable(segment))
     }
 
+    /// The error for something that was not found, which depends on whether tick `needed_by` has been trimmed.
     async fn missing(&self, what: impl Display, needed_by: TickIndex) -> Error {
         match self.compaction().await {
             Ok(compaction) if needed_by < compaction.oldest => Error::new(
@@ -113,7 +116,7 @@ pub(crate) fn damaged(message: String) -> Error {
         .with_hint("Restore the data folder from a backup.")
 }
 
-/// Says what it was that could not be decoded.
+/// Converts a decoding error into one that names `what` could not be decoded.
 pub(crate) fn unreadable(what: impl Display) -> impl FnOnce(FormatError) -> Error {
     move |error| {
         let message = format!("cannot read {what}: {error}");
@@ -133,6 +136,7 @@ fn tick(index: TickIndex) -> impl Display {
     std::fmt::from_fn(move |f| write!(f, "tick {index}"))
 }
 
+/// Repeats `attempt` until it succeeds or fails with an error that is not temporary.
 pub(crate) async fn retry_while_unavailable<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
     loop {
         match attempt().await {

@@ -1,4 +1,4 @@
-//! What tables hold after some writes, worked out in the slow and obvious way, for checks of the log to go by.
+//! A slow and obvious model of what tables hold after some writes, against which tests check the log.
 
 use std::collections::BTreeMap;
 
@@ -9,13 +9,15 @@ use crate::{Base, Position, Write};
 
 type Row = Vec<Value>;
 
+/// The rows of every table, in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PlainTables {
-    /// Each row, by its table and its key or else all of it, with its number of copies.
+    /// Each row and its number of copies, by its table and its key. Without a key, the whole row is the key.
     rows: BTreeMap<(TableId, Row), (Row, usize)>,
 }
 
 impl PlainTables {
+    /// Reads all the rows of a base, except those that have expired.
     pub async fn load(base: &mut Base) -> Result<Self> {
         let mut tables = Self::default();
         while let Some(write) = base.next().await? {
@@ -24,15 +26,17 @@ impl PlainTables {
         Ok(tables.at(&base.position))
     }
 
+    /// The number of rows in all the tables, counting copies.
     pub fn rows(&self) -> usize {
         self.rows.values().map(|(_, copies)| copies).sum()
     }
 
+    /// Applies a write to a table of this `catalog`.
     pub fn apply(&mut self, (id, op, rows): &Write, catalog: &Catalog) {
         let key = &catalog.table(*id).expect("rows are admitted only to tables that exist").key;
         assert_eq!(rows.layouts(), catalog.table(*id).unwrap().layouts());
         for mut row in (0..rows.len()).map(|row| rows.row(row).map(ValueRef::to_value).collect::<Row>()) {
-            // So that it is the same row when its table gains a column.
+            // Drop trailing nulls, so that a row stays the same when its table gains a column.
             while row.pop_if(|last| *last == Value::Null).is_some() {}
             let identity =
                 if key.is_empty() { row.clone() } else { key.iter().map(|&column| row[column].clone()).collect() };
@@ -48,7 +52,7 @@ impl PlainTables {
         }
     }
 
-    /// Less what has expired or been dropped.
+    /// A copy without the rows that have expired by `position`, or whose table has been dropped.
     pub fn at(&self, position: &Position) -> Self {
         let mut rows = self.rows.clone();
         rows.retain(|(id, _), (row, _)| {

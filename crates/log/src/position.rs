@@ -1,4 +1,4 @@
-//! A point in the log, with all that it takes to read on from there.
+//! A point in the log, with all the state that is needed to continue reading from there.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,19 +21,21 @@ pub struct Position {
     pub next: TickIndex,
     /// The time of the last tick.
     pub time: CommitTime,
-    /// For how long the log has been ticking, outages left out.
+    /// How long the log has been ticking, not counting outages.
     pub running: Duration,
+    /// The catalog after the last tick.
     pub catalog: Arc<Catalog>,
+    /// The connector records after the last tick.
     pub connector_records: ConnectorRecords,
 }
 
 impl Position {
-    /// Rows that were judged before their table gained a column may be admitted after.
+    /// Widens rows to their table's current columns. The table may have gained a column since the rows were packed.
     pub(crate) fn fit(&self, (table, op, rows): Write) -> Write {
         (table, op, self.catalog.table(table).expect("only a table that exists is written to").fit(rows))
     }
 
-    /// Steps over a tick, whose change to the catalog has been fetched.
+    /// Advances past a tick, given the catalog change that it makes.
     pub(crate) fn advance(&mut self, entry: &TickEntry, change: Option<&CatalogChange>) {
         assert_eq!(entry.index, self.next, "ticks are read in order");
         assert!(entry.time > self.time, "tick {} at {} reopens completed time {}", entry.index, entry.time, self.time);

@@ -1,6 +1,6 @@
-//! What a replica tells the sequencers: how far it has got, which paces input, and what it may still need to read.
+//! Reports to the sequencers how far a replica has got, which drives flow control, and which ticks it may still need.
 //!
-//! Both last only while they are repeated, so a dead replica neither throttles input nor pins the log for ever.
+//! A report expires unless it is repeated, so a dead replica neither throttles input nor pins the log for ever.
 
 use std::time::Duration;
 
@@ -13,22 +13,26 @@ use crate::{SequencerLink, TickIndex};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(200);
 
-/// Tells the sequencers how a replica is doing, until dropped. None of its calls block.
+/// Tells the sequencers of a replica's progress, until dropped. None of its calls block.
 pub struct Progress {
     report: watch::Sender<Report>,
     _reporter: Task,
 }
 
+/// One replica's progress in one shard.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub replica: u64,
     pub shard: usize,
+    /// The first tick that has not been applied, or `None` if the sender should not hold back input.
     pub applied: Option<TickIndex>,
+    /// The first tick that the sender may still read.
     pub keep_from: Option<TickIndex>,
 }
 
 impl Progress {
-    /// Replicas of one `shard` do the same work, and those of different shards share it.
+    /// Starts reporting for one replica of this `shard`. Replicas of one shard do the same work, and different shards
+    /// divide it.
     pub fn start(link: SequencerLink, shard: usize) -> Self {
         let (report, mut latest) =
             watch::channel(Report { replica: unique_id(), shard, applied: None, keep_from: None });
@@ -40,7 +44,8 @@ impl Progress {
         Self { report, _reporter: reporter }
     }
 
-    /// The replica has applied every tick before `next`. Input is held back when the fastest replica of any shard lags.
+    /// Reports that the replica has applied every tick before `next`. Input is held back when the fastest replica of
+    /// any shard lags.
     pub fn applied(&self, next: TickIndex) {
         self.report.send_modify(|report| report.applied = Some(next));
     }

@@ -1,4 +1,4 @@
-//! Ticks in order, with their rows.
+//! Reads ticks in order, with their rows.
 //!
 //! Several ticks are fetched and unpacked at once, ahead of the caller, so that a replay goes at the pace of whatever
 //! consumes it. At the head this adds no delay.
@@ -21,20 +21,23 @@ use crate::share::Share;
 use crate::tasks::{Task, offload, spawn};
 use crate::{Log, Position, TickIndex};
 
-/// How many ticks are being fetched at once, and how many more may lie ready.
+/// How many ticks are being fetched at once, and how many more may be buffered.
 const PREFETCH_TICKS: usize = 8;
-/// So few are unpacked in about the time that it takes to wake another thread.
+/// Segments up to this size are decoded in place, since that takes about as long as waking another thread.
 const INLINE_DECODE_BYTES: usize = 32 << 10;
 
 /// One tick. Its batches apply in order, to the tables of the catalog before it; then the catalog changes.
 pub struct Tick {
-    /// Where the log stands after it.
+    /// The position after the tick.
     pub position: Position,
-    /// They may have been joined or divided, but rows that could replace or delete each other keep their order.
+    /// The tick's rows. Batches may have been joined or divided, but rows that could replace or delete each other keep
+    /// their order.
     pub batches: Vec<Write>,
+    /// The change that the tick makes to the catalog, if any.
     pub change: Option<Arc<CatalogChange>>,
 }
 
+/// Reads consecutive ticks, prefetching in the background until it is dropped.
 pub struct LogReader {
     ticks: mpsc::Receiver<Result<Tick>>,
     _fetcher: Task,
@@ -43,7 +46,7 @@ pub struct LogReader {
 /// A tick with its segments.
 pub(crate) struct Fetched {
     pub entry: TickEntry,
-    /// One for each of [`TickEntry::segments`].
+    /// One header for each of [`TickEntry::segments`].
     pub headers: Vec<Arc<Header>>,
     pub batches: Vec<Write>,
 }
@@ -54,7 +57,8 @@ impl Log {
         self.read_share_after(position, Place::default())
     }
 
-    /// The same, with all the rows that a replica needs, and as few others as may be.
+    /// Reads the ticks that follow `position`, with all the rows that the shard at `place` needs, and as few others as
+    /// possible.
     pub fn read_share_after(&self, mut position: Position, place: Place) -> LogReader {
         let (sender, ticks) = mpsc::channel(PREFETCH_TICKS);
         let mut fetched = self.prefetch(position.next, move |log, entry| log.fetch_share(entry, place)).boxed();
@@ -134,7 +138,7 @@ impl LogReader {
     }
 }
 
-/// `shares` has some for each segment that the tick admits.
+/// Decodes the rows that a tick applies. `shares` has a list of shares for each segment that the tick admits.
 fn unpack(entry: &TickEntry, shares: &[Vec<Bytes>]) -> Result<Vec<Write>> {
     let mut batches = Vec::new();
     for (admission, shares) in entry.admitted.iter().zip(shares) {

@@ -1,4 +1,5 @@
-//! Everything that has been written to some tables, for a reader who is not a replica: the latest fold, and the ticks since.
+//! Reads everything that has been written to some tables, for readers other than replicas: the latest snapshot, and
+//! then the ticks since.
 
 use std::sync::Arc;
 
@@ -8,29 +9,31 @@ use deltaflow_model::{CommitTime, Result, TableId};
 use crate::tasks::offload;
 use crate::{Base, Log, LogReader, Progress, SequencerLink, Write};
 
-/// Keeps what it needs of the log for as long as it lasts.
+/// A reader of some tables' whole content. It pins the part of the log that it needs until it is dropped.
 pub struct Replay {
     log: Log,
     tables: Vec<TableId>,
     base: Base,
-    /// Once the base has been read.
+    /// The reader of the later ticks, or `None` until the base has been read.
     ticks: Option<LogReader>,
     time: CommitTime,
-    /// As of `time`.
+    /// The catalog as of `time`.
     catalog: Arc<Catalog>,
     _pin: Progress,
 }
 
 impl Replay {
     pub(crate) async fn open(log: Log, link: SequencerLink, tables: Vec<TableId>) -> Result<Self> {
-        let (base, pin) = (log.latest_base(&tables).await?, Progress::start(link, 0));
+        let base = log.latest_base(&tables).await?;
+        let pin = Progress::start(link, 0);
         pin.keep_from(base.position.next);
         let catalog = base.position.catalog.clone();
         Ok(Self { log, tables, time: base.position.time, catalog, base, ticks: None, _pin: pin })
     }
 
-    /// Batches which, applied in order to empty tables, give their content at the tick `until`, and some expired rows.
-    /// `latest` is a catalog that has had every purge of these tables up to that tick, and no later one.
+    /// Returns the next batches, or `None` at the end. All of the batches, applied in order to empty tables, give their
+    /// content at the tick `until`, and some expired rows. `latest` is a catalog that has had every purge of these
+    /// tables up to that tick, and no later one.
     pub async fn next(&mut self, until: CommitTime, latest: &Arc<Catalog>) -> Result<Option<Vec<Write>>> {
         let Some((earlier, batches)) = self.next_as_written(until).await? else { return Ok(None) };
         let latest = latest.clone();
@@ -54,7 +57,7 @@ impl Replay {
                 return Ok(Some((earlier, tick.batches)));
             }
         }
-        assert_eq!(self.time, until, "a replay ends at a tick that is no earlier than its fold");
+        assert_eq!(self.time, until, "a replay ends at a tick that is no earlier than its snapshot");
         Ok(None)
     }
 }

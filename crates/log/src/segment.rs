@@ -1,7 +1,7 @@
-//! What one gateway gathered in a few milliseconds, as one immutable blob.
+//! A segment is the immutable blob that holds the requests that one gateway collected in a few milliseconds.
 //!
-//! A segment in no tick never happened. Its header holds all that the sequencer decides by, and so travels alone as a
-//! [`Notice`]. Its rows are in [`Share`]s.
+//! A segment has no effect unless a tick names it. Its header holds everything that the sequencer needs, and is sent to
+//! the sequencer in a [`Notice`]. Its rows are in [`Share`]s.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +23,7 @@ const FORMAT: Format = Format::new("segment", 7);
 pub(crate) const FOLDER: &str = "segments";
 pub(crate) const ROWS_EXTENSION: &str = "rows";
 
-/// Some rows, and what to do with them to which table.
+/// A table, an operation, and the rows to apply it to.
 pub type Write = (TableId, Op, Chunk);
 
 #[derive(Serialize, Deserialize)]
@@ -32,39 +32,32 @@ pub(crate) struct Segment {
     pub shares: Shares,
 }
 
-/// A segment's rows: what every shard needs, and then what each leaf of the writer's cut needs besides.
+/// A segment's rows. The first share has the rows that every shard needs, and each further share has those of one leaf
+/// shard.
 #[derive(Serialize, Deserialize)]
 pub struct Shares(pub(crate) Vec<Bytes>);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
-    /// The time that its rows' lateness was judged by.
+    /// The time by which the segment's rows were judged late or early.
     pub judged_at: CommitTime,
     pub payload: SegmentPayload,
 }
 
+/// What a segment asks the sequencer to apply.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum SegmentPayload {
-    Batches {
-        tables: Vec<TableId>,
-        batches: Vec<BatchHeader>,
-        backlog: bool,
-    },
+    /// Any number of independent batches.
+    Batches { tables: Vec<TableId>, batches: Vec<BatchHeader>, backlog: bool },
+    /// A change to the catalog.
     Change(Arc<CatalogChange>),
-    Guarded {
-        tables: Vec<TableId>,
-        batch: BatchHeader,
-        guard: Guard,
-    },
+    /// One transaction's rows, which apply only if its guard has no conflict.
+    Guarded { tables: Vec<TableId>, batch: BatchHeader, guard: Guard },
+    /// A request for a table lease.
     Claim(Claim),
     /// A transaction's definitions and its rows, which are for the catalog that the definitions lead to. One tick makes
-    /// the change, and the very next must admit the rows. If the guard is broken, neither happens.
-    Mixed {
-        change: Arc<CatalogChange>,
-        tables: Vec<TableId>,
-        batch: BatchHeader,
-        guard: Guard,
-    },
+    /// the change, and the very next must admit the rows. If the guard has a conflict, neither happens.
+    Mixed { change: Arc<CatalogChange>, tables: Vec<TableId>, batch: BatchHeader, guard: Guard },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,16 +69,18 @@ pub(crate) struct BatchHeader {
     pub record: Option<Arc<ConnectorRecord>>,
 }
 
-/// Its rows apply only if these tables have had no others with a stamp later than `since`.
+/// A condition on a transaction's rows: they apply only if none of these tables has a write with a stamp later than
+/// `since`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Guard {
     pub tables: Vec<TableId>,
     pub since: CommitTime,
-    /// The claim that ends with it, whether or not its rows apply.
+    /// The claim whose lease ends with this transaction, whether or not the rows apply.
     pub ends: Option<u64>,
 }
 
-/// Keeps others' rows out of these tables, for at most `length` from the tick that admits it.
+/// A request for a lease that keeps other writers' rows out of these tables, for at most `length` from the tick that
+/// admits it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub id: u64,
@@ -93,16 +88,18 @@ pub(crate) struct Claim {
     pub length: Duration,
 }
 
-/// What makes a batch safe to resend.
+/// The identity of a batch, which makes resending it idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Origin {
+    /// The name that the sender chose for itself.
     pub producer: String,
+    /// A number that the producer uses for this batch only.
     pub sequence: i64,
-    /// A hash of the request's body. The table and the operation are mixed in for you.
+    /// A hash of the request's body. The table and the operation are mixed in by the writer.
     pub digest: u64,
 }
 
-/// Says that a segment is durable.
+/// Tells the sequencers that a segment is durable and may be admitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Notice {
     pub segment: BlobName,
@@ -114,7 +111,8 @@ impl Segment {
         Self { header: Arc::new(header), shares: Shares(Share::partition(writes, sharding)) }
     }
 
-    /// Its name starts with the time to admit it by. `unique` tells it from any other with the same content.
+    /// The segment's name and bytes. The name starts with the admission deadline. `unique` distinguishes the segment
+    /// from any other with the same content.
     pub(crate) fn encode(&self, unique: &str) -> (BlobName, Bytes) {
         let bytes = FORMAT.encode(self);
         let extension = if self.header.change().is_some() { "catalog" } else { ROWS_EXTENSION };
@@ -127,11 +125,13 @@ impl Segment {
 }
 
 impl Shares {
+    /// Extracts the shares from the `bytes` of the blob named `segment`.
     pub fn of(segment: &BlobName, bytes: &[u8]) -> deltaflow_model::Result<Self> {
         Ok(Segment::decode(bytes).map_err(unreadable(segment))?.shares)
     }
 
-    /// Those that hold all of a shard's rows. If the segment was dealt for another cut, that takes every one.
+    /// The shares that hold all the rows of the shard at `place`. If the segment was written for another sharding, that
+    /// is all of them.
     pub fn needed_at(&self, place: Place) -> Vec<Bytes> {
         match self.0.split_first() {
             Some((common, leaves)) if leaves.len() == place.sharding.leaves => {
@@ -143,17 +143,17 @@ impl Shares {
 }
 
 impl Header {
-    /// Reads no more of a segment than its header.
+    /// Decodes a segment's header without decoding its rows.
     pub(crate) fn decode(segment: &[u8]) -> Result<Arc<Self>, FormatError> {
         FORMAT.decode(segment)
     }
 
-    /// The time of the last tick that may admit it.
+    /// The admission deadline: the latest time at which a tick may admit the segment.
     pub(crate) fn admit_by(&self) -> CommitTime {
         self.judged_at.saturating_add(ADMISSION_WINDOW)
     }
 
-    /// Whether a tick at `time` may admit it. Once false of a time after `judged_at`, this is false for good.
+    /// Whether a tick at `time` may admit the segment. Once this is false for a time after `judged_at`, it stays false.
     pub(crate) fn is_admissible(&self, time: CommitTime, catalog: &Catalog) -> bool {
         let fits = match &self.payload {
             SegmentPayload::Change(change) | SegmentPayload::Mixed { change, .. } => {
@@ -172,7 +172,7 @@ impl Header {
         }
     }
 
-    /// Those that it has rows for.
+    /// The tables that the segment has rows for.
     pub(crate) fn tables(&self) -> &[TableId] {
         match &self.payload {
             SegmentPayload::Batches { tables, .. }
@@ -198,7 +198,7 @@ impl Header {
         }
     }
 
-    /// Whether it has both a change to the catalog and rows.
+    /// Whether the segment has both a change to the catalog and rows.
     pub(crate) fn is_mixed(&self) -> bool {
         matches!(self.payload, SegmentPayload::Mixed { .. })
     }

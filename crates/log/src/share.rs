@@ -1,7 +1,8 @@
-//! The rows of a segment that one shard needs, in an envelope of their own.
+//! A share holds the rows of a segment that one shard needs, and can be decoded on its own.
 //!
-//! A gateway deals each segment's rows among the leaves as it packs them. So a store can hand a shard its share alone, and
-//! what a shard fetches and decodes doesn't grow with the number of shards. See `journal/a-share-for-each-cell.md`.
+//! A gateway partitions each segment's rows among the leaf shards as it packs them. So a store can hand a shard its
+//! share alone, and what a shard fetches and decodes doesn't grow with the number of shards. See
+//! `journal/a-share-for-each-cell.md`.
 //!
 //! Invariant: rows that may replace or delete each other are in one share, in the order in which they were sent.
 
@@ -15,14 +16,15 @@ use serde::{Deserialize, Serialize};
 use crate::Write;
 use crate::entry::Admission;
 
-/// Which leaf a row is dealt to is part of the format.
+/// The assignment of rows to leaf shards is part of this format.
 const FORMAT: Format = Format::new("share", 1);
 
-/// Packed in as few runs as the rows' order allows, so that a thousand batches of ten cost no more than one of ten thousand.
+/// One shard's rows, packed in as few runs as their order allows, so that a thousand batches of ten cost no more than
+/// one of ten thousand.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Share {
     runs: Vec<(TableId, Op, Packed)>,
-    /// Whose rows those are, end to end: a batch's place in the segment, and how many.
+    /// Which batches the rows came from, in order: each batch's place in the segment, and its number of rows here.
     batches: Vec<(u32, usize)>,
 }
 
@@ -35,26 +37,29 @@ pub(crate) struct Accepted<'a> {
 }
 
 impl Share {
-    /// What every shard needs, and then what each leaf needs besides. With one leaf there is only the first.
+    /// Encodes one share for the rows that every shard needs, and then one for each leaf shard. With a single shard
+    /// there is only the first.
     pub(crate) fn partition(writes: &[Accepted], sharding: Sharding) -> Vec<Bytes> {
         let leaves = if sharding.shards() == 1 { 0 } else { sharding.leaves };
         let mut shares = Vec::from_iter((0..=leaves).map(|_| Self::default()));
         for run in writes.chunk_by(|left, right| (left.table.id, left.op) == (right.table.id, right.op)) {
-            let (table, op) = (run[0].table, run[0].op);
+            let table = run[0].table;
+            let op = run[0].op;
             let rows = Chunk::concat(&run.iter().map(|write| write.rows.clone()).collect_vec());
             if leaves == 0 || table.replicated {
                 shares[0].runs.push((table.id, op, Packed::new(&rows)));
                 shares[0].batches.extend(run.iter().map(|write| (write.place, write.rows.len())));
                 continue;
             }
-            // Each row takes its batch's place along, in one more column.
+            // Add a column with the place of each row's batch, so that the place is still known after partitioning.
             let places = run.iter().flat_map(|write| std::iter::repeat_n(write.place.into(), write.rows.len()));
             let labelled = rows.with_columns([rows.columns(), &[Column::from(places.collect::<Vec<i64>>())]].concat());
             let (partitioned, ranges) = sharding.partition_table(table, &labelled);
             let (places, columns) = partitioned.columns().split_last().expect("one was just added");
             let rows = partitioned.with_columns(columns.to_vec());
             for (leaf, range) in ranges {
-                let (share, batches) = (&mut shares[1 + leaf], places.words()[range.clone()].iter().dedup_with_count());
+                let share = &mut shares[1 + leaf];
+                let batches = places.words()[range.clone()].iter().dedup_with_count();
                 share.batches.extend(batches.map(|(count, &place)| (place as u32, count)));
                 share.runs.push((table.id, op, Packed::of_rows(&rows, range)));
             }

@@ -1,4 +1,4 @@
-//! What the shells need from the runtime.
+//! Helpers for spawning tasks and for running blocking work.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
@@ -7,21 +7,24 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Ends when dropped.
+/// A task that is aborted when its handle is dropped.
 pub(crate) type Task<T = ()> = AbortOnDropHandle<T>;
 
 pub(crate) fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Task<T> {
     AbortOnDropHandle::new(tokio::spawn(future))
 }
 
-/// Runs a task, and those that it spawns, on a thread apart from those that serve ticks. Sending a blob means copying it
-/// and computing its checksum, once for each store, and a tick that waited behind that would be overdue.
+/// Runs a task, and those that it spawns, on a thread apart from those that serve ticks. Sending a blob means copying
+/// it and computing its checksum, once for each store, and a tick that waited behind that would be overdue.
 ///
-/// A single-threaded runtime is a test's, which keeps the task so that a simulation replays exactly.
+/// Only tests use a single-threaded runtime. There the task stays on that runtime, so that a simulation replays
+/// exactly.
 pub(crate) fn spawn_apart(future: impl Future<Output = ()> + Send + 'static) -> Task {
-    /// Threads for blocking work take jobs in turn, so with a long wait all those that one burst started would stay.
+    /// How long an idle blocking thread lives. Such threads take jobs in rotation, so with a long timeout all the
+    /// threads that one burst started would stay.
     const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(250);
-    // It is never shut down, since a connection that the task opened may have come to be shared with other tasks.
+    // This runtime is never shut down, since a connection that the task opened may have come to be shared with other
+    // tasks.
     static APART: LazyLock<Runtime> = LazyLock::new(|| {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("compaction").thread_keep_alive(SPARE_THREAD_LINGERS).enable_all();
@@ -35,7 +38,7 @@ pub(crate) fn spawn_apart(future: impl Future<Output = ()> + Send + 'static) -> 
 
 /// Runs work that computes or blocks for long, away from the threads that serve sockets.
 ///
-/// A single-threaded runtime is a test's, which runs it in place so that a simulation replays exactly.
+/// Only tests use a single-threaded runtime. There the work runs in place, so that a simulation replays exactly.
 pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
         return work();
@@ -43,7 +46,7 @@ pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
     joined(tokio::task::spawn_blocking(work).await).await
 }
 
-/// A task's result. Its panic becomes ours, and if the runtime is shutting down, so are we.
+/// Unwraps a task's result, and propagates its panic. If the runtime is shutting down, this never returns.
 pub(crate) async fn joined<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
     match outcome {
         Ok(value) => value,
@@ -52,7 +55,7 @@ pub(crate) async fn joined<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
     }
 }
 
-/// Tells one run of a writer, a sequencer or a replica from every other.
+/// A random id that distinguishes one run of a writer, a sequencer or a replica from every other.
 pub(crate) fn unique_id() -> u64 {
     RandomState::new().hash_one(())
 }

@@ -1,4 +1,4 @@
-//! Where the order of things is agreed: a file, or etcd.
+//! The interface to the store that decides the order of ticks, which may be local files or etcd.
 //!
 //! Invariant: once any call has shown a tick to anyone, that tick is durable, is the only one ever to have its index,
 //! and is counted by every [`TickStore::head`] that begins later.
@@ -25,16 +25,18 @@ pub trait TickStore: Send + Sync + 'static {
     /// this once a tick, so at the head it must be cheap.
     async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>>;
 
-    /// The index that the next tick will have, by a quorum read that begins after this call does. Never a lease.
+    /// The index that the next tick will have, by a quorum read that begins after this call does. It must not be
+    /// answered from a lease or a cache.
     async fn head(&self) -> Result<TickIndex>;
 
     /// Allows the ticks before this index, which is less than the head, to be forgotten.
     async fn trim(&self, before: TickIndex) -> Result<()>;
 }
 
+/// The outcome of [`TickStore::append`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Appended {
-    /// These very bytes stand at the index, and may be acted on.
+    /// The tick is durable at the index, and may be acted on.
     Won,
     /// Another tick has the index.
     Lost,

@@ -1,10 +1,10 @@
-//! Copies a fold out of a running log, and begins a new log with one.
+//! Copies a snapshot out of a running log, and restores a new log from one.
 //!
-//! A fold is all that the log came to at one tick: the tables, the catalog, the receipts and the bookmarks. Its blobs
-//! never change, so copying them takes no lock, and a later backup needs only those that are new.
+//! A snapshot is the whole state of the log at one tick: the tables, the catalog, the receipts and the connector
+//! records. Its blobs never change, so copying them takes no lock, and a later backup needs only those that are new.
 //!
-//! Invariant: a backup exists once its record does, which is written last. A restored log exists once its first tick
-//! does, likewise. So either may be killed at any instant. See `journal/a-backup-is-a-fold.md`.
+//! Invariant: a backup exists once its record does, which is written last. Likewise, a restored log exists once its
+//! first tick does. So either operation may be killed at any instant. See `journal/a-backup-is-a-fold.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,24 +23,26 @@ use crate::entry::TickEntry;
 use crate::log::{retry_while_unavailable, unreadable};
 use crate::{BlobName, BlobStore, Clock, Log, Position, TickIndex};
 
-/// Each record is a manifest, named for its time.
+/// The folder of backup records. Each record is a manifest, named for its time.
 const RECORDS: &str = "backups";
 const BLOBS_AT_ONCE: usize = 4;
 const POLL_EVERY: Duration = Duration::from_millis(250);
 
-/// What makes up one fold.
+/// The blobs that make up one snapshot of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
+    /// The time of the last tick that the snapshot includes.
     pub time: CommitTime,
-    /// The blobs stay for as long as the log is kept from here.
+    /// The tick after the snapshot. The blobs are kept for as long as the log is pinned at this tick.
     pub tick: TickIndex,
+    /// The snapshot's manifest, which is not among the `blobs`.
     pub manifest: BlobName,
-    /// The receipts come first, since those are not kept beyond the next fold.
+    /// The snapshot's other blobs. The receipts come first, since they are not kept beyond the next snapshot.
     pub blobs: Vec<BlobName>,
 }
 
 impl Log {
-    /// Waits for a fold that holds everything up to `time`.
+    /// Waits for a snapshot that holds everything up to `time`.
     pub async fn snapshot_through(&self, time: CommitTime) -> Result<Inventory> {
         let mut seen = None;
         loop {
@@ -56,13 +58,14 @@ impl Log {
         }
     }
 
-    /// Whether it has a tick. Until then, a log that is being restored would be taken for an empty one.
+    /// Whether the log has a tick. Until then, a log that is being restored looks like an empty one.
     pub async fn has_begun(&self) -> Result<bool> {
         Ok(self.head().await? > 0)
     }
 
-    /// Begins this log with the backup of that `time`, or else the latest, and gives its time. It does nothing to a log
-    /// that has begun. Nobody may read this one or sequence it until it [has begun](Self::has_begun).
+    /// Restores this log from the backup of that `time`, or else from the latest, and returns the backup's time.
+    /// Returns `None` and does nothing if the log [has begun](Self::has_begun). Until it has, no reader or sequencer
+    /// may use the log.
     pub async fn restore(
         &self,
         backups: &dyn BlobStore,
@@ -87,10 +90,12 @@ impl Log {
                 None => tokio::time::sleep(POLL_EVERY).await,
             }
         };
-        // Clients may have been told of any time up to now, by the log that was lost. No view must seem to go on from one.
-        let (saved_at, catalog) = (saved.position.time, Arc::new(restarted(&saved.position.catalog)?));
+        // The lost log may have given clients any time up to now. Starting after that keeps a view from seeming to
+        // continue from such a time.
+        let saved_at = saved.position.time;
+        let catalog = Arc::new(restarted(&saved.position.catalog)?);
         let position = Position { next: 0, time: saved_at.max(now), catalog, ..saved.position.clone() };
-        // A log starts at the first fold that its manifest lists as earlier, so it takes two.
+        // A log starts at the first snapshot that its manifest lists as earlier, so two manifests are needed.
         let base = self.publishable(saved.moved_to(position)).await?;
         let latest = self.publishable(base.repeated()).await?;
         let first = TickEntry::FORMAT.encode(&TickEntry::first(latest.position.time.next(), latest.compaction()));
@@ -115,7 +120,7 @@ impl Log {
 }
 
 impl Inventory {
-    /// Copies what `backups` lacks, and then records the backup. Gives the number of bytes copied.
+    /// Copies what `backups` lacks, and then records the backup. Returns the number of bytes copied.
     pub async fn save<E: From<Error>>(
         &self,
         backups: &dyn BlobStore,
@@ -139,7 +144,8 @@ impl Inventory {
     }
 }
 
-/// The catalog for a log that starts over. Its sinks are paused, or a trial would write to the topics of the real thing.
+/// The catalog for a log that starts over. Its sinks are paused, or a trial restore would write to the production
+/// topics.
 fn restarted(catalog: &Catalog) -> Result<Catalog> {
     let sinks = catalog.connectors().filter(|connector| connector.kind() == ConnectorKind::Sink);
     let pauses = sinks.map(|sink| Edit::Connect(Arc::new(Connector { paused: true, ..Connector::clone(sink) })));

@@ -1,4 +1,4 @@
-//! The tables as a fold left them, for a replica that has no checkpoint to start from.
+//! Reads the tables from a snapshot, for a replica that has no checkpoint to start from.
 
 use std::sync::Arc;
 
@@ -16,8 +16,9 @@ const FILES_AT_ONCE: usize = 3;
 /// The greatest weight of a batch: 100,000 narrow rows, or 25 MB of wide ones.
 const BATCH_WEIGHT: usize = 100_000;
 
-/// Every table's content at a position. Keep it with [`Progress::keep_from`](crate::Progress::keep_from) while reading.
+/// Every table's content at a position. Pin it with [`Progress::keep_from`](crate::Progress::keep_from) while reading.
 pub struct Base {
+    /// The position at which the snapshot was taken, and from which to read ticks afterwards.
     pub position: Position,
     writes: BoxStream<'static, Result<Write>>,
 }
@@ -28,13 +29,14 @@ impl Log {
         self.open_base(self.last_manifest().await?.base(), |_| true).await
     }
 
-    /// What [`base`](Self::base) once gave, with `next` in its position, if that is still kept.
+    /// The base whose position has this `next`, as [`base`](Self::base) once returned it, or `None` if it is no longer
+    /// kept.
     pub async fn base_at(&self, next: TickIndex) -> Result<Option<Base>> {
         let Some(snapshot_ref) = self.last_manifest().await?.base_at(next) else { return Ok(None) };
         self.open_base(snapshot_ref, |_| true).await.map(Some)
     }
 
-    /// Just these tables, as of the last fold.
+    /// The base of just these tables, from the latest snapshot.
     pub(crate) async fn latest_base(&self, tables: &[TableId]) -> Result<Base> {
         self.open_base(self.last_manifest().await?.snapshot_ref(), |table| tables.contains(&table)).await
     }
@@ -58,7 +60,8 @@ impl Log {
 }
 
 impl Base {
-    /// Batches which, applied in order to empty tables, give that content, and perhaps some expired rows. Cancel safe.
+    /// Returns the next batch, or `None` at the end. Applied in order to empty tables, the batches give the tables'
+    /// content, and perhaps some expired rows. Cancel safe.
     pub async fn next(&mut self) -> Result<Option<Write>> {
         self.writes.try_next().await
     }

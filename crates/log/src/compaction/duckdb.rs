@@ -1,7 +1,7 @@
 //! A script that gives DuckDB a view of each table, so that nobody needs DeltaFlow to get at their data.
 //!
-//! A table's folder also holds files that have been replaced but that an earlier fold still needs, so a glob over it
-//! would count some rows twice.
+//! A table's folder also holds files that have been replaced but that an earlier snapshot still needs, so a glob over
+//! it would count some rows twice.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,8 @@ pub(super) fn script(tables: &BTreeMap<TableId, TableFiles>, position: &Position
             let expired_through = position.time.as_event_time().saturating_sub(retention).0;
             format!(" WHERE epoch_us({}) > {expired_through}", quote(&table.fields[column].name))
         });
-        let (name, filter) = (quote(&table.name), unexpired.unwrap_or_default());
+        let name = quote(&table.name);
+        let filter = unexpired.unwrap_or_default();
         (!files.is_empty()).then(|| {
             format!("CREATE OR REPLACE VIEW {name} AS FROM read_parquet([{files}\n], union_by_name = true){filter};\n")
         })

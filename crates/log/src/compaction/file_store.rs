@@ -14,23 +14,25 @@ use crate::{BlobName, Log, TickIndex};
 const CHANGES_FORMAT: Format = Format::new("table changes", 2);
 const PARQUET: &str = "parquet";
 
-/// Cheap to clone.
+/// Access to the table files of one snapshot in progress. It is cheap to clone.
 #[derive(Clone)]
 pub(super) struct FileStore {
     log: Log,
-    /// The tick after the manifest whose files we started with.
+    /// The tick after the manifest that compaction started from.
     needed_by: TickIndex,
     generation: u64,
-    /// Of the lease that we write under. It keeps our blobs apart from those of a rival, who may write the same bytes.
+    /// The epoch of the compaction lease. It keeps these blobs' names apart from those of another compactor, which may
+    /// write the same bytes.
     epoch: u64,
-    /// For this generation, which has not been offered yet.
+    /// The blobs written for this generation, which has not been offered yet.
     written: Arc<Mutex<Vec<BlobName>>>,
 }
 
 impl FileStore {
     /// Reads this manifest's files, and writes those of the next under the lease of this `epoch`.
     pub(super) fn new(log: Log, manifest: &Manifest, epoch: u64) -> Self {
-        let (needed_by, generation) = (manifest.position.next, manifest.generation + 1);
+        let needed_by = manifest.position.next;
+        let generation = manifest.generation + 1;
         Self { log, needed_by, generation, epoch, written: Arc::default() }
     }
 
@@ -43,8 +45,8 @@ impl FileStore {
         self.written = Arc::default();
     }
 
-    /// Deletes a blob that another has replaced, if it was never offered. A fold that has much to catch up on may rewrite
-    /// a table many times, and must not need room for every version. Any other blob is left for the sweep.
+    /// Deletes a blob that another has replaced, if it was never offered. A compaction that has much to catch up on may
+    /// rewrite a table many times, and must not need room for every version. Any other blob is left for the sweep.
     pub(super) async fn discard(&self, blob: &BlobName) {
         if self.written().contains(blob)
             && let Err(error) = self.log.blobs.delete(std::slice::from_ref(blob)).await
@@ -53,11 +55,12 @@ impl FileStore {
         }
     }
 
-    /// No sweep takes these until a tick has a new lease, and on a full disk that tick may need the room.
+    /// Deletes the blobs of an unfinished snapshot. A sweep would do so only after a tick with a new lease, and on a
+    /// full disk that tick may need the room.
     pub(super) async fn abandon(self) {
         let written = std::mem::take(&mut *self.written());
         if let Err(error) = self.log.blobs.delete(&written).await {
-            tracing::debug!("an unfinished fold is left for the sweep: {error}");
+            tracing::debug!("an unfinished snapshot is left for the sweep: {error}");
         }
     }
 
@@ -74,7 +77,9 @@ impl FileStore {
 
     /// Reads a blob of either kind, as changes, with any columns that the table has gained since.
     pub(super) async fn read(&self, table: &Arc<Table>, blob: &BlobName) -> Result<Chunk> {
-        let (bytes, table, blob) = (self.log.fetch(blob, self.needed_by).await?, table.clone(), blob.clone());
+        let bytes = self.log.fetch(blob, self.needed_by).await?;
+        let table = table.clone();
+        let blob = blob.clone();
         let decode = move || {
             let changes = if blob.extension() == PARQUET {
                 parquet::decode(&table.fields, bytes).map_err(|error| damaged(format!("cannot read {blob}: {error}")))
@@ -88,7 +93,8 @@ impl FileStore {
 
     async fn put(&self, table: &Table, extension: &str, bytes: Bytes) -> Result<BlobName> {
         let name = {
-            let (Self { generation, epoch, .. }, mut written) = (self, self.written());
+            let Self { generation, epoch, .. } = self;
+            let mut written = self.written();
             let path = format!("{TABLES}/{}/{generation:010}-{epoch}-{}", table.id.0, written.len());
             let name = BlobName::new(&path, extension, &bytes);
             written.push(name.clone());

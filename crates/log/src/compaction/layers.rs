@@ -1,9 +1,9 @@
-//! Saves the ledger's memory at a cost that follows what is new, and not what is remembered.
+//! Saves the ledger's deduplication state incrementally, so that a snapshot writes mainly the new receipts.
 //!
-//! Each fold adds a layer: the receipts that were stamped since the fold before. Most receipts are forgotten after a
-//! minute, so by the time that the oldest layers are merged there is little left of them to write.
+//! Each snapshot adds a layer: the receipts that were stamped since the snapshot before. Most receipts are forgotten
+//! after a minute, so by the time that the oldest layers are merged there is little left of them to write.
 //!
-//! Invariant: a manifest's layers divide all of time up to its position between them. See `journal/saving-receipts.md`.
+//! Invariant: a manifest's layers cover all time up to its position, without overlap. See `journal/saving-receipts.md`.
 
 use std::ops::Range;
 
@@ -21,15 +21,16 @@ use crate::tasks::offload;
 use crate::{BlobName, Log};
 
 const FORMAT: Format = Format::new("receipts", 2);
-/// So few receipts are written again without a second thought.
+/// Layers that still hold only this many receipts are always merged, since rewriting them costs little.
 const FEW_RECEIPTS: usize = 100;
-/// Producers that send seldom keep their receipts for hours, in layers that would otherwise never be merged.
+/// At this many layers, all are merged. Producers that send seldom keep their receipts for hours, in layers that would
+/// otherwise never be merged.
 const MAX_LAYERS: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Layer {
     pub blob: BlobName,
-    /// It begins where the layer before it ends.
+    /// The end of the layer's span of time, exclusive. The span begins where the previous layer ends.
     end: CommitTime,
     receipts: usize,
 }
@@ -42,7 +43,8 @@ struct LayerDraft {
 }
 
 impl Log {
-    /// The layers of the fold that follows `parent`. The ledger is lent to another thread meanwhile.
+    /// Writes the new layers of the snapshot that follows `parent`, and returns all its layers. The ledger is moved to
+    /// another thread meanwhile, and is returned too.
     pub(super) async fn save_dedup_state(
         &self,
         parent: &Manifest,
@@ -81,7 +83,11 @@ impl Log {
     }
 }
 
-/// Removes the oldest layers if they are worth merging, and drafts those that it takes to cover all of time again.
+/// Drafts a layer for the new receipts. If the oldest layers are worth merging, removes them and drafts their
+/// replacement too.
+///
+/// For example, if the two oldest layers were saved with 1,000 receipts each and 500 of those are still remembered,
+/// they are merged, since 500 is within a quarter of 2,000 plus [`FEW_RECEIPTS`].
 fn revise(layers: &mut Vec<Layer>, ledger: &Ledger) -> Vec<LayerDraft> {
     let DedupState { receipts, admitted } = &ledger.dedup;
     let draft = |span: Range<CommitTime>| {

@@ -1,4 +1,5 @@
-//! What a fold leaves: the files that hold each table at a position, and the earlier folds that are still kept.
+//! A manifest describes a snapshot: the files that hold each table at a position, and the earlier snapshots that are
+//! still kept.
 //!
 //! Invariant: the latest manifest alone names every blob under `tables/` and `snapshots/` that anyone may still need.
 
@@ -23,12 +24,13 @@ const FORMAT: Format = Format::new("manifest", 9);
 
 /// A base is at least this old, so that a replica that starts from it can rebuild its views' last minute of changes.
 const BASE_AGE: Duration = Duration::from_secs(60);
-/// It is kept for one more fold, which gives a replica that has just chosen it the time to pin it.
+/// A base is kept for one more snapshot interval, which gives a replica that has just chosen it the time to pin it.
 const KEPT_AGE: Duration = BASE_AGE.saturating_add(SNAPSHOT_EVERY);
-/// Even a living replica, if it is stuck, loses its pin in the end. It can always start again from a base.
+/// A pin on a snapshot of this age is ignored, so that a stuck replica can't make the log grow for ever. The replica
+/// can start again from a base.
 const MAX_PINNED_AGE: Duration = Duration::from_hours(2);
 
-/// The default stands for the start of the log.
+/// The description of one snapshot. The default stands for the start of the log.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     #[serde(skip)]
@@ -36,17 +38,17 @@ pub(crate) struct Manifest {
     pub(super) generation: u64,
     pub position: Position,
     pub(super) tables: BTreeMap<TableId, TableFiles>,
-    /// The ledger's memory at that position. Only the latest is kept, as is only the latest script.
+    /// The ledger's deduplication state at that position. Only the latest snapshot's layers and script are kept.
     pub(super) dedup: Vec<Layer>,
-    /// For people, not for us.
+    /// A DuckDB script that reads the tables. The engine itself does not use it.
     script: Option<BlobName>,
-    /// Oldest first. The log starts at the first.
+    /// The earlier snapshots that are kept, oldest first. The log starts at the first of them.
     earlier: Vec<SnapshotRef>,
-    /// The blobs that only those need, each with the generation of the last that does.
+    /// The blobs that only earlier snapshots need, each with the generation of the last snapshot that needs it.
     retired: Vec<(BlobName, u64)>,
 }
 
-/// Where an earlier fold stands, and how to find it.
+/// The position of an earlier snapshot, and the name of its manifest.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct SnapshotRef {
     pub generation: u64,
@@ -57,7 +59,11 @@ pub(super) struct SnapshotRef {
 }
 
 impl Manifest {
-    /// The next generation. It lets go of the folds before the latest one that is both old enough and not past the pin.
+    /// The manifest of the next generation. The log then starts at the latest snapshot that is old enough and not past
+    /// the pin.
+    ///
+    /// For example, with a snapshot every 10 s, no pin, and the new one at 100 s, the log starts at the snapshot at 30
+    /// s, which is [`KEPT_AGE`] old. If a replica has pinned a tick at 25 s, the log starts at 20 s.
     pub(super) fn succeed(
         &self,
         position: Position,
@@ -73,8 +79,10 @@ impl Manifest {
         };
         earlier.drain(..earlier.iter().rposition(can_start_at).unwrap_or(0));
 
-        let (generation, script) = (self.generation + 1, Some(script));
+        let generation = self.generation + 1;
+        let script = Some(script);
         let mut next = Self { name: None, generation, position, tables, dedup, script, earlier, retired: Vec::new() };
+        // Retire the blobs that this generation no longer uses, and forget those that no kept snapshot needs.
         let current: BTreeSet<&BlobName> = next.base_blobs().collect();
         let dropped =
             self.base_blobs().filter(|blob| !current.contains(blob)).map(|blob| (blob.clone(), self.generation));
@@ -83,28 +91,28 @@ impl Manifest {
         next
     }
 
-    /// The same content, at the start of another log.
+    /// This manifest's content, as the first snapshot of another log.
     pub(super) fn moved_to(self, position: Position) -> Self {
         Self { name: None, position, earlier: Vec::new(), retired: Vec::new(), ..self }
     }
 
-    /// The next generation, had nothing happened.
+    /// A manifest of the next generation with the same content.
     pub(super) fn repeated(&self) -> Self {
-        let script = self.script.clone().expect("every fold has one");
+        let script = self.script.clone().expect("every snapshot has a script");
         self.succeed(self.position.clone(), self.tables.clone(), self.dedup.clone(), script, None)
     }
 
-    /// What a tick must say to publish it.
+    /// The state that a tick must carry to publish this manifest.
     pub(super) fn compaction(&self) -> CompactionState {
         CompactionState { generation: self.generation, manifest: self.name.clone(), oldest: self.oldest().next }
     }
 
-    /// Where the log starts.
+    /// The snapshot at which the log starts.
     pub(super) fn oldest(&self) -> SnapshotRef {
         self.earlier.first().cloned().unwrap_or_default()
     }
 
-    /// The latest fold that is old enough to be a base.
+    /// The latest snapshot that is old enough to be a base.
     pub(super) fn base(&self) -> SnapshotRef {
         let old_enough =
             self.earlier.iter().rfind(|snapshot_ref| snapshot_ref.running + BASE_AGE <= self.position.running);
@@ -119,7 +127,7 @@ impl Manifest {
         self.contents().chain(&self.name).chain(self.retired.iter().map(|(blob, _)| blob))
     }
 
-    /// Every blob of this fold but the manifest itself.
+    /// Every blob of this snapshot but the manifest itself.
     pub(super) fn contents(&self) -> impl Iterator<Item = &BlobName> {
         let dedup = self.dedup.iter().map(|layer| &layer.blob);
         dedup.chain(&self.script).chain(self.tables.values().flat_map(TableFiles::blobs))
@@ -133,7 +141,7 @@ impl Manifest {
         FORMAT.encode(self)
     }
 
-    /// What it takes to read this fold as a base.
+    /// The blobs that are needed to read this snapshot as a base.
     fn base_blobs(&self) -> impl Iterator<Item = &BlobName> {
         self.tables.values().flat_map(TableFiles::blobs).chain(&self.name)
     }

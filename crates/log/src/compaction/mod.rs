@@ -1,8 +1,10 @@
-//! Keeps the log bounded: folds its rows into Parquet, saves its receipts, and deletes what that makes needless.
+//! Keeps the log bounded. Compaction writes the tables as Parquet and saves the receipts, and then deletes the segments
+//! and ticks that this snapshot replaces.
 //!
-//! Invariant: a fold only writes new blobs, and counts for nothing until a tick names its [`Manifest`]. A tick does so
-//! only if the fold was built on the manifest before, under the present [`CompactionLease`](crate::compaction_lease::CompactionLease). So a kill at any instant leaves
-//! mere garbage, and of two archivists that both think they are in charge, one just wastes its effort.
+//! Invariant: compaction only writes new blobs, and a snapshot has no effect until a tick names its [`Manifest`]. A
+//! tick does so only if the snapshot was built on the previous manifest, under the current
+//! [`CompactionLease`](crate::compaction_lease::CompactionLease). So a crash at any instant leaves only garbage, and if
+//! two compactors both run, one just wastes its effort.
 //!
 //! See `journal/folding-into-parquet.md`.
 
@@ -42,10 +44,12 @@ pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const MANIFEST_EXTENSION: &str = "manifest";
 pub(crate) const TABLES: &str = "tables";
 
-/// In running time. It is also about as much of the log as a starting sequencer or gateway has to read.
+/// The running time between snapshots. It is also about as much of the log as a starting sequencer or gateway has to
+/// read.
 const SNAPSHOT_EVERY: Duration = Duration::from_secs(10);
 
-/// Follows the log like any other reader, so nothing waits for it. Stops when dropped.
+/// A handle on the task that compacts the log. The task follows the log like any other reader, so nothing waits for it.
+/// It stops when dropped.
 pub(crate) struct Compactor {
     status: watch::Sender<SequencerStatus>,
     epoch: u64,
@@ -53,21 +57,21 @@ pub(crate) struct Compactor {
     _task: Task,
 }
 
-/// What a tick says that gives a sequencer the lease.
+/// The compaction lease, as of the tick that granted it to a sequencer.
 #[derive(Clone, Copy)]
 pub(crate) struct LeaseGrant {
     pub epoch: u64,
-    /// Of the last fold that had been published by then. Every later one is of this epoch or a higher one.
+    /// The generation of the last snapshot published by that tick. Every later snapshot has this epoch or a higher one.
     pub generation: u64,
 }
 
-/// A finished fold, and the epoch of the lease that it was written under.
+/// A finished snapshot, and the epoch of the lease that it was written under.
 pub(crate) struct SnapshotOffer {
     pub epoch: u64,
     pub compaction: CompactionState,
 }
 
-/// What the sequencer knows of the present, which the archivist may be far behind.
+/// The sequencer's current state. The compactor itself may be far behind the head of the log.
 pub(crate) struct SequencerStatus {
     pub head: Position,
     /// The first tick that a replica still needs.
@@ -76,7 +80,8 @@ pub(crate) struct SequencerStatus {
 }
 
 impl Compactor {
-    /// Folds until something fails. The next attempt takes a new lease, and so can delete whatever this one left behind.
+    /// Starts compacting, until something fails. The next attempt takes a new lease, and so can delete whatever this
+    /// one left behind.
     pub(crate) fn start(log: Log, grant: LeaseGrant, status: SequencerStatus) -> Self {
         let (status, latest) = watch::channel(status);
         let (offer, offers) = mpsc::channel(1);
@@ -92,7 +97,7 @@ impl Compactor {
         Self { status, epoch: grant.epoch, offers, _task: task }
     }
 
-    /// The epoch of the lease that it works under.
+    /// The epoch of the lease that the compactor works under.
     pub(crate) fn epoch(&self) -> u64 {
         self.epoch
     }
@@ -101,7 +106,7 @@ impl Compactor {
         self.status.send_replace(status);
     }
 
-    /// The next finished fold, for a tick to publish, or `None` once it has stopped. Cancel safe.
+    /// The next finished snapshot, for a tick to publish, or `None` once the compactor has stopped. Cancel safe.
     pub(crate) async fn offer(&mut self) -> Option<SnapshotOffer> {
         self.offers.recv().await
     }
@@ -128,17 +133,19 @@ impl CompactionTask {
         outcome
     }
 
-    /// Makes one fold after another, until one is published that we didn't make.
+    /// Writes one snapshot after another, until a tick publishes one from another compactor.
     async fn build_on(&self, mut published: Manifest, mut ledger: Ledger, tables: &mut Tables) -> Result<()> {
         let mut offered: Option<Manifest> = None;
         let mut ticks = self.log.fetched(ledger.position.next).boxed();
         while let Some(tick) = ticks.try_next().await? {
+            // Apply the tick to the tables and the ledger.
             tables.keep_up_with(self.status.borrow().shards);
             tables.add(tick.batches, &ledger.position).await?;
             for purge in tick.entry.change_in(&tick.headers).into_iter().flat_map(|change| change.purges()) {
                 tables.purge(purge, &ledger.position).await?;
             }
             ledger.apply(&tick.entry, &tick.headers);
+            // If the tick publishes this compactor's snapshot, delete what that replaces.
             if tick.entry.compaction.generation > published.generation {
                 let Some(ours) = offered.take().filter(|ours| ours.name == tick.entry.compaction.manifest) else {
                     break;
@@ -146,6 +153,7 @@ impl CompactionTask {
                 published = ours;
                 sweep::sweep(&self.log, &published, self.grant.epoch).await;
             }
+            // Offer one snapshot at a time, and never between a transaction's catalog change and its rows.
             let is_due = ledger.position.running >= published.position.running + SNAPSHOT_EVERY;
             if is_due && offered.is_none() && ledger.unfinished.is_none() && tables.can_finish(&ledger.position) {
                 let manifest;
@@ -165,7 +173,7 @@ impl CompactionTask {
         Ok(())
     }
 
-    /// Saves the tables and the ledger.
+    /// Saves the tables, the ledger and then the manifest that names them.
     async fn write_snapshot(
         &self,
         parent: &Manifest,

@@ -1,7 +1,7 @@
 //! Lists the blobs without which the log could not be read from its start, so that a store can tell what it lacks.
 //!
-//! Invariant: the list comes from ticks and the manifest that they publish, never from what any store says it holds.
-//! A sweep deletes none of these blobs until a later fold has been published.
+//! Invariant: the list comes from ticks and the manifest that they publish, never from what any store says it holds. A
+//! sweep deletes none of these blobs until a later snapshot has been published.
 
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ use crate::{BlobName, Log, TickIndex};
 
 /// The blobs that the log needs: those of the published manifest, and the segments of every tick that is still kept.
 ///
-/// It remembers what it has read, so a refresh costs only the new ticks, and a manifest if there has been a fold.
+/// It remembers what it has read, so a refresh costs only the new ticks, and a manifest if there has been a snapshot.
 pub struct NeededBlobs {
     log: Log,
     /// The name of the manifest that `compacted` was taken from.
@@ -36,7 +36,7 @@ impl NeededBlobs {
     pub async fn refresh(&mut self) -> Result<()> {
         loop {
             match self.read_to_head().await {
-                // A fold was published meanwhile, and the log now starts later.
+                // A snapshot was published meanwhile, and the log now starts later.
                 Err(error) if error.code == Code::HistoryGone => {}
                 outcome => return outcome,
             }

@@ -1,7 +1,9 @@
-//! What a series of upserts and deletes comes to: some earlier rows removed, and then some added.
+//! Computes the net effect of a series of upserts and deletes: some earlier rows are removed, and then some rows are
+//! added.
 //!
 //! Deleting what isn't there does nothing, so in a multiset the changes to a row can't simply be summed. They remove as
-//! many earlier copies as their running sum ever falls below zero, and then add as many as it has risen since.
+//! many earlier copies as their running sum ever falls below zero, and then add as many as it has risen since. For
+//! example, the changes +1, -1, -1, +1 have the running sums 1, 0, -1, 0, so they remove one earlier copy and add one.
 
 use std::io::Write;
 use std::sync::atomic::AtomicI64;
@@ -10,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use deltaflow_model::{Chunk, Diff, RowOrder, Table, ValueRef};
 use serde::{Deserialize, Serialize};
 
+/// The rows that a series of changes removes from a table, and those that it adds.
 pub(super) struct NetChanges {
     /// The columns that say which row a change is about.
     identity: Vec<usize>,
@@ -20,12 +23,14 @@ pub(super) struct NetChanges {
 }
 
 impl NetChanges {
-    /// `changes` are in order, with a diff of 1 for an upsert and -1 for a delete.
+    /// Nets `changes`, which are in order, with a diff of 1 for an upsert and -1 for a delete.
     pub(super) fn of(table: &Table, changes: &Chunk) -> Self {
-        let (identity, is_keyed) = (identity(table), !table.key.is_empty());
+        let identity = identity(table);
+        let is_keyed = !table.key.is_empty();
         if !is_keyed && changes.diffs().iter().all(|&diff| diff > 0) {
             return Self { identity, changes: changes.clone(), wanted: Vec::new(), added: changes.clone() };
         }
+        // For each distinct row or key, find its last change, and count the copies to remove and to add.
         let (mut latest, groups) = changes.group(identity.iter().copied());
         let mut effects: Vec<(Diff, Diff)> = vec![(0, 0); latest.len()];
         for ((row, group), &diff) in changes.positions().zip(groups).zip(changes.diffs()) {
@@ -38,9 +43,11 @@ impl NetChanges {
             latest[group as usize] = row;
         }
 
+        // The last change has the values to add.
         let copies = latest.iter().zip(&effects).flat_map(|(&row, &(_, adds))| std::iter::repeat_n(row, adds as usize));
         let added = changes.gather(&copies.collect::<Vec<u32>>());
         let added = added.with_diffs(vec![1; added.len()]);
+        // Sort the removals by hash, so that earlier rows can be looked up among them.
         let hashes = changes.hashes(identity.iter().copied());
         let wanted = latest.iter().zip(&effects).map(|(&row, &(removes, _))| (hashes[row as usize], row, removes));
         let mut wanted: Vec<_> = wanted.filter(|&(.., removes)| removes > 0).collect();
@@ -49,8 +56,8 @@ impl NetChanges {
         Self { identity, changes: changes.clone(), wanted, added }
     }
 
-    /// What is left of some earlier rows. A copy that is removed here won't be removed from any others, even
-    /// by another thread.
+    /// Returns the earlier `rows` that the changes do not remove. Each removal is used only once, even across calls
+    /// from several threads.
     pub(super) fn remove_from(&self, rows: &Chunk) -> Chunk {
         let hashes = rows.hashes(self.identity.iter().copied());
         let order = RowOrder::by_columns(&self.changes, rows, self.identity.iter().copied());
@@ -63,15 +70,15 @@ impl NetChanges {
     }
 }
 
-/// Bounds on some rows' keys, by how each begins. Where keys are handed out in order, this is enough to spare nearly
-/// every file from being looked at.
+/// The smallest and largest key prefix among some rows. Where keys are assigned in order, this lets compaction skip
+/// nearly every file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct KeySpan {
     min: Prefix,
     max: Prefix,
 }
 
-/// Long enough to reach the digits that change in `shipment-eu-west-000001234567`.
+/// The first bytes of a key. It is long enough to reach the digits that change in `shipment-eu-west-000001234567`.
 type Prefix = [u8; 32];
 
 impl KeySpan {
@@ -109,7 +116,8 @@ fn identity(table: &Table) -> Vec<usize> {
     if table.key.is_empty() { (0..table.fields.len()).collect() } else { table.key.clone() }
 }
 
-/// Equal keys must have equal prefixes. That they mostly sort alike as well is only what makes spans narrow.
+/// The prefix of a key. Correctness needs only that equal keys have equal prefixes. Prefixes mostly sort like their
+/// keys too, which keeps spans narrow.
 fn prefix<'a>(key: impl Iterator<Item = ValueRef<'a>>) -> Prefix {
     let mut prefix = Prefix::default();
     let mut room = &mut prefix[..];

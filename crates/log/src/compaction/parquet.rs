@@ -1,4 +1,4 @@
-//! Rows as a Parquet file, and back again exactly.
+//! Encodes rows as a Parquet file, and decodes them without loss.
 //!
 //! Integers and times are bit-packed as differences, which needs no sorting and no compressor. Text goes through a
 //! dictionary. Parquet has no type for every `numeric` or every `interval`, so those are stored as they print.
@@ -18,7 +18,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnPath, Type as Schema};
 
-/// One row group, since a file is already of a size to be read at once.
+/// Encodes the rows as one row group, since a file is small enough to be read at once.
 pub(super) fn encode(fields: &[Field], rows: &Chunk) -> Result<Bytes> {
     let columns = || fields.iter().zip(rows.columns());
     let schemas = columns().map(|(field, column)| schema(field, is_optional(field, column)).map(Arc::new));
@@ -35,7 +35,7 @@ pub(super) fn encode(fields: &[Field], rows: &Chunk) -> Result<Bytes> {
     Ok(file.into_inner()?.into())
 }
 
-/// It has only as many of the `fields` as the table had then.
+/// Decodes a file. The result has only those `fields` that the table had when the file was written.
 pub(super) fn decode(fields: &[Field], file: Bytes) -> Result<Chunk> {
     let file = SerializedFileReader::new(file)?;
     let group = file.get_row_group(0)?;
@@ -120,12 +120,14 @@ fn narrow(word: i64) -> i32 {
 
 /// The values that are not null, as slices of one buffer.
 fn texts(column: &Column, ty: Type) -> Result<Vec<ByteArray>> {
-    let (mut buffer, mut spans, mut scratch) = (Vec::new(), Vec::with_capacity(column.len()), Vec::new());
+    let mut buffer = Vec::new();
+    let mut spans = Vec::with_capacity(column.len());
+    let mut scratch = Vec::new();
     for value in column.iter() {
         let (start, ValueRef::Bytes(bytes)) = (buffer.len(), value) else { continue };
         if is_printed(ty) {
             text::print(value, ty, &mut buffer);
-            // The segment that holds this value is about to be deleted on the strength of it.
+            // Check that the value reads back, since the segment that holds the original will be deleted.
             if parse(&buffer[start..], ty, &mut scratch)? != value {
                 return Err(ParquetError::General(format!(
                     "a value of type {ty} does not read back as it was printed"
@@ -148,7 +150,8 @@ fn read_column(reader: ColumnReader, ty: Type, rows: usize) -> Result<Column> {
         ColumnReader::FloatColumnReader(reader) => read_words(reader, rows, |float| float_to_word(float.into())),
         ColumnReader::DoubleColumnReader(reader) => read_words(reader, rows, float_to_word),
         ColumnReader::ByteArrayColumnReader(reader) => {
-            let (mut column, mut scratch) = (ColumnBuilder::new(Layout::Bytes, rows), Vec::new());
+            let mut column = ColumnBuilder::new(Layout::Bytes, rows);
+            let mut scratch = Vec::new();
             for value in read_values(reader, rows)? {
                 match value {
                     Some(text) if is_printed(ty) => column.push(parse(text.data(), ty, &mut scratch)?),
@@ -172,7 +175,8 @@ fn read_values<T: DataType>(
     mut reader: ColumnReaderImpl<T>,
     rows: usize,
 ) -> Result<impl Iterator<Item = Option<T::T>>> {
-    let (mut levels, mut values) = (Vec::new(), Vec::with_capacity(rows));
+    let mut levels = Vec::new();
+    let mut values = Vec::with_capacity(rows);
     if reader.read_records(rows, Some(&mut levels), None, &mut values)?.0 < rows {
         return Err(ParquetError::EOF("a column is shorter than its file".into()));
     }

@@ -7,29 +7,31 @@ use deltaflow_model::{Chunk, CommitTime, EventTime, Table};
 
 use super::size::RowSizes;
 
-/// A table's retention is cut into this many periods, and no file holds rows from two.
+/// A table's retention is divided into this many periods, and no file holds rows from two.
 const PERIODS: u32 = 16;
 const MIN_PERIOD: Duration = Duration::from_secs(5);
 
-/// Without a retention there is one period, which never ends.
+/// The division of event time into periods for one table. Without a retention there is one period, which never ends.
 #[derive(Clone, Copy)]
 pub(super) struct Periods {
     column: Option<usize>,
     length_micros: i64,
     expired_through: EventTime,
-    /// All rows dated far ahead share a period, or a batch of absurd dates could make a file of each row.
+    /// The last period, which all rows dated further ahead share. Otherwise a batch of absurd dates could make a file
+    /// of each row.
     last: i64,
 }
 
 impl Periods {
     pub(super) fn new(table: &Table, now: CommitTime) -> Self {
-        let (now, retention) = (now.as_event_time(), table.retention.unwrap_or(Duration::MAX));
+        let now = now.as_event_time();
+        let retention = table.retention.unwrap_or(Duration::MAX);
         let length_micros = EventTime(0).saturating_add((retention / PERIODS).max(MIN_PERIOD)).0;
         let column = table.event_time.filter(|_| table.retention.is_some());
         Self { column, length_micros, expired_through: now.saturating_sub(retention), last: now.0 / length_micros + 2 }
     }
 
-    /// `None` if it has expired.
+    /// The period of a row with this event time, or `None` if the row has expired.
     pub(super) fn of(self, time: EventTime) -> Option<i64> {
         (time > self.expired_through).then(|| time.0.div_euclid(self.length_micros).min(self.last))
     }
@@ -39,7 +41,7 @@ impl Periods {
         EventTime(newest.copied().unwrap_or(i64::MAX))
     }
 
-    /// The positions of the rows that have not expired, a file's worth at a time.
+    /// The positions of the rows that have not expired, in one list for each file.
     pub(super) fn split(self, rows: &Chunk) -> Vec<Vec<u32>> {
         let mut periods: BTreeMap<i64, Vec<u32>> = BTreeMap::new();
         match self.column {

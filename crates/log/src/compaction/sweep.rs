@@ -3,12 +3,13 @@
 //! Invariant: what is garbage by one published manifest is garbage by every later one. So a sweep needs no lock, and is
 //! safe even from a process that was paused for an hour. Each rule goes by the number in a blob's name:
 //!
-//! - A segment's is the time to admit it by. If the log starts after that, the segment has been folded or is an orphan
-//!   that no tick can admit any more.
-//! - Any other blob's is the generation that wrote it. If that has been published and the blob is not needed, no later
-//!   fold can come to need it, since each builds on the one before.
-//! - Such a blob's second number is the epoch of the lease that it was written under. Once a tick has a higher epoch, no
-//!   later tick publishes a fold of that one. So if a manifest from that tick or later does not need it, none ever will.
+//! - A segment's number is its admission deadline. If the log starts after that, the segment has been compacted or is
+//!   an orphan that no tick can admit any more.
+//! - Any other blob's number is the generation that wrote it. If that has been published and the blob is not needed, no
+//!   later snapshot can come to need it, since each builds on the one before.
+//! - Such a blob's second number is the epoch of the lease that it was written under. Once a tick has a higher epoch,
+//!   no later tick publishes a snapshot of that one. So if a manifest from that tick or later does not need it, none
+//!   ever will.
 
 use std::collections::BTreeSet;
 
@@ -17,8 +18,8 @@ use deltaflow_model::Result;
 use super::{Manifest, SNAPSHOTS, TABLES};
 use crate::{BlobName, Log, segment};
 
-/// `published` must be no older than the last fold as of some tick whose lease has this `epoch`. Whatever is missed is
-/// found by the next sweep.
+/// Trims ticks and deletes garbage blobs. `published` must be no older than the last snapshot as of some tick whose
+/// lease has this `epoch`. Whatever is missed is found by the next sweep.
 pub(super) async fn sweep(log: &Log, published: &Manifest, epoch: u64) {
     let oldest = published.oldest();
     let needed: BTreeSet<&BlobName> = published.needed_blobs().collect();

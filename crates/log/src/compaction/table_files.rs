@@ -1,10 +1,10 @@
-//! One table's files, and how changes get into them.
+//! Applies changes to the files of one table.
 //!
 //! Invariant: the Parquet files hold plain rows, with no tombstones or old versions, so any tool can read them.
 //!
 //! An upsert or a delete means rewriting the file that it hits. Where that would cost far more than the changes
-//! themselves, they are set aside until enough have gathered, and meanwhile the Parquet files show the table as it was a
-//! little earlier.
+//! themselves, the changes are deferred until there are enough of them, and meanwhile the Parquet files show the table
+//! as it was a little earlier.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,42 +21,45 @@ use super::size::{FILE_BYTES, MIN_ROW_BYTES, RowSizes, estimate};
 use crate::BlobName;
 use crate::tasks::offload;
 
-/// Smaller files are merged, once there are enough of them in a period. It is the size of 100,000 narrow rows. Like every
-/// size here, it is an [`estimate`].
+/// Smaller files are merged, once there are enough of them in a period. It is the size of 100,000 narrow rows. Like
+/// every size here, it is an [`estimate`].
 const SMALL_FILE_BYTES: usize = 100_000 * MIN_ROW_BYTES;
 const SMALL_FILES_MERGED: usize = 8;
 const _: () = assert!(SMALL_FILES_MERGED * SMALL_FILE_BYTES <= FILE_BYTES, "small files merge into one");
-/// Changes are set aside if they would have more than this many bytes rewritten for each of theirs,
+/// Changes are deferred if applying them would rewrite more than this many bytes for each byte of changes.
 const MAX_WRITE_AMPLIFICATION: usize = 4;
-/// but no more of them than fit in memory, and for no more than ten minutes' worth of folds. The limit in bytes is about
-/// what two million narrow rows take in memory.
+/// Deferred changes are applied once they reach any of these limits, so that they fit in memory and wait for ten
+/// minutes at most. The limit in bytes is about what two million narrow rows take in memory.
 const MAX_DEFERRED_ROWS: usize = 2_000_000;
 const MAX_DEFERRED_BYTES: usize = 128 << 20;
 const MAX_DEFERRED_GENERATIONS: u64 = 60;
 
+/// The files that hold one table.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct TableFiles {
     files: Vec<RowFile>,
-    /// To be applied to the files' rows, in order.
+    /// Changes that have yet to be applied to the files' rows, in order.
     deferred: Vec<ChangeFile>,
 }
 
+/// A Parquet file of rows.
 #[derive(Clone, Serialize, Deserialize)]
 struct RowFile {
     blob: BlobName,
     rows: usize,
     bytes: usize,
     keys: KeySpan,
-    /// The latest event time in it. Without a retention, the end of time.
+    /// The latest event time in the file, or the largest possible time if the table has no retention.
     newest: EventTime,
 }
 
+/// A file of deferred changes.
 #[derive(Clone, Serialize, Deserialize)]
 struct ChangeFile {
     blob: BlobName,
     rows: usize,
     bytes: usize,
-    /// The keys of the earlier rows that it may remove.
+    /// The keys of the earlier rows that these changes may remove.
     hits: KeySpan,
     generation: u64,
 }
@@ -66,12 +69,12 @@ pub(super) struct TableWriter {
     pub table: Arc<Table>,
     pub periods: Periods,
     pub file_store: FileStore,
-    /// How many of them at once.
+    /// How many files are read or written at once.
     pub concurrency: usize,
 }
 
 impl TableFiles {
-    /// In the order that they apply.
+    /// The table's blobs, in the order in which they must be applied.
     pub(super) fn blobs(&self) -> impl Iterator<Item = &BlobName> {
         self.parquet().chain(self.deferred.iter().map(|changes| &changes.blob))
     }
@@ -80,7 +83,7 @@ impl TableFiles {
         self.files.iter().map(|file| &file.blob)
     }
 
-    /// Takes in some changes, and lets go of what has expired.
+    /// Drops the expired files, applies or defers `changes`, and merges small files.
     pub(super) async fn absorb(mut self, changes: Vec<Chunk>, writer: TableWriter) -> Result<Self> {
         self.files.retain(|file| writer.periods.of(file.newest).is_some());
 
@@ -108,7 +111,7 @@ impl TableFiles {
 
     /// Reads every file, and rewrites those that hold a purged row.
     pub(super) async fn purge(mut self, purge: &Arc<Purge>, writer: &TableWriter) -> Result<Self> {
-        // The changes that were set aside decide which rows the table holds, and may hold purged rows themselves.
+        // The changes that were deferred decide which rows the table holds, and may hold purged rows themselves.
         if let Some(hits) = self.deferred.iter().map(|changes| changes.hits).reduce(KeySpan::union) {
             self.apply(Chunk::empty(&writer.table.layouts()), hits, writer).await?;
         }
@@ -131,6 +134,7 @@ impl TableFiles {
         rewritten <= SMALL_FILE_BYTES + MAX_WRITE_AMPLIFICATION * bytes || is_too_much || is_overdue
     }
 
+    /// Applies the deferred changes and then the `latest`. Only files whose keys overlap `hits` are rewritten.
     async fn apply(&mut self, latest: Chunk, hits: KeySpan, writer: &TableWriter) -> Result<()> {
         let mut changes = Vec::new();
         for deferred in std::mem::take(&mut self.deferred) {
@@ -173,7 +177,7 @@ impl TableWriter {
         self.file_store.read(&self.table, blob).await
     }
 
-    /// The files that take this one's place, given a function that leaves out some of its rows.
+    /// Returns the files that replace `file`, given a function that leaves out some of its rows.
     async fn rewrite(
         &self,
         file: RowFile,
@@ -195,7 +199,9 @@ impl TableWriter {
     }
 
     async fn write_one(&self, rows: Arc<Chunk>, positions: Vec<u32>) -> Result<RowFile> {
-        let (table, periods, count) = (self.table.clone(), self.periods, positions.len());
+        let table = self.table.clone();
+        let periods = self.periods;
+        let count = positions.len();
         let (keys, newest, bytes, rows) = offload(move || {
             let rows = if count == rows.len() { Chunk::clone(&rows) } else { rows.gather(&positions) };
             (KeySpan::of(&table, &rows), periods.newest(&rows), estimate(&rows), rows)

@@ -1,7 +1,7 @@
 //! Every table's files, and the rows that have been read from the log since they were written.
 //!
-//! An archivist that starts behind folds all the way to the head at once, and leaves out whatever has been dropped or
-//! has expired by then. So a disk too full to fold on is cured by dropping a table, or by waiting.
+//! A compactor that starts behind compacts all the way to the head at once, and leaves out whatever has been dropped or
+//! has expired by then. So a disk too full to compact on is freed by dropping a table, or by waiting.
 //!
 //! Each table is written out by a task of its own while the next rows are read. See `journal/folding-into-parquet.md`.
 
@@ -19,15 +19,16 @@ use crate::segment::Write;
 use crate::tasks::{Task, joined, spawn};
 use crate::{Log, Position};
 
-/// Beyond this, the table with the most rows in memory is written out without waiting for the fold to end.
+/// The memory for buffered rows, for each unit of concurrency. Beyond it, the table with the most buffered bytes is
+/// written out without waiting for the next snapshot.
 const BUFFER_BYTES_PER_TASK: usize = 32 << 20;
 const MAX_CONCURRENCY: usize = 8;
 
 pub(super) struct Tables {
     file_store: FileStore,
-    /// No fold will be made before this.
+    /// The head of the log when compaction started. No snapshot is taken before this position.
     horizon: Position,
-    /// Of the tables that are not being written out.
+    /// The files of the tables that are not being written out.
     files: BTreeMap<TableId, TableFiles>,
     writing: BTreeMap<TableId, Task<Result<TableFiles>>>,
     held: BTreeMap<TableId, BufferedChanges>,
@@ -37,7 +38,7 @@ pub(super) struct Tables {
 
 #[derive(Default)]
 struct BufferedChanges {
-    /// In order, with a diff of 1 for an upsert and -1 for a delete.
+    /// The changes in order, with a diff of 1 for an upsert and -1 for a delete.
     changes: Vec<Chunk>,
     bytes: usize,
 }
@@ -54,12 +55,13 @@ impl Tables {
         }
     }
 
-    /// A small cluster's folding is kept to one core and little memory, which its replicas would otherwise miss.
+    /// Sets the concurrency from the number of shards. A small cluster compacts with one core and little memory, which
+    /// leaves the rest to its replicas.
     pub(super) fn keep_up_with(&mut self, shards: usize) {
         self.concurrency = shards.min(MAX_CONCURRENCY);
     }
 
-    /// Takes the batches of the tick that follows `position`.
+    /// Buffers the batches of the tick that follows `position`.
     pub(super) async fn add(&mut self, batches: Vec<Write>, position: &Position) -> Result<()> {
         self.held.retain(|&id, _| position.catalog.table(id).is_some());
         self.writing.retain(|&id, _| position.catalog.table(id).is_some());
@@ -79,7 +81,7 @@ impl Tables {
         Ok(())
     }
 
-    /// Takes a purge at the tick that follows `position`, after the batches of that tick.
+    /// Applies a purge at the tick that follows `position`, after the batches of that tick.
     pub(super) async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
         let table = &purge.table;
         self.write_out(table, position).await?;
@@ -104,7 +106,8 @@ impl Tables {
         Ok(self.files.clone())
     }
 
-    /// To be called before a fold is offered. What has been written so far is then no longer ours to delete.
+    /// Starts the next generation. Call this before a snapshot is offered, so that [`abandon`](Self::abandon) can no
+    /// longer delete its files.
     pub(super) fn next_generation(&mut self) {
         self.file_store.next_generation();
     }
@@ -114,13 +117,14 @@ impl Tables {
         self.file_store.abandon().await;
     }
 
-    /// Begins to, once the rows before these have been written.
+    /// Starts writing out a table's buffered changes, once its earlier changes have been written.
     async fn write_out(&mut self, table: &Arc<Table>, position: &Position) -> Result<()> {
         self.settle(table.id).await?;
         if self.writing.len() >= self.concurrency {
             self.settle_all().await?;
         }
-        let (files, held) = (self.files.remove(&table.id), self.held.remove(&table.id));
+        let files = self.files.remove(&table.id);
+        let held = self.held.remove(&table.id);
         let writer = self.writer(table, position);
         let changes = held.unwrap_or_default().changes.into_iter().map(|rows| table.fit(rows)).collect();
         self.writing.insert(table.id, spawn(files.unwrap_or_default().absorb(changes, writer)));
@@ -144,6 +148,7 @@ impl Tables {
         Ok(())
     }
 
+    /// Waits until a table has been written out, if that is in progress.
     async fn settle(&mut self, table: TableId) -> Result<()> {
         if let Some(writing) = self.writing.remove(&table) {
             self.files.insert(table, joined(writing.await).await?);

@@ -1,12 +1,13 @@
-//! How many rows the replicas can take, judged by how far behind the fastest of them is.
+//! Decides how many rows each tick admits and how far apart ticks are, from how far the replicas lag.
 //!
-//! A stamp is a promise of work, so this is the last place where input can be held back. Backlogs are let in one
-//! helping at a time, each once the last has been digested: as fast as the replicas can go, with no rate to tune, and no
-//! live row ever queues behind more than one. Helpings grow for replicas that digest them within a tick. In a
-//! bulk load a second one waits at the replicas, which would otherwise stand idle for half of the time.
+//! Every replica must process a row once it has a stamp, so this is the last place where input can be held back.
+//! Backlogs are admitted through a window: only so much backlog may be admitted but not yet applied. So a backlog goes
+//! as fast as the replicas can apply it, with no rate to tune, and a live row waits behind at most one window. The
+//! window grows if the replicas apply it within a tick. A bulk load gets two windows, or the replicas would be idle
+//! half of the time.
 //!
-//! Rows are measured by their [weight](deltaflow_model::weight), so a limit of 250,000 is that many narrow rows, or 64 MB
-//! of wide ones.
+//! Rows are measured by their [weight](deltaflow_model::weight), so a limit of 250,000 is that many narrow rows, or 64
+//! MB of wide ones.
 //!
 //! See `journal/backlogs-are-paced-by-the-cells.md`.
 
@@ -22,46 +23,53 @@ use crate::entry::TickEntry;
 use crate::progress::Report;
 use crate::segment::Header;
 
-/// Input is held back while the fastest replica is this far behind, by any measure.
+/// No rows are admitted while the replicas lag by this much time, this many ticks, or this much weight per shard.
 const MAX_LAG: Duration = Duration::from_secs(2);
 const MAX_LAG_TICKS: u64 = 40;
 const MAX_LAG_WEIGHT: usize = 1_000_000;
-/// While it is further behind than this, the strain grows by a step for each tick beyond. While it is less far behind,
-/// the strain eases by half a step. See `journal/tick-length.md`.
+/// At each tick, the accumulated lag grows by one [`LAG_STEP`] for every tick of lag beyond this number. With less lag
+/// than this, it shrinks by half a step. See `journal/tick-length.md`.
 const EASY_LAG_TICKS: u64 = 2;
 const LAG_STEP: Duration = Duration::from_millis(10);
-/// A stall of a quarter of a second comes to no more than this. Ticks are spaced out by the rest, up to a limit.
+/// The accumulated lag that causes no tick backoff. A single stall of 250 ms accumulates no more than this.
 const TOLERATED_LAG: Duration = Duration::from_millis(100);
+/// The longest delay that is added to the interval between ticks.
 const MAX_TICK_BACKOFF: Duration = Duration::from_millis(150);
-/// What one tick may admit. The segment that crosses a limit still gets in.
+/// The weight of live rows that one tick may admit per shard. The segment that crosses the limit is still admitted.
 const LIVE_WEIGHT_PER_TICK: usize = 250_000;
-/// How many rows of backlogs may be undigested, to begin with and at the most.
+/// The initial and the largest backlog window, as a weight per shard.
 const MIN_BACKLOG_WINDOW: usize = 50_000;
 const MAX_BACKLOG_WINDOW: usize = 400_000;
-/// It is a bulk load while no more than one row in so many is live, and the replicas are never further behind than this.
+/// Input is a bulk load while it has this many backlog rows per live row, and the lag stays within [`BULK_LAG_TICKS`].
 const BULK_ROWS_TO_ONE_LIVE: usize = 5;
 const BULK_LAG_TICKS: u64 = 8;
-/// A replica that has been silent for this long no longer sets the pace,
+/// A replica that has not reported for this long no longer counts towards the lag.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// and after this long, which is time enough to restart, no longer pins the log.
+/// A replica that has not reported for this long no longer pins the log. It is long enough for a restart.
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a sequencer that has just started gives the replicas to be heard.
+/// How long a new sequencer waits for reports before it lets any of the log be trimmed.
 const STARTUP_GRACE: Duration = Duration::from_secs(10);
 
+/// The sequencer's view of the replicas' progress, and the limits that follow from it.
 pub(crate) struct AdmissionControl {
     started: Instant,
+    /// Each replica's latest report, and when that arrived.
     replicas: BTreeMap<u64, (Report, Instant)>,
     /// The latest ticks, oldest first.
     loads: VecDeque<TickLoad>,
+    /// The weight of backlog that may be admitted but not yet applied.
     backlog_window: usize,
+    /// A running total of recent lag, from which the tick backoff follows.
     accumulated_lag: Duration,
-    /// Every weight above is for each of them.
+    /// The number of shards that report. The limits on weights are multiplied by it.
     shards: usize,
 }
 
+/// What one tick admitted.
 struct TickLoad {
     index: TickIndex,
     at: Instant,
+    /// How many ticks the replicas lagged when this tick was read.
     lag: u64,
     weight: usize,
     backlog_weight: usize,
@@ -86,11 +94,13 @@ impl AdmissionControl {
         }
     }
 
+    /// Records a replica's progress report.
     pub(crate) fn receive(&mut self, report: Report, now: Instant) {
         self.replicas.insert(report.replica, (report, now));
     }
 
-    /// `headers` has one for each of the tick's segments.
+    /// Records a tick, and adjusts the backlog window and the tick backoff. `headers` has one header for each of the
+    /// tick's segments.
     pub(crate) fn record(&mut self, entry: &TickEntry, headers: &[Arc<Header>], now: Instant) {
         let index = entry.index;
         self.shards = self.replicas.values().map(|(report, _)| report.shard + 1).max().unwrap_or(1);
@@ -109,8 +119,11 @@ impl AdmissionControl {
         self.replicas.retain(|_, (_, heard_at)| now - *heard_at < PIN_TIMEOUT);
     }
 
-    /// How many of the ticks before `next` the fastest replica has yet to apply, in the shard where that is most. With no
-    /// replica there is nobody to wait for.
+    /// How many of the ticks before `next` are still to be applied by the slowest shard, taking the fastest replica of
+    /// each shard. The lag is zero if no replica reports.
+    ///
+    /// For example, if `next` is 10, the replicas of shard 0 are at 9 and 4, and those of shard 1 are at 7 and 6, the
+    /// lag is 3.
     pub(crate) fn lag(&self, next: TickIndex, now: Instant) -> u64 {
         self.applied(now).map_or(0, |applied| next.saturating_sub(applied))
     }
@@ -125,8 +138,8 @@ impl AdmissionControl {
         self.shards
     }
 
-    /// How much later than usual the next tick should come. Even an empty tick costs a replica something, so holding back
-    /// rows is not enough. And twins must see the same ticks, so this is the only place where two can become one.
+    /// How much later than usual the next tick should come. Even an empty tick costs a replica some work, so holding
+    /// back rows is not enough. All replicas must see the same ticks, so only the sequencer can make fewer of them.
     pub(crate) fn tick_backoff(&self) -> Duration {
         self.accumulated_lag.saturating_sub(TOLERATED_LAG)
     }
@@ -135,12 +148,14 @@ impl AdmissionControl {
         let lag = self.lag(next, now);
         match lag.checked_sub(EASY_LAG_TICKS) {
             None => self.accumulated_lag.saturating_sub(LAG_STEP / 2),
-            // A backlog stalls a replica by design, and then the ticks that queued behind it, but for a moment only.
+            // A window of backlog is expected to stall a replica briefly, along with the ticks that queued behind it,
+            // so that lag does not accumulate.
             Some(_) if self.unapplied(next, 2 * lag).any(TickLoad::has_backlog) => self.accumulated_lag,
             Some(beyond) => self.accumulated_lag + LAG_STEP * beyond.min(MAX_LAG_TICKS) as u32,
         }
     }
 
+    /// What tick `next` may admit. The budget is zero while the replicas are past any limit on lag.
     pub(crate) fn budget(&self, next: TickIndex, now: Instant) -> AdmissionBudget {
         let lag = self.lag(next, now);
         let unapplied = || self.unapplied(next, lag);
@@ -154,7 +169,7 @@ impl AdmissionControl {
         AdmissionBudget { live_weight: LIVE_WEIGHT_PER_TICK * self.shards, backlog_weight }
     }
 
-    /// It takes a few helpings to show that the replicas are quick enough.
+    /// Whether recent input is nearly all backlog, and the replicas have kept up with at least three windows of it.
     fn is_bulk_load(&self) -> bool {
         let live_weight: usize = self.loads.iter().map(|load| load.weight - load.backlog_weight).sum();
         let backlog_weight: usize = self.loads.iter().map(|load| load.backlog_weight).sum();
@@ -162,7 +177,8 @@ impl AdmissionControl {
             && self.loads.iter().all(|load| load.lag <= BULK_LAG_TICKS)
     }
 
-    /// Doubles when a whole helping took under a tick, and halves when one takes over two, or none has come of late.
+    /// The backlog window for tick `next`. It doubles if a full window was applied within one tick. It halves if a
+    /// backlog is still unapplied after two ticks, or if none has come recently.
     fn next_backlog_window(&self, next: TickIndex, now: Instant) -> usize {
         let lag = self.lag(next, now);
         let is_heavy = self.unapplied(next, lag).any(|load| load.has_backlog() && load.index + 2 <= next);
@@ -176,11 +192,12 @@ impl AdmissionControl {
         }
     }
 
+    /// The last `lag` ticks before `next`.
     fn unapplied(&self, next: TickIndex, lag: u64) -> impl Iterator<Item = &TickLoad> {
         self.loads.iter().filter(move |load| load.index + lag >= next)
     }
 
-    /// The first tick that some replica may need. Until every replica has had time to speak, that could be any.
+    /// The first tick that some replica may still need. That is tick 0 until every replica has had time to report.
     pub(crate) fn pinned_from(&self, now: Instant) -> Option<TickIndex> {
         if now - self.started < STARTUP_GRACE {
             return Some(0);
@@ -196,7 +213,7 @@ impl TickLoad {
 }
 
 impl AdmissionBudget {
-    /// What is left for segments of this one's kind.
+    /// The remaining budget for segments of the same kind as this one, live or backlog.
     pub(crate) fn left_for(&mut self, header: &Header) -> &mut usize {
         if header.is_backlog() { &mut self.backlog_weight } else { &mut self.live_weight }
     }

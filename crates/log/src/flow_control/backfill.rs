@@ -1,30 +1,33 @@
-//! Keeps a new view from setting the pace while it works off the ticks that came during its catching up.
+//! Keeps a new view from holding back input while it works off the ticks that arrived during its backfill.
 //!
-//! It begins as far behind as that took, which looks just like being swamped. But holding back input is the cure only
-//! if it is losing ground, or if most views are new, as when a replica has started from the tables.
+//! Such a view starts with a lag as long as its backfill took, which looks like overload. Holding back input helps only
+//! if the lag is growing, or if most views are new, as when a replica has started from a snapshot of the tables.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use deltaflow_model::{CommitTime, ViewId};
 
-/// A view this close to the tables has drawn level,
+/// A view that lags the tables by no more than this has caught up.
 const CAUGHT_UP_LAG: Duration = Duration::from_millis(250);
-/// and one that is this much further back than it began is losing ground.
+/// A view whose lag has grown by this much since its backfill ended is falling behind, so input waits for it.
 const MAX_LAG_GROWTH: Duration = Duration::from_secs(1);
 
-/// Each has the lag that it began with, once it has begun.
+/// The new views that have not caught up yet, each with its lag when its backfill ended, or `None` until then.
 #[derive(Default)]
 pub struct BackfillingViews(HashMap<ViewId, Option<Duration>>);
 
 impl BackfillingViews {
-    /// The complete times of those `views` that input should wait for. The tables have got to `applied`.
+    /// The complete times of those `views` that input should wait for. The tables are complete at `applied`. A view
+    /// that is still backfilling has no complete time, and is never waited for.
     pub fn views_to_wait_for(
         &mut self,
         applied: CommitTime,
         views: impl Iterator<Item = (ViewId, Option<CommitTime>)>,
     ) -> Vec<CommitTime> {
-        let (before, mut settled, mut exempt) = (std::mem::take(&mut self.0), Vec::new(), Vec::new());
+        let before = std::mem::take(&mut self.0);
+        let mut settled = Vec::new();
+        let mut exempt = Vec::new();
         for (view, complete) in views {
             let Some(complete) = complete else {
                 self.0.insert(view, None);
@@ -50,7 +53,7 @@ impl BackfillingViews {
 mod tests {
     use super::*;
 
-    /// Whether a new view is waited for at each second, given how many it is behind. The others are prompt.
+    /// Whether a new view is waited for at each second, given its lag in seconds. The other views have no lag.
     fn waited_for(others: u64, lags: &[u64]) -> Vec<bool> {
         let mut backfilling = BackfillingViews::default();
         let mut look = |second: u64, lag: Option<u64>| {
@@ -64,12 +67,12 @@ mod tests {
     }
 
     #[test]
-    fn a_new_view_is_excused_until_it_first_draws_level() {
+    fn a_new_view_is_not_waited_for_until_it_first_catches_up() {
         assert_eq!(waited_for(3, &[8, 4, 0, 2]), [false, false, true, true]);
     }
 
     #[test]
-    fn input_waits_for_one_that_loses_ground_or_is_the_only_view() {
+    fn input_waits_for_a_new_view_that_falls_behind_or_is_the_only_view() {
         assert_eq!(waited_for(3, &[2, 3, 1]), [false, true, true]);
         assert_eq!(waited_for(0, &[8, 4]), [true, true]);
     }

@@ -1,7 +1,9 @@
-//! Follows each request from its arrival to its answer. No socket, disk or clock in here.
+//! Batches a writer's requests into segments, and tracks each request until it is answered. It uses no socket, disk or
+//! clock.
 //!
-//! Invariant: a request is in at most one segment that a tick could still admit. It goes into another only once the log
-//! itself shows that the first never will be, so our own retries apply nothing twice, with or without a producer.
+//! Invariant: a request is in at most one segment that a tick could still admit. The request goes into another segment
+//! only once the log shows that the first will never be admitted. So the writer's retries apply nothing twice, with or
+//! without a producer.
 //!
 //! ```text
 //! arrives ─▶ queued ─▶ being written ─▶ announced ─▶ admitted by a tick ─▶ answered
@@ -24,104 +26,127 @@ use crate::request::errors::{already_applied, in_doubt, overloaded, sequence_con
 use crate::request::{Request, SegmentDraft};
 use crate::segment::Notice;
 
-/// Rows are late if their event time is this far past.
+/// A row counts as late, for choosing its lane, if its event time is this far in the past.
 const LATE_AFTER: Duration = Duration::from_secs(10);
+/// How many segments of one lane may be on their way to the blob store at once.
 const WRITES_PER_LANE: usize = 4;
-/// Late rows go with the live ones while they are few. A batch may take half of the room that is left for that, so a
-/// scanner whose clock is slow finds some even while trucks upload in small batches.
+/// The total weight of late rows that may travel in the live lane. One batch may take half of what is left, so a
+/// producer with a slow clock finds room even while others upload backlogs in small batches.
 const LATE_WEIGHT_IN_LIVE: usize = 20_000;
 /// A batch with no event time is a backlog if its rows have this [weight](deltaflow_model::weight).
 const BULK_WEIGHT: usize = 10_000;
-/// The rest of a backlog waits here, since in a segment it would grow too old to admit and have to be written again.
+/// The weight of backlog that may be in segments that await a tick. The rest stays queued, since in a segment it would
+/// grow too old to admit and would have to be written again.
 const BACKLOG_WEIGHT_IN_FLIGHT: usize = 150_000;
+/// A backlog request that has been queued for this long is refused as overloaded.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(30);
+/// A notice may be lost, so it is sent again after this long, which is a little more than one tick.
 const REPEAT_NOTICE_AFTER: Duration = Duration::from_millis(70);
-/// What the requests that await an answer may hold. Backlogs leave a quarter of it to live rows.
+/// The memory that unanswered requests may hold. Backlogs may use three quarters of it, which leaves room for live
+/// rows.
 const MAX_HELD_BYTES: usize = 384 << 20;
-/// New rows are refused at once while others have been throttled for this long.
+/// New rows are refused at once while the log is throttled and an earlier segment has waited this long.
 const SHED_AFTER: Duration = Duration::from_secs(1);
 /// A request is refused when this many of its segments have gone unadmitted.
 const MAX_ATTEMPTS: u32 = 3;
 const LANES: [Lane; 3] = [Lane::Live, Lane::Backlog, Lane::Solo];
 
+/// The channel on which a request is answered.
 pub(crate) type Caller = oneshot::Sender<Result<Outcome>>;
 
+/// The writer's state machine. [`step`](Self::step) takes an event and returns the effects to carry out.
 pub(crate) struct Batcher {
+    /// The position after the last tick that was read.
     position: Position,
+    /// Whether the last tick held back live rows.
     throttled: bool,
-    /// By lane.
+    /// The requests that are in no segment yet, indexed by lane.
     queues: [VecDeque<Ticket>; 3],
-    /// By the number of their draft.
+    /// The segments that await a tick, by draft number.
     in_flight: BTreeMap<u64, InFlightSegment>,
+    /// The number of the last draft.
     drafts: u64,
     linger: Linger,
-    /// By lane.
+    /// The earliest time at which each lane may draft its next segment.
     gather_until: [Instant; 3],
     held_bytes: usize,
     late_weight_in_live: usize,
     effects: Vec<Effect>,
 }
 
-/// Requests in one lane never wait for those in another.
+/// A queue of requests. Requests in one lane never wait for those in another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Lane {
+    /// Rows with recent event times, and small batches of any kind.
     Live,
-    /// In segments of their own, so that the sequencer can hold them back alone.
+    /// Late rows and bulk loads. They get segments of their own, so that the sequencer can delay them and still admit
+    /// live rows.
     Backlog,
-    /// Each request in a segment of its own, so that the sequencer can decide on it alone.
+    /// Catalog changes, claims and guarded rows. Each gets its own segment, so that the sequencer can decide on it
+    /// separately.
     Solo,
 }
 
+/// An input to the [`Batcher`].
 pub(crate) enum Event {
+    /// A caller has submitted a request.
     Arrived(Arc<Request>, Caller),
     /// The time that [`Batcher::due`] gave has come.
     Due,
-    /// A draft is durable, or else will never be announced.
+    /// The draft with this number is durable, or could not be written and will never be announced.
     Written(u64, Result<Notice>),
-    /// A tick, and the position after it. None may be left out.
+    /// The next tick, and the position after it. No tick may be skipped.
     Tick(TickEntry, Position),
-    /// Ticks have stopped, or some will be left out, so what became of the segments can't be known.
+    /// Ticks have stopped or will be skipped, so the outcome of the segments in flight can't be known.
     LostTrack,
-    /// Ticks go on from here.
+    /// Ticks resume from this position.
     Resumed(Position),
 }
 
+/// Work that the [`Batcher`] asks its shell to do.
 pub(crate) enum Effect {
+    /// Pack and store the draft, and report back with [`Event::Written`].
     Write(SegmentDraft),
+    /// Send the notice to the sequencers.
     Announce(Notice),
+    /// Answer a request.
     Answer(Caller, Result<Outcome>),
 }
 
+/// The answer to a request that did not fail.
 pub(crate) enum Outcome {
-    /// The position is that after the tick which said so.
+    /// The request was applied, now or as an earlier duplicate. `position` follows the tick that gave the answer.
     Applied { stamp: Stamp, duplicate: bool, position: Position },
-    /// What it rests on has changed: the version of the catalog, a bookmark, or a table that its guard names.
+    /// The request was not applied, because the catalog's version, a connector record or a guarded table has changed.
     Outdated,
 }
 
+/// A request that has not been answered yet.
 struct Ticket {
     request: Arc<Request>,
     caller: Caller,
     arrived: Instant,
+    /// How many of the segments that held the request were never admitted.
     attempts: u32,
-    /// Of the request's rows.
+    /// The [weight](deltaflow_model::weight) of the request's rows.
     weight: usize,
-    /// What it counts for in `late_weight_in_live`.
+    /// The request's contribution to `late_weight_in_live`.
     late_weight: usize,
 }
 
-/// A segment whose fate is not yet known.
+/// A segment that has been neither admitted nor ruled out.
 struct InFlightSegment {
     lane: Lane,
     judged_at: CommitTime,
     weight: usize,
     tickets: Vec<Ticket>,
-    /// Once it is durable: its notice, and when that was last sent.
+    /// The segment's notice and the time at which it was last sent, or `None` until the segment is durable.
     announced: Option<(Notice, Instant)>,
 }
 
 impl Lane {
-    /// Requests are gathered into one segment while their rows weigh less than this: 51 MB of wide rows if they are live.
+    /// Requests are gathered into one segment while their rows weigh less than this: 51 MB of wide rows if they are
+    /// live.
     fn segment_weight(self) -> usize {
         match self {
             Self::Live => 200_000,
@@ -147,6 +172,7 @@ impl Batcher {
         }
     }
 
+    /// Handles one event, drafts whatever segments are due, and returns the effects to carry out.
     pub(crate) fn step(&mut self, event: Event, now: Instant) -> Vec<Effect> {
         match event {
             Event::Arrived(request, caller) => self.enqueue(request, caller, now),
@@ -160,14 +186,16 @@ impl Batcher {
         std::mem::take(&mut self.effects)
     }
 
-    /// When a segment will have been gathered.
+    /// When to send [`Event::Due`], or `None` if no lane is waiting only for its linger to end.
     pub(crate) fn due(&self) -> Option<Instant> {
         LANES.into_iter().filter(|&lane| self.can_draft(lane)).map(|lane| self.gather_until[lane as usize]).min()
     }
 
+    /// Chooses the request's lane and queues it, or refuses it if the writer is overloaded.
     fn enqueue(&mut self, request: Arc<Request>, caller: Caller, now: Instant) {
         let weight = request.weight();
-        // Rows that come with a change are for a catalog that doesn't exist yet, so ours can't tell whether they are late.
+        // Rows that come with a change are for a catalog that doesn't exist yet, so the current catalog can't tell
+        // whether they are late.
         let is_late = if request.goes_solo() { None } else { request.is_late(&self.position, LATE_AFTER) };
         let (lane, late_weight) = match is_late {
             _ if request.goes_solo() => (Lane::Solo, 0),
@@ -179,6 +207,8 @@ impl Batcher {
         self.late_weight_in_live += late_weight;
         let ticket = Ticket { request, caller, arrived: now, attempts: 0, weight, late_weight };
 
+        // Shed load if the replicas lag or memory is short. The solo lane is refused last, since dropping a view may be
+        // what ends the overload.
         let is_stuck = |pending: &InFlightSegment| self.position.time.since(pending.judged_at) > SHED_AFTER;
         let replicas_lag = self.throttled && self.in_flight.values().any(is_stuck);
         let is_refused = match lane {
@@ -222,7 +252,8 @@ impl Batcher {
         }
     }
 
-    /// One segment's worth of requests, with each table's together so that they pack into one run.
+    /// Takes one segment's worth of requests from a queue, sorted by table so that each table's rows pack into one run.
+    /// Requests that no longer fit the catalog are answered instead.
     fn gather(&mut self, lane: Lane) -> Vec<Ticket> {
         let mut tickets = Vec::new();
         let mut weight = 0;
@@ -254,14 +285,17 @@ impl Batcher {
         }
     }
 
+    /// Applies a tick to each announced segment, which is then answered, retried, announced again or left to wait.
     fn settle(&mut self, entry: &TickEntry, position: Position, now: Instant) {
         self.linger.receive(entry.time.since(self.position.time), entry.admitted.len());
-        (self.position, self.throttled) = (position, entry.throttled);
-        // Newest first, so that what is put back at the front of a queue keeps its order.
+        self.position = position;
+        self.throttled = entry.throttled;
+        // Go newest first, so that requests that return to the front of a queue keep their order.
         for (number, mut pending) in std::mem::take(&mut self.in_flight).into_iter().rev() {
             if let Some((notice, announced_at)) = &mut pending.announced {
                 if notice.header.is_mixed() && entry.change.as_ref() == Some(&notice.segment) {
-                    // Its change has been made, and it is answered at the next tick, which admits its rows.
+                    // This tick made the segment's catalog change. The answer waits for the next tick, which admits its
+                    // rows.
                 } else if entry.segments().any(|segment| *segment == notice.segment) {
                     self.answer_admitted(pending, entry);
                     continue;
@@ -275,7 +309,8 @@ impl Batcher {
             }
             self.in_flight.insert(number, pending);
         }
-        // An impatient client has sent its batch elsewhere by now, and our copy would only take the turn of another.
+        // Drop backlog requests that have waited too long. Their clients have probably resent them elsewhere, so these
+        // copies would only delay other requests.
         for ticket in std::mem::take(&mut self.queues[Lane::Backlog as usize]) {
             if ticket.caller.is_closed() || now - ticket.arrived > MAX_QUEUE_TIME {
                 self.answer(ticket, Err(overloaded()));
@@ -316,6 +351,7 @@ impl Batcher {
         }
     }
 
+    /// Tells every caller that the outcome of its request is unknown.
     fn give_up(&mut self) {
         let in_flight = std::mem::take(&mut self.in_flight).into_values().flat_map(|pending| pending.tickets);
         let queued = std::mem::take(&mut self.queues).into_iter().flatten();

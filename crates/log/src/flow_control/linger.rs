@@ -1,18 +1,24 @@
-//! How long a writer gathers requests into one segment.
+//! Decides how long a writer collects requests before it writes them as one segment.
 //!
-//! A segment costs its stores two syncs and every replica a read, however small it is. So the writers between them aim at
-//! a few segments a tick. They need not talk for that, since each of them reads how many the last tick had.
+//! A segment costs the blob stores two syncs and every replica a read, however small it is. So the writers together aim
+//! at a few segments per tick. They need no coordination for that, since each reads how many segments the last tick
+//! had.
 
 use std::time::Duration;
 
+/// How many segments all the writers together aim to put in one tick.
 const SEGMENTS_PER_TICK: usize = 8;
-/// Gathering for less would save little waiting, beside that for the tick.
+/// How many segments one writer makes per tick at most. More would save little latency, compared with the wait for the
+/// tick.
 const MAX_SEGMENTS_PER_WRITER: u32 = 4;
+/// The shortest linger, which is about a quarter of the default tick.
 const MIN_LINGER: Duration = Duration::from_millis(12);
-/// Ticks further apart than this are an outage.
+/// A longer interval between ticks is an outage, and counts as only this long.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The time that a writer leaves between two segments of one lane.
 pub(super) struct Linger {
+    /// A moving average of the interval between ticks that admit segments.
     tick: Duration,
     duration: Duration,
 }
@@ -22,11 +28,16 @@ impl Linger {
         Self { tick: Duration::ZERO, duration: MIN_LINGER }
     }
 
+    /// How long to wait after drafting a segment before drafting the next.
     pub(super) fn duration(&self) -> Duration {
         self.duration
     }
 
-    /// Takes in a tick that came `after` the one before. One odd tick moves neither figure far.
+    /// Records a tick that admitted `segments` and came `after` the one before. Both estimates are moving averages, so
+    /// one unusual tick changes little.
+    ///
+    /// For example, four busy writers that linger for 12.5 ms put 16 segments in a 50 ms tick. That is twice the
+    /// target, so each moves towards 25 ms.
     pub(super) fn receive(&mut self, after: Duration, segments: usize) {
         // An idle log's ticks are further apart than a busy one's will be.
         if segments > 0 {
@@ -42,9 +53,10 @@ impl Linger {
 mod tests {
     use super::*;
 
-    /// What so many busy writers settle on.
+    /// The linger, in milliseconds, on which this many busy writers settle.
     fn gather_ms(writers: u128, tick_ms: u64) -> u128 {
-        let (mut linger, tick) = (Linger::new(), Duration::from_millis(tick_ms));
+        let mut linger = Linger::new();
+        let tick = Duration::from_millis(tick_ms);
         for _ in 0..500 {
             linger.receive(tick, (writers * tick.as_micros() / linger.duration().as_micros()) as usize);
         }

@@ -1,4 +1,47 @@
-//! Flow control: how much input is let in, and when.
+//! Flow control: slows input to the speed at which the replicas can apply it.
+//!
+//! Every replica must process a row once it has a stamp, so excess input has to be delayed or refused before it gets
+//! one. That takes a feedback loop through three kinds of process, and this module has the decisions of all three.
+//! Nothing here uses a socket, a disk or a clock. Each part is given events and the current time, so the whole loop can
+//! be simulated, as `src/tests/flow_control.rs` does.
+//!
+//! ```text
+//!          requests             notices of segments                      ticks
+//! clients ─────────▶ Batcher ────────────────────────▶ AdmissionControl ────────▶ tables and views
+//!    ▲              (gateway)                            (sequencer)                (replica)
+//!    │                │   ▲                               │       ▲                     │ complete times
+//!    └────────────────┘   └───────────────────────────────┘       │                     ▼
+//!      receipts, or         ticks: which segments are admitted,   └───────────── ViewBackpressure
+//!      `Overloaded`         and whether input is throttled          progress     BackfillingViews
+//! ```
+//!
+//! 1. The **batcher** (`batcher.rs`, `linger.rs`) collects requests into segments, and keeps live rows apart from
+//!    backlogs, which are late rows and bulk loads. It bounds the memory that waiting requests hold, and refuses new
+//!    ones while the log is throttled.
+//! 2. **Admission control** (`admission.rs`) gives each tick a budget, from how far the replicas lag. It has three
+//!    responses, from mild to severe. Backlogs are always limited to a window. A lag that persists makes ticks less
+//!    frequent, which saves the replicas their fixed cost per tick. A lag of two seconds stops all rows.
+//! 3. **View backpressure** ([`ViewBackpressure`], [`BackfillingViews`]) decides which tick a replica reports as
+//!    applied. It leaves out a view that is slow on its own, or that is catching up after its backfill, so that one
+//!    view can't hold back the input of all the others.
+//!
+//! A view's budget of work, and the suspension of a view, belong to the replica and are not decided here.
+//!
+//! # Example
+//!
+//! A replica can apply 500,000 rows a second, and clients begin to send 1,000,000.
+//!
+//! 1. Each 50 ms tick admits 50,000 rows, which take 100 ms to apply, so the replica falls further behind at each tick.
+//! 2. Once it is more than two ticks behind, lag accumulates, and the interval between ticks grows to 200 ms.
+//! 3. Once 1,000,000 rows are admitted but not applied, or the oldest of them is two seconds old, the budget is zero.
+//!    Ticks go on, but admit no rows and are marked as throttled.
+//! 4. The batcher sees a throttled tick. If one of its segments has waited for over a second, it refuses new requests
+//!    with `Overloaded`, which tells the client that nothing was applied and that it should send them again later.
+//! 5. The replica works off its queue and reports its progress, and the next tick has a budget again.
+//!
+//! So the replica stays busy, its views stay a bounded time behind, and the excess waits at the clients. Had only one
+//! of many views been slow, the replica would have reported the progress of the others, and nothing would have been
+//! held back.
 
 pub(crate) mod admission;
 mod backfill;

@@ -1,12 +1,15 @@
-//! A tick each second, of a thousand rows, whose time is the second's number.
+//! In these tests a tick of a thousand rows comes each second, and its time is the number of that second.
 
 use super::*;
 
-/// Runs for `seconds`, with each view complete at a function of the time. Returns the last pace, and the runaways.
+/// Runs for `seconds`, with each view complete at a function of the time. Returns the last decision, and the runaways.
 fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> (BackpressureDecision, Vec<ViewId>) {
-    let (mut backpressure, mut runaways, mut decision) = (ViewBackpressure::new(CommitTime(0), 0), Vec::new(), None);
+    let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
+    let mut runaways = Vec::new();
+    let mut decision = None;
     for second in 1..=seconds {
-        let (now, applied) = (Duration::from_secs(second), CommitTime(tables(second)));
+        let now = Duration::from_secs(second);
+        let applied = CommitTime(tables(second));
         backpressure.note_sent(now, CommitTime(second), second, 1000);
         let mut times: Vec<_> = views.iter().map(|view| CommitTime(view(second))).collect();
         runaways.extend(backpressure.runaways(now, applied, &(0..).map(ViewId).zip(times.clone()).collect::<Vec<_>>()));
@@ -28,7 +31,7 @@ fn input_waits_for_several_views_that_are_a_little_behind_but_not_for_one() {
 }
 
 #[test]
-fn input_waits_for_one_view_that_a_bulk_load_has_swamped() {
+fn input_waits_for_one_view_that_is_working_through_a_bulk_load() {
     let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
     backpressure.note_sent(Duration::ZERO, CommitTime(1), 1, 500_000);
     assert_eq!(

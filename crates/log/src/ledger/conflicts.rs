@@ -1,11 +1,12 @@
-//! Lets a writer change rows on the strength of what it has read, though others write to the same tables.
+//! Detects conflicts between a transaction's reads and other writers' rows.
 //!
-//! Such rows come with a [`Guard`], and are passed over if a table that it names has been written to since it was read.
-//! That alone keeps them right, but under a steady stream of writes they would never get in. So a writer that has lost
-//! makes a [`Claim`], and for a moment nobody else's rows are admitted to those tables.
+//! A transaction's rows come with a [`Guard`], and are skipped if a table that the guard names has been written to
+//! since it was read. That is enough for correctness, but under a steady stream of writes the transaction would never
+//! commit. So after a conflict the writer makes a [`Claim`] for a table lease, during which no other rows are admitted
+//! to those tables.
 //!
-//! Invariant: none of this is saved, and none need be. A forgotten write counts as a conflict, and a forgotten claim
-//! only causes one. See `journal/changing-rows-that-were-read.md`.
+//! Invariant: this state need not be saved. A forgotten write counts as a conflict, and a forgotten claim only causes
+//! one. See `journal/changing-rows-that-were-read.md`.
 
 use std::collections::BTreeMap;
 
@@ -14,41 +15,43 @@ use deltaflow_model::{CommitTime, TableId};
 
 use crate::segment::{Claim, Guard, Header, SegmentPayload};
 
-/// Which tables have been written to when, and which are claimed.
+/// Tracks when each table was last written to, and which tables are leased.
 #[derive(Clone, Default)]
 pub(crate) struct ConflictTracker {
-    /// Up to this time, any table may have been.
+    /// Writes up to this time are unknown, so any table may have been written to until then.
     forgotten_through: CommitTime,
     written: BTreeMap<TableId, CommitTime>,
-    /// Each with the time at which it lapses.
+    /// The claims that have been granted, each with the time at which it expires.
     claims: Vec<(Claim, CommitTime)>,
 }
 
 impl ConflictTracker {
+    /// A tracker that knows nothing of the writes up to `time`.
     pub(crate) fn unknown_through(time: CommitTime) -> Self {
         Self { forgotten_through: time, ..Self::default() }
     }
 
-    /// Whether a tick at `time` must leave the segment for a later one.
+    /// Whether a tick at `time` must leave the segment for a later tick, because another writer has leased one of its
+    /// tables.
     pub(crate) fn holds_back(&self, header: &Header, time: CommitTime) -> bool {
         let wanted = if let SegmentPayload::Claim(claim) = &header.payload { &claim.tables } else { header.tables() };
         let mut of_others = self.claims_at(time).filter(|claim| Some(claim.id) != ended_by(header));
         of_others.any(|claim| claim.tables.iter().any(|table| wanted.contains(table)))
     }
 
-    /// Whether others may be waiting for this segment.
+    /// Whether the segment ends a lease, so that other writers may be waiting for it.
     pub(crate) fn is_awaited(&self, header: &Header, time: CommitTime) -> bool {
         self.claims_at(time).any(|claim| Some(claim.id) == ended_by(header))
     }
 
-    /// Whether the segment's rows rest on something that may no longer be so.
+    /// Whether a table that the segment's guard names has been dropped, or may have been written to since it was read.
     pub(crate) fn is_outdated(&self, header: &Header, catalog: &Catalog) -> bool {
         let Some(guard) = header.guard() else { return false };
         let last_write = |table| self.written.get(table).copied().unwrap_or(self.forgotten_through);
         guard.tables.iter().any(|table| catalog.table(*table).is_none() || last_write(table) > guard.since)
     }
 
-    /// Takes in a segment that a tick at `time` admits.
+    /// Records a segment that a tick at `time` admits.
     pub(crate) fn record(&mut self, header: &Header, is_applied: bool, time: CommitTime) {
         self.claims.retain(|(claim, lapses)| time < *lapses && Some(claim.id) != ended_by(header));
         if let SegmentPayload::Claim(claim) = &header.payload {
@@ -58,12 +61,13 @@ impl ConflictTracker {
         }
     }
 
-    /// Takes in a purge at `time`, which outdates what was read of its table as any other write does.
+    /// Records a purge at `time`, which conflicts with earlier reads of its table like any other write.
     pub(crate) fn record_purge(&mut self, table: TableId, time: CommitTime) {
         self.written.insert(table, time);
     }
 
-    /// Whether a write that it knows of has broken the guard. Those that it has forgotten, another sequencer may know.
+    /// Whether a known write conflicts with the guard. Unknown writes don't count, since the sequencer that made the
+    /// tick may have known that there were none.
     pub(crate) fn contradicts(&self, guard: &Guard) -> bool {
         guard.tables.iter().any(|table| self.written.get(table).is_some_and(|&time| time > guard.since))
     }

@@ -1,4 +1,5 @@
-//! All that must be known of the past to decide a tick: a function of the log alone, so every sequencer has the same.
+//! The state from which a sequencer decides the next tick. It is a function of the log alone, so every sequencer has
+//! the same.
 
 mod conflicts;
 mod receipts;
@@ -16,8 +17,10 @@ use crate::entry::{CompactionState, PassedOver, Stamp, TickEntry};
 use crate::segment::{Header, Notice};
 use crate::{BlobName, Position};
 
+/// How often expired receipts and dropped tables are forgotten.
 const TIDY_EVERY_TICKS: u64 = 512;
 
+/// The result of applying every tick up to a position.
 #[derive(Default)]
 pub(crate) struct Ledger {
     pub position: Position,
@@ -25,21 +28,24 @@ pub(crate) struct Ledger {
     pub compaction_lease: CompactionLease,
     pub dedup: DedupState,
     pub conflicts: ConflictTracker,
-    /// The segment whose change to the catalog the last tick made, if it has rows too. The next tick must admit those.
-    /// No fold is made meanwhile, so this need not be saved.
+    /// The segment whose catalog change the last tick made, if the segment also has rows. The next tick must admit
+    /// those rows. No snapshot is taken in between, so this need not be saved.
     pub unfinished: Option<Notice>,
 }
 
-/// What keeps anything from being applied twice. It is saved before the ticks that it came from are trimmed.
+/// The state that keeps batches and segments from being applied twice. It is saved before the ticks that it came from
+/// are trimmed.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct DedupState {
     pub receipts: Receipts,
-    /// The segments that have been admitted, each until its time to be admitted by has passed.
+    /// The segments that have been admitted, each with its admission deadline. A segment is forgotten once that has
+    /// passed.
     pub admitted: BTreeMap<BlobName, CommitTime>,
 }
 
 impl Ledger {
-    /// `headers` has one for each of the tick's segments.
+    /// Advances the ledger by one tick, and panics if the tick breaks a rule of the log. `headers` has one header for
+    /// each of the tick's segments.
     pub(crate) fn apply(&mut self, entry: &TickEntry, headers: &[Arc<Header>]) {
         let DedupState { receipts, admitted } = &mut self.dedup;
         // A tick that finishes a transaction does nothing else, and its segment was checked with the tick before.
@@ -52,7 +58,7 @@ impl Ledger {
             let earlier = admitted.insert(segment.clone(), header.admit_by());
             assert!(earlier.is_none(), "{} was admitted twice", segment);
         }
-        // Names start with that time, so the first is the first to go.
+        // A segment's name starts with its deadline, so the segments expire in the order of their names.
         while let Some(first) = admitted.first_entry().filter(|first| *first.get() <= entry.time) {
             first.remove();
         }
@@ -62,6 +68,7 @@ impl Ledger {
         self.unfinished = mixed.map(|(segment, header)| Notice { segment: segment.clone(), header: header.clone() });
         self.compaction.clone_from(&entry.compaction);
         self.compaction_lease = entry.compaction_lease;
+        // Record which tables were written to, and a receipt for each batch that was applied.
         for (admission, header) in entry.admitted.iter().zip(headers) {
             let is_applied = admission.passed_over(0) != Some(PassedOver::Outdated);
             let is_wrong = is_applied && header.guard().is_some_and(|guard| self.conflicts.contradicts(guard));

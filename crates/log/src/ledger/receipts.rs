@@ -1,7 +1,8 @@
-//! Which sequences each producer has used, and what its recent batches were told.
+//! Remembers which sequences each producer has used, and the stamps of its recent batches.
 //!
-//! Invariant: a sequence that was applied is never reported free, until its producer has been idle for a week. They are
-//! kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a hundred.
+//! Invariant: a sequence that was applied is never reported free, until its producer has been idle for a week.
+//! Sequences are kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a
+//! hundred.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
@@ -15,26 +16,28 @@ use crate::entry::{PassedOver, Stamp};
 use crate::lateness::ADMISSION_WINDOW;
 use crate::segment::{BatchHeader, Origin};
 
-/// A receipt is kept while it is among this many of its producer's latest,
+/// A producer's latest receipts, up to this many, are kept whatever their age.
 const LATEST_KEPT: usize = 64;
-/// or for this much running time, which is a minute and a little slack.
+/// Every receipt is kept for at least this much running time, which is a minute and a little slack.
 const RECENT_SECONDS: u64 = 65;
+/// A producer that has sent nothing for this long is forgotten.
 const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Receipts {
     producers: HashMap<String, Producer>,
-    /// Batches that were lately refused whole, with the time that they were judged by.
+    /// Recent batches of which every row was refused, by producer and sequence, with the time by which they were
+    /// judged.
     refused: HashMap<(String, i64), CommitTime>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Producer {
-    /// Its first stamp, which tells it from an earlier bearer of its name that has been forgotten.
+    /// The producer's first stamp, which distinguishes it from a forgotten producer of the same name.
     since: CommitTime,
-    /// The first and last of each run of applied sequences.
+    /// The first and last sequence of each range of applied sequences.
     applied: BTreeMap<i64, i64>,
-    /// Oldest first.
+    /// The receipts that are still kept, oldest first.
     recent: VecDeque<Kept>,
 }
 
@@ -47,7 +50,7 @@ struct Kept {
 }
 
 impl Receipts {
-    /// Why a batch must not be given this stamp, if there is a reason.
+    /// The reason not to apply a batch at this stamp, or `None` if it may be applied.
     pub(crate) fn objection(&self, origin: &Origin, stamp: Stamp) -> Option<PassedOver> {
         let producer = self.producers.get(&origin.producer).filter(|producer| producer.is_remembered(stamp.time));
         match producer.filter(|producer| producer.has_applied(origin.sequence)) {
@@ -64,7 +67,7 @@ impl Receipts {
         }
     }
 
-    /// Notes a batch to which there was no objection.
+    /// Records a batch to which there was no [`objection`](Self::objection).
     pub(crate) fn record(&mut self, batch: &BatchHeader, stamp: Stamp, running: Duration) {
         let Some(Origin { ref producer, sequence, digest }) = batch.origin else { return };
         if batch.weight == 0 {
@@ -83,7 +86,7 @@ impl Receipts {
         producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs() });
     }
 
-    /// Forgets whatever need no longer be known. Looks at every producer, so it is not for every tick.
+    /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
     pub(crate) fn tidy(&mut self, now: &Position) {
         self.refused.retain(|_, judged_at| now.time.since(*judged_at) < ADMISSION_WINDOW);
         self.producers.retain(|_, producer| {
@@ -103,7 +106,8 @@ impl Receipts {
         let slice = |(name, producer): (&String, &Producer)| {
             let recent = producer.recent.range(producer.count_before(span.start)..producer.count_before(span.end));
             (recent.len() > 0).then(|| {
-                let (applied, recent) = (producer.applied.clone(), recent.cloned().collect());
+                let applied = producer.applied.clone();
+                let recent = recent.cloned().collect();
                 (name.clone(), Producer { since: producer.since, applied, recent })
             })
         };
@@ -126,7 +130,8 @@ impl Receipts {
 }
 
 impl Producer {
-    /// This goes by the time alone, and not by when we last tidied, so that all sequencers agree.
+    /// Whether the producer has been active within [`IDLE_LIMIT`]. The answer does not depend on when the receipts were
+    /// last tidied, so all sequencers agree.
     fn is_remembered(&self, now: CommitTime) -> bool {
         self.recent.back().is_some_and(|last| now.since(last.stamp.time) <= IDLE_LIMIT)
     }
@@ -139,6 +144,7 @@ impl Producer {
         self.applied.range(..=sequence).next_back().is_some_and(|(_, &last)| sequence <= last)
     }
 
+    /// Adds a sequence, joining it to the ranges on either side. For example, adding 4 to 1..=3 and 5..=9 leaves 1..=9.
     fn mark_applied(&mut self, sequence: i64) {
         assert!(!self.has_applied(sequence), "sequence {sequence} was applied twice");
         let last = sequence.checked_add(1).and_then(|next| self.applied.remove(&next)).unwrap_or(sequence);
@@ -148,7 +154,8 @@ impl Producer {
         }
     }
 
-    /// Sequences nearly always rise, so bisection nearly always finds it.
+    /// The receipt for a sequence, if it is still kept. Sequences nearly always rise, so a binary search is tried
+    /// first.
     fn receipt(&self, sequence: i64) -> Option<&Kept> {
         match self.recent.binary_search_by_key(&sequence, |kept| kept.sequence) {
             Ok(at) => Some(&self.recent[at]),

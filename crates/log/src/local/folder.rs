@@ -1,7 +1,7 @@
-//! Blobs as plain files.
+//! Stores blobs as plain files.
 //!
-//! New rows are refused while there is still some room, so that ticks go on, tables can be dropped, and folding, which
-//! is what frees space, can still write.
+//! New rows are refused while there is still some room, so that ticks go on, tables can be dropped, and compaction,
+//! which is what frees space, can still write.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -19,17 +19,17 @@ use crate::compaction::{MANIFEST_EXTENSION, TABLES};
 use crate::tasks::offload;
 use crate::{BlobName, BlobStore};
 
-/// Where files are until they are whole.
+/// The folder that holds files while they are being written.
 const SCRATCH: &str = ".partial";
 
-/// A [`BlobStore`] in a folder, which nothing else may be writing blobs to. Cheap to clone.
+/// A [`BlobStore`] in a folder, which nothing else may be writing blobs to. It is cheap to clone.
 #[derive(Clone)]
 pub struct Folder(Arc<Files>);
 
 struct Files {
     root: PathBuf,
     scratch_files: AtomicU64,
-    /// The rows that have come since the last fold, for which the next will need as much room again.
+    /// The size of the segments written since the last snapshot. The next snapshot will need about as much room again.
     uncompacted_bytes: AtomicU64,
     /// The folders known to be durable. One that merely exists may be a moment old, or left by a killed process.
     durable_folders: Mutex<BTreeMap<PathBuf, Arc<Names>>>,
@@ -39,7 +39,7 @@ struct Files {
 #[derive(Default)]
 struct Names {
     added: AtomicU64,
-    /// How many of them are durable.
+    /// How many of the added names are durable.
     synced: Mutex<u64>,
 }
 
@@ -62,12 +62,14 @@ impl Folder {
 #[async_trait]
 impl BlobStore for Folder {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
-        let (files, name) = (self.0.clone(), name.clone());
+        let files = self.0.clone();
+        let name = name.clone();
         offload(move || files.put(&name, &bytes).map_err(failed("write", &files.path(&name)))).await
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        let (path, name) = (self.0.path(name), name.clone());
+        let path = self.0.path(name);
+        let name = name.clone();
         let get = move || match unless_missing(fs::read(&path)).map_err(failed("read", &path))? {
             Some(bytes) => name.verify(&bytes).map(|()| Some(bytes.into())),
             None => Ok(None),
@@ -76,7 +78,8 @@ impl BlobStore for Folder {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
-        let (files, folder) = (self.0.clone(), folder.to_owned());
+        let files = self.0.clone();
+        let folder = folder.to_owned();
         let list = move || {
             let mut names = Vec::new();
             files.list(&folder, &mut names).map(|()| names).map_err(failed("list", &files.root.join(&folder)))
@@ -135,8 +138,8 @@ impl Files {
 impl Names {
     /// Makes durable a name that has just been added.
     ///
-    /// Syncs take turns, and one serves all who waited for it. Side by side, one might fail and lose the name of
-    /// another, which would then succeed, and be confirmed in the moment before the process stops.
+    /// Syncs run one at a time, and each covers all the names added before it began. If two ran at once, one might fail
+    /// and lose the other's name. The other would then succeed, and confirm a lost blob just before the process stops.
     fn sync(&self, folder: &Path) -> io::Result<()> {
         let ours = self.added.fetch_add(1, Ordering::SeqCst) + 1;
         let mut synced = self.synced.lock().expect("a failed sync stops everything");

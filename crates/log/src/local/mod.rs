@@ -1,4 +1,4 @@
-//! The log in one folder on one machine.
+//! Stores the log in one folder on one machine.
 //!
 //! ```text
 //! lock        held by the one process that may use the folder
@@ -23,7 +23,8 @@ pub use self::folder::Folder;
 use self::tick_files::TickFiles;
 use crate::Log;
 
-/// The room on a disk that is kept for the log's own upkeep: this much, or an eighth of a small disk.
+/// The disk space that is reserved for ticks and compaction. On a small disk the reserve is an eighth of the disk
+/// instead.
 const RESERVE_BYTES: u64 = 256 << 20;
 
 impl Log {
@@ -39,11 +40,12 @@ impl Log {
     }
 }
 
-/// The right to use a folder.
+/// An exclusive lock on a folder.
 struct Lock(File);
 
 impl Drop for Lock {
-    /// Closing is not enough, since a child process has a copy of the file for a moment after it is started.
+    /// Unlocks the file. Closing it is not enough, since a child process has a copy of it for a moment after it is
+    /// started.
     fn drop(&mut self) {
         self.0.unlock().ok();
     }
@@ -76,18 +78,19 @@ pub fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
     check_room_leaving(folder, bytes, |reserve| reserve)
 }
 
-/// The same for a table's file. A fold may use the reserve, but a large file must leave half of it, since it takes a tick
-/// to begin the attempt that deletes the files of a failed one. A small file leaves less, so that dropping a table
-/// still frees a disk that something else has filled.
+/// Like [`check_room`], for a table's file. Compaction may use the reserve, but a large file must leave half of it,
+/// since a failed attempt's files are deleted only after another tick has been written. A small file may leave less, so
+/// that dropping a table still frees a disk that something else has filled.
 fn check_room_for_compaction(folder: &Path, bytes: u64) -> io::Result<()> {
     const FREE_BYTES_PER_BYTE: u64 = 8;
     check_room_leaving(folder, bytes, |reserve| (reserve / 2).min(FREE_BYTES_PER_BYTE * bytes))
 }
 
-/// `left` says how many bytes must stay free, given the size of the reserve.
+/// Fails unless `bytes` fit on the disk. `left` says how many bytes must stay free, given the size of the reserve.
 fn check_room_leaving(folder: &Path, bytes: u64, left: impl FnOnce(u64) -> u64) -> io::Result<()> {
     let disk = rustix::fs::statvfs(folder)?;
-    let (size, free) = (disk.f_blocks.saturating_mul(disk.f_frsize), disk.f_bavail.saturating_mul(disk.f_frsize));
+    let size = disk.f_blocks.saturating_mul(disk.f_frsize);
+    let free = disk.f_bavail.saturating_mul(disk.f_frsize);
     if free.saturating_sub(left(RESERVE_BYTES.min(size / 8))) < bytes {
         Err(ErrorKind::StorageFull.into())
     } else {
@@ -112,7 +115,7 @@ fn write_whole(scratch: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
         let mut file = File::create(scratch)?;
         io::Write::write_all(&mut file, bytes)?;
         match file.sync_all() {
-            // Some file systems only find out now. Nothing is lost by it, since the file is thrown away.
+            // Some file systems report a full disk only at the sync. Nothing is lost, since the file is thrown away.
             Err(error) if is_full(&error) => return Err(error),
             outcome => must_sync(outcome, scratch),
         }

@@ -1,7 +1,7 @@
-//! Ticks in a series of files, each named for its first.
+//! Stores ticks in a series of files, each named for the index of its first tick.
 //!
 //! Invariant: a torn tail is dropped, and any other damage is reported. The last record alone can't say which of the
-//! two it has suffered, so after each sync, and before anyone hears of the tick, the count of ticks goes into a file of
+//! two it has suffered, so after each sync, and before the tick is shown to anyone, the count of ticks goes into a file of
 //! its own. That file is not synced, so after a loss of power it may be a few seconds low, but it is never high.
 //!
 //! A file is filled with zeros when it is made. Appending then syncs no metadata, and goes on working on a full disk.
@@ -30,7 +30,7 @@ use crate::log::{damaged, unreadable};
 use crate::tasks::offload;
 use crate::{Appended, TickIndex, TickStore};
 
-/// Its version stands for the layout of all these files.
+/// The format of the count file, whose version stands for the layout of all the tick files.
 const COUNT_FORMAT: Format = Format::new("tick count", 1);
 const FILE_BYTES: usize = 1 << 20;
 const TICKS_PER_READ: usize = 1024;
@@ -59,7 +59,8 @@ struct Disk {
 }
 
 impl TickFiles {
-    /// `has_history` says that there is other evidence of a tick having been written.
+    /// Loads the ticks in `folder`, and fails if any is damaged or missing. `has_history` says that there is other
+    /// evidence that a tick was written.
     pub(super) fn open(folder: &Path, has_history: bool, lock: Lock) -> Result<Self> {
         create_folder(folder).map_err(failed("create", folder))?;
         let files = list(folder).map_err(failed("list", folder))?;
@@ -78,7 +79,8 @@ impl TickFiles {
         }
 
         let tail = last.map(|(path, used, content)| reopen(&path, content, used).map_err(failed("write", &path)));
-        let (tail, count) = (tail.transpose()?, open_count(folder, held.head()).map_err(failed("write", folder))?);
+        let tail = tail.transpose()?;
+        let count = open_count(folder, held.head()).map_err(failed("write", folder))?;
         let (publish, held) = watch::channel(held);
         let disk = Disk { folder: folder.into(), files, tail, count, held: publish, _lock: lock };
         Ok(Self { disk: Arc::new(Mutex::new(disk)), held })
@@ -125,7 +127,8 @@ impl RetainedTicks {
         self.first + self.ticks.len() as u64
     }
 
-    /// Takes a file's ticks, and returns how many bytes they fill; or `None` if a good record follows a bad one.
+    /// Loads a file's ticks, and returns how many bytes they fill. Returns `None` if a good record follows a bad one,
+    /// which a torn write can't explain.
     fn load(&mut self, content: &[u8]) -> Option<usize> {
         let mut rest = content;
         while let Some((checksum, tick, after)) = split_record(rest) {
@@ -166,7 +169,8 @@ impl Disk {
     }
 
     fn start_file(&mut self, first: TickIndex, needed_bytes: usize) -> io::Result<()> {
-        let (path, size) = (file_path(&self.folder, first), FILE_BYTES.max(needed_bytes));
+        let path = file_path(&self.folder, first);
+        let size = FILE_BYTES.max(needed_bytes);
         self.tail = None;
         write_whole(&self.folder.join("partial"), &path, &vec![0; size])?;
         sync_folder(&self.folder)?;
@@ -177,7 +181,8 @@ impl Disk {
         Ok(())
     }
 
-    /// Each deletion is synced before the next, so that a loss of power can't leave a gap between files.
+    /// Deletes the files that hold only ticks before `before`. Each deletion is synced before the next, so that a loss
+    /// of power can't leave a gap between files.
     fn trim(&mut self, before: TickIndex) -> io::Result<()> {
         self.held.send_if_modified(|held| {
             held.ticks.drain(..before.saturating_sub(held.first) as usize);
@@ -246,7 +251,7 @@ fn open_count(folder: &Path, count: TickIndex) -> io::Result<File> {
     Ok(file)
 }
 
-/// Always the same length, so that it can be overwritten in place.
+/// Encodes the count at a fixed length, so that it can be overwritten in place.
 fn encode_count(count: TickIndex) -> Bytes {
     COUNT_FORMAT.encode(&count.to_le_bytes())
 }

@@ -2,11 +2,13 @@
 
 use deltaflow_model::{Code, Error};
 
+/// The request was not applied, and may be sent again.
 pub(crate) fn overloaded() -> Error {
     Error::new(Code::Overloaded, "input is arriving faster than the views can take it, so this was not applied")
         .with_hint("Wait a moment, and send it again.")
 }
 
+/// The request may or may not have been applied.
 pub(crate) fn in_doubt() -> Error {
     Error::new(Code::Unavailable, "this node has lost touch with the log, so this may or may not have been applied")
         .with_hint("Send it again, to any node, with the same producer and sequence.")

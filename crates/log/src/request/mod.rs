@@ -1,4 +1,4 @@
-//! What callers ask of a writer, and how a few such requests become a segment.
+//! The requests that callers make of a writer, and how several of them are packed into a segment.
 
 pub(crate) mod errors;
 
@@ -17,19 +17,21 @@ use crate::segment::{Claim, Guard};
 use crate::share::Accepted;
 use crate::{ConnectorRecord, Position};
 
-/// Roughly what a request holds on to besides its rows.
+/// Roughly how much memory a request takes besides its rows.
 const OVERHEAD_BYTES: usize = 512;
 /// A request is stored in one segment, which must fit in one message of 1 GiB. This leaves room for how it is encoded.
 const MAX_REQUEST_BYTES: usize = 768 << 20;
 
+/// What a caller asks a writer to put in the log.
 pub(crate) enum Request {
     Rows {
         writes: Vec<Write>,
         origin: Option<Origin>,
-        /// Applies nothing if any row is refused.
+        /// Whether one refused row prevents all the others from being applied.
         all_or_nothing: bool,
         guard: Option<Guard>,
     },
+    /// Rows that are applied if and only if the connector record is.
     WithRecord {
         writes: Vec<Write>,
         record: Arc<ConnectorRecord>,
@@ -45,19 +47,22 @@ pub(crate) enum Request {
     },
 }
 
-/// Makes what is to be written in place of rows that are late or early. Each is given by its write, its row in that, and
-/// the reason. Only as a segment is packed is it known which they are.
+/// Builds the write that replaces rows that are late or early, such as rows for a dead-letter table. Each refused row
+/// is given as the index of its write, its index in that write, and the reason. This is a callback because the refused
+/// rows are known only when the segment is packed.
 pub type Divert = Arc<dyn Fn(Vec<(usize, usize, Error)>) -> Write + Send + Sync>;
 
-/// The makings of a segment. Packing it is slow, so that is left to another thread.
+/// The requests that will form one segment. Packing them is slow, so it is done on another thread.
 pub(crate) struct SegmentDraft {
     pub number: u64,
     pub is_backlog: bool,
+    /// The position whose time decides which rows are late or early, and whose catalog the rows must fit.
     pub judged_at: Position,
     pub requests: Vec<Arc<Request>>,
 }
 
 impl Request {
+    /// Whether the request needs a segment of its own.
     pub(crate) fn goes_solo(&self) -> bool {
         matches!(self, Self::Change(_) | Self::Claim(_) | Self::Mixed { .. } | Self::Rows { guard: Some(_), .. })
     }
@@ -66,7 +71,7 @@ impl Request {
         if let Self::Change(change) | Self::Mixed { change, .. } = self { Some(change) } else { None }
     }
 
-    /// Whether most of its rows are late. `None` if they have no event time to tell by.
+    /// Whether most of the request's rows are older than `late_after`. `None` if their tables have no event time.
     pub(crate) fn is_late(&self, now: &Position, late_after: Duration) -> Option<bool> {
         let fresh_from = now.time.saturating_sub(late_after).as_event_time().0;
         let count_late = |(table, _, rows): &Write| {
@@ -88,7 +93,7 @@ impl Request {
         self.writes().iter().map(|(.., rows)| rows.len()).sum()
     }
 
-    /// The [weight](deltaflow_model::weight) of its rows.
+    /// The [weight](deltaflow_model::weight) of the request's rows.
     pub(crate) fn weight(&self) -> usize {
         weight_of(self.writes())
     }
@@ -97,7 +102,7 @@ impl Request {
         OVERHEAD_BYTES + self.writes().iter().map(|(.., rows)| rows.heap_bytes()).sum::<usize>()
     }
 
-    /// Whether it could be applied to this catalog. Nothing enters the log unless it could.
+    /// Fails unless the request could be applied to this catalog. Only requests that pass enter the log.
     pub(crate) fn check(&self, catalog: &Catalog) -> Result<()> {
         let bytes: usize = self.writes().iter().map(|(.., rows)| rows.value_bytes()).sum();
         if bytes > MAX_REQUEST_BYTES {
@@ -110,7 +115,8 @@ impl Request {
             catalog.to_mut().apply(change)?;
         }
         self.writes().iter().try_for_each(|(id, _, rows)| {
-            let (fields, columns) = (&table(&catalog, *id)?.fields, rows.columns());
+            let fields = &table(&catalog, *id)?.fields;
+            let columns = rows.columns();
             let layouts = fields.iter().map(|field| field.ty.layout()).take(columns.len());
             assert!(
                 layouts.eq(columns.iter().map(|column| column.layout())),
@@ -122,8 +128,11 @@ impl Request {
 }
 
 impl SegmentDraft {
+    /// Builds the segment, without the rows that are late or early.
     pub(crate) fn pack(&self, sharding: Sharding) -> Segment {
-        let (judged_at, mut batches, mut accepted) = (self.judged_at.time, Vec::new(), Vec::new());
+        let judged_at = self.judged_at.time;
+        let mut batches = Vec::new();
+        let mut accepted = Vec::new();
         for (place, request) in (0..).zip(&self.requests) {
             let accept = |(table, op, rows)| Accepted { place, table: self.table(table), op, rows };
             match &**request {
@@ -175,8 +184,9 @@ impl SegmentDraft {
         Segment::new(Header { judged_at, payload }, &accepted, sharding)
     }
 
-    /// If any row is refused, the segment has neither the rows nor the change. It still goes to the sequencer, whose
-    /// answer ends the guard's turn and tells the caller by what time the rows were judged.
+    /// Packs a catalog change together with its rows. If any row is refused, the segment has neither. It still goes to
+    /// the sequencer, whose tick ends the guard's table lease and tells the caller the time by which the rows were
+    /// judged.
     fn pack_mixed(&self, change: &Arc<CatalogChange>, writes: &[Write], guard: &Guard, sharding: Sharding) -> Segment {
         let mut changed = Self { judged_at: self.judged_at.clone(), requests: Vec::new(), ..*self };
         Arc::make_mut(&mut changed.judged_at.catalog)
@@ -200,6 +210,7 @@ impl SegmentDraft {
         Segment::new(Header { judged_at, payload }, &accepted, sharding)
     }
 
+    /// The rows of a write that are in time, widened to the table's current columns.
     fn judge(&self, (id, op, rows): &Write) -> Write {
         (*id, *op, self.table(*id).fit(self.cutoffs(*id).accepted(rows)))
     }

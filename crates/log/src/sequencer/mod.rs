@@ -1,8 +1,8 @@
 //! Gives each batch its stamp, by appending ticks.
 //!
 //! Invariant: a new tick is later than every tick before it, even after a restart or a change of leader. There is no
-//! election. Every sequencer hears the same notices and follows the same log; whichever wrote the last tick writes the
-//! next, the others do when it is overdue, and the tick store's compare-and-swap settles any race.
+//! election. Every sequencer receives the same notices and follows the same log. The one that wrote the last tick
+//! writes the next, the others step in when that is overdue, and the tick store's compare-and-swap settles any race.
 //!
 //! `journal/every-answer-is-a-tick.md` has the reasons and the figures.
 
@@ -32,7 +32,8 @@ use crate::{Appended, Clock, Log, SequencerLink, TickIndex};
 const PREFETCH_TICKS: usize = 16;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Gives stamps, or stands by to. While it holds the lease for that, it also folds and trims the log. Stops when dropped.
+/// Appends ticks, or stands by to take over. While it holds the compaction lease, it also compacts and trims the log.
+/// It stops when dropped.
 pub struct Sequencer {
     log: Log,
     link: SequencerLink,
@@ -42,18 +43,20 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    /// Of several sequencers, that of the lowest `rank` (from 0) is the first to step in.
+    /// Starts a sequencer with the default [`TICK`]. Among standbys, the one with the lowest `rank` (from 0) takes over
+    /// first.
     pub fn start(log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
         Self::ticking_every(TICK, log, clock, rank)
     }
 
-    /// All the sequencers of a log should be given the same `tick`, or those with a shorter one keep stepping in.
+    /// Starts a sequencer that ticks at this interval. All the sequencers of a log should have the same `tick`, or
+    /// those with a shorter one keep taking over.
     pub fn ticking_every(tick: Duration, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
         let (link, messages) = SequencerLink::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
-        let (mut shell, report) =
-            (SequencerShell { log: log.clone(), clock, rank, tick, messages, progress }, failure.clone());
+        let mut shell = SequencerShell { log: log.clone(), clock, rank, tick, messages, progress };
+        let report = failure.clone();
         let shell = spawn(async move {
             loop {
                 match shell.run().await {
@@ -72,7 +75,7 @@ impl Sequencer {
         self.link.clone()
     }
 
-    /// Succeeds once it has followed a tick that came after this call began, and so could write the next.
+    /// Succeeds once the sequencer has followed a tick that came after this call began, and so could write the next.
     pub async fn catch_up(&self) -> Result<()> {
         let head = self.log.ticks.head().await?;
         let mut followed = self.followed.clone();
@@ -87,7 +90,7 @@ impl Sequencer {
     }
 }
 
-/// Does the [`Proposer`]'s reading, writing and waiting.
+/// Performs the I/O and the waiting for the [`Proposer`].
 struct SequencerShell {
     log: Log,
     clock: Arc<dyn Clock>,
@@ -123,7 +126,8 @@ impl SequencerShell {
                 }
                 () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
                     if let Some(entry) = proposer.propose(self.clock.now(), Instant::now()) {
-                        let (ticks, tick) = (self.log.ticks.clone(), TickEntry::FORMAT.encode(&entry));
+                        let ticks = self.log.ticks.clone();
+                        let tick = TickEntry::FORMAT.encode(&entry);
                         appending = async move { ticks.append(entry.index, tick).await }.boxed().fuse();
                     }
                 }
@@ -139,15 +143,17 @@ impl SequencerShell {
         }
     }
 
-    /// Takes several ticks at once, or a standby would never catch up on stores that take a tick to answer.
+    /// Applies ticks that were read from the log. Their headers are fetched together, or a standby would never catch up
+    /// when the stores take a whole tick to answer.
     async fn follow(&mut self, proposer: &mut Proposer, entries: &[TickEntry]) -> Result<()> {
-        // Notices that lie unread may be for these very ticks, and would save fetching their segments.
+        // Unread notices may carry the headers for these ticks, which saves fetching their segments.
         for _ in 0..self.messages.len() {
             if let Ok(message) = self.messages.try_recv() {
                 proposer.receive(message, Instant::now());
             }
         }
-        let (log, known) = (&self.log, &*proposer);
+        let log = &self.log;
+        let known = &*proposer;
         let header = async |segment, index| match known.header(segment) {
             Some(header) => Ok(header.clone()),
             None => log.header(segment, index).await,
@@ -160,7 +166,7 @@ impl SequencerShell {
         Ok(())
     }
 
-    /// Runs an archivist for as long as this sequencer holds one lease, whether or not it leads meanwhile.
+    /// Runs a compactor for as long as this sequencer holds one lease, whether or not it leads meanwhile.
     fn update_compactor(&self, compactor: &mut Option<Compactor>, proposer: &Proposer) {
         let Some(grant) = proposer.grant() else {
             *compactor = None;
@@ -174,7 +180,7 @@ impl SequencerShell {
     }
 }
 
-/// The ledger at the head: the last one saved, and the headers of the segments admitted since.
+/// Rebuilds the ledger at the head of the log, from the last snapshot and the headers of the segments admitted since.
 async fn recover(log: &Log) -> Result<Ledger> {
     let (_, mut ledger) = log.last_snapshot().await?;
     let behind = log.head().await?.saturating_sub(ledger.position.next);
@@ -191,7 +197,8 @@ async fn recover(log: &Log) -> Result<Ledger> {
     Ok(ledger)
 }
 
-/// The archivist's epoch with its next fold, or with `None` once it has stopped. Waits for ever if there is no archivist.
+/// The compactor's epoch with its next snapshot, or with `None` once it has stopped. Waits for ever if there is no
+/// compactor.
 async fn next_offer(compactor: &mut Option<Compactor>) -> (u64, Option<SnapshotOffer>) {
     match compactor {
         Some(compactor) => (compactor.epoch(), compactor.offer().await),
@@ -199,7 +206,7 @@ async fn next_offer(compactor: &mut Option<Compactor>) -> (u64, Option<SnapshotO
     }
 }
 
-/// Whether an append won is learned by reading the log, so all that matters here is whether to go on.
+/// Fails if an append's error is permanent. Whether the append won is learned by reading the log.
 fn check(outcome: Result<Appended>) -> Result<()> {
     match outcome {
         Err(error) if matches!(error.code, Code::Damaged | Code::UnknownVersion) => return Err(error),

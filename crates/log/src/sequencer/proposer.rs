@@ -1,8 +1,9 @@
-//! Decides when the next tick is due and what is in it. No socket, disk or clock in here.
+//! Decides when the next tick is due and what is in it. It uses no socket, disk or clock.
 //!
 //! Invariant: a proposal changes nothing. State moves only when a tick is read back from the log, whoever wrote it. So
-//! a lost swap, an append in doubt and a leader that wakes from a pause all need no handling: each is a proposal that
-//! may turn up as a tick, and is right if it does, since it can only stand directly after the ticks it was decided on.
+//! a lost swap, an append in doubt and a leader that wakes from a pause all need no handling: in each case the proposal
+//! may still become a tick, and is correct if it does, since it can only be appended directly after the ticks from
+//! which it was decided.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,47 +22,52 @@ use crate::{BlobName, ConnectorRecord};
 
 /// The usual time between ticks. Each costs a replica something however few rows it has: see `journal/tick-length.md`.
 pub const TICK: Duration = Duration::from_millis(50);
-/// After so many empty ticks they come less often, but still ten times a second. Whatever comes next doesn't wait longer.
+/// After this many empty ticks, the interval grows to [`IDLE_TICK`], which is still ten ticks a second. The usual
+/// interval returns as soon as a segment is waiting.
 const IDLE_AFTER_TICKS: u32 = 40;
 const IDLE_TICK: Duration = Duration::from_millis(95);
-/// A change to the catalog needn't wait its turn, or a client that creates views one by one would make 40 a second. Nor
-/// need the end of a claim, which others wait for.
+/// The interval before a tick that makes a catalog change or ends a table lease. With the usual interval, a client that
+/// creates views one by one would be slow, and other writers would wait longer for the lease.
 const PROMPT: Duration = Duration::from_millis(2);
 /// A standby steps in when a tick is this late, plus a little for each rank so that two seldom race.
 const OVERDUE: Duration = Duration::from_millis(60);
 const OVERDUE_PER_RANK: Duration = Duration::from_millis(20);
-/// It also steps in when the leader has left a live segment waiting for this much over a tick, and so may be unable to
-/// hear of it.
+/// A standby also steps in when the leader has left a live segment waiting for a tick plus this long, since the leader
+/// may not be receiving that writer's notices.
 const OVERLOOKED: Duration = Duration::from_millis(350);
-/// Notices beyond these are dropped. Their writers repeat them.
+/// How many notices may await admission. Further ones are dropped, and their writers repeat them.
 const MAX_WAITING: usize = 4096;
 
+/// The sequencer's state machine.
 pub(crate) struct Proposer {
     id: u64,
     rank: u32,
     tick: Duration,
     ledger: Ledger,
     admission: AdmissionControl,
-    /// In the order that they came.
+    /// The notices of segments that await admission, in order of arrival.
     waiting: Vec<Notice>,
-    /// A finished fold, waiting to be published.
+    /// A finished snapshot, waiting to be published.
     offer: Option<SnapshotOffer>,
     candidate: LeaseCandidate,
-    /// Whether the last tick was ours.
+    /// Whether this sequencer wrote the last tick.
     leading: bool,
-    /// When we last proposed a tick, or saw another's.
+    /// When this sequencer last proposed a tick, or read one from another sequencer.
     quiet_since: Instant,
-    /// Since the last that admitted anything.
+    /// How many ticks in a row have admitted nothing.
     empty_ticks: u32,
-    /// Whether we have proposed the next tick already.
+    /// Whether this sequencer has already proposed the next tick.
     proposed: bool,
-    /// The first live segment that the leader's ticks have passed by, and when one first did.
+    /// The first live segment that the leader's ticks have left waiting, and when a tick first did so.
     overlooked: Option<(BlobName, Instant)>,
 }
 
 impl Proposer {
     pub(crate) fn new(id: u64, rank: u32, tick: Duration, ledger: Ledger, now: Instant) -> Self {
-        let (admission, (waiting, offer, overlooked)) = (AdmissionControl::new(now), Default::default());
+        let admission = AdmissionControl::new(now);
+        let waiting = Default::default();
+        let offer = Default::default();
+        let overlooked = Default::default();
         Self {
             id,
             rank,
@@ -79,6 +85,7 @@ impl Proposer {
         }
     }
 
+    /// Records a replica's progress report or a writer's notice.
     pub(crate) fn receive(&mut self, message: Message, now: Instant) {
         match message {
             Message::Progress(report) => self.admission.receive(report, now),
@@ -92,12 +99,12 @@ impl Proposer {
         }
     }
 
-    /// Takes a finished fold, for a tick to publish.
+    /// Takes a finished snapshot, for a tick to publish.
     pub(crate) fn offer(&mut self, offer: SnapshotOffer) {
         self.offer = Some(offer);
     }
 
-    /// The lease under which this sequencer may fold, if it holds one.
+    /// The lease under which this sequencer may compact, if it holds one.
     pub(crate) fn grant(&self) -> Option<LeaseGrant> {
         let Ledger { compaction_lease, compaction, .. } = &self.ledger;
         self.candidate
@@ -105,12 +112,12 @@ impl Proposer {
             .then_some(LeaseGrant { epoch: compaction_lease.epoch, generation: compaction.generation })
     }
 
-    /// Gives up the lease of this `epoch`, under which a fold has failed.
+    /// Gives up the lease of this `epoch`, under which compaction has failed.
     pub(crate) fn release_lease(&mut self, epoch: u64) {
         self.candidate.release(epoch);
     }
 
-    /// The offer, if it was written under the present lease and builds on the last fold that was published.
+    /// The offer, if it was written under the present lease and builds on the last snapshot that was published.
     fn publishable(&self) -> Option<&SnapshotOffer> {
         let Ledger { compaction_lease, compaction, .. } = &self.ledger;
         let offer = self.offer.as_ref().filter(|offer| offer.epoch == compaction_lease.epoch);
@@ -130,7 +137,7 @@ impl Proposer {
         let wait = if is_overlooked && !self.proposed {
             PROMPT
         } else if !self.leading && !self.proposed && self.publishable().is_some() {
-            // Only this sequencer knows of its fold, so it takes the lead to publish it.
+            // Only this sequencer knows of its snapshot, so it takes the lead to publish it.
             PROMPT
         } else if !self.leading {
             longest + OVERDUE + OVERDUE_PER_RANK * self.rank
@@ -146,9 +153,10 @@ impl Proposer {
         self.quiet_since + wait + self.admission.tick_backoff()
     }
 
-    /// The next tick, unless nobody can say what time it is.
+    /// Proposes the next tick. Returns `None` if the `clock` has no time to give.
     pub(crate) fn propose(&mut self, clock: Option<CommitTime>, now: Instant) -> Option<TickEntry> {
-        (self.quiet_since, self.proposed) = (now, true);
+        self.quiet_since = now;
+        self.proposed = true;
         let Ledger { position, compaction, compaction_lease, .. } = &self.ledger;
         if let Some(unfinished) = &self.ledger.unfinished {
             return Some(self.finish(unfinished));
@@ -157,7 +165,7 @@ impl Proposer {
 
         let budget = self.admission.budget(position.next, now);
         let throttled = budget.live_weight == 0;
-        // A change whose guard is broken goes with the rows, where it is passed over, so that its writer is told.
+        // A change whose guard has a conflict goes with the rows, where it is passed over, so that its writer is told.
         let mut conflicts = self.ledger.conflicts.clone();
         let goes_with_rows =
             |header: &Header| header.change().is_none() || conflicts.is_outdated(header, &position.catalog);
@@ -195,7 +203,7 @@ impl Proposer {
         }
     }
 
-    /// Takes in a tick that was read from the log. `headers` has one for each of its segments.
+    /// Applies a tick that was read from the log. `headers` has one header for each of its segments.
     pub(crate) fn apply(&mut self, entry: &TickEntry, headers: &[Arc<Header>], now: Instant) {
         let is_published = entry.compaction.generation > self.ledger.compaction.generation;
         self.candidate.observe(self.ledger.compaction_lease, entry.compaction_lease, is_published);
@@ -204,10 +212,12 @@ impl Proposer {
         self.empty_ticks = if headers.is_empty() { self.empty_ticks.saturating_add(1) } else { 0 };
         let admitted = &self.ledger.dedup.admitted;
         self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
-        (self.leading, self.proposed) = (entry.author == self.id, false);
+        self.leading = entry.author == self.id;
+        self.proposed = false;
         if !self.leading {
             self.quiet_since = now;
         }
+        // A standby notes the first segment that the leader should have admitted by now.
         let may_wait = |header: &Header| header.is_backlog() || self.ledger.conflicts.holds_back(header, entry.time);
         let first_live = self.admissible(entry.time.next()).find(|notice| !may_wait(&notice.header));
         let segment = first_live.filter(|_| !self.leading && !entry.throttled).map(|notice| notice.segment.clone());
@@ -225,6 +235,7 @@ impl Proposer {
         self.leading
     }
 
+    /// What the compactor needs to know of the present.
     pub(crate) fn status(&self, now: Instant) -> SequencerStatus {
         SequencerStatus {
             head: self.ledger.position.clone(),
@@ -237,8 +248,12 @@ impl Proposer {
         self.waiting.iter().filter(move |notice| notice.header.is_admissible(time, &self.ledger.position.catalog))
     }
 
-    /// Numbers the segments' batches, and passes over those that repeat an earlier one, even from this very tick.
-    /// Those cost nothing of the budget, so a client that resends a backlog delays no other.
+    /// Admits segments until the budget is spent, and numbers their batches. It passes over any batch that repeats an
+    /// earlier one, even from the same tick. Duplicates use no budget, so a client that resends a backlog delays no
+    /// other client. The connector records that are applied are added to `placed`.
+    ///
+    /// For example, with a live budget of 100 and three segments that weigh 60 each, the first two are admitted, since
+    /// some budget is left before each. The third waits for the next tick.
     fn admit(
         &self,
         notices: &[&Notice],
@@ -254,7 +269,9 @@ impl Proposer {
             if conflicts.holds_back(header, time) || *left == 0 && !conflicts.is_awaited(header, time) {
                 return None;
             }
-            let (first_order, judged_at, mut passed_over) = (next_order, header.judged_at, Vec::new());
+            let first_order = next_order;
+            let judged_at = header.judged_at;
+            let mut passed_over = Vec::new();
             for (place, batch) in (0..).zip(header.batches()) {
                 next_order += 1;
                 match &batch.record {
@@ -280,14 +297,15 @@ impl Proposer {
         notices.iter().filter_map(admit).collect()
     }
 
-    /// `placed` are those that this tick has taken already.
+    /// Whether `record` is the next revision, given those that this tick has `placed` already.
     fn is_next(&self, record: &ConnectorRecord, placed: &[Arc<ConnectorRecord>]) -> bool {
         let position = &self.ledger.position;
         position.connector_records.would_take(record, &position.catalog)
             && placed.iter().all(|other| other.id != record.id)
     }
 
-    /// Never throttled, since dropping a view may be the very cure.
+    /// Chooses the catalog change for a tick. Changes are never throttled, since dropping a view may be what ends an
+    /// overload.
     ///
     /// A change that comes with rows is chosen only if the next tick can admit those, given the `conflicts` after this
     /// tick's own rows.
@@ -301,8 +319,8 @@ impl Proposer {
     }
 }
 
-/// Guarded rows go before those that would outdate them. A claim goes last, so that all that the one before it held back
-/// gets in between the two.
+/// The order of segments within a tick. Guarded rows go before the rows that would conflict with them. A claim goes
+/// last, so that the rows that the previous lease held back are admitted between the two leases.
 fn precedence(header: &Header) -> u8 {
     match &header.payload {
         SegmentPayload::Guarded { guard, .. } | SegmentPayload::Mixed { guard, .. } => guard.ends.is_none().into(),

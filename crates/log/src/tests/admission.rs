@@ -12,8 +12,8 @@ use crate::tasks::{Task, spawn};
 impl Server {
     /// A replica that takes this long over each thousand rows.
     fn replica(&self, a_thousand_rows: Duration) -> Task {
-        let (mut reader, progress) =
-            (self.log.read_after(self.writer.latest()), Progress::start(self.sequencer.link(), 0));
+        let mut reader = self.log.read_after(self.writer.latest());
+        let progress = Progress::start(self.sequencer.link(), 0);
         spawn(async move {
             while let Ok(tick) = reader.next().await {
                 let rows: usize = tick.batches.iter().map(|(.., rows)| rows.len()).sum();
@@ -27,13 +27,14 @@ impl Server {
 
     /// How long it takes to stamp this many rows of this age.
     async fn stamp(&self, count: i64, age: Duration) -> Result<Duration> {
-        let (sent, at) = (Instant::now(), self.writer.latest().time.saturating_sub(age));
+        let sent = Instant::now();
+        let at = self.writer.latest().time.saturating_sub(age);
         self.writer.submit(batch(rows((0..count).map(|id| (id, at))))).await.map(|_| sent.elapsed())
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn live_rows_overtake_backlogs_which_go_at_the_replicas_pace() {
+async fn live_rows_overtake_backlogs_which_go_at_the_replicas_speed() {
     let server = Server::with(scans()).await;
     let _replica = server.replica(Duration::from_millis(2));
     let backlogs = join_all((0..10).map(|_| server.stamp(80_000, LATENESS / 2)));
@@ -48,7 +49,7 @@ async fn live_rows_overtake_backlogs_which_go_at_the_replicas_pace() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn backlogs_in_small_batches_are_paced_too_and_a_slow_clock_is_not() {
+async fn backlogs_in_small_batches_are_throttled_too_and_a_slow_clock_is_not() {
     let server = Server::with(scans()).await;
     let _replica = server.replica(Duration::from_millis(2));
     let backlogs = join_all((0..400).map(|_| server.stamp(2000, LATENESS / 2)));
@@ -95,13 +96,14 @@ async fn a_quick_replica_is_given_a_larger_backlog_window() {
 #[tokio::test(start_paused = true)]
 async fn input_is_refused_only_while_even_the_fastest_living_replica_lags() {
     let server = Server::with(scans()).await;
-    let (stuck, twin) = (server.replica(Duration::from_hours(1)), server.replica(Duration::ZERO));
+    let stuck = server.replica(Duration::from_hours(1));
+    let peer = server.replica(Duration::ZERO);
     sleep(Duration::from_secs(1)).await;
     server.stamp(1000, Duration::ZERO).await.unwrap();
     sleep(Duration::from_secs(5)).await;
     server.stamp(1, Duration::ZERO).await.unwrap();
 
-    drop(twin);
+    drop(peer);
     sleep(Duration::from_secs(2)).await;
     let newcomer = async {
         sleep(Duration::from_secs(2)).await;
@@ -121,7 +123,8 @@ async fn input_is_refused_only_while_even_the_fastest_living_replica_lags() {
 async fn a_stuck_replica_holds_back_input_only_if_no_other_does_its_shards_work() {
     for (shard, is_held_back) in [(0, false), (1, true)] {
         let server = Server::with(scans()).await;
-        let (_replica, stuck) = (server.replica(Duration::ZERO), Progress::start(server.sequencer.link(), shard));
+        let _replica = server.replica(Duration::ZERO);
+        let stuck = Progress::start(server.sequencer.link(), shard);
         stuck.applied(0);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(server.stamp(1, Duration::ZERO).await.is_err(), is_held_back);
@@ -131,8 +134,8 @@ async fn a_stuck_replica_holds_back_input_only_if_no_other_does_its_shards_work(
 #[tokio::test(start_paused = true)]
 async fn a_replica_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_input() {
     let server = Server::with(scans()).await;
-    let (mut reader, progress) =
-        (server.log.read_after(server.writer.latest()), Progress::start(server.sequencer.link(), 0));
+    let mut reader = server.log.read_after(server.writer.latest());
+    let progress = Progress::start(server.sequencer.link(), 0);
     let _replica = spawn(async move {
         while let Ok(tick) = reader.next().await {
             sleep(Duration::from_millis(120)).await;
@@ -156,8 +159,10 @@ async fn one_slow_tick_does_not_put_off_those_that_follow() {
 
 #[tokio::test(start_paused = true)]
 async fn a_standby_steps_in_at_once_and_not_before() {
-    let (log, clock) = (Memory::default().log(), RuntimeClock::from(START));
-    let (leader, _standby) = (Sequencer::start(log.clone(), clock.clone(), 0), Sequencer::start(log.clone(), clock, 1));
+    let log = Memory::default().log();
+    let clock = RuntimeClock::from(START);
+    let leader = Sequencer::start(log.clone(), clock.clone(), 0);
+    let _standby = Sequencer::start(log.clone(), clock, 1);
     sleep(Duration::from_secs(1)).await;
     drop(leader);
     sleep(Duration::from_secs(1)).await;
@@ -169,7 +174,8 @@ async fn a_standby_steps_in_at_once_and_not_before() {
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_log_ticks_less_often_and_keeps_neither_rows_nor_a_standby_waiting() {
-    let (log, clock) = (Memory::default().log(), RuntimeClock::from(START));
+    let log = Memory::default().log();
+    let clock = RuntimeClock::from(START);
     let server = Server::start(log.clone(), clock.clone());
     let _standby = Sequencer::start(log.clone(), clock, 1);
     server.create(scans()).await;
@@ -187,7 +193,8 @@ async fn an_idle_log_ticks_less_often_and_keeps_neither_rows_nor_a_standby_waiti
 
 #[tokio::test(start_paused = true)]
 async fn a_standby_that_missed_the_notices_keeps_up_though_a_read_outlasts_a_tick() {
-    let (stores, clock) = (Memory::default(), RuntimeClock::from(START));
+    let stores = Memory::default();
+    let clock = RuntimeClock::from(START);
     let server = Server::start(stores.log(), clock.clone());
     server.create(scans()).await;
     let standby = Sequencer::start(stores.distant(Duration::from_millis(100)), clock, 1);
@@ -213,8 +220,8 @@ async fn a_tick_stays_small_however_many_batches_it_admits() {
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_needs_longer_ticks_gets_them_without_staying_far_behind() {
     let server = Server::with(scans()).await;
-    let (mut reader, progress) =
-        (server.log.read_after(server.writer.latest()), Progress::start(server.sequencer.link(), 0));
+    let mut reader = server.log.read_after(server.writer.latest());
+    let progress = Progress::start(server.sequencer.link(), 0);
     for tick in 0..200 {
         let position = reader.next().await.unwrap().position;
         sleep(Duration::from_millis(130)).await;

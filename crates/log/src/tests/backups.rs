@@ -1,4 +1,4 @@
-//! A fold is copied out of a log that goes on, and becomes the start of another.
+//! A snapshot is copied out of a log that goes on, and becomes the start of another.
 
 use deltaflow_model::{Code, Error};
 use tokio::time::sleep;
@@ -20,7 +20,8 @@ impl Server {
     }
 
     async fn restored_from(backups: &Memory) -> (Memory, Self) {
-        let (stores, clock) = (Memory::default(), RuntimeClock::from(START.saturating_add(Duration::from_hours(1))));
+        let stores = Memory::default();
+        let clock = RuntimeClock::from(START.saturating_add(Duration::from_hours(1)));
         assert!(stores.log().restore(backups, None, &*clock).await.unwrap().is_some());
         assert_eq!(stores.log().restore(backups, None, &*clock).await.unwrap(), None, "it is done once");
         (stores.clone(), Self::start(stores.log(), clock))
@@ -41,7 +42,8 @@ fn keyed() -> Table {
 
 #[tokio::test(start_paused = true)]
 async fn a_restored_log_has_the_changes_that_were_set_aside_and_goes_on_compacting() {
-    let (server, backups) = (Server::with(keyed()).await, Memory::default());
+    let server = Server::with(keyed()).await;
+    let backups = Memory::default();
     server.write(Op::Upsert, 0..120_000).await;
     server.save(&server.inventory().await, &backups).await.unwrap();
     server.write(Op::Delete, 5..8).await;
@@ -66,7 +68,8 @@ async fn a_restored_log_has_the_changes_that_were_set_aside_and_goes_on_compacti
 #[tokio::test(start_paused = true)]
 async fn a_slow_backup_keeps_its_snapshot_for_as_long_as_it_asks_and_otherwise_records_nothing() {
     for asks in [true, false] {
-        let (server, backups) = (Server::with(keyed()).await, Memory::default());
+        let server = Server::with(keyed()).await;
+        let backups = Memory::default();
         server.write(Op::Upsert, 0..10).await;
         let inventory = server.inventory().await;
         for blob in inventory.blobs.iter().filter(|blob| blob.as_str().starts_with("snapshots")) {
@@ -87,7 +90,8 @@ async fn a_slow_backup_keeps_its_snapshot_for_as_long_as_it_asks_and_otherwise_r
 
 #[tokio::test(start_paused = true)]
 async fn connector_records_come_back_and_sinks_are_paused() {
-    let (server, backups) = (Server::with_connector().await, Memory::default());
+    let server = Server::with_connector().await;
+    let backups = Memory::default();
     assert!(server.mark(1, rows([(1, START)])).await);
     server.save(&server.inventory().await, &backups).await.unwrap();
     let head = Server::restored_from(&backups).await.1.writer.head().await.unwrap();
@@ -97,9 +101,13 @@ async fn connector_records_come_back_and_sinks_are_paused() {
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_that_is_overtaken_by_an_empty_log_says_so() {
-    let (server, backups, stores) = (Server::with(keyed()).await, Memory::default(), Memory::default());
+    let server = Server::with(keyed()).await;
+    let backups = Memory::default();
+    let stores = Memory::default();
     server.save(&server.inventory().await, &backups).await.unwrap();
-    let (log, slow, clock) = (stores.log(), backups.distant(Duration::from_secs(1)), RuntimeClock::from(START));
+    let log = stores.log();
+    let slow = backups.distant(Duration::from_secs(1));
+    let clock = RuntimeClock::from(START);
     let _heedless = Server::start(stores.log(), clock.clone());
     assert_eq!(log.restore(&*slow.blobs, None, &*clock).await.unwrap_err().code, Code::InvalidArgument);
 }

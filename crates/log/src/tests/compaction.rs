@@ -1,4 +1,4 @@
-//! The log folds into Parquet, gives the same tables back, and stops growing.
+//! The log is compacted into Parquet, gives the same tables back, and stops growing.
 
 use deltaflow_model::{Code, Column, ColumnBuilder, ValueRef};
 use deltaflow_scalar::text;
@@ -121,9 +121,11 @@ async fn a_few_changes_to_a_large_table_are_set_aside_and_then_collapse() {
 #[tokio::test(start_paused = true)]
 async fn the_bytes_held_level_off_under_steady_expiry() {
     let (stores, server) = start(Table { retention: Some(Duration::from_secs(75)), ..scans() }).await;
-    let (mut random, mut sizes) = (Rng::with_seed(0), Vec::new());
+    let mut random = Rng::with_seed(0);
+    let mut sizes = Vec::new();
     for _ in 0..600 {
-        let (now, second) = (server.writer.latest().time, sleep(Duration::from_secs(1)));
+        let now = server.writer.latest().time;
+        let second = sleep(Duration::from_secs(1));
         let scans = rows((0..1000).map(|_| (random.i64(..), CommitTime(now.0 - random.u64(..30_000)))));
         server.writer.submit(batch(scans)).await.unwrap();
         second.await;
@@ -186,7 +188,8 @@ async fn a_dropped_table_leaves_no_files() {
 
 /// The tables at a position, from every tick before it.
 async fn replay(history: &Log, until: &Position) -> PlainTables {
-    let (mut tables, mut position) = (PlainTables::default(), Position::default());
+    let mut tables = PlainTables::default();
+    let mut position = Position::default();
     let mut reader = history.read_after(Position::default());
     while position.next < until.next {
         let tick = reader.next().await.unwrap();

@@ -1,4 +1,4 @@
-//! Folds get done while the lead moves, and what abandoned attempts wrote is deleted.
+//! Snapshots get published while the lead moves, and what abandoned attempts wrote is deleted.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,7 +11,7 @@ async fn generation(stores: &Memory) -> u64 {
     stores.log().compaction().await.unwrap().generation
 }
 
-/// Leaves a log with one row that has not been folded, and no sequencer.
+/// Leaves a log with one row that has not been compacted, and no sequencer.
 async fn log_with_a_row(clock: Arc<dyn Clock>) -> Memory {
     let stores = Memory::default();
     let server = Server::start(stores.log(), clock);
@@ -22,7 +22,7 @@ async fn log_with_a_row(clock: Arc<dyn Clock>) -> Memory {
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_is_published_though_the_lead_moves_more_often_than_one_can_be_written() {
-    // The second of these outlasts a lease of the usual length.
+    // The second of these durations outlasts a lease of the usual length.
     for lead_lasts in [Duration::from_millis(500), Duration::from_secs(5)] {
         let clock = RuntimeClock::from(START);
         let stores = log_with_a_row(clock.clone()).await;
@@ -34,7 +34,7 @@ async fn a_snapshot_is_published_though_the_lead_moves_more_often_than_one_can_b
             sleep(lead_lasts).await;
             node.cannot_append.store(false, Relaxed);
         }
-        assert!(generation(&stores).await >= 1, "no fold while the lead moved every {lead_lasts:?}");
+        assert!(generation(&stores).await >= 1, "no snapshot while the lead moved every {lead_lasts:?}");
     }
 }
 
@@ -43,7 +43,7 @@ async fn abandoned_attempts_are_deleted_though_no_snapshot_is_published() {
     let clock = RuntimeClock::from(START);
     let stores = log_with_a_row(clock.clone()).await;
     for _ in 0..10 {
-        // Each is stopped after it has written the table's file and the receipts, and before the manifest.
+        // Each sequencer is stopped after it has written the table's file and the receipts, and before the manifest.
         let _sequencer = Sequencer::start(stores.slow_to_compact(Duration::from_secs(10)).log(), clock.clone(), 0);
         sleep(Duration::from_secs(35)).await;
         assert_eq!(stores.names("tables").len(), 1);
@@ -62,7 +62,8 @@ async fn a_snapshot_whose_files_were_deleted_as_abandoned_is_never_published() {
         sleep(Duration::from_millis(10)).await;
     }
 
-    // The first finishes its fold but cannot publish it, until the second has taken the lease and deleted the files.
+    // The first sequencer finishes its snapshot but cannot publish it, until the second has taken the lease and deleted
+    // the files.
     first.cannot_append.store(true, Relaxed);
     let second = Sequencer::start(stores.slow_to_compact(Duration::from_hours(1)).log(), clock, 1);
     sleep(Duration::from_secs(10)).await;

@@ -11,15 +11,19 @@ pub(super) const RECORD: ConnectorRecordId = ConnectorRecordId(ConnectorId(1), 0
 
 impl Server {
     pub(super) async fn with_connector() -> Self {
-        let (server, flow) = (Self::with(scans()).await, Flow::Sink(Outflow { view: "v".into(), key: Vec::new() }));
-        let (name, topic, brokers) = ("c".into(), "t".into(), Brokers::default());
+        let server = Self::with(scans()).await;
+        let flow = Flow::Sink(Outflow { view: "v".into(), key: Vec::new() });
+        let name = "c".into();
+        let topic = "t".into();
+        let brokers = Brokers::default();
         server
             .edit(Edit::Connect(Arc::new(Connector { id: RECORD.0, name, topic, brokers, flow, paused: false })))
             .await;
         server
     }
 
-    /// Whether it was applied. An untimely row is replaced by one whose id is 100 more than its place.
+    /// Commits rows with a record, and returns whether they were applied. An untimely row is replaced by one whose id
+    /// is 100 more than its place.
     pub(super) async fn mark(&self, revision: u64, written: Chunk) -> bool {
         let stand_in = |(_, row, _): (usize, usize, Error)| (100 + row as i64, START);
         let divert = Arc::new(move |untimely: Vec<_>| (SCANS, Op::Upsert, rows(untimely.into_iter().map(stand_in))));

@@ -20,7 +20,8 @@ async fn reopen(folder: &Path) -> Result<Log> {
 
 /// A folder that holds three acknowledged batches, and their receipts.
 async fn three_batches() -> (TempDir, Vec<Receipt>) {
-    let (folder, mut receipts) = (tempdir().unwrap(), Vec::new());
+    let folder = tempdir().unwrap();
+    let mut receipts = Vec::new();
     let server = Server::start(Log::open(folder.path()).unwrap(), RuntimeClock::from(START));
     server.create(scans()).await;
     for id in 0..3 {
@@ -67,9 +68,11 @@ fn two_servers_cannot_share_a_folder() {
 #[tokio::test]
 async fn a_tick_torn_anywhere_is_dropped() {
     let folder = tempdir().unwrap();
-    let (count, log) = (folder.path().join("ticks/count"), Log::open(folder.path()).unwrap());
+    let count = folder.path().join("ticks/count");
+    let log = Log::open(folder.path()).unwrap();
     log.ticks.append(0, "whole".into()).await.unwrap();
-    let (count_before, before) = (fs::read(&count).unwrap(), fs::read(tick_file(folder.path())).unwrap());
+    let count_before = fs::read(&count).unwrap();
+    let before = fs::read(tick_file(folder.path())).unwrap();
     log.ticks.append(1, "a longer one, to be torn".into()).await.unwrap();
     let after = fs::read(tick_file(folder.path())).unwrap();
     drop(log);
@@ -92,7 +95,8 @@ async fn an_acknowledged_tick_flipped_or_cut_anywhere_is_reported() {
         log.ticks.append(index, "tick".into()).await.unwrap();
     }
     drop(log);
-    let (path, refusal) = (tick_file(folder.path()), || Log::open(folder.path()).err().map(|error| error.code));
+    let path = tick_file(folder.path());
+    let refusal = || Log::open(folder.path()).err().map(|error| error.code);
     let whole = fs::read(&path).unwrap();
 
     for at in 0..used_bytes(&whole) {
@@ -154,7 +158,8 @@ async fn a_flipped_cut_or_missing_segment_is_reported() {
 #[tokio::test]
 async fn trimming_deletes_whole_files_and_a_gap_between_them_is_reported() {
     let folder = tempdir().unwrap();
-    let (log, large) = (Log::open(folder.path()).unwrap(), Bytes::from(vec![7; 400_000]));
+    let log = Log::open(folder.path()).unwrap();
+    let large = Bytes::from(vec![7; 400_000]);
     for index in 0..10 {
         log.ticks.append(index, large.clone()).await.unwrap();
     }
@@ -205,7 +210,8 @@ impl Drop for SmallDisk {
 #[tokio::test(start_paused = true)]
 async fn a_full_disk_refuses_input_loses_nothing_and_recovers() {
     let Some(disk) = SmallDisk::mount() else { return eprintln!("skipped: cannot mount a small disk") };
-    let (data, ballast) = (disk.0.path().join("data"), disk.0.path().join("ballast"));
+    let data = disk.0.path().join("data");
+    let ballast = disk.0.path().join("ballast");
     let clock = RuntimeClock::from(START);
     let server = Server::start(Log::open(&data).unwrap(), clock.clone());
     let now = |id| numbered(id, rows([(id, clock.now().unwrap())]));
@@ -248,7 +254,7 @@ async fn a_disk_that_rows_have_filled_empties_as_they_expire() {
     server.create(Table { lateness: None, retention: Some(Duration::from_secs(200)), ..scans() }).await;
     fill(&server).await;
     sleep(Duration::from_secs(100)).await;
-    assert_eq!(server.log.blobs.list("segments").await.unwrap(), [], "there was room left to fold them");
+    assert_eq!(server.log.blobs.list("segments").await.unwrap(), [], "there was room left to compact them");
     fill(&server).await;
     sleep(Duration::from_secs(200)).await;
     assert_eq!(server.log.blobs.list("tables").await.unwrap(), []);

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 use crate::{Appended, BlobName, BlobStore, Log, TickIndex, TickStore};
 
-/// Only hides what is deleted or trimmed, so that a test can still ask what really happened.
+/// Both stores in memory. Deleting and trimming only hide data, so that a test can still ask what really happened.
 #[derive(Clone, Default)]
 pub(super) struct Memory {
     contents: Arc<Mutex<Contents>>,
@@ -47,7 +47,7 @@ impl Memory {
         Self { reads_take, ..self.clone() }.log()
     }
 
-    /// The stores as seen from a node of its own, where each blob of a fold takes this long to write.
+    /// The stores as seen from a node of its own, where each blob of a snapshot takes this long to write.
     pub(super) fn slow_to_compact(&self, compaction_writes_take: Duration) -> Self {
         Self { compaction_writes_take, cannot_append: Arc::default(), ..self.clone() }
     }

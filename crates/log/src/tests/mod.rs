@@ -5,6 +5,7 @@ mod backups;
 mod compaction;
 mod compaction_leases;
 mod connector_records;
+mod flow_control;
 mod local;
 mod memory;
 mod mixed;
@@ -60,7 +61,7 @@ impl Server {
         Self { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
     }
 
-    /// In memory, with one table.
+    /// Starts a server on stores in memory, and creates one table.
     async fn with(table: Table) -> Self {
         let server = Self::start(Memory::default().log(), RuntimeClock::from(START));
         server.create(table).await;
@@ -83,7 +84,8 @@ impl Server {
 
     async fn ids_at(&self, place: Place) -> Result<Vec<i64>> {
         let head = self.log.ticks.head().await?;
-        let (mut reader, mut ids) = (self.log.read_share_after(Position::default(), place), Vec::new());
+        let mut reader = self.log.read_share_after(Position::default(), place);
+        let mut ids = Vec::new();
         for _ in 0..head {
             ids.extend(reader.next().await?.batches.iter().flat_map(|(.., rows)| rows.column(0).words()));
         }

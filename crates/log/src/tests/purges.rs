@@ -25,7 +25,7 @@ async fn purged_rows_leave_every_file_and_later_ones_stay() {
             server.writer.transact(vec![(SCANS, Op::Upsert, rows)]).await.unwrap()
         };
 
-        // At the purge some rows are in Parquet, some are set aside if there is a key, and some are in segments.
+        // At the purge some rows are in Parquet, some are deferred if there is a key, and some are in segments.
         write(Vec::from_iter(10..120_010)).await;
         sleep(Duration::from_secs(20)).await;
         write(vec![0, 500]).await;

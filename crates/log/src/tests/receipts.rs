@@ -16,7 +16,8 @@ fn refused(receipt: &Receipt) -> Vec<(usize, Code)> {
 #[tokio::test(start_paused = true)]
 async fn refusals_count_rows_as_the_request_did() {
     let server = Server::with(Table { earliness: Some(LATENESS), ..scans() }).await;
-    let (late, early) = (START.saturating_sub(2 * LATENESS), START.saturating_add(2 * LATENESS));
+    let late = START.saturating_sub(2 * LATENESS);
+    let early = START.saturating_add(2 * LATENESS);
     let malformed = [0, 2, 6].map(|row| Refusal { row, error: Error::new(Code::BadRow, "not a number") }).into();
     let sent = Batch { malformed, ..batch(rows([(1, late), (3, START), (4, early), (5, START)])) };
 

@@ -1,4 +1,4 @@
-//! What each shard of a cut reads.
+//! Tests of which rows each shard reads.
 
 use deltaflow_ir::{Place, Sharding};
 

@@ -1,4 +1,4 @@
-//! Guarded rows and turns. The runtime's clock is paused, so the times here are exact.
+//! Guarded rows and table leases. The runtime's clock is paused, so the times here are exact.
 
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -65,7 +65,7 @@ async fn a_table_lease_ends_when_it_is_dropped_or_else_lapses() {
 
     let lease = server.lease().await;
     assert!((LEASE_LENGTH..=LEASE_LENGTH + TICK).contains(&server.wait().await));
-    assert!(server.update(1, Some(lease)).await, "rows that come after their turn need only their guard");
+    assert!(server.update(1, Some(lease)).await, "rows that come after their lease need only their guard");
 }
 
 #[tokio::test(start_paused = true)]
@@ -75,7 +75,8 @@ async fn a_new_sequencer_does_not_trust_a_table_whose_writes_were_compacted_away
     server.wait().await;
     sleep(Duration::from_secs(30)).await;
 
-    let (log, now) = (server.log.clone(), server.writer.latest().time);
+    let log = server.log.clone();
+    let now = server.writer.latest().time;
     drop(server);
     let server = Server::start(log, RuntimeClock::from(now));
     assert_eq!(server.writer.transact_if(Vec::new(), reading, None).await, Ok(None));

@@ -34,8 +34,8 @@ async fn start(table: Table) -> (Memory, Server) {
 #[tokio::test(start_paused = true)]
 async fn files_of_wide_rows_are_not_merged_into_ever_larger_ones() {
     let (stores, server) = start(photos(vec![])).await;
-    for fold in 0..20 {
-        server.writer.submit(batch(wide_rows(fold * 1000..(fold + 1) * 1000, 3000))).await.unwrap();
+    for round in 0..20 {
+        server.writer.submit(batch(wide_rows(round * 1000..(round + 1) * 1000, 3000))).await.unwrap();
         sleep(Duration::from_secs(10)).await;
     }
     sleep(Duration::from_secs(100)).await;

@@ -1,7 +1,7 @@
-//! Learns where the log ends, once for all who are waiting.
+//! Reads the head of the log, with one read for all the callers that are waiting.
 //!
-//! Invariant: nobody is given the result of a read that began before they asked. Those who come during one share the
-//! next.
+//! Invariant: no caller gets the result of a read that began before it asked. Callers that arrive during a read share
+//! the next one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::tasks::{Task, spawn};
 use crate::{Position, TickStore};
 
 const MAX_WAITING: usize = 4096;
-/// A round that takes longer is abandoned, so that it doesn't hold up the next.
+/// A read that takes longer than this is abandoned, so that it doesn't delay the next.
 const ROUND_LIMIT: Duration = Duration::from_secs(3);
 
 pub(super) struct Head {
@@ -47,7 +47,8 @@ impl Head {
     }
 }
 
-/// A log with no tick has no time yet, so that waits for the first.
+/// Waits until this process has followed the log to its current head. An empty log has no time yet, so this waits for
+/// the first tick.
 async fn reach_head(ticks: &dyn TickStore, followed: &mut watch::Receiver<Position>) -> Result<Position> {
     let head = ticks.head().await?.max(1);
     Ok(followed.wait_for(|position| position.next >= head).await.map_err(|_| out_of_touch())?.clone())

@@ -1,7 +1,8 @@
-//! A gateway's end of the log: batches go in, and receipts come out.
+//! The gateway's interface to the log, which takes batches and returns receipts.
 //!
-//! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. It is worked
-//! out from the request and its stamp alone, so a resend, to any gateway, gets the very answer that the first did.
+//! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. The receipt is
+//! computed from the request and its stamp alone, so a resend, to any gateway, gets the same answer as the first
+//! attempt.
 
 mod head;
 mod shell;
@@ -33,10 +34,11 @@ use crate::tasks::{Task, spawn};
 use crate::{ConnectorRecord, Log, Position, Replay, SequencerLink, TickIndex};
 
 const MAX_ARRIVING: usize = 16_384;
-/// Longer than the desk keeps any request while it is in touch with the log.
+/// How long a caller waits for its answer. It is longer than the batcher keeps any request while ticks arrive.
 const ANSWER_LIMIT: Duration = Duration::from_secs(50);
 
-/// Cheap to clone. Stops when the last clone is dropped.
+/// Writes batches, transactions and catalog changes to the log. It is cheap to clone, and stops when the last clone is
+/// dropped.
 #[derive(Clone)]
 pub struct Writer(Arc<Shared>);
 
@@ -49,42 +51,55 @@ struct Shared {
     _shell: Task,
 }
 
+/// Rows for one table, which are applied at one stamp.
 pub struct Batch {
+    /// The table that the rows are written to.
     pub table: TableId,
+    /// Whether the rows are upserted or deleted.
     pub op: Op,
     /// The well-formed rows, in the order sent, with all of the table's columns.
     pub rows: Chunk,
     /// The rows left out of `rows`, by rising index in the request.
     pub malformed: Vec<Refusal>,
+    /// The producer and sequence by which a resend is recognised. Without them, a resend is applied again.
     pub origin: Option<Origin>,
 }
 
-/// If `accepted` is 0, nothing was applied and the sequence is still free.
+/// The answer to a [`Batch`]. If `accepted` is 0, nothing was applied and the batch's sequence may be used again.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
+    /// The time of the tick that admitted the batch.
     pub time: CommitTime,
+    /// The batch's place among the batches of that tick.
     pub order: u32,
+    /// How many rows were applied.
     pub accepted: usize,
     /// How many of the accepted rows were already older than the table's retention, and so are in no view.
     pub expired: usize,
     /// Malformed, late and early rows, by rising index in the request.
     pub refused: Vec<Refusal>,
+    /// Whether the batch had been applied before, in which case this repeats the first receipt.
     pub duplicate: bool,
 }
 
+/// A row that was left out of its batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refusal {
+    /// The row's index in the request, from 0.
     pub row: usize,
+    /// Why the row was refused.
     pub error: Error,
 }
 
 impl Writer {
-    /// Returns at once. Calls fail with `Unavailable` if the log can't be reached within a few seconds.
+    /// Starts a writer, without waiting for the log. Calls fail with `Unavailable` if the log can't be reached within a
+    /// few seconds.
     pub fn start(log: Log, link: SequencerLink) -> Self {
         Self::with_sharding(Sharding::WHOLE, log, link)
     }
 
-    /// Lays rows out so that each replica of this `cut` can read just its own. Any other reader still gets what it needs.
+    /// Starts a writer that partitions each segment's rows, so that each shard of this `sharding` can read just its
+    /// own. A reader with another sharding still gets all the rows that it needs.
     pub fn with_sharding(sharding: Sharding, log: Log, link: SequencerLink) -> Self {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
@@ -93,7 +108,8 @@ impl Writer {
         Self(Arc::new(Shared { requests, latest, head, log, link, _shell: shell }))
     }
 
-    /// Applies the rows that are in time. After `Unavailable` it may or may not have; after any other error it has not.
+    /// Applies those rows of the batch that are neither late nor early. After `Unavailable` the batch may or may not
+    /// have been applied. After any other error it has not.
     pub async fn submit(&self, Batch { table: id, op, rows, malformed, origin }: Batch) -> Result<Receipt> {
         let table = self.table(id, &rows).await?;
         let target = [id.0, op as u64].map(u64::to_le_bytes);
@@ -124,13 +140,14 @@ impl Writer {
         Ok(self.all_or_nothing(writes, None).await?.expect("rows with no guard are never outdated"))
     }
 
-    /// Applies `change` if the catalog is still at its version, and returns the position after it. `None`: bind again.
+    /// Applies `change` if the catalog is still at its version, and returns the position after it. `None` means that
+    /// the catalog has changed, so the statement must be bound again.
     pub async fn change_catalog(&self, change: CatalogChange) -> Result<Option<Position>> {
         self.attempt(Request::Change(Arc::new(change))).await
     }
 
-    /// Places `record` and applies `writes` at one stamp, and returns the position after it. `None`: the bookmark is
-    /// not the next revision, and nothing was applied. So after any error it is safe to try again.
+    /// Stores `record` and applies `writes` at one stamp, and returns the position after it. `None` means that the
+    /// record is not the next revision, and nothing was applied. So it is safe to try again after any error.
     pub async fn commit_with_record(
         &self,
         record: ConnectorRecord,
@@ -140,27 +157,27 @@ impl Writer {
         self.attempt(Request::WithRecord { writes, record: Arc::new(record), divert }).await
     }
 
-    /// The same, with no rows.
+    /// Like [`commit_with_record`](Self::commit_with_record), with no rows.
     pub async fn put_record(&self, record: ConnectorRecord) -> Result<Option<Position>> {
         self.commit_with_record(record, Vec::new(), Arc::new(|_| unreachable!("with no rows, none is untimely"))).await
     }
 
-    /// The log that it writes to.
+    /// The log that this writer writes to.
     pub fn log(&self) -> &Log {
         &self.0.log
     }
 
-    /// Asks that the fold at `tick` be kept for another half a minute.
+    /// Asks that the snapshot at `tick` be kept for another half a minute.
     pub fn keep_from(&self, tick: TickIndex) {
         self.0.link.send(&Message::Progress(Report { replica: tick, shard: 0, applied: None, keep_from: Some(tick) }));
     }
 
-    /// The latest position that this process has heard of, which may be stale.
+    /// The latest position that this process has read, which may be stale.
     pub fn latest(&self) -> Position {
         self.0.latest.borrow().clone()
     }
 
-    /// Each [`Self::latest`] in turn.
+    /// A channel that follows [`Self::latest`].
     pub fn positions(&self) -> watch::Receiver<Position> {
         self.0.latest.clone()
     }
@@ -170,12 +187,13 @@ impl Writer {
         self.0.head.read().await
     }
 
-    /// Whatever has been written to these tables, and will be.
+    /// Opens a reader of all past and future writes to these tables.
     pub async fn replay(&self, tables: Vec<TableId>) -> Result<Replay> {
         Replay::open(self.0.log.clone(), self.0.link.clone(), tables).await
     }
 
-    /// The rows may be for a table, or have a column, that we have yet to hear of.
+    /// The definition of a table. It reads the head of the log if the rows are for a table or column that this process
+    /// doesn't know yet.
     async fn table(&self, id: TableId, rows: &Chunk) -> Result<Arc<Table>> {
         let known = self.0.latest.borrow().catalog.table(id).cloned();
         match known.filter(|table| table.fields.len() >= rows.width()) {
@@ -184,7 +202,7 @@ impl Writer {
         }
     }
 
-    /// `None` if the guard is broken.
+    /// Applies every row at one stamp, or none. Returns `None` if a table that the guard names has been written to.
     async fn all_or_nothing(&self, writes: Vec<Write>, guard: Option<Guard>) -> Result<Option<CommitTime>> {
         let mut tables = Vec::new();
         for (id, _, rows) in &writes {
@@ -216,9 +234,14 @@ fn check_in_time(tables: &[Arc<Table>], writes: &[Write], judged_at: CommitTime)
     refusal.map_or(Ok(()), |(_, error)| Err(error))
 }
 
-/// Merges two lists of refusals. The second counts only the rows that the first left.
+/// Merges two lists of refusals into one, by index in the request. `untimely` is indexed among the well-formed rows
+/// only.
+///
+/// For example, if rows 0 and 2 are malformed, the well-formed rows are 1, 3, 4 and so on. So untimely row 1 is row 3.
 fn interleave(malformed: Vec<Refusal>, untimely: Vec<(usize, Error)>) -> Vec<Refusal> {
-    let (mut refused, mut malformed, mut skipped) = (Vec::new(), malformed.into_iter().peekable(), 0);
+    let mut refused = Vec::new();
+    let mut malformed = malformed.into_iter().peekable();
+    let mut skipped = 0;
     for (row, error) in untimely {
         while let Some(earlier) = malformed.next_if(|earlier| earlier.row <= row + skipped) {
             refused.push(earlier);

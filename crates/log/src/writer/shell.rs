@@ -1,4 +1,4 @@
-//! Does the [`Batcher`]'s reading, writing and waiting.
+//! Performs the I/O and the waiting for the [`Batcher`].
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use crate::segment::Notice;
 use crate::tasks::{joined, offload, unique_id};
 use crate::{Log, Position, SequencerLink};
 
-/// With no tick for this long, callers are told to try elsewhere.
+/// After this long without a tick, callers are told to try another node.
 pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
 pub(super) struct WriterShell {
@@ -38,7 +38,8 @@ pub(super) struct WriterShell {
 struct Followed {
     entry: TickEntry,
     position: Position,
-    /// Whether it made a transaction's definitions, whose rows are in the next tick. No statement may start from here.
+    /// Whether the tick made a transaction's catalog change, whose rows are in the next tick. No statement may start
+    /// from this position.
     is_mid_transaction: bool,
 }
 
@@ -77,7 +78,8 @@ impl WriterShell {
                 Some(tick) = ticks.next() => {
                     let Followed { entry, position, is_mid_transaction } = tick?;
                     silence.as_mut().reset(Instant::now() + SILENCE_LIMIT);
-                    // Before anyone is answered, so that a client's next statement sees the table it just made.
+                    // Publish the position before anyone is answered, so that a client's next statement sees the table
+                    // it just made.
                     if !is_mid_transaction {
                         self.latest.send_replace(position.clone());
                     }
@@ -92,7 +94,7 @@ impl WriterShell {
                 }
                 () = sleep_until(due.unwrap_or(silence.deadline())), if due.is_some() => Event::Due,
                 () = &mut silence => {
-                    // Those who come while it lasts are not kept waiting so long.
+                    // Callers that arrive during the outage get their error sooner.
                     silence.as_mut().reset(Instant::now() + SILENCE_LIMIT / 5);
                     Event::LostTrack
                 }
@@ -122,7 +124,8 @@ async fn write(log: Log, writer: u64, sharding: Sharding, draft: SegmentDraft) -
     (number, log.put(name, bytes).await.map(|segment| Notice { segment, header }))
 }
 
-/// The position at the head, after at least one tick, and each tick from there on with the position that it leads to.
+/// Reads to the head of the log, waiting for a first tick if need be. Returns the stream of later ticks, and the
+/// position reached.
 async fn catch_up(log: &Log) -> Result<(BoxStream<'static, Result<Followed>>, Position)> {
     let mut position = log.last_manifest().await?.position;
     let state = (log.clone(), log.entries(position.next), position.clone());
@@ -136,7 +139,8 @@ async fn catch_up(log: &Log) -> Result<(BoxStream<'static, Result<Followed>>, Po
         let is_mid_transaction = header.is_some_and(|header| header.is_mixed());
         Ok(Some((Followed { entry, position: position.clone(), is_mid_transaction }, (log, entries, position))))
     });
-    let (mut ticks, head) = (ticks.boxed(), log.head().await?);
+    let mut ticks = ticks.boxed();
+    let head = log.head().await?;
     let mut is_mid_transaction = false;
     while position.next < head.max(1) || is_mid_transaction {
         Followed { position, is_mid_transaction, .. } = ticks.try_next().await?.expect("the log has no end");

@@ -1,4 +1,5 @@
-//! Rows that apply only if some tables are as they were read, and the turn that makes sure that they will be.
+//! Optimistic transactions, whose rows apply only if the tables that they read are unchanged, and table leases, which
+//! keep tables unchanged.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,23 +15,25 @@ use crate::segment::Write;
 use crate::segment::{Claim, Guard};
 use crate::tasks::unique_id;
 
-/// Some tables were read at `time` or later.
+/// What a transaction has read.
 #[derive(Clone, Debug)]
 pub struct Reading {
+    /// The tables that were read.
     pub tables: Vec<TableId>,
+    /// The time of the earliest read. A write with a later stamp is a conflict.
     pub time: CommitTime,
 }
 
-/// While it lasts, nobody else's rows reach some tables. It ends when it is used or dropped, or when its time is up.
+/// A lease that keeps other writers' rows out of some tables. It ends when it is used or dropped, or when it expires.
 pub struct TableLease {
     writer: Writer,
-    /// Until it is used.
+    /// The id of the lease's claim, or `None` once the lease has been used.
     claim: Option<u64>,
 }
 
 impl Writer {
-    /// Like [`transact`](Self::transact), unless a table of the `reading` has been written to since: that gives `None`.
-    /// So may a change of sequencer.
+    /// Like [`transact`](Self::transact), but returns `None` and applies nothing if a table has been written to since
+    /// it was read. A change of sequencer may also give `None`.
     pub async fn transact_if(
         &self,
         writes: Vec<Write>,
@@ -43,8 +46,9 @@ impl Writer {
         Ok(stamp)
     }
 
-    /// Applies `change` and then `writes`, or neither, and returns the position after both. `changed` is the catalog that
-    /// the change leads to. `None`: the catalog's version has moved on, or a table of the `reading` has been written to.
+    /// Applies `change` and then `writes`, or neither, and returns the position after both. `changed` is the catalog
+    /// that the change leads to. `None` means that the catalog's version has moved on, or a table of the `reading` has
+    /// been written to.
     ///
     /// The rows' stamp is one millisecond after the change, and no writer's head is ever between the two. See
     /// `journal/definitions-and-rows-commit-together.md`.
@@ -68,7 +72,8 @@ impl Writer {
         check_in_time(&tables, &writes, stamp.judged_at).map(|()| Some(position))
     }
 
-    /// Waits for the turns that others have asked for. Every write before this one's is then at the head of the log.
+    /// Takes a lease on `tables` for at most `length`, after any earlier leases on them have ended. When this returns,
+    /// the head of the log includes every write that precedes the lease.
     pub async fn lease_tables(&self, tables: Vec<TableId>, length: Duration) -> Result<TableLease> {
         let id = unique_id();
         self.ask(Request::Claim(Claim { id, tables, length })).await?;
@@ -79,8 +84,9 @@ impl Writer {
 impl Drop for TableLease {
     fn drop(&mut self) {
         if self.claim.is_some() {
-            let (writer, guard) = (self.writer.clone(), Guard { ends: self.claim, ..Guard::default() });
-            // If this fails, the turn lapses.
+            let writer = self.writer.clone();
+            let guard = Guard { ends: self.claim, ..Guard::default() };
+            // If this request fails, the lease expires by itself.
             tokio::spawn(async move { writer.all_or_nothing(Vec::new(), Some(guard)).await });
         }
     }

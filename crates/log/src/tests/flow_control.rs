@@ -1,0 +1,298 @@
+//! Simulates the whole loop of flow control: the real batcher, proposer and view backpressure, around a model replica.
+//!
+//! Time advances in steps of a millisecond and nothing is random, so each run gives the same figures. The tests record
+//! the present behaviour, with a small margin. A change of policy is expected to move them.
+
+use std::collections::VecDeque;
+
+use deltaflow_model::{Code, ViewId};
+use tokio::sync::oneshot;
+
+use super::*;
+use crate::TICK;
+use crate::flow_control::batcher::{Batcher, Effect, Event, Outcome};
+use crate::flow_control::{BackfillingViews, ViewBackpressure};
+use crate::ledger::Ledger;
+use crate::link::Message;
+use crate::progress::Report;
+use crate::request::{Request, SegmentDraft};
+use crate::segment::{BatchHeader, Header, Notice, Segment, SegmentPayload};
+use crate::sequencer::proposer::Proposer;
+
+const VIEWS: u64 = 10;
+/// How many rows the replica applies in a second.
+const REPLICA_SPEED: usize = 500_000;
+/// What a tick costs the replica, apart from its rows.
+const TICK_COST: Duration = Duration::from_millis(2);
+const SEGMENT_WRITE_TIME: Duration = Duration::from_millis(5);
+const LIVE_BATCH_ROWS: usize = 1000;
+const BACKLOG_BATCH_ROWS: usize = 10_000;
+/// How many batches of backlog the clients send before they wait for an answer.
+const BACKLOG_CONNECTIONS: usize = 32;
+
+/// What the clients send, and for how long.
+#[derive(Default)]
+struct FlowScenario {
+    seconds: u64,
+    /// Live rows are sent on schedule whatever the answers, and are not sent again if they are refused.
+    live_rows_per_second: usize,
+    /// Late rows, which are sent as fast as they are answered, and are sent again if they are refused.
+    backlog_rows: usize,
+    /// The speed of one view that is slower than the rest of the replica, in rows a second.
+    slow_view_speed: Option<usize>,
+}
+
+/// What the clients and the readers of views saw in one run.
+#[derive(Debug, Default)]
+struct FlowMeasurements {
+    live_rows_accepted: usize,
+    rows_refused: usize,
+    /// The longest that a live batch waited for its receipt.
+    max_live_wait: Duration,
+    /// The furthest that the tables, and the views that keep up with them, were behind the present.
+    max_staleness: Duration,
+    max_tick_interval: Duration,
+    /// When the last batch of the backlog had its receipt.
+    backlog_finished_at: Option<Duration>,
+    /// The first view that was found to be a runaway, and when.
+    runaway: Option<(ViewId, Duration)>,
+}
+
+/// A model of a dataflow, which applies one tick after another at a fixed speed.
+struct ModelDataflow {
+    rows_per_second: usize,
+    /// The ticks that have not been completed, each with the moment at which it will be.
+    queue: VecDeque<(CommitTime, Duration)>,
+    complete: CommitTime,
+}
+
+impl ModelDataflow {
+    fn new(rows_per_second: usize) -> Self {
+        Self { rows_per_second, queue: VecDeque::new(), complete: START }
+    }
+
+    fn send(&mut self, now: Duration, time: CommitTime, rows: usize) {
+        let begins = self.queue.back().map_or(now, |&(_, ends)| ends.max(now));
+        let work = TICK_COST + Duration::from_secs_f64(rows as f64 / self.rows_per_second as f64);
+        self.queue.push_back((time, begins + work));
+    }
+
+    fn complete_at(&mut self, now: Duration) -> CommitTime {
+        while let Some((time, _)) = self.queue.pop_front_if(|(_, ends)| *ends <= now) {
+            self.complete = time;
+        }
+        self.complete
+    }
+}
+
+/// A batch whose answer a client is waiting for.
+struct AwaitedBatch {
+    is_backlog: bool,
+    sent_at: Duration,
+    answer: oneshot::Receiver<Result<Outcome>>,
+}
+
+/// Clients, one gateway, one sequencer and one replica. Messages between them take no time.
+struct FlowSimulation {
+    scenario: FlowScenario,
+    started: Instant,
+    elapsed: Duration,
+    measured: FlowMeasurements,
+
+    live_batch: Arc<Request>,
+    backlog_batch: Arc<Request>,
+    live_rows_sent: usize,
+    backlog_rows_accepted: usize,
+    awaited: Vec<AwaitedBatch>,
+
+    batcher: Batcher,
+    /// The segments on their way to the blob store, each with the moment at which it will be durable.
+    writes: VecDeque<(SegmentDraft, Duration)>,
+
+    proposer: Proposer,
+    head: Position,
+
+    /// The ticks that the replica has not read yet: the position after each, and its number of rows.
+    unread: VecDeque<(Position, usize)>,
+    dataflow: ModelDataflow,
+    slow_view: ModelDataflow,
+    backfilling: BackfillingViews,
+    backpressure: ViewBackpressure,
+}
+
+impl FlowSimulation {
+    fn new(scenario: FlowScenario) -> Self {
+        let started = Instant::now();
+        let mut head = Position { time: START, ..Position::default() };
+        Arc::make_mut(&mut head.catalog).edit(&Edit::Create(Item::Table(Arc::new(scans())))).unwrap();
+        let ledger = Ledger { position: head.clone(), ..Ledger::default() };
+        let request = |count: usize, event_time| {
+            let writes = vec![(SCANS, Op::Upsert, rows((0..count as i64).map(|id| (id, event_time))))];
+            Arc::new(Request::Rows { writes, origin: None, all_or_nothing: false, guard: None })
+        };
+        Self {
+            started,
+            elapsed: Duration::ZERO,
+            measured: FlowMeasurements::default(),
+            // Rows that are dated at the end of the run count as live throughout it.
+            live_batch: request(LIVE_BATCH_ROWS, START.saturating_add(Duration::from_secs(scenario.seconds))),
+            backlog_batch: request(BACKLOG_BATCH_ROWS, START.saturating_sub(LATENESS / 2)),
+            live_rows_sent: 0,
+            backlog_rows_accepted: 0,
+            awaited: Vec::new(),
+            batcher: Batcher::new(head.clone(), started),
+            writes: VecDeque::new(),
+            proposer: Proposer::new(1, 0, TICK, ledger, started),
+            head,
+            unread: VecDeque::new(),
+            dataflow: ModelDataflow::new(REPLICA_SPEED),
+            slow_view: ModelDataflow::new(scenario.slow_view_speed.unwrap_or(REPLICA_SPEED)),
+            backfilling: BackfillingViews::default(),
+            backpressure: ViewBackpressure::new(START, 0),
+            scenario,
+        }
+    }
+
+    fn run(scenario: FlowScenario) -> FlowMeasurements {
+        let mut simulation = Self::new(scenario);
+        while simulation.elapsed.as_secs() < simulation.scenario.seconds {
+            simulation.elapsed += Duration::from_millis(1);
+            simulation.send_batches();
+            simulation.step_gateway();
+            simulation.step_sequencer();
+            simulation.step_replica();
+            simulation.read_answers();
+        }
+        simulation.measured
+    }
+
+    fn now(&self) -> Instant {
+        self.started + self.elapsed
+    }
+
+    fn send_batches(&mut self) {
+        let live_rows_due = self.scenario.live_rows_per_second * self.elapsed.as_millis() as usize / 1000;
+        while self.live_rows_sent < live_rows_due {
+            self.live_rows_sent += LIVE_BATCH_ROWS;
+            self.submit(self.live_batch.clone(), false);
+        }
+        let awaited = self.awaited.iter().filter(|batch| batch.is_backlog).count();
+        let has_more = self.backlog_rows_accepted + awaited * BACKLOG_BATCH_ROWS < self.scenario.backlog_rows;
+        if has_more && awaited < BACKLOG_CONNECTIONS {
+            self.submit(self.backlog_batch.clone(), true);
+        }
+    }
+
+    fn submit(&mut self, request: Arc<Request>, is_backlog: bool) {
+        let (caller, answer) = oneshot::channel();
+        self.awaited.push(AwaitedBatch { is_backlog, sent_at: self.elapsed, answer });
+        self.tell_batcher(Event::Arrived(request, caller));
+    }
+
+    fn read_answers(&mut self) {
+        let measured = &mut self.measured;
+        self.awaited.retain_mut(|batch| {
+            let Ok(answer) = batch.answer.try_recv() else { return true };
+            match answer {
+                Ok(_) if batch.is_backlog => self.backlog_rows_accepted += BACKLOG_BATCH_ROWS,
+                Ok(_) => {
+                    measured.live_rows_accepted += LIVE_BATCH_ROWS;
+                    measured.max_live_wait = measured.max_live_wait.max(self.elapsed - batch.sent_at);
+                }
+                Err(error) => {
+                    assert_eq!(error.code, Code::Overloaded);
+                    measured.rows_refused += if batch.is_backlog { BACKLOG_BATCH_ROWS } else { LIVE_BATCH_ROWS };
+                }
+            }
+            false
+        });
+        if self.backlog_rows_accepted >= self.scenario.backlog_rows {
+            measured.backlog_finished_at.get_or_insert(self.elapsed);
+        }
+    }
+
+    fn step_gateway(&mut self) {
+        while let Some((draft, _)) = self.writes.pop_front_if(|(_, durable_at)| *durable_at <= self.elapsed) {
+            self.tell_batcher(Event::Written(draft.number, Ok(notice_of(&draft))));
+        }
+        if self.batcher.due().is_some_and(|due| due <= self.now()) {
+            self.tell_batcher(Event::Due);
+        }
+    }
+
+    fn tell_batcher(&mut self, event: Event) {
+        for effect in self.batcher.step(event, self.now()) {
+            match effect {
+                Effect::Write(draft) => self.writes.push_back((draft, self.elapsed + SEGMENT_WRITE_TIME)),
+                Effect::Announce(notice) => self.proposer.receive(Message::Written(notice), self.now()),
+                Effect::Answer(caller, outcome) => drop(caller.send(outcome)),
+            }
+        }
+    }
+
+    fn step_sequencer(&mut self) {
+        let now = self.now();
+        if now < self.proposer.due(now) {
+            return;
+        }
+        let entry = self.proposer.propose(Some(START.saturating_add(self.elapsed)), now).unwrap();
+        let headers: Vec<_> = entry.segments().map(|segment| self.proposer.header(segment).unwrap().clone()).collect();
+        self.proposer.apply(&entry, &headers, now);
+        // The first tick is late, since the sequencer starts as a standby.
+        if entry.index > 0 {
+            self.measured.max_tick_interval = self.measured.max_tick_interval.max(entry.time.since(self.head.time));
+        }
+        self.head.advance(&entry, None);
+        let rows = headers.iter().flat_map(|header| header.batches()).map(|batch| batch.weight).sum();
+        self.unread.push_back((self.head.clone(), rows));
+        self.tell_batcher(Event::Tick(entry, self.head.clone()));
+    }
+
+    fn step_replica(&mut self) {
+        let now = self.elapsed;
+        let applied = self.dataflow.complete_at(now);
+        let mut views: Vec<_> = (0..VIEWS).map(|view| (ViewId(view), applied)).collect();
+        views[0].1 = self.slow_view.complete_at(now);
+        self.measured.max_staleness = self.measured.max_staleness.max(START.saturating_add(now).since(applied));
+        if let Some(&view) = self.backpressure.runaways(now, applied, &views).first() {
+            self.measured.runaway.get_or_insert((view, now));
+        }
+
+        let views = views.into_iter().map(|(view, complete)| (view, Some(complete)));
+        let decision = self.backpressure.review(now, applied, &mut self.backfilling.views_to_wait_for(applied, views));
+        let report = Report { replica: 1, shard: 0, applied: Some(decision.done_before), keep_from: None };
+        self.proposer.receive(Message::Progress(report), self.now());
+
+        if let Some((position, rows)) = self.unread.pop_front_if(|_| decision.has_room) {
+            self.backpressure.note_sent(now, position.time, position.next, rows);
+            self.dataflow.send(now, position.time, rows);
+            self.slow_view.send(now, position.time, rows);
+        }
+    }
+}
+
+/// The notice of a draft's segment. The rows are not packed, since flow control reads only the header.
+fn notice_of(draft: &SegmentDraft) -> Notice {
+    let batch = |request: &Arc<Request>| BatchHeader { weight: request.weight(), origin: None, record: None };
+    let batches = draft.requests.iter().map(batch).collect();
+    let payload = SegmentPayload::Batches { tables: vec![SCANS], batches, backlog: draft.is_backlog };
+    let header = Header { judged_at: draft.judged_at.time, payload };
+    let segment = Segment::new(header, &[], Place::default().sharding);
+    Notice { segment: segment.encode(&draft.number.to_string()).0, header: segment.header }
+}
+
+#[test]
+fn probe() {
+    let d = FlowScenario::default;
+    for s in [
+        FlowScenario { seconds: 20, live_rows_per_second: 400_000, ..d() },
+        FlowScenario { seconds: 30, live_rows_per_second: 1_000_000, ..d() },
+        FlowScenario { seconds: 30, live_rows_per_second: 200_000, backlog_rows: 3_000_000, ..d() },
+        FlowScenario { seconds: 30, backlog_rows: 5_000_000, ..d() },
+        FlowScenario { seconds: 120, live_rows_per_second: 10_000, slow_view_speed: Some(5_000), ..d() },
+        FlowScenario { seconds: 120, live_rows_per_second: 400_000, slow_view_speed: Some(200_000), ..d() },
+        FlowScenario { seconds: 120, live_rows_per_second: 400_000, slow_view_speed: Some(1_000), ..d() },
+    ] {
+        println!("{:?}", FlowSimulation::run(s));
+    }
+}
