@@ -20,12 +20,12 @@ struct Options {
     /// Batches a second, sent when they are due whatever became of the others.
     #[arg(long, default_value_t = 200)]
     batches: u32,
-    /// Rows in each.
+    /// Rows in each batch.
     #[arg(long, default_value_t = 2000)]
     rows: usize,
     #[arg(long, default_value_t = 4)]
     producers: u32,
-    /// Over 80, so that there is a base to read.
+    /// How long to run. It should be over 80 seconds, so that there is a base to read.
     #[arg(long, default_value_t = 100)]
     seconds: u32,
     /// Leaves the log here, rather than in a temporary folder.

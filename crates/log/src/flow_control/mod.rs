@@ -16,14 +16,17 @@
 //! ```
 //!
 //! 1. The **batcher** (`batcher.rs`, `linger.rs`) collects requests into segments, and keeps live rows apart from
-//!    backlogs, which are late rows and bulk loads. It bounds the memory that waiting requests hold, and refuses new
-//!    ones while the log is throttled.
-//! 2. **Admission control** (`admission.rs`) gives each tick a budget, from how far the replicas lag. It has three
-//!    responses, from mild to severe. Backlogs are always limited to a window. A lag that persists makes ticks less
-//!    frequent, which saves the replicas their fixed cost per tick. A lag of two seconds stops all rows.
-//! 3. **View backpressure** ([`ViewBackpressure`], [`BackfillingViews`]) decides which tick a replica reports as
-//!    applied. It leaves out a view that is slow on its own, or that is catching up after its backfill, so that one
-//!    view can't hold back the input of all the others.
+//! backlogs, which are late rows and bulk loads. It bounds the memory that waiting requests hold, and refuses new ones
+//! while the log is throttled. 2. **Admission control** (`admission.rs`) gives each tick a budget, from how far the
+//! replicas lag. It has three responses, from mild to severe. Backlogs are always limited to a window. A lag that
+//! persists makes ticks less frequent, which saves the replicas their fixed cost per tick. A lag of two seconds stops
+//! all rows. 3. **View backpressure** ([`ViewBackpressure`], [`BackfillingViews`]) decides which tick a replica reports
+//! as applied. It leaves out a view that is slow on its own, or that is catching up after its backfill, so that one
+//! such view does not hold back the input of all the others.
+//!
+//! There is an exception to the third rule. A single view that lags by 250,000 rows is assumed to be working through a
+//! bulk load, and input waits for it unless it is also ten seconds behind. So under a heavy load, one slow view can
+//! limit the rate of all input.
 //!
 //! A view's budget of work, and the suspension of a view, belong to the replica and are not decided here.
 //!
@@ -39,9 +42,7 @@
 //!    with `Overloaded`, which tells the client that nothing was applied and that it should send them again later.
 //! 5. The replica works off its queue and reports its progress, and the next tick has a budget again.
 //!
-//! So the replica stays busy, its views stay a bounded time behind, and the excess waits at the clients. Had only one
-//! of many views been slow, the replica would have reported the progress of the others, and nothing would have been
-//! held back.
+//! So the replica stays busy, its views stay a bounded time behind, and the excess waits at the clients.
 
 pub(crate) mod admission;
 mod backfill;

@@ -172,6 +172,7 @@ impl Proposer {
         let mut rows: Vec<&Notice> = self.admissible(time).filter(|notice| goes_with_rows(&notice.header)).collect();
         rows.sort_by_key(|notice| precedence(&notice.header));
 
+        // Admit rows within the budget, and then choose a catalog change that can follow them.
         let mut connector_records = Vec::new();
         Some(TickEntry {
             index: position.next,

@@ -281,18 +281,67 @@ fn notice_of(draft: &SegmentDraft) -> Notice {
     Notice { segment: segment.encode(&draft.number.to_string()).0, header: segment.header }
 }
 
+fn live(seconds: u64, live_rows_per_second: usize) -> FlowScenario {
+    FlowScenario { seconds, live_rows_per_second, ..FlowScenario::default() }
+}
+
 #[test]
-fn probe() {
-    let d = FlowScenario::default;
-    for s in [
-        FlowScenario { seconds: 20, live_rows_per_second: 400_000, ..d() },
-        FlowScenario { seconds: 30, live_rows_per_second: 1_000_000, ..d() },
-        FlowScenario { seconds: 30, live_rows_per_second: 200_000, backlog_rows: 3_000_000, ..d() },
-        FlowScenario { seconds: 30, backlog_rows: 5_000_000, ..d() },
-        FlowScenario { seconds: 120, live_rows_per_second: 10_000, slow_view_speed: Some(5_000), ..d() },
-        FlowScenario { seconds: 120, live_rows_per_second: 400_000, slow_view_speed: Some(200_000), ..d() },
-        FlowScenario { seconds: 120, live_rows_per_second: 400_000, slow_view_speed: Some(1_000), ..d() },
-    ] {
-        println!("{:?}", FlowSimulation::run(s));
-    }
+fn a_steady_load_under_capacity_is_never_held_back() {
+    let measured = FlowSimulation::run(live(20, 400_000));
+    assert_eq!(measured.rows_refused, 0);
+    assert_eq!(measured.max_tick_interval, TICK);
+    assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
+    assert!(measured.max_staleness <= Duration::from_millis(200), "{measured:?}");
+}
+
+#[test]
+fn an_overload_is_refused_while_the_replica_stays_busy_and_a_bounded_time_behind() {
+    let measured = FlowSimulation::run(live(30, 2 * REPLICA_SPEED));
+    assert!((15_000_000..16_500_000).contains(&measured.live_rows_accepted), "{measured:?}");
+    assert!(measured.rows_refused >= 13_000_000, "{measured:?}");
+    assert_eq!(measured.max_tick_interval, 4 * TICK);
+    assert!(measured.max_live_wait <= Duration::from_millis(3500), "{measured:?}");
+    assert!(measured.max_staleness <= Duration::from_secs(3), "{measured:?}");
+}
+
+#[test]
+fn a_backlog_takes_the_spare_capacity_and_does_not_delay_live_rows() {
+    // With 300,000 rows a second to spare, the backlog needs at least ten seconds.
+    let measured = FlowSimulation::run(FlowScenario { backlog_rows: 3_000_000, ..live(20, 200_000) });
+    assert_eq!(measured.backlog_finished_at.map(|at| at.as_secs()), Some(10), "{measured:?}");
+    assert_eq!(measured.rows_refused, 0);
+    assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
+    assert!(measured.max_staleness <= Duration::from_millis(350), "{measured:?}");
+}
+
+#[test]
+fn a_bulk_load_goes_at_the_speed_of_the_replica() {
+    let measured = FlowSimulation::run(FlowScenario { backlog_rows: 10 * REPLICA_SPEED, ..live(20, 0) });
+    assert_eq!(measured.backlog_finished_at.map(|at| at.as_secs()), Some(10), "{measured:?}");
+    assert_eq!(measured.rows_refused, 0);
+    assert!(measured.max_staleness <= Duration::from_millis(350), "{measured:?}");
+}
+
+#[test]
+fn under_a_light_load_one_slow_view_holds_back_nothing_and_becomes_a_runaway() {
+    let measured = FlowSimulation::run(FlowScenario { slow_view_speed: Some(5000), ..live(120, 10_000) });
+    assert_eq!(measured.rows_refused, 0);
+    assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
+    assert_eq!(measured.runaway.map(|(view, at)| (view, at.as_secs())), Some((ViewId(0), 109)));
+}
+
+/// This records a weakness. A view that lags by 250,000 rows is taken to be working through a bulk load. Under a heavy
+/// load, a slow view gets that far behind long before it counts as a straggler.
+#[test]
+fn under_a_heavy_load_one_slow_view_slows_all_input_to_its_own_speed() {
+    let measured = FlowSimulation::run(FlowScenario { slow_view_speed: Some(200_000), ..live(120, 400_000) });
+    assert!((24_000_000..25_000_000).contains(&measured.live_rows_accepted), "{measured:?}");
+    assert_eq!(measured.runaway, None);
+}
+
+#[test]
+fn under_a_heavy_load_one_stuck_view_holds_back_input_only_until_it_is_a_straggler() {
+    let measured = FlowSimulation::run(FlowScenario { slow_view_speed: Some(1000), ..live(120, 400_000) });
+    assert!((1..=8 * 400_000).contains(&measured.rows_refused), "{measured:?}");
+    assert_eq!(measured.runaway.map(|(view, at)| (view, at.as_secs())), Some((ViewId(0), 100)));
 }
