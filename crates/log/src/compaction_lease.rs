@@ -29,7 +29,7 @@ pub(crate) struct CompactionLease {
 }
 
 /// Decides how one sequencer takes, renews and gives up the lease.
-pub(crate) struct LeaseCandidate {
+pub(crate) struct CompactionCandidate {
     sequencer: u64,
     /// The epoch of the last lease that this sequencer gave up.
     released: Option<u64>,
@@ -39,7 +39,7 @@ pub(crate) struct LeaseCandidate {
     interruptions: u32,
 }
 
-impl LeaseCandidate {
+impl CompactionCandidate {
     /// A candidate for the sequencer with this id.
     pub(crate) fn new(sequencer: u64) -> Self {
         Self { sequencer, released: None, interruptions: 0 }

@@ -88,16 +88,13 @@ impl TickEntry {
 
     /// The first tick of a restored log, which only publishes the restored snapshot.
     pub(crate) fn first(time: CommitTime, compaction: CompactionState) -> Self {
-        let admitted = Default::default();
-        let connector_records = Default::default();
-        let change = Default::default();
         Self {
             index: 0,
             time,
             author: 0,
-            admitted,
-            connector_records,
-            change,
+            admitted: Vec::new(),
+            connector_records: Vec::new(),
+            change: None,
             throttled: false,
             compaction,
             compaction_lease: CompactionLease::default(),

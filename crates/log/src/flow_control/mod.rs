@@ -16,15 +16,16 @@
 //! ```
 //!
 //! 1. The **batcher** (`batcher.rs`, `linger.rs`) collects requests into segments, and keeps live rows apart from
-//! backlogs, which are late rows and bulk loads. It bounds the memory that waiting requests hold, and refuses new ones
-//! while the log is throttled. 2. **Admission control** (`admission.rs`) gives each tick a budget, from how far the
-//! replicas lag. It has three responses, from mild to severe. Backlogs are always limited to a window. A lag that
-//! persists makes ticks less frequent, which saves the replicas their fixed cost per tick. A lag of two seconds stops
-//! all rows. 3. **View backpressure** ([`ViewBackpressure`], [`BackfillingViews`]) decides which tick a replica reports
-//! as applied. It leaves out a view that is slow on its own, or that is catching up after its backfill, so that one
-//! such view does not hold back the input of all the others.
+//!    backlogs, which are late rows and bulk loads. It bounds the memory that waiting requests hold, and refuses new
+//!    ones while the log is throttled.
+//! 2. **Admission control** (`admission.rs`) gives each tick a budget, from how far the replicas lag. It has three
+//!    responses, from mild to severe. Backlogs are always limited to a window. A lag that persists makes ticks less
+//!    frequent, which saves the replicas their fixed cost per tick. A lag of two seconds stops all rows.
+//! 3. **View backpressure** ([`ViewBackpressure`], [`BackfillingViews`]) decides which tick a replica reports as
+//!    applied. It leaves out a view that is slow on its own, or that is catching up after its backfill, so that one
+//!    such view does not hold back the input of all the others.
 //!
-//! There is an exception to the third rule. A single view that lags by 250,000 rows is assumed to be working through a
+//! There is an exception to the third part. A single view that lags by 250,000 rows is assumed to be working through a
 //! bulk load, and input waits for it unless it is also ten seconds behind. So under a heavy load, one slow view can
 //! limit the rate of all input.
 //!

@@ -12,7 +12,7 @@ use deltaflow_model::CommitTime;
 use tokio::time::Instant;
 
 use crate::compaction::{LeaseGrant, SequencerStatus, SnapshotOffer};
-use crate::compaction_lease::LeaseCandidate;
+use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, PassedOver, Stamp, TickEntry};
 use crate::flow_control::admission::{AdmissionBudget, AdmissionControl};
 use crate::ledger::{ConflictTracker, Ledger, Receipts};
@@ -49,7 +49,7 @@ pub(crate) struct Proposer {
     waiting: Vec<Notice>,
     /// A finished snapshot, waiting to be published.
     offer: Option<SnapshotOffer>,
-    candidate: LeaseCandidate,
+    candidate: CompactionCandidate,
     /// Whether this sequencer wrote the last tick.
     leading: bool,
     /// When this sequencer last proposed a tick, or read one from another sequencer.
@@ -65,23 +65,20 @@ pub(crate) struct Proposer {
 impl Proposer {
     pub(crate) fn new(id: u64, rank: u32, tick: Duration, ledger: Ledger, now: Instant) -> Self {
         let admission = AdmissionControl::new(now);
-        let waiting = Default::default();
-        let offer = Default::default();
-        let overlooked = Default::default();
         Self {
             id,
             rank,
             tick,
             ledger,
             admission,
-            waiting,
-            offer,
-            candidate: LeaseCandidate::new(id),
+            waiting: Vec::new(),
+            offer: None,
+            candidate: CompactionCandidate::new(id),
             leading: false,
             quiet_since: now,
             empty_ticks: 0,
             proposed: false,
-            overlooked,
+            overlooked: None,
         }
     }
 

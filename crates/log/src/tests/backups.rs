@@ -41,7 +41,7 @@ fn keyed() -> Table {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restored_log_has_the_changes_that_were_set_aside_and_goes_on_compacting() {
+async fn a_restored_log_has_the_changes_that_were_deferred_and_goes_on_compacting() {
     let server = Server::with(keyed()).await;
     let backups = Memory::default();
     server.write(Op::Upsert, 0..120_000).await;

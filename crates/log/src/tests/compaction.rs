@@ -97,7 +97,7 @@ async fn text_keys_that_come_in_order_leave_earlier_files_alone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_few_changes_to_a_large_table_are_set_aside_and_then_collapse() {
+async fn a_few_changes_to_a_large_table_are_deferred_and_then_collapse() {
     for key in [vec![0], vec![]] {
         let (stores, server) = start(Table { key, append_only: false, lateness: None, ..scans() }).await;
         let write = |op, ids: &[i64]| (SCANS, op, rows(ids.iter().map(|&id| (id, START))));

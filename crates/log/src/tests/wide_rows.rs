@@ -44,7 +44,7 @@ async fn files_of_wide_rows_are_not_merged_into_ever_larger_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn wide_rows_that_replace_others_are_set_aside_and_applied_in_files_of_a_bounded_size() {
+async fn wide_rows_that_replace_others_are_deferred_and_applied_in_files_of_a_bounded_size() {
     let (stores, server) = start(photos(vec![0])).await;
     server.writer.submit(batch(wide_rows(0..100, MIB))).await.unwrap();
     sleep(Duration::from_secs(20)).await;
