@@ -61,7 +61,9 @@ struct FetchRefusal {
 
 /// Fetches a replica's messages from all other shards. Returns only when messages that it needs are lost.
 pub(crate) async fn collect(exchange: &ExchangeEndpoint, topology: &watch::Receiver<Topology>) -> MessagesLost {
-    let (place, mut fetchers, (lost, mut first_lost)) = (exchange.place(), JoinSet::new(), mpsc::channel(1));
+    let place = exchange.place();
+    let mut fetchers = JoinSet::new();
+    let (lost, mut first_lost) = mpsc::channel(1);
     exchange.wanted_after().await;
     for shard in (0..place.sharding.shards()).filter(|&shard| shard != place.shard) {
         // Until there has been time to find both replicas, a placeholder at time zero keeps every message from being
@@ -120,7 +122,8 @@ pub(crate) async fn hand_over(
 
 impl ShardFetcher {
     async fn fetch_from(self: Arc<Self>, leader: Arc<ReplicaLeader>) -> Result<(), WireError> {
-        let (build, after) = (self.exchange.build().await, self.exchange.wanted_after().await);
+        let build = self.exchange.build().await;
+        let after = self.exchange.wanted_after().await;
         let mut responses =
             leader.client.stream(&WorkerRequest::Collect { to: self.exchange.place().shard, build, after }).await?;
         loop {

@@ -37,8 +37,8 @@ impl Host {
         if let Err(error) = std::fs::create_dir_all(&spill_folder) {
             tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
         }
-        let (folder, memory) =
-            (CheckpointFolder::new(data.join("checkpoints")), MemoryBudget::new(memory_bytes, spill_folder.clone()));
+        let folder = CheckpointFolder::new(data.join("checkpoints"));
+        let memory = MemoryBudget::new(memory_bytes, spill_folder.clone());
         Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
     }
 
@@ -48,7 +48,7 @@ impl Host {
 
     /// The largest packed size allowed for one view's content, which cannot spill, and which a read unpacks to several
     /// times that size.
-    pub(crate) fn most_content_bytes(&self) -> usize {
+    pub(crate) fn max_content_bytes(&self) -> usize {
         MIN_GRACE_BYTES.max(self.memory.budget_bytes() / 8)
     }
 
@@ -59,7 +59,8 @@ impl Host {
 
     /// The resource that the node is about to run out of, if any, given how much state has spilled to disk.
     fn shortage(&self, spilled_bytes: usize) -> Option<Resource> {
-        let (used, budget) = (self.memory.used_bytes(), self.memory.budget_bytes());
+        let used = self.memory.used_bytes();
+        let budget = self.memory.budget_bytes();
         if used.saturating_sub(budget) > MIN_GRACE_BYTES.max(budget / 2) {
             return Some(Resource::Memory);
         }

@@ -60,10 +60,12 @@ impl Leaders {
         F: Future<Output = Result<(), deltaflow_wire::WireError>> + Send + 'static,
     {
         let seek_every = SEEK_EVERY * topology.borrow().sharding.shards().div_ceil(SHARDS_PER_SEEK_STEP) as u32;
-        let (mut listening, mut rank) = (JoinSet::new(), 0);
+        let mut listening = JoinSet::new();
+        let mut rank = 0;
         loop {
             if let Some(leader) = self.next_to_try(&topology.borrow(), shard, &mut rank) {
-                let (leaders, listened) = (self.clone(), listen(leader.clone()));
+                let leaders = self.clone();
+                let listened = listen(leader.clone());
                 listening.spawn(async move {
                     if let Err(error) = listened.await {
                         tracing::debug!("not listening to {}: {error}", leader.name);
@@ -95,14 +97,16 @@ impl Leaders {
         if self.current() >= REPLICAS {
             return None;
         }
-        let (mut leaders, workers) = (self.0.lock(), Vec::from_iter(topology.shard(shard)));
+        let mut leaders = self.0.lock();
+        let workers = Vec::from_iter(topology.shard(shard));
         if leaders.values().any(|leader| leader.heard().is_none()) {
             return None;
         }
         let mut in_turn = (*rank..).take(workers.len()).map(|rank| rank % workers.len());
         let untried = in_turn.find(|&rank| !leaders.contains_key(&workers[rank].name))?;
         *rank = untried + 1;
-        let (name, client) = (workers[untried].name.clone(), workers[untried].client(topology.cluster));
+        let name = workers[untried].name.clone();
+        let client = workers[untried].client(topology.cluster);
         Some(
             leaders
                 .entry(name.clone())

@@ -42,7 +42,9 @@ pub(crate) struct Mirror {
 
 impl Mirror {
     pub(crate) fn start(topology: watch::Receiver<Topology>) -> Self {
-        let (sharding, mut owners, mut tasks) = (topology.borrow().sharding, Vec::new(), JoinSet::new());
+        let sharding = topology.borrow().sharding;
+        let mut owners = Vec::new();
+        let mut tasks = JoinSet::new();
         for (shard, feed) in sharding.owners().zip(Feed::several(sharding.owners().len())) {
             let leaders = Leaders::default();
             owners.push((feed.clone(), leaders.clone()));
@@ -61,13 +63,13 @@ impl Mirror {
         &self,
         relation: Relation,
         at_least: CommitTime,
-        most_bytes: Option<u64>,
+        max_bytes: Option<u64>,
     ) -> Result<Content> {
         let (feed, leaders) = &self.owners[self.queries.fetch_add(1, Ordering::Relaxed) % self.owners.len()];
         feed.listed(at_least).await;
         let mut replicas = leaders.heard();
         replicas.sort_by_key(|(_, heard)| Reverse(heard.time));
-        let request = &WorkerRequest::Query { relation, at_least, most_bytes };
+        let request = &WorkerRequest::Query { relation, at_least, max_bytes };
         let mut asked = FuturesUnordered::new();
         for (leader, _) in &replicas {
             asked.push(ask(leader, request));

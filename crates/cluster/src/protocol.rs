@@ -59,7 +59,7 @@ pub(crate) enum WorkerRequest {
     /// of the sender's checkpoint time.
     Collect { to: usize, build: Build, after: CommitTime },
     /// Runs an ad-hoc query on the replica that the worker leads.
-    Query { relation: Relation, at_least: CommitTime, most_bytes: Option<u64> },
+    Query { relation: Relation, at_least: CommitTime, max_bytes: Option<u64> },
     /// Asks whether the worker could restart from its own disk.
     CheckpointTrouble,
     /// Asks how the replica that the worker leads is doing with its views.

@@ -60,8 +60,8 @@ struct Recomputation {
 
 impl Recomputation {
     fn start() -> Self {
-        let (memory, (sender, reports)) =
-            (MemoryBudget::new(MEMORY_BYTES, std::env::temp_dir()), mpsc::unbounded_channel());
+        let memory = MemoryBudget::new(MEMORY_BYTES, std::env::temp_dir());
+        let (sender, reports) = mpsc::unbounded_channel();
         let shape = Shape { memory: memory.clone(), ..Shape::alone(1) };
         let engine = Some(Engine::start(shape, Vec::new(), move |report| drop(sender.send(report))));
         Self { engine, memory, reports, sent: CommitTime::default(), applied: CommitTime::default() }

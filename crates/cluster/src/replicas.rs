@@ -86,10 +86,10 @@ impl Replicas {
 
     /// Runs an ad-hoc query at one complete time, `at_least` or later. The query is cancelled if the future is dropped,
     /// or if it holds more than `max_bytes` on any node.
-    pub async fn query(&self, relation: Relation, at_least: CommitTime, most_bytes: Option<u64>) -> Result<Content> {
+    pub async fn query(&self, relation: Relation, at_least: CommitTime, max_bytes: Option<u64>) -> Result<Content> {
         match &*self.0 {
-            ReplicaLocation::Local(replica, _) => replica.query(relation, at_least, most_bytes).await,
-            ReplicaLocation::Remote(mirror) => mirror.query(relation, at_least, most_bytes).await,
+            ReplicaLocation::Local(replica, _) => replica.query(relation, at_least, max_bytes).await,
+            ReplicaLocation::Remote(mirror) => mirror.query(relation, at_least, max_bytes).await,
         }
     }
 

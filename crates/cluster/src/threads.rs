@@ -30,7 +30,7 @@ impl BackgroundTask {
 /// would in turn retain the memory that a checkpoint had used.
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (finish, finished) = oneshot::channel();
-    spawn_vital("background", move || drop(finish.send(work())));
+    spawn_critical("background", move || drop(finish.send(work())));
     finished.await.expect("a panic would have ended the process")
 }
 
@@ -49,7 +49,7 @@ pub(crate) async fn blocking_if<T: Send + 'static>(is_heavy: bool, work: impl Fn
 
 /// Starts a thread that aborts the process if it panics, since without the thread the process would look healthy and
 /// answer nothing.
-pub(crate) fn spawn_vital(name: &str, work: impl FnOnce() + Send + 'static) {
+pub(crate) fn spawn_critical(name: &str, work: impl FnOnce() + Send + 'static) {
     let run = move || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort());
     std::thread::Builder::new().name(name.into()).spawn(run).expect("the system can start a thread");
 }

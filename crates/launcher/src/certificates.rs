@@ -48,7 +48,8 @@ impl Certificates<'_> {
     /// Makes this process use the certificate of `host` for all later connections to nodes, and require a certificate
     /// of them.
     pub fn assume_identity(&self, host: &str) -> Result<()> {
-        let (authority, own) = (self.read(&self.authority())?, self.read(&self.of_host(host))?);
+        let authority = self.read(&self.authority())?;
+        let own = self.read(&self.of_host(host))?;
         let identity = Identity::from_pem(authority.as_bytes(), own.as_bytes());
         identity.map(Identity::assume).map_err(|why| anyhow!("cannot use {}: {why}", self.of_host(host).display()))
     }
@@ -93,7 +94,8 @@ impl Certificates<'_> {
         let mut certificate = CertificateParams::new(names.clone())?;
         certificate.distinguished_name.push(DnType::CommonName, &names[0]);
         certificate.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        (certificate.extended_key_usages, certificate.use_authority_key_identifier_extension) = (uses, true);
+        certificate.extended_key_usages = uses;
+        certificate.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         self.write(file, SECRET, &(certificate.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))
     }

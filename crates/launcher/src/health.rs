@@ -143,7 +143,7 @@ async fn ask_noting_progress(config: &ClusterConfig, node: NodeName, progress: &
     }
     match call(config, node, HealthRequest::CaughtUp, |latest| _ = progress.send_replace(latest)).await? {
         HealthResponse::CaughtUp(caught_up) => caught_up,
-        HealthResponse::Layout(_) | HealthResponse::Progress(_) => Err("it answered another question".into()),
+        HealthResponse::Layout(_) | HealthResponse::Progress(_) => Err("it answered a different request".into()),
     }
 }
 

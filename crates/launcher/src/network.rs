@@ -51,7 +51,8 @@ impl IsolatedNetwork {
     /// Creates the bridge and the nodes' namespaces, where they are missing.
     pub(crate) fn create(&self, config: &ClusterConfig) -> Result<()> {
         ensure!(config.nodes().count() as u32 + 3 <= SUBNET_SIZE, "too many nodes to isolate on one machine");
-        let (bridge, subnet) = (self.bridge(), self.subnet);
+        let bridge = self.bridge();
+        let subnet = self.subnet;
         match self.owner() {
             Some(owner) => ensure!(owner == self.cluster_name, "cluster {owner} has taken this one's addresses"),
             // Left to itself, a bridge changes its hardware address as ports join, and stale ARP entries lose packets.
@@ -67,7 +68,8 @@ impl IsolatedNetwork {
             )?,
         }
         for (number, (node, address)) in config.nodes().enumerate() {
-            let (namespace, port) = (self.namespace(node), self.port(number));
+            let namespace = self.namespace(node);
+            let port = self.port(number);
             if !namespace_exists(&namespace) {
                 ip(
                     &[],
@@ -98,7 +100,8 @@ impl IsolatedNetwork {
     }
 
     pub(crate) fn remove_nodes(&self, config: &ClusterConfig, goes: impl Fn(NodeName) -> bool) -> Result<()> {
-        let (is_ours, mut script) = (self.is_ours(), Vec::new());
+        let is_ours = self.is_ours();
+        let mut script = Vec::new();
         for (number, (node, _)) in config.nodes().enumerate().filter(|(_, (node, _))| goes(*node)) {
             // A namespace lingers, and its link with it, for as long as any of its sockets does.
             if is_ours && link_folder(&self.port(number)).exists() {

@@ -78,7 +78,8 @@ fn stat(pid: u32) -> Option<Stat> {
     // The second field is the program's name in brackets, which may hold anything. The manual counts from one.
     let fields: Vec<_> = text.rsplit_once(')')?.1.split_whitespace().collect();
     let field = |number: usize| fields.get(number - 3).copied();
-    let (state, threads) = (field(3)?, field(20)?);
+    let state = field(3)?;
+    let threads = field(20)?;
     // Its ports and files are released only when the last thread has gone.
     let has_exited = matches!(state, "Z" | "X") && threads == "1";
     let has_begun_to_exit = field(9)?.parse::<u64>().ok()? & EXITING_FLAG != 0;

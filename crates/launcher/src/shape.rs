@@ -138,7 +138,8 @@ impl ClusterShape {
              etcd, {stores} stores, {sequencers} sequencers, {gateways} gateways and {min_workers} workers)\n\
              hint: `deltaflow serve` runs everything in one process."
         );
-        let (workers, machines) = (nodes - others, worker_machines.len().max(1));
+        let workers = nodes - others;
+        let machines = worker_machines.len().max(1);
         let shards = self.shards.unwrap_or_else(|| sizing::shards(workers, self.processes_per_replica)).max(1);
         let per_replica =
             self.processes_per_replica.unwrap_or_else(|| sizing::processes_per_replica(workers / shards, machines));
@@ -179,9 +180,11 @@ impl Resize {
     /// The configuration for the time while the replicas change shape: workers that are to leave are still listed, as
     /// draining. `host` gives a new node's address, if it is to have one of its own.
     pub(crate) fn config(&self, old: &ClusterConfig, host: impl Fn(usize) -> Option<String>) -> Result<ClusterConfig> {
-        let (nodes, shards) = (old.nodes().count(), old.shards());
+        let nodes = old.nodes().count();
+        let shards = old.shards();
         let others = nodes - old.workers.len();
-        let (before, after) = (old.workers.len() - old.draining.unwrap_or(0), self.nodes.saturating_sub(others));
+        let before = old.workers.len() - old.draining.unwrap_or(0);
+        let after = self.nodes.saturating_sub(others);
         let in_proportion = old.processes_per_replica() * (after / shards) / (before / shards);
         let per_replica = self.processes_per_replica.unwrap_or(in_proportion.clamp(1, MAX_PROCESSES_PER_REPLICA));
         let min_count = others + PAIR * per_replica * shards;

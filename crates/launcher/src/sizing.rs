@@ -66,6 +66,8 @@ pub(crate) fn tick_ms(cores: usize, active: usize, shards: usize) -> Option<u64>
 /// For example, with two shards and four machines, shard 0 alternates between machines 0 and 1, and shard 1 between 2
 /// and 3.
 pub(crate) fn machine_of(worker: usize, shards: usize, machines: &[String]) -> &String {
-    let (shard, rank, spread) = (worker % shards, worker / shards, (machines.len() / shards / PAIR).max(1) * PAIR);
+    let shard = worker % shards;
+    let rank = worker / shards;
+    let spread = (machines.len() / shards / PAIR).max(1) * PAIR;
     &machines[(shard * spread + rank % spread) % machines.len()]
 }

@@ -38,7 +38,8 @@ impl Status {
             let machines = nodes.iter().map(|node| &node.address.host).unique().count();
             writeln!(f, "{:<14}{:>8}{caught_up:>11}{machines:>10}", nodes[0].name.role.to_string(), nodes.len())?;
         }
-        let (shards, per_replica) = (self.config.shards(), self.config.processes_per_replica());
+        let shards = self.config.shards();
+        let per_replica = self.config.processes_per_replica();
         writeln!(f, "\nThe workers are in {shards} shards, each of which forms two replicas of {per_replica}.")
     }
 }
@@ -60,7 +61,8 @@ impl fmt::Display for Status {
         }
         writeln!(f, "{:<14}{:>8}  {:<16}STATE", "NODE", "PID", "ADDRESS")?;
         for NodeStatus { name, address, pid, state } in listed.iter().take(MAX_LINES) {
-            let (pid, state) = (pid.iter().join(""), state.as_ref().map_or_else(String::as_str, |()| "caught up"));
+            let pid = pid.iter().join("");
+            let state = state.as_ref().map_or_else(String::as_str, |()| "caught up");
             writeln!(f, "{name:<14}{pid:>8}  {:<16}{state}", address.host)?;
         }
         match listed.len().saturating_sub(MAX_LINES) {

@@ -43,7 +43,8 @@ fn a_config_survives_its_file() {
 #[test]
 fn a_thousand_nodes_make_few_enough_shards_that_each_may_talk_to_all() {
     let config = config("--nodes 1000").unwrap();
-    let (shard, others) = (config.workers.len().div_ceil(config.shards()), 1000 - config.workers.len());
+    let shard = config.workers.len().div_ceil(config.shards());
+    let others = 1000 - config.workers.len();
     assert!(2 * (config.shards() - 1) + shard + others <= 128);
     assert_eq!(config.processes_per_replica(), 7);
     assert!(2 * config.shards() * config.processes_per_replica() >= 700, "most workers are in replicas");

@@ -18,7 +18,7 @@ use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, PIECE, Stor
 use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
 use crate::exchange::{OutboxChunk, OutboxSnapshot};
 use crate::feed::{History, Update};
-use crate::threads::{blocking, spawn_vital};
+use crate::threads::{blocking, spawn_critical};
 
 /// The number of decoder threads, which take the pieces in turn. With a task for each piece the runtime started
 /// hundreds of threads, whose heaps took more memory than the state.
@@ -155,9 +155,10 @@ impl Assembly {
 
 /// Starts a thread that decodes pieces in order, until its input or its output is dropped.
 fn open_lane() -> (mpsc::Sender<io::Result<Bytes>>, DecoderLane) {
-    let ((inlet, mut sealed), (decoded, lane)) = (mpsc::channel(PIECES_IN_LANE), mpsc::channel(PIECES_IN_LANE));
+    let (inlet, mut sealed) = mpsc::channel(PIECES_IN_LANE);
+    let (decoded, lane) = mpsc::channel(PIECES_IN_LANE);
     let decode = |piece: io::Result<Bytes>| PIECE.decode(&piece?).map_err(io::Error::other);
-    spawn_vital("decoder", move || {
+    spawn_critical("decoder", move || {
         while let Some(piece) = sealed.blocking_recv()
             && decoded.blocking_send(decode(piece)).is_ok()
         {}

@@ -76,8 +76,14 @@ impl CheckpointLedger {
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
-        let (new, open_files, page_blocks) = Default::default();
-        let saving = Saving { folder, old: self, new, reusable, open_files, page_blocks };
+        let saving = Saving {
+            folder,
+            old: self,
+            new: Self::default(),
+            reusable,
+            open_files: HashMap::new(),
+            page_blocks: Vec::new(),
+        };
         let saved = saving.write(id, part).map(|new| {
             let _older_leases = self.stretches.values().map(|stretch| Arc::clone(&stretch.lease)).collect();
             *self = Self { older_file_names: std::mem::take(&mut self.file_names), _older_leases, ..new };
@@ -150,7 +156,8 @@ impl Saving<'_> {
     /// For example, if pages `a b c` were saved as one piece and a merge produced the run `x a b c y`, then `x` and `y`
     /// are written as new pieces, and the manifest points to the old piece between them.
     fn run(&mut self, run: &Run) -> io::Result<Stored> {
-        let (mut rest, mut stored) = (run.pages(), Stored::new());
+        let mut rest = run.pages();
+        let mut stored = Stored::new();
         while !rest.is_empty() {
             let (len, extent) = if let Some(stretch) = self.written_already(rest).cloned() {
                 self.new.stretches.insert(address(&rest[0]), Arc::clone(&stretch));
@@ -171,7 +178,8 @@ impl Saving<'_> {
 
     fn pages(&mut self, pages: &[Arc<Page>], class: FileClass) -> io::Result<Extent> {
         let block = PageBlock::new(pages.to_vec());
-        let (contents, extent) = (block.contents.clone(), self.append(class, &CheckpointPiece::Pages(block))?);
+        let contents = block.contents.clone();
+        let extent = self.append(class, &CheckpointPiece::Pages(block))?;
         let lease = self.folder.leases.grant(&self.open_files[&class].file, extent);
         self.new.note_pages(pages, extent, Arc::clone(&lease));
         self.page_blocks.push((contents, lease));
@@ -189,7 +197,8 @@ impl Saving<'_> {
     fn view(&mut self, id: ViewId, history: History) -> io::Result<StoredView> {
         let History { outline, base, updates } = history;
         let base = self.updates(std::slice::from_ref(&base), FileClass::for_size(base.bytes()))?;
-        let (old, updates) = (self.old, Vec::from(updates));
+        let old = self.old;
+        let updates = Vec::from(updates);
         // Splitting after each update that ended a saved group reproduces the old groups, which are then reused.
         let stretches = updates.split_inclusive(|update| old.stored.contains_key(&address(update)));
         let stretches = stretches.flat_map(|stretch| {

@@ -28,7 +28,8 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
-        let (directory, (feed, mut views)) = (TempDir::new().unwrap(), counters(1));
+        let directory = TempDir::new().unwrap();
+        let (feed, mut views) = counters(1);
         let folder = CheckpointFolder::new(directory.path().join("checkpoints"));
         Self { directory, folder, ledger: CheckpointLedger::default(), view: views.remove(0), _feed: feed }
     }
@@ -53,7 +54,8 @@ impl Bench {
     }
 
     fn save_pages(&mut self, time: u64, trace: TraceId, pages: &[Arc<Page>]) -> PartId {
-        let (mut run, id) = (Run::new(&MemoryBudget::unbounded()), part(time, REPLICA, 0));
+        let mut run = Run::new(&MemoryBudget::unbounded());
+        let id = part(time, REPLICA, 0);
         pages.iter().for_each(|page| run.push_page(page.clone()));
         let workers = vec![WorkerState { traces: vec![(trace, vec![Arc::new(run)])], ..WorkerState::default() }];
         self.ledger.save(&self.folder, id, CheckpointPart { workers, head: None }).unwrap();
@@ -107,8 +109,10 @@ fn pages() -> (TraceId, Vec<Arc<Page>>) {
         key: vec![0],
         ..Table::new(TableId(1), "", vec![Field { name: String::new(), ty: Type::Int8, nullable: false }; 2])
     };
-    let ((sender, reports), mut graph) = (std::sync::mpsc::channel(), Graph::default());
-    let (tables, rows) = (vec![graph.add(Node::Table(table))], Vec::from_iter(0..ROWS as i64));
+    let (sender, reports) = std::sync::mpsc::channel();
+    let mut graph = Graph::default();
+    let tables = vec![graph.add(Node::Table(table))];
+    let rows = Vec::from_iter(0..ROWS as i64);
     let mut engine = Engine::start(Shape::alone(1), Vec::new(), move |report| drop(sender.send(report)));
     engine.send(Command::Tick { time: CommitTime(1), batches: Vec::new() });
     engine.send(Command::Install { graph, tables, views: Vec::new() });
@@ -128,11 +132,14 @@ fn encoded(pages: &[Arc<Page>]) -> Vec<u8> {
 
 #[tokio::test]
 async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_again() {
-    let (mut bench, (trace, mut pages), mut first_bytes) = (Bench::new(), pages(), None);
+    let mut bench = Bench::new();
+    let (trace, mut pages) = pages();
+    let mut first_bytes = None;
     fs::create_dir(bench.path()).unwrap();
     for (time, left_out) in [(1, 0), (2, 100), (3, 0), (4, 300)] {
         pages.remove(left_out);
-        let (before, id) = (bench.files(), bench.save_pages(time, trace, &pages));
+        let before = bench.files();
+        let id = bench.save_pages(time, trace, &pages);
         let written = bytes(bench.files().difference(&before));
         assert!(time == 1 || written < first_bytes.unwrap() / 5, "{written} bytes of {first_bytes:?}");
         first_bytes.get_or_insert(written);
@@ -142,7 +149,8 @@ async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_agai
         let loaded = loaded.workers[0].traces[0].1[0].pages().to_vec();
         assert!(encoded(&loaded) == encoded(&pages));
         if time == 2 {
-            (pages, bench.ledger) = (loaded, ledger);
+            pages = loaded;
+            bench.ledger = ledger;
         }
     }
 }
@@ -150,7 +158,8 @@ async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_agai
 /// There is nowhere to spill to, so whatever leaves memory can only be in the checkpoint.
 #[tokio::test]
 async fn cold_pages_are_read_from_the_checkpoint_even_after_it_is_swept() {
-    let (mut bench, (trace, pages)) = (Bench::new(), pages());
+    let mut bench = Bench::new();
+    let (trace, pages) = pages();
     let saved = bench.save_pages(1, trace, &pages);
     let memory = MemoryBudget::new(100_000, "/no/such/folder".into());
     let loading = PartLoader::begin(bench.folder.read(saved).await.unwrap(), saved).await.unwrap();
@@ -158,7 +167,8 @@ async fn cold_pages_are_read_from_the_checkpoint_even_after_it_is_swept() {
     let run = loaded.workers[0].traces[0].1[0].clone();
     assert!(memory.used_bytes() < run.bytes() / 2, "{} of {} bytes are in memory", memory.used_bytes(), run.bytes());
 
-    let (expected, few) = (encoded(&pages), run.pages()[..64].to_vec());
+    let expected = encoded(&pages);
+    let few = run.pages()[..64].to_vec();
     drop(pages);
     bench.ledger = ledger;
     for (time, pages) in [(2, &run.pages()[..1500]), (3, &run.pages()[..1500]), (4, &few), (5, &few)] {
@@ -169,9 +179,12 @@ async fn cold_pages_are_read_from_the_checkpoint_even_after_it_is_swept() {
 
 #[tokio::test]
 async fn pages_that_nobody_needs_are_punched_out_but_not_from_under_a_reader() {
-    let (mut bench, (trace, mut pages)) = (Bench::new(), pages());
-    let (first, expected) = (bench.save_pages(1, trace, &pages), encoded(&pages));
-    let (whole_bytes, pieces) = (bench.data_bytes(), bench.folder.read(first).await.unwrap());
+    let mut bench = Bench::new();
+    let (trace, mut pages) = pages();
+    let first = bench.save_pages(1, trace, &pages);
+    let expected = encoded(&pages);
+    let whole_bytes = bench.data_bytes();
+    let pieces = bench.folder.read(first).await.unwrap();
     pages.truncate(pages.len() / 5 * 3);
     (2..5).for_each(|time| _ = bench.save_pages(time, trace, &pages));
     let loading = PartLoader::begin(pieces, first).await.unwrap();

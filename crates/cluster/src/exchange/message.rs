@@ -37,7 +37,7 @@ pub(super) enum MessageKind {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Fragment {
     /// A random id of the encoded message. Two replicas' messages can differ, so their fragments must not be mixed.
-    parcel: u64,
+    message_id: u64,
     number: usize,
     of: usize,
 }
@@ -58,29 +58,30 @@ impl Reassembly {
     pub(super) fn join(&mut self, message: OutboxMessage, needed_from: CommitTime) -> Option<Vec<Bytes>> {
         self.0.retain(|&(time, _), _| time >= needed_from);
         let OutboxMessage { time, kind, bytes, .. } = Some(message).filter(|message| message.time >= needed_from)?;
-        let Fragment { parcel, number, of } = match kind {
+        let Fragment { message_id, number, of } = match kind {
             MessageKind::Whole => return Some(vec![bytes]),
             MessageKind::Fragment(fragment) => fragment,
             MessageKind::Heartbeat { .. } => return None,
         };
-        let fragments = self.0.entry((time, parcel)).or_default();
+        let fragments = self.0.entry((time, message_id)).or_default();
         fragments.insert(number, bytes);
         (fragments.len() == of).then_some(())?;
-        self.0.remove(&(time, parcel)).map(|fragments| fragments.into_values().collect())
+        self.0.remove(&(time, message_id)).map(|fragments| fragments.into_values().collect())
     }
 }
 
-pub(super) fn write(parcel: &ExchangeMessage) -> Vec<OutboxMessage> {
-    let bytes = postcard::to_stdvec(parcel).expect("an exchange message is plain data");
-    split(parcel.from, parcel.time, &bytes.into_boxed_slice().into())
+pub(super) fn write(message: &ExchangeMessage) -> Vec<OutboxMessage> {
+    let bytes = postcard::to_stdvec(message).expect("an exchange message is plain data");
+    split(message.from, message.time, &bytes.into_boxed_slice().into())
 }
 
 pub(super) fn split(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<OutboxMessage> {
-    let (of, id) = (bytes.len().div_ceil(FRAGMENT_BYTES), nonce());
+    let of = bytes.len().div_ceil(FRAGMENT_BYTES);
+    let id = nonce();
     let message = |(number, fragment)| OutboxMessage {
         from,
         time,
-        kind: if of == 1 { MessageKind::Whole } else { MessageKind::Fragment(Fragment { parcel: id, number, of }) },
+        kind: if of == 1 { MessageKind::Whole } else { MessageKind::Fragment(Fragment { message_id: id, number, of }) },
         bytes: bytes.slice_ref(fragment),
     };
     bytes.chunks(FRAGMENT_BYTES).enumerate().map(message).collect()
@@ -89,7 +90,7 @@ pub(super) fn split(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<OutboxM
 /// Decodes an exchange message. One that cannot be decoded is treated as lost, since the other replica's copy may
 /// serve.
 pub(super) fn open(fragments: &[Bytes]) -> Option<ExchangeMessage> {
-    let parcel =
+    let message =
         if let [only] = fragments { postcard::from_bytes(only) } else { postcard::from_bytes(&fragments.concat()) };
-    parcel.inspect_err(|error| tracing::error!("cannot read an exchange message from another shard: {error}")).ok()
+    message.inspect_err(|error| tracing::error!("cannot read an exchange message from another shard: {error}")).ok()
 }

@@ -102,8 +102,9 @@ impl ExchangeEndpoint {
         }
         let needed_from = self.0.progress.borrow().map(|progress| progress.received_before).unwrap_or_default();
         let Some(fragments) = self.0.reassembly.lock().join(message, needed_from) else { return };
-        let (is_large, inbox) = (fragments.len() > 1, self.0.inbox.lock().clone());
-        let open = move || message::open(&fragments).into_iter().for_each(|parcel| inbox.put(parcel));
+        let is_large = fragments.len() > 1;
+        let inbox = self.0.inbox.lock().clone();
+        let open = move || message::open(&fragments).into_iter().for_each(|message| inbox.put(message));
         if is_large { drop(tokio::task::spawn_blocking(open)) } else { open() }
     }
 
@@ -124,10 +125,16 @@ impl ExchangeEndpoint {
 impl ExchangeEndpoint {
     pub(crate) fn new(place: Place) -> Self {
         let shards = place.sharding.shards();
-        let (outbox, heartbeats) = (ExchangeOutbox::new(shards).into(), vec![Default::default(); shards].into());
-        let (inbox, reassembly, saved, progress) = Default::default();
-        let queued = std::iter::repeat_with(Notify::new).take(shards).collect();
-        Self(Arc::new(EndpointState { place, outbox, queued, inbox, reassembly, heartbeats, saved, progress }))
+        Self(Arc::new(EndpointState {
+            place,
+            outbox: Mutex::new(ExchangeOutbox::new(shards)),
+            queued: std::iter::repeat_with(Notify::new).take(shards).collect(),
+            inbox: Mutex::default(),
+            reassembly: Mutex::default(),
+            heartbeats: Mutex::new(vec![Default::default(); shards]),
+            saved: Mutex::default(),
+            progress: watch::Sender::default(),
+        }))
     }
 
     pub(crate) fn place(&self) -> Place {
@@ -145,8 +152,8 @@ impl ExchangeEndpoint {
         }));
     }
 
-    pub(crate) fn send(&self, to: usize, parcel: &ExchangeMessage) {
-        self.enqueue(to, message::write(parcel));
+    pub(crate) fn send(&self, to: usize, message: &ExchangeMessage) {
+        self.enqueue(to, message::write(message));
     }
 
     /// Reports this shard's progress to the owner shards, so that they can tell a slow view from an outage or an

@@ -114,6 +114,7 @@ impl ExchangeOutbox {
         if cursor.next < queue.gone {
             *cursor = self.cursor(cursor.to, cursor.after)?;
         }
+        debug_assert!(cursor.next <= queue.gone + queue.messages.len(), "a cursor never passes the end of its queue");
         let mut unread = queue.messages.range(cursor.next - queue.gone..).inspect(|_| cursor.next += 1);
         Ok(unread.find(|message| message.time > cursor.after).cloned())
     }

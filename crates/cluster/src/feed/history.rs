@@ -114,7 +114,8 @@ impl History {
 
     /// Collects what is needed to compute the view's content at `time`.
     pub(super) fn deferred_read(&self, time: CommitTime) -> DeferredContent {
-        let (from, to) = (time.min(self.base.time()), time.max(self.base.time()));
+        let from = time.min(self.base.time());
+        let to = time.max(self.base.time());
         DeferredContent { time, base: self.base.clone(), updates: self.between(from, to).cloned().collect() }
     }
 
@@ -137,6 +138,7 @@ impl History {
     pub(super) fn trim(&mut self) {
         let marks = &mut self.outline.marks;
         marks.drain(..marks.len().saturating_sub(MARKS_KEPT));
+        debug_assert!(!marks.is_empty(), "a history begins with a mark, and trimming keeps the latest");
         let oldest_mark = marks[0];
         let since = match self.between(self.base.time(), oldest_mark).next() {
             Some(_) => self.base.time(),
@@ -173,7 +175,8 @@ impl DeferredContent {
             return Content { time: self.time, rows, errors };
         }
         let sign = if self.time < self.base.time() { -1 } else { 1 };
-        let (mut parts, mut errors) = (vec![rows], errors);
+        let mut parts = vec![rows];
+        let mut errors = errors;
         for changes in self.updates.iter().map(|update| update.changes()) {
             parts.push(if sign < 0 { changes.rows.negate() } else { changes.rows });
             errors.extend(changes.errors.into_iter().map(|(diff, error)| (sign * diff, error)));

@@ -82,10 +82,13 @@ impl Follower {
 
     /// Collects a delta for each view that the follower lacks, until the message is full.
     fn gather(&mut self, views: &BTreeMap<ViewId, Arc<ViewFeed>>) -> Vec<(ViewId, ViewDelta)> {
-        let (mut gathered, mut bytes, mut has_more) = (Vec::new(), 0, false);
+        let mut gathered = Vec::new();
+        let mut bytes = 0;
+        let mut has_more = false;
         for (&id, view) in views.range(self.resume_at..).chain(views.range(..self.resume_at)) {
             if bytes >= MAX_MESSAGE_BYTES {
-                (self.resume_at, has_more) = (id, true);
+                self.resume_at = id;
+                has_more = true;
                 break;
             }
             let complete = view.complete();

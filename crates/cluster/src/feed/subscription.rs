@@ -73,14 +73,16 @@ impl FeedSubscription {
     pub async fn hand_over(&mut self, views: Vec<(Arc<ViewFeed>, usize)>, at_least: CommitTime) -> Result<Advance> {
         let (views, widths): (_, Vec<usize>) = views.into_iter().unzip();
         let next = Self::open(views, at_least.max(self.after.next())).await?;
-        let (complete, mut updates) = (next.after, Vec::new());
+        let complete = next.after;
+        let mut updates = Vec::new();
         for (position, (old, new)) in self.views.iter().zip(&next.views).enumerate() {
             if old.id() == new.id() {
                 old.with_history(self.after, |history| {
                     updates.extend(history.between(self.after, complete).map(|update| (position, update.clone())));
                 })?;
             } else {
-                let (before, after) = (old.read_as_of(self.after).await?, new.read_as_of(complete).await?);
+                let before = old.read_as_of(self.after).await?;
+                let after = new.read_as_of(complete).await?;
                 let width = widths[position];
                 let update = blocking(move || contain(|| Update::new(complete, &after.less(before, width), 0))).await;
                 let update = update.map_err(|reason| new.fail(&reason))?;

@@ -55,7 +55,8 @@ fn relay(from: &Feed, follower: &mut Follower, to: &Feed) {
 }
 
 fn mirror_of(feed: &Feed) -> (Feed, Follower, Arc<ViewFeed>) {
-    let (mirror, mut follower) = (Feed::new(), Follower::new(feed, Positions::new()));
+    let mirror = Feed::new();
+    let mut follower = Follower::new(feed, Positions::new());
     relay(feed, &mut follower, &mirror);
     let view = mirror.listing().views[&ViewId(0)].clone();
     (mirror, follower, view)
@@ -173,7 +174,8 @@ async fn a_mirror_takes_each_time_from_whichever_replica_is_first() {
 #[tokio::test]
 async fn replicas_that_disagree_stop_that_view_whichever_is_ahead() {
     for right_replica_s in [1, 5] {
-        let ((right, right_views), (wrong, wrong_views)) = (counters(2), counters(2));
+        let (right, right_views) = counters(2);
+        let (wrong, wrong_views) = counters(2);
         let (mirror, mut follower, view) = mirror_of(&right);
         let mut wrong_follower = Follower::new(&wrong, mirror.positions());
         wrong_views[0].advance(CommitTime(START + 50), &rows(&[(START, -1), (START + 50, 1), (7, 1)]));

@@ -6,13 +6,13 @@ use super::*;
 /// Builds the membership of a drawn shard. `machines` names each worker's machine with a letter, and workers beyond its
 /// end are draining.
 fn membership(drawing: &str, machines: &str, processes_per_replica: usize) -> ShardMembership {
-    let status = |(worker, message): (usize, char)| match message {
+    let status = |(worker, letter): (usize, char)| match letter {
         '.' => WorkerStatus::Idle,
         '-' => WorkerStatus::Absent,
-        _ if drawing.find(message) != Some(worker) => WorkerStatus::Assisting,
+        _ if drawing.find(letter) != Some(worker) => WorkerStatus::Assisting,
         _ => WorkerStatus::Leading {
-            members: drawing.match_indices(message).map(|(member, _)| member).collect(),
-            trails: message.is_uppercase().then_some(Duration::ZERO),
+            members: drawing.match_indices(letter).map(|(member, _)| member).collect(),
+            trails: letter.is_uppercase().then_some(Duration::ZERO),
         },
     };
     let machine = |worker| machines.get(worker..=worker).unwrap_or("z");
@@ -23,16 +23,18 @@ fn membership(drawing: &str, machines: &str, processes_per_replica: usize) -> Sh
 
 /// Draws the shard after each step of placement, until no worker has anything left to do.
 fn story(start: &str, machines: &str, processes_per_replica: usize) -> String {
-    let (mut steps, mut names) = (vec![start.to_owned()], 'p'..);
+    let mut steps = vec![start.to_owned()];
+    let mut names = 'p'..;
     loop {
         let now = &steps[steps.len() - 1];
-        let (membership, mut next) = (membership(now, machines, processes_per_replica), now.to_uppercase());
-        for (me, message) in now.to_uppercase().chars().enumerate() {
+        let membership = membership(now, machines, processes_per_replica);
+        let mut next = now.to_uppercase();
+        for (me, letter) in now.to_uppercase().chars().enumerate() {
             if let Some(members) = membership.replica_to_form(me) {
                 let name = names.next().unwrap().to_string();
                 members.into_iter().for_each(|member| next.replace_range(member..=member, &name));
             } else if membership.is_surplus(me) || membership.should_make_way(me) {
-                next = next.replace(message, ".");
+                next = next.replace(letter, ".");
             }
         }
         if next == *now {
@@ -125,8 +127,8 @@ fn a_resize_ends_with_two_replicas_and_never_stops_the_last_replica_wherever_the
         [("mm", 1), ("mn", 1), ("mmm", 1), ("mmmm", 2), ("mnmn", 2), ("mnmnm", 2), ("mmmmmm", 3), ("mnmnmn", 3)]
     {
         for workers in machines.len()..=8 {
-            for messages in std::iter::repeat_n(['A', 'B', '.'], workers).multi_cartesian_product() {
-                let start = String::from_iter(messages);
+            for letters in std::iter::repeat_n(['A', 'B', '.'], workers).multi_cartesian_product() {
+                let start = String::from_iter(letters);
                 let size = |replica: char| start.matches(replica).count();
                 if size('A') == 0 || 2 * size('A') > workers || ![0, size('A')].contains(&size('B')) {
                     continue;

@@ -86,7 +86,8 @@ async fn welcome(
 
 async fn read_greeting(socket: TcpStream, greeting_bytes: usize) -> io::Result<(Secured<TcpStream>, Vec<u8>)> {
     socket.set_nodelay(true)?;
-    let (mut socket, mut heard) = (tls::answer(socket).await?, vec![0; greeting_bytes]);
+    let mut socket = tls::answer(socket).await?;
+    let mut heard = vec![0; greeting_bytes];
     socket.read_exact(&mut heard).await?;
     Ok((socket, heard))
 }

@@ -48,9 +48,9 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
                 .and(None)
         }
         WorkerRequest::Collect { .. } => None,
-        WorkerRequest::Query { relation, at_least, most_bytes } => {
+        WorkerRequest::Query { relation, at_least, max_bytes } => {
             while_leading(&node, |replica| async move {
-                WorkerResponse::Answer(replica.query(relation, at_least, most_bytes).await)
+                WorkerResponse::Answer(replica.query(relation, at_least, max_bytes).await)
             })
             .await
         }

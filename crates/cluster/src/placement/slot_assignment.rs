@@ -101,7 +101,8 @@ impl SlotAssignment {
     /// Resolves when the replica that this worker leads should end: it is surplus, has an old shape, or keeps falling
     /// behind.
     async fn reason_to_disband(&self, leader: &impl LeaderActions) -> &'static str {
-        let (mut least_lag, mut needed_at) = (Duration::MAX, Instant::now());
+        let mut least_lag = Duration::MAX;
+        let mut needed_at = Instant::now();
         loop {
             let membership = poll_membership(leader).await;
             if membership.is_surplus(self.rank) {

@@ -32,7 +32,8 @@ impl Slots {
     /// Each machine goes to the side that has fewer workers so far. For example, workers on the machines `m n m n` get
     /// the sides `0 1 0 1`.
     pub fn new(machines: &[&str], staying: usize, processes_per_replica: usize, poll_every: Duration) -> Self {
-        let (mut side_of, mut sizes) = (HashMap::new(), [0; REPLICAS]);
+        let mut side_of = HashMap::new();
+        let mut sizes = [0; REPLICAS];
         let mut choose_side = |machine| {
             let side = usize::from(sizes[1] < sizes[0]);
             sizes[side] += machines[..staying].iter().filter(|&&other| other == machine).count();

@@ -62,8 +62,8 @@ pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> R
 /// Starts a new build in place of `old`, unless another replica already has.
 pub(crate) async fn rebuild(host: &Host, old: Build) -> Result<()> {
     tracing::warn!("no checkpoint of this replica will do, so every replica must start again from the log's tables");
-    let (writer, progress) =
-        (Writer::start(host.log.clone(), host.link.clone()), Progress::start(host.link.clone(), host.place.shard));
+    let writer = Writer::start(host.log.clone(), host.link.clone());
+    let progress = Progress::start(host.link.clone(), host.place.shard);
     let base = host.log.base().await?.position.next;
     progress.keep_from(base);
     amend(&writer, |catalog| (catalog.build() == old).then_some(Edit::Rebuild { base })).await;

@@ -85,7 +85,8 @@ async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore)
     if let Some((workers, views)) = workers.zip(views) {
         // The outbox must hold every message up to the checkpoint's time, since a restart will not produce those again.
         replica.exchange.sent(time).await;
-        let (place, build) = (replica.exchange.place(), replica.exchange.build().await);
+        let place = replica.exchange.place();
+        let build = replica.exchange.build().await;
         let position = Position { catalog: position.catalog.without_tokens().into(), ..position.clone() };
         let head = CheckpointHead { place, build, position, views, messages: replica.exchange.kept() };
         saved = saver.save(time, workers, Some(head)).await;
@@ -103,7 +104,8 @@ async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore)
 ///
 /// A history may extend past `time`, since a feed ignores the ticks that a replay gives it again.
 async fn histories(views: Vec<Arc<ViewFeed>>, time: CommitTime) -> Option<Vec<(ViewId, History)>> {
-    let (count, mut histories) = (views.len(), Vec::new());
+    let count = views.len();
+    let mut histories = Vec::new();
     let reached = async |view: Arc<ViewFeed>| {
         // A view that has ended is recognized below, by having no history.
         view.reach(time).await.ok();

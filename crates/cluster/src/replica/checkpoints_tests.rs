@@ -9,7 +9,8 @@ use crate::feed::tests::{count, counters};
 #[tokio::test(start_paused = true)]
 async fn a_view_that_lags_for_an_hour_is_waited_for_and_the_others_keep_their_place() {
     let (_feed, views) = counters(2);
-    let (prompt, slow) = (&views[0], &views[1]);
+    let prompt = &views[0];
+    let slow = &views[1];
     count(prompt, 1);
     let time = prompt.complete().unwrap();
     let mut taking = pin!(histories(views.clone(), time));

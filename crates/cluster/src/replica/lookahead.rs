@@ -26,7 +26,7 @@ pub(super) struct Lookahead {
     head: Position,
     sharding: Sharding,
     /// The operators that receive rows from other shards at the head. They are computed when first needed.
-    crossings_at_head: Option<BTreeSet<NodeId>>,
+    shard_exchanges_at_head: Option<BTreeSet<NodeId>>,
     /// The plans of a replica that leaves out nothing. They are followed only while operators may have to be held.
     all_plans: Planner,
     is_leaving_out: bool,
@@ -78,28 +78,28 @@ impl Lookahead {
     /// operator at tick 1, or it would take the others' changes at tick 2 for their whole input, and B would be wrong.
     fn held(&mut self, surviving: &Planner, catalog: &Catalog) -> HeldNodes {
         // Only an operator that is needed at the head, and that no surviving view has started yet, can be one of these.
-        let at_head = self.crossings_at_head.get_or_insert_with(|| {
+        let at_head = self.shard_exchanges_at_head.get_or_insert_with(|| {
             let mut planner = surviving.clone();
             planner.follow(&self.head.catalog);
-            crossings(&planner, self.sharding).1
+            shard_exchanges(&planner, self.sharding).1
         });
-        let yet_to_start = &*at_head - &crossings(surviving, self.sharding).1;
+        let yet_to_start = &*at_head - &shard_exchanges(surviving, self.sharding).1;
         if yet_to_start.is_empty() {
             return HeldNodes::default();
         }
 
         // Of those, hold the ones that a replica that left out nothing would be running now.
         self.all_plans.follow(catalog);
-        let (graph, running) = crossings(&self.all_plans, self.sharding);
+        let (graph, running) = shard_exchanges(&self.all_plans, self.sharding);
         HeldNodes { graph, nodes: Vec::from_iter(&running & &yet_to_start) }
     }
 }
 
 /// The sharded graph of the planner's views, and those of its operators that receive rows from other shards.
-fn crossings(planner: &Planner, sharding: Sharding) -> (Graph, BTreeSet<NodeId>) {
+fn shard_exchanges(planner: &Planner, sharding: Sharding) -> (Graph, BTreeSet<NodeId>) {
     let Migration { graph, mut views, .. } = planner.everything();
     let graph = deltaflow_plan::shard_graph(sharding, graph, views.iter_mut().map(|(_, plan)| plan));
     let running = graph.reachable(views.iter().flat_map(|(_, plan)| ViewPlan::nodes(plan)));
-    let crossings = running.into_iter().filter(|&node| graph.shard_exchange(node).is_some()).collect();
-    (graph, crossings)
+    let shard_exchanges = running.into_iter().filter(|&node| graph.shard_exchange(node).is_some()).collect();
+    (graph, shard_exchanges)
 }

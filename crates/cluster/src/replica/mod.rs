@@ -82,14 +82,14 @@ impl Replica {
         &self,
         relation: Relation,
         at_least: CommitTime,
-        most_bytes: Option<u64>,
+        max_bytes: Option<u64>,
     ) -> Result<Content> {
         let _turn = self.query_turns.acquire().await;
         self.feed.listed(at_least).await;
         let (answer, answered) = oneshot::channel();
         let (_interest, abandoned) = oneshot::channel();
         self.requests
-            .send(DriverRequest::Query(QueryRequest { relation, most_bytes, answer, abandoned }))
+            .send(DriverRequest::Query(QueryRequest { relation, max_bytes, answer, abandoned }))
             .await
             .map_err(|_| stopped())?;
         answered.await.map_err(|_| stopped())?

@@ -168,7 +168,8 @@ async fn load_tables(mut base: Base, opened: &Opened, process: &mut Process, pub
         return Ok(());
     }
     tracing::info!("building the views from the log's tables as of {}", base.position.time);
-    let (mut time, mut applied) = (CommitTime::default(), publisher.applied.clone());
+    let mut time = CommitTime::default();
+    let mut applied = publisher.applied.clone();
     process.send(Command::Tick { time, batches: Vec::new() });
     process.send(Command::Install { graph: plans.graph, tables: plans.tables, views: Vec::new() });
     while let Some(batch) = base.next().await? {

@@ -51,7 +51,9 @@ impl Process {
         let (fail, failure) = mpsc::channel(1);
         // There is always room, since a checkpoint is asked for only when every process is done with the last.
         let (hand_in, states) = mpsc::channel(shape.threads);
-        let (folder, process, every) = (host.folder.clone(), shape.process, host.checkpoint_every);
+        let folder = host.folder.clone();
+        let process = shape.process;
+        let every = host.checkpoint_every;
         let engine = Engine::start(shape, restored, move |report| match report {
             EngineReport::Failed(reason) => drop(fail.try_send(reason)),
             EngineReport::Checkpoint { time, worker, state } => drop(hand_in.try_send((time, Some((worker, state))))),
@@ -139,7 +141,9 @@ impl Saver {
         head: Option<CheckpointHead>,
     ) -> bool {
         let id = PartId { checkpoint: CheckpointId { time, by: self.incarnation }, process: self.process };
-        let (mut ledger, folder, taken) = (std::mem::take(&mut self.ledger), self.folder.clone(), Instant::now());
+        let mut ledger = std::mem::take(&mut self.ledger);
+        let folder = self.folder.clone();
+        let taken = Instant::now();
         let outcome;
         (outcome, self.ledger) =
             blocking(move || (ledger.save(&folder, id, CheckpointPart { workers, head }), ledger)).await;

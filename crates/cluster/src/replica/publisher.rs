@@ -42,9 +42,11 @@ impl Publisher {
     /// Returns the publisher, and the function to which the engine passes its reports.
     pub(super) fn new(feed: Feed, exchange: ExchangeEndpoint) -> (Self, impl Fn(EngineReport) + Send + Sync + 'static) {
         let (note_applied, applied) = watch::channel(CommitTime::default());
-        let (sinks, failed) = (Arc::default(), Arc::default());
+        let sinks = Arc::default();
+        let failed = Arc::default();
         let publisher = Self { feed: feed.clone(), exchange: exchange.clone(), applied, sinks, failed };
-        let (sinks, failed) = (publisher.sinks.clone(), publisher.failed.clone());
+        let sinks = publisher.sinks.clone();
+        let failed = publisher.failed.clone();
         let publish = move |report| match report {
             EngineReport::Applied(time) => {
                 let period = |time: CommitTime| u128::from(time.0) / HEARTBEAT_EVERY.as_millis();
@@ -58,7 +60,7 @@ impl Publisher {
                 feed.pulse();
             }
             EngineReport::ViewsFailed(views) => failed.lock().extend(views),
-            EngineReport::Message { to, message: parcel } => exchange.send(to, &parcel),
+            EngineReport::Message { to, message } => exchange.send(to, &message),
             EngineReport::Exchanged { sent_before, received_before } => {
                 exchange.note_progress(sent_before, received_before)
             }
@@ -78,7 +80,8 @@ impl Publisher {
     /// migration's views must already have been listed.
     pub(super) fn migrate(&self, migration: Migration, opening: Opening) -> [Command; 2] {
         let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
-        let (listed, mut sinks) = (self.feed.listing().views, self.sinks.lock());
+        let listed = self.feed.listing().views;
+        let mut sinks = self.sinks.lock();
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
         let views = views.into_iter().map(|(id, plan)| {
             sinks.extend(listed.get(&id).cloned().map(|view| match opening {
@@ -123,7 +126,8 @@ fn deliver(sinks: &Mutex<HashMap<ViewId, ReportSink>>, id: ViewId, time: CommitT
         Some(ReportSink::Content(view)) => view.begin(time, &changes),
         Some(ReportSink::Changes(view)) => view.advance(time, &changes),
         Some(ReportSink::Answer(answer)) => drop(answer.send(to_answer(time, changes))),
-        None => {} // It was dropped while this was on its way, or is the twin's question.
+        // The view was dropped while this report was on its way, or it is a query that the other replica proposed.
+        None => {}
     }
 }
 

@@ -28,7 +28,7 @@ const UNCLAIMED_QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// An ad-hoc query, and the channels to its caller.
 pub(super) struct QueryRequest {
     pub(super) relation: Relation,
-    pub(super) most_bytes: Option<u64>,
+    pub(super) max_bytes: Option<u64>,
     pub(super) answer: oneshot::Sender<Result<Content>>,
     /// Resolves when the caller has gone, with the answer or without.
     pub(super) abandoned: oneshot::Receiver<()>,
@@ -48,24 +48,30 @@ pub(super) struct Queries {
 
 impl Queries {
     pub(super) fn new(place: Place, writer: Writer) -> Self {
-        let (running, ending, withdrawing, unclaimed) = Default::default();
-        Self { place, writer, running, ending, withdrawing, unclaimed }
+        Self {
+            place,
+            writer,
+            running: BTreeMap::new(),
+            ending: JoinSet::new(),
+            withdrawing: JoinSet::new(),
+            unclaimed: BTreeMap::new(),
+        }
     }
 
     /// Gives a query an id that this shard owns. With several shards, it also proposes the query to the log.
     pub(super) fn begin(
         &mut self,
         abandoned: oneshot::Receiver<()>,
-        most_bytes: Option<u64>,
-        question: Option<AdHocQuery>,
+        max_bytes: Option<u64>,
+        query: Option<AdHocQuery>,
     ) -> ViewId {
         let ids = (FIRST_ID + (nonce() >> 2)..).map(ViewId);
         let id = ids.into_iter().find(|&id| self.place.is_owner_of(id)).expect("only an owner shard is asked");
         let writer = self.writer.clone();
-        self.running.insert(id, most_bytes);
+        self.running.insert(id, max_bytes);
         self.ending.spawn(async move {
-            if let Some(question) = question
-                && let Err(refusal) = ask(&writer, id, Arc::new(question)).await
+            if let Some(query) = query
+                && let Err(refusal) = propose(&writer, id, Arc::new(query)).await
             {
                 return (id, refusal);
             }
@@ -77,8 +83,8 @@ impl Queries {
 
     /// The queries that have a limit on their memory, whichever replica they were sent to.
     pub(super) fn limits(&self, catalog: &Catalog) -> BTreeMap<ViewId, u64> {
-        let questions = catalog.ad_hoc_queries().iter().map(|(id, question)| (id, &question.max_bytes));
-        questions.chain(&self.running).filter_map(|(&id, &most_bytes)| Some((id, most_bytes?))).collect()
+        let in_log = catalog.ad_hoc_queries().iter().map(|(id, query)| (id, &query.max_bytes));
+        in_log.chain(&self.running).filter_map(|(&id, &max_bytes)| Some((id, max_bytes?))).collect()
     }
 
     /// Waits until a caller goes away or the log refuses a query. It is safe to cancel, and returns `None` if no query
@@ -113,12 +119,10 @@ impl Queries {
 }
 
 /// Writes an ad-hoc query to the log, retrying if the catalog changes meanwhile.
-async fn ask(writer: &Writer, id: ViewId, question: Arc<AdHocQuery>) -> Result<()> {
+async fn propose(writer: &Writer, id: ViewId, query: Arc<AdHocQuery>) -> Result<()> {
     let mut version = writer.latest().catalog.version();
     loop {
-        match writer
-            .change_catalog(CatalogChange { version, edits: vec![Edit::StartQuery(id, question.clone())] })
-            .await?
+        match writer.change_catalog(CatalogChange { version, edits: vec![Edit::StartQuery(id, query.clone())] }).await?
         {
             Some(position) if position.catalog.ad_hoc_queries().contains_key(&id) => return Ok(()),
             Some(_) => return Err(Error::new(Code::UndefinedTable, "the query reads a table that has been dropped")),

@@ -195,7 +195,8 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
     world.define(&format!("CREATE MATERIALIZED VIEW wide AS {wide}")).await;
     let cluster = Cluster::start(&world, 2, 1).await;
     world.churn().await;
-    let (stamp, gateway) = (world.churn().await, cluster.gateway());
+    let stamp = world.churn().await;
+    let gateway = cluster.gateway();
     let content = with_timeout(world.view(&gateway, "wide").await.unwrap().read(stamp)).await.unwrap();
     assert_eq!(content.rows.len(), world.truth[&stamp].len().pow(2));
 }

@@ -33,7 +33,8 @@ impl Layers {
     fn connect(&mut self) {
         self.carriers = JoinSet::new();
         for (from, to) in (0..SHARDING.shards()).flat_map(|from| (0..SHARDING.shards()).map(move |to| (from, to))) {
-            let (sender, reader) = (self.replicas[from].exchange(), self.replicas[to].exchange());
+            let sender = self.replicas[from].exchange();
+            let reader = self.replicas[to].exchange();
             self.carriers.spawn(async move {
                 loop {
                     let messages = sender.outgoing(to, reader.wanted_after().await).await;
@@ -101,7 +102,8 @@ async fn a_leaf_that_has_stopped_still_has_the_messages_that_its_root_shard_neve
 async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     let mut world = World::new().await;
     let (layers, _) = settled(&mut world).await;
-    let (stamp, version) = (world.churn().await, world.writer.latest().catalog.version());
+    let stamp = world.churn().await;
+    let version = world.writer.latest().catalog.version();
 
     let query = world.bind("SELECT a.hub, count(*) FROM parcels a JOIN parcels b ON a.id + 0 = b.id GROUP BY 1");
     let answers = futures::future::join_all([(); 3].map(|()| layers.owner().query(query.clone(), stamp, None)));

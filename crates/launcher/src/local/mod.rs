@@ -93,7 +93,8 @@ impl LocalCluster {
             cluster.config.security.insecure = true;
             write_config(folder, &cluster.config)?;
         }
-        let (nodes, place) = (cluster.config.nodes().count(), folder.display());
+        let nodes = cluster.config.nodes().count();
+        let place = folder.display();
         ensure!(
             shape.restore.is_none() || shape.restore()? == cluster.config.restore,
             "{place} holds a cluster already\nhint: a backup is restored into a new one."
@@ -260,7 +261,8 @@ impl LocalCluster {
     fn spawn(&self, name: NodeName, token: Option<&str>) -> Result<ListedNode> {
         let address = self.config.address(name)?.host.clone();
         ensure!(self.is_here(&address), "{name} belongs on the machine at {address}; run this there");
-        let (data, netns) = (self.folder.join(name.to_string()), self.network.as_ref().map(|net| net.namespace(name)));
+        let data = self.folder.join(name.to_string());
+        let netns = self.network.as_ref().map(|net| net.namespace(name));
         let program = std::env::current_exe()?;
         let mut command = Command::new(if netns.is_some() { Path::new("ip") } else { &program });
         if let Some(namespace) = &netns {

@@ -21,7 +21,8 @@ impl LocalCluster {
         self.config = resize.config(&self.config, |node| self.network.as_ref().map(|network| network.host(node)))?;
         self.config.check_exposure()?;
         write_config(&self.folder, &self.config)?;
-        let (here, staying) = (self.names(), self.config.workers.len() - self.config.draining.unwrap_or(0));
+        let here = self.names();
+        let staying = self.config.workers.len() - self.config.draining.unwrap_or(0);
         let workers =
             |numbers: std::ops::Range<usize>| numbers.map(|number| NodeName { role: NodeRole::Worker, number });
         let draining = Vec::from_iter(workers(staying..self.config.workers.len()).filter(|name| here.contains(name)));

@@ -112,13 +112,13 @@ impl Driver {
         let mut periodic_checks = tokio::time::interval(STATS_EVERY);
         periodic_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let pace = self.pace();
-            if done.send_if_modified(|done| std::mem::replace(done, pace.done) != pace.done) {
-                progress.applied(pace.done_before);
+            let decision = self.review_backpressure();
+            if done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done) {
+                progress.applied(decision.done_before);
             }
             tokio::select! {
                 error = self.process.failed() => return error,
-                tick = reader.next(), if pace.has_room => match tick {
+                tick = reader.next(), if decision.has_room => match tick {
                     Ok(tick) if tick.position.catalog.build() > self.build => return superseded(),
                     Ok(tick) => self.apply(tick).await,
                     Err(error) => return error,
@@ -132,15 +132,16 @@ impl Driver {
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
                 Ok(()) = views_moved.changed() => {}
-                _ = periodic_checks.tick() => self.run_periodic_checks(pace.done),
+                _ = periodic_checks.tick() => self.run_periodic_checks(decision.done),
             }
         }
     }
 
     /// Decides whether the engine has room for another tick, and which tick counts as done.
-    fn pace(&mut self) -> BackpressureDecision {
+    fn review_backpressure(&mut self) -> BackpressureDecision {
         self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(MAX_WAKE_GAP);
-        let (applied, views) = (*self.publisher.applied.borrow(), self.publisher.feed.listing().views);
+        let applied = *self.publisher.applied.borrow();
+        let views = self.publisher.feed.listing().views;
         let mut views =
             self.backfilling.views_to_wait_for(applied, views.iter().map(|(&id, view)| (id, view.complete())));
         // Whether a slow view is an exception or in the majority depends on the views of all owner shards.
@@ -187,9 +188,10 @@ impl Driver {
     }
 
     /// Plans an ad-hoc query. With one shard it is installed at once, and with several it is proposed to the log.
-    async fn begin_query(&mut self, QueryRequest { relation, most_bytes, answer, abandoned }: QueryRequest) {
-        let (planner, now) = (self.planner.clone(), self.host.place.is_whole().then_some(self.position.time));
-        let room_bytes = most_bytes.map_or(usize::MAX, |_| MAX_CONSTANT_BYTES);
+    async fn begin_query(&mut self, QueryRequest { relation, max_bytes, answer, abandoned }: QueryRequest) {
+        let planner = self.planner.clone();
+        let now = self.host.place.is_whole().then_some(self.position.time);
+        let room_bytes = max_bytes.map_or(usize::MAX, |_| MAX_CONSTANT_BYTES);
         let too_large = || Err(Error::new(Code::TooLarge, "the query's constants come to more than a role's may"));
         let plan = move || meter::within(room_bytes, || planner.query(&relation, now)).unwrap_or_else(too_large);
         let (graph, plan) = match blocking(plan).await {
@@ -197,13 +199,9 @@ impl Driver {
             Err(error) => return drop(answer.send(Err(error))),
         };
         let asked_at = self.position.time;
-        let question = now.is_none().then(|| AdHocQuery {
-            graph: graph.clone(),
-            plan: plan.clone(),
-            max_bytes: most_bytes,
-            asked_at,
-        });
-        let id = self.queries.begin(abandoned, most_bytes, question);
+        let proposal =
+            now.is_none().then(|| AdHocQuery { graph: graph.clone(), plan: plan.clone(), max_bytes, asked_at });
+        let id = self.queries.begin(abandoned, max_bytes, proposal);
         self.publisher.expect_answer(id, answer);
         if now.is_some() {
             self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() });

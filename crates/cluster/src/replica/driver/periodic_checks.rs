@@ -69,7 +69,8 @@ impl Driver {
 
     /// Returns the views and queries that have not advanced since the last check, with the work that each has done.
     fn survey_stalls(&mut self, usages: &[Usage]) -> Vec<(ViewId, Stall)> {
-        let (views, sent_before) = (self.publisher.feed.listing().views, self.publisher.exchange.sent_before());
+        let views = self.publisher.feed.listing().views;
+        let sent_before = self.publisher.exchange.sent_before();
         let stands = self.footprints.keys().map(|&id| {
             // For a view that another shard owns, the progress of this replica's outgoing messages stands in for its
             // complete time.
@@ -81,7 +82,8 @@ impl Driver {
         self.positions = stands.collect();
 
         let nodes = || usages.iter().flat_map(|usage| &usage.nodes);
-        let (rows, absorbed) = (by_node(nodes(), |node| node.rows), by_node(nodes(), |node| node.absorbed as usize));
+        let rows = by_node(nodes(), |node| node.rows);
+        let absorbed = by_node(nodes(), |node| node.absorbed as usize);
         let stalled = self.positions.iter().filter(|(_, (_, since))| *since < self.running);
         let survey =
             |(&id, &(_, since))| (id, Stall::of(&self.footprints[&id], &rows, &absorbed, self.running - since));
@@ -115,15 +117,17 @@ impl Driver {
     }
 
     fn oversized(&self) -> Vec<(ViewId, String)> {
-        let (views, most_bytes) = (self.publisher.feed.listing().views, self.host.most_content_bytes());
-        let oversized = views.values().filter(|view| view.content_bytes() > most_bytes);
-        oversized.map(|view| (view.id(), format!("its rows take more than {} MiB", most_bytes >> 20))).collect()
+        let views = self.publisher.feed.listing().views;
+        let max_bytes = self.host.max_content_bytes();
+        let oversized = views.values().filter(|view| view.content_bytes() > max_bytes);
+        oversized.map(|view| (view.id(), format!("its rows take more than {} MiB", max_bytes >> 20))).collect()
     }
 
     /// The queries that hold more memory than their role allows. A query is charged for all the nodes that it keeps
     /// alive, except those that a materialized view needs anyway.
     fn queries_over_limit(&self, usages: &[Usage]) -> Vec<(ViewId, String)> {
-        let (catalog, limits) = (&self.position.catalog, self.queries.limits(&self.position.catalog));
+        let catalog = &self.position.catalog;
+        let limits = self.queries.limits(&self.position.catalog);
         if limits.is_empty() {
             return Vec::new();
         }
@@ -132,11 +136,10 @@ impl Driver {
         let bytes = Vec::from_iter(
             usages.iter().map(|usage| by_node(&usage.nodes, |it| it.bytes + it.spilled_bytes + it.waiting_bytes)),
         );
-        let verdict = |(query, most_bytes): (ViewId, u64)| {
+        let verdict = |(query, max_bytes): (ViewId, u64)| {
             let own = self.footprints.get(&query)?.nodes.iter().filter(|node| !shared.contains(node));
             let held = bytes.iter().map(|bytes| own.clone().filter_map(|node| bytes.get(node)).sum::<usize>()).max()?;
-            (held as u64 > most_bytes)
-                .then(|| (query, format!("it holds more than its role's {} MB", most_bytes >> 20)))
+            (held as u64 > max_bytes).then(|| (query, format!("it holds more than its role's {} MB", max_bytes >> 20)))
         };
         limits.into_iter().filter_map(verdict).collect()
     }
